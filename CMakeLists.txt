@@ -1,0 +1,17 @@
+cmake_minimum_required(VERSION 3.25)
+project(rackpool VERSION 0.1.0 LANGUAGES C CXX)
+
+option(RACKPOOL_BUILD_TOOLS "Build the rackpool command; needs FUSE and gRPC"
+       ${PROJECT_IS_TOP_LEVEL})
+option(RACKPOOL_BUILD_TESTS "Build the tests, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+set(RACKPOOL_SANITIZER "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
+
+include(cmake/build_settings.cmake)
+add_subdirectory(src)
+
+if(RACKPOOL_BUILD_TESTS)
+  enable_testing()
+  foreach(directory tests examples bench)
+    rackpool_add_subdirectories(${directory})
+  endforeach()
+endif()

@@ -1,0 +1,56 @@
+# Compiler settings and the helper functions that the other CMake files use.
+
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+set(CMAKE_ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+
+# Designated initializers omit defaulted fields on purpose. GCC 12 reports false -Wrestrict and
+# -Wmaybe-uninitialized warnings inside std::string and std::optional.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition
+                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+if(PROJECT_IS_TOP_LEVEL)
+  add_compile_options(-Werror)
+endif()
+if(RACKPOOL_SANITIZER)
+  add_compile_options(-fsanitize=${RACKPOOL_SANITIZER} -fno-sanitize-recover=all -g1
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${RACKPOOL_SANITIZER})
+endif()
+
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+
+# Adds `directory` if it has a CMakeLists.txt, and otherwise each subdirectory that has one.
+function(rackpool_add_subdirectories directory)
+  set(root ${CMAKE_CURRENT_SOURCE_DIR}/${directory})
+  file(GLOB lists CONFIGURE_DEPENDS ${root}/CMakeLists.txt)
+  if(NOT lists)
+    file(GLOB lists CONFIGURE_DEPENDS ${root}/*/CMakeLists.txt)
+  endif()
+  foreach(list_file IN LISTS lists)
+    get_filename_component(subdirectory ${list_file} DIRECTORY)
+    add_subdirectory(${subdirectory})
+  endforeach()
+endfunction()
+
+# Builds the .cc files of the current directory as one GoogleTest program that CTest runs.
+# The arguments after `name` are the libraries to link.
+function(rackpool_add_test_program name)
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name} ${sources})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES TIMEOUT 600 LABELS ${name})
+endfunction()

@@ -1,0 +1,79 @@
+// Joining a rack. A node is trusted with the data of every tenant: tenants are namespaces inside
+// the library, not a defence against the process that links it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "rackpool/result.h"
+#include "rackpool/session.h"
+#include "rackpool/types.h"
+
+namespace rackpool {
+
+struct NodeEvent {
+  enum class Kind {
+    joined,       // This node attached as `incarnation`.
+    fenced,       // This node's `incarnation` was fenced.
+    fenced_peer,  // This node revoked `incarnation`.
+    recovered,    // This node adopted the segments of fenced incarnations.
+    pool_replaced,
+  };
+  Kind kind;
+  NodeId node_id;
+  Incarnation incarnation;
+  std::string reason;
+};
+
+struct JoinOptions {
+  PoolLocation location;
+  // Default: a free id among those that the pool reserves for applications.
+  std::optional<NodeId> node_id;
+  // Default: the mode that the pool was created with.
+  std::optional<CacheMode> cache_mode;
+  // Capacity of the private cache. A power of two.
+  std::size_t cache_bytes = std::size_t{1} << 20;
+  // Whether to rejoin a pool that has replaced the one first joined. Every value is gone in that
+  // case, so by default open_session fails with `corrupt` instead.
+  bool accept_new_pool = false;
+  // Called on the library's threads. It must return quickly and must not call the node.
+  std::function<void(const NodeEvent&)> on_event;
+};
+
+// Totals since the join, over all incarnations.
+struct NodeCounters {
+  std::uint64_t fence_count = 0;
+  std::uint64_t freed_block_count = 0;
+  std::uint64_t refused_count = 0;
+  std::uint64_t page_hit_count = 0;
+  std::uint64_t page_miss_count = 0;
+  std::uint64_t evicted_bytes = 0;
+  std::uint64_t evacuated_bytes = 0;
+};
+
+// A member of the rack. It renews its lease on threads of its own, and rejoins as a new
+// incarnation when it is fenced. Thread-safe. The library handles SIGURG in this process.
+class Node {
+ public:
+  [[nodiscard]] static Result<Node> join(const JoinOptions& options = {});
+
+  Node(Node&&) noexcept;
+  Node& operator=(Node&&) noexcept;
+  // Leaves the rack without delaying any other node. Sessions that still exist become fenced.
+  ~Node();
+
+  // Opens a session on the current incarnation. While the node is fenced, waits up to `timeout`
+  // for the rejoin and then fails with `unavailable`. At most 1,024 sessions are open at a time.
+  [[nodiscard]] Result<Session> open_session(Duration timeout = std::chrono::seconds(10));
+
+  [[nodiscard]] NodeId get_id() const;
+  [[nodiscard]] NodeCounters get_counters() const;
+
+ private:
+  friend struct detail::Access;
+  explicit Node(std::unique_ptr<detail::NodeState> state);
+  std::unique_ptr<detail::NodeState> state_;
+};
+
+}  // namespace rackpool

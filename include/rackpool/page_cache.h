@@ -1,0 +1,93 @@
+// The rack-wide cache of immutable bytes. A page may be evicted at any time, so its key must
+// always stand for the same bytes and the caller must be able to produce them again.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "rackpool/result.h"
+#include "rackpool/session.h"
+#include "rackpool/types.h"
+
+namespace rackpool {
+
+namespace detail {
+struct LoadLockState;
+}
+
+// Pages whose key has this tenant belong to the shared namespace. Any other tenant's pages are
+// visible to that tenant only. Whoever uses the shared namespace does its own authorisation.
+inline constexpr std::string_view kSharedNamespace{};
+
+// An immutable byte sequence of any size, which the cache cuts into pages.
+struct PageSource {
+  // `key.name` has at most kMaxKeyBytes - 16 bytes.
+  Key key;
+  std::uint64_t size = 0;
+  // Fills `output` with the bytes at `offset`. Called outside any read section. Its error goes to
+  // its own caller only.
+  std::function<Status(std::uint64_t offset, MutableBytes output)> load;
+};
+
+struct ReadOutcome {
+  // Whether the read called the loader or waited for another reader's load.
+  bool waited_for_load = false;
+};
+
+// The right to load one thing, held by one thread in the rack. It only prevents duplicate work:
+// a waiter takes it over when its holder is fenced or stalls. Destroying it releases it.
+class LoadLock {
+ public:
+  LoadLock(LoadLock&&) noexcept;
+  LoadLock& operator=(LoadLock&&) noexcept;
+  ~LoadLock();
+
+  // Restarts the waiters' stall timeout. Thread-safe.
+  void report_progress();
+
+ private:
+  friend struct detail::Access;
+  explicit LoadLock(std::unique_ptr<detail::LoadLockState> state);
+  std::unique_ptr<detail::LoadLockState> state_;
+};
+
+struct LoadLockOptions {
+  // How long to wait before failing with `timeout`. Zero tries once.
+  Duration timeout = Duration::max();
+  // How long a holder may report no progress before a waiter takes over.
+  Duration stall_timeout = std::chrono::seconds(10);
+  // Polled during the wait, if set. Returning true ends the wait without the lock.
+  std::function<bool()> is_loaded;
+};
+
+namespace page_cache {
+
+// Fills `output` from `offset` of `source`. Each missing page is loaded once in the rack. A full
+// pool never fails a read: the loaded bytes are then returned uncached.
+[[nodiscard]] Result<ReadOutcome> read(Session& session, const PageSource& source,
+                                       std::uint64_t offset, MutableBytes output);
+
+// The single-page operations under `read`, for callers that choose their own pages and loads.
+
+// Copies up to `output.size()` bytes of the page from `offset`, and returns the page's full size.
+// Fails with `not_found` if the page is absent or damaged.
+[[nodiscard]] Result<std::size_t> read_page(Session& session, Key key, std::size_t offset,
+                                            MutableBytes output);
+// Stores a page of up to kMaxValueBytes unless it is present, evicting others if necessary.
+// Returns whether this call stored it. Fails with `full` if nothing can be evicted.
+[[nodiscard]] Result<bool> insert_page(Session& session, Key key, Bytes page);
+[[nodiscard]] Result<bool> contains_page(Session& session, Key key);
+[[nodiscard]] Status erase_page(Session& session, Key key);
+// Makes the present pages among `keys` the last to be evicted for `duration`. Returns how many
+// are present.
+[[nodiscard]] Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys,
+                                                Duration duration);
+// Returns the lock, or nullopt once `options.is_loaded` returns true.
+[[nodiscard]] Result<std::optional<LoadLock>> acquire_load_lock(Session& session, Key key,
+                                                                const LoadLockOptions& options);
+// Asks every node to evict all its pages, and returns without waiting.
+[[nodiscard]] Status evict_all_pages(Session& session);
+
+}  // namespace page_cache
+}  // namespace rackpool

@@ -1,0 +1,122 @@
+// Creating and inspecting a pool. Nothing here needs a live node.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool {
+
+namespace detail {
+struct Access;
+struct InspectorState;
+}  // namespace detail
+
+// A zero selects a default that suits the pool size and the node count.
+struct PoolOptions {
+  // Bytes for values and pages. The index and the other control structures are additional.
+  std::uint64_t pool_bytes = 0;
+  // Ids below this are for nodes that name their id.
+  std::uint32_t node_count = 1;
+  // Further ids, for nodes that join without naming one.
+  std::uint32_t application_count = 48;
+  // How many values and pages the index is sized for.
+  std::uint64_t index_capacity = 0;
+  std::uint64_t lock_capacity = 0;
+  // A power of two. A value must fit in one segment.
+  std::uint64_t segment_bytes = 0;
+  Duration renew_deadline = std::chrono::seconds(1);
+  // Default: twice `renew_deadline`, and at least 2 s.
+  Duration lease_duration{};
+  Duration tick_interval{};
+  // For how many epochs a cached object is trusted without another invalidation.
+  std::uint32_t incoherence_bound = 4;
+  CacheMode cache_mode = CacheMode::fast;
+  // The latency profile: the cost of each round trip to the pool. Zero turns it off.
+  Duration round_trip_latency{};
+};
+
+// Creates the pool file at `path`, accessible to its owner only. Fails if the file exists. Nodes
+// find a rack's pool as the file or symbolic link `pool` in the rack directory.
+[[nodiscard]] Status create_pool(const std::filesystem::path& path, const PoolOptions& options);
+
+enum class NodeState { absent, live, fenced };
+
+// The byte and page counts are what the node last reported, at most 0.5 s ago if it is live.
+struct NodeStatus {
+  NodeId id;
+  NodeState state;
+  Incarnation incarnation;
+  // Whether the revocation of `incarnation` is complete.
+  bool is_revoked = false;
+  // By how many epochs the node holds back the grace period.
+  std::uint64_t lag_epochs = 0;
+  std::uint64_t owned_bytes = 0;
+  // Bytes of unsealed segments, which the node's wild stores could reach.
+  std::uint64_t exposed_bytes = 0;
+  std::uint64_t value_bytes = 0;
+  std::uint64_t page_bytes = 0;
+  std::uint64_t pending_reclaim_bytes = 0;
+  std::uint64_t page_hit_count = 0;
+  std::uint64_t page_miss_count = 0;
+};
+
+struct PoolStatus {
+  std::uint64_t pool_id = 0;
+  // With every default resolved.
+  PoolOptions options;
+  std::uint64_t epoch = 0;
+  std::uint64_t safe_epoch = 0;
+  std::uint64_t capacity_bytes = 0;
+  // Bytes of unowned segments, plus unused bytes inside the segments of live nodes.
+  std::uint64_t free_bytes = 0;
+  std::uint64_t free_segment_bytes = 0;
+  std::uint64_t pending_reclaim_bytes = 0;
+  // Segments of revoked incarnations whose partial updates are not rolled back yet.
+  std::uint64_t unrecovered_segment_count = 0;
+  // Ids below `options.node_count`, then the application ids that are in use.
+  std::vector<NodeStatus> nodes;
+};
+
+struct CheckReport {
+  std::uint64_t value_count = 0;
+  std::uint64_t page_count = 0;
+  // Total size of the blocks that the index references.
+  std::uint64_t referenced_bytes = 0;
+  std::uint64_t tentative_count = 0;
+  std::uint64_t problem_count = 0;
+  // Descriptions of the first 100 problems.
+  std::vector<std::string> problems;
+};
+
+enum class LinkFault {
+  stall,  // Operations wait until `heal`; none is lost.
+  cut,    // Detaches the node, and refuses its attach until `heal`.
+  heal,   // Ends a stall, a cut and a delay.
+  delay,  // Adds `amount` to each round trip. Zero removes the delay.
+};
+
+// A read-only connection to a pool that holds no lease. Thread-safe.
+class Inspector {
+ public:
+  [[nodiscard]] static Result<Inspector> open(const PoolLocation& location);
+
+  Inspector(Inspector&&) noexcept;
+  Inspector& operator=(Inspector&&) noexcept;
+  ~Inspector();
+
+  [[nodiscard]] Result<PoolStatus> get_status();
+  // Verifies the index, every object and segment ownership. Safe while nodes write.
+  [[nodiscard]] Result<CheckReport> check();
+  [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount = {});
+
+ private:
+  friend struct detail::Access;
+  explicit Inspector(std::unique_ptr<detail::InspectorState> state);
+  std::unique_ptr<detail::InspectorState> state_;
+};
+
+}  // namespace rackpool

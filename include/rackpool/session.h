@@ -1,0 +1,157 @@
+// Reading, writing and locking.
+//
+// A session belongs to one incarnation. Once that is fenced, the session and its sections, drafts
+// and locks fail every call for ever, and a failed read zeroes its output.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool {
+
+namespace detail {
+struct Access;
+struct DraftState;
+struct LockState;
+class NodeState;
+class SessionState;
+}  // namespace detail
+
+struct ValueInfo {
+  std::size_t size = 0;
+  Version version;
+};
+
+// One lookup of a batch. It copies up to `output.size()` bytes of the value, from `offset`.
+struct Lookup {
+  Key key;
+  MutableBytes output;
+  std::size_t offset = 0;
+  // Set by the call: the value's full size and its version, or why this lookup failed.
+  Result<ValueInfo> result;
+};
+
+// One version of a value. It can be neither copied nor moved out of its section's scope.
+class ObjectView {
+ public:
+  struct Fields {
+    detail::SessionState* session;
+    std::uint64_t section_serial;
+    std::uint64_t reference;
+    std::uint64_t key_hash;
+    std::uint32_t name_bytes;
+    ValueInfo info;
+  };
+  explicit ObjectView(const Fields& fields) : fields_(fields) {}
+  ObjectView(const ObjectView&) = delete;
+  ObjectView& operator=(const ObjectView&) = delete;
+
+  [[nodiscard]] std::size_t get_size() const { return fields_.info.size; }
+  [[nodiscard]] Version get_version() const { return fields_.info.version; }
+  // Fills `output` from `offset`. The range must lie inside the value.
+  [[nodiscard]] Status load(std::size_t offset, MutableBytes output) const;
+
+ private:
+  Fields fields_;
+};
+
+// Keeps every version that it finds readable until it ends. Sections nest. An open section delays
+// reuse in the whole rack, and gets its node fenced after `renew_deadline`: do no I/O inside one.
+class ReadSection {
+ public:
+  ReadSection(const ReadSection&) = delete;
+  ReadSection& operator=(const ReadSection&) = delete;
+  ~ReadSection();
+
+  [[nodiscard]] Result<ObjectView> find(Key key) &;
+  // As Session::get and Session::get_batch.
+  [[nodiscard]] Result<ValueInfo> get(Key key, MutableBytes output, std::size_t offset = 0);
+  [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
+
+ private:
+  friend class Session;
+  explicit ReadSection(detail::SessionState& session);
+  detail::SessionState& session_;
+};
+
+// An allocated, unpublished value. Bytes that are never stored read as zero. Destroying a draft
+// abandons it. It must not outlive its session, and only that session's thread may use it.
+class Draft {
+ public:
+  Draft(Draft&&) noexcept;
+  Draft& operator=(Draft&&) noexcept;
+  ~Draft();
+
+  [[nodiscard]] Status store(std::size_t offset, Bytes bytes);
+
+ private:
+  friend class Session;
+  explicit Draft(std::unique_ptr<detail::DraftState> state);
+  std::unique_ptr<detail::DraftState> state_;
+};
+
+// A held rack-wide lock. It is free the moment that its incarnation is fenced. Destroying it
+// unlocks. Any one thread may use it at a time, and it may outlive its session.
+class Lock {
+ public:
+  Lock(Lock&&) noexcept;
+  Lock& operator=(Lock&&) noexcept;
+  ~Lock();
+
+  // Greater than the token of every earlier holder of this lock.
+  [[nodiscard]] std::uint64_t get_fencing_token() const;
+  // Fails with `fenced` if the lock was lost.
+  [[nodiscard]] Status check_held() const;
+  // Fails with `fenced` if the lock was lost before this call.
+  [[nodiscard]] Status unlock();
+
+ private:
+  friend class Session;
+  explicit Lock(std::unique_ptr<detail::LockState> state);
+  std::unique_ptr<detail::LockState> state_;
+};
+
+// A thread's handle on its node. One thread uses it at a time; it may move between threads.
+class Session {
+ public:
+  Session(Session&&) noexcept;
+  Session& operator=(Session&&) noexcept;
+  ~Session();
+
+  [[nodiscard]] ReadSection begin_read();
+
+  // Copies up to `output.size()` bytes of the value from `offset`, and returns its full size.
+  [[nodiscard]] Result<ValueInfo> get(Key key, MutableBytes output, std::size_t offset = 0);
+  [[nodiscard]] Result<std::string> get_string(Key key);
+  // Performs all `lookups` in the round trips of one. Fails as a whole only with `fenced`.
+  [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
+
+  // On a full pool, waits a bounded time for reclamation (not inside a read section) and then
+  // fails with `full`.
+  [[nodiscard]] Result<Draft> allocate(Key key, std::size_t value_size);
+  // Makes the draft the key's value. It is saved when the call returns. With `expected`, fails
+  // with `conflict` unless that is the current version.
+  [[nodiscard]] Result<Version> publish(Draft draft, std::optional<Version> expected = {});
+  // Allocates, stores and publishes.
+  [[nodiscard]] Result<Version> put(Key key, Bytes value, std::optional<Version> expected = {});
+  [[nodiscard]] Status erase(Key key);
+
+  // Waits up to `timeout` (not at all inside a read section) and then fails with `timeout`. Locks
+  // are not reentrant, and their names are separate from those of values.
+  [[nodiscard]] Result<Lock> acquire_lock(Key name, Duration timeout = Duration::max());
+
+  [[nodiscard]] Incarnation get_incarnation() const;
+  // Fails with `fenced` if the session's incarnation is fenced.
+  [[nodiscard]] Status check_attached();
+
+ private:
+  friend struct detail::Access;
+  explicit Session(std::unique_ptr<detail::SessionState> state);
+  std::unique_ptr<detail::SessionState> state_;
+};
+
+}  // namespace rackpool

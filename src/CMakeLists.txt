@@ -1,0 +1,31 @@
+# The core library: every layer from base to page_cache.
+
+find_package(tl-expected REQUIRED)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+
+set(core_layers base fabric membership heap index recovery node page_cache)
+list(TRANSFORM core_layers APPEND /*.cc OUTPUT_VARIABLE core_patterns)
+file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS ${core_patterns})
+
+function(rackpool_add_core_library name)
+  add_library(${name} STATIC ${ARGN} ${core_sources})
+  target_compile_features(${name} PUBLIC cxx_std_20)
+  target_include_directories(${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                            $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(${name} PUBLIC tl::expected PkgConfig::xxhash Threads::Threads)
+endfunction()
+
+rackpool_add_core_library(rackpool_core)
+add_library(rackpool::rackpool ALIAS rackpool_core)
+
+if(RACKPOOL_BUILD_TESTS)
+  # The same sources with the hooks of base/simulation.h compiled in. Only the simulator links it.
+  rackpool_add_core_library(rackpool_core_simulation EXCLUDE_FROM_ALL)
+  target_compile_definitions(rackpool_core_simulation PUBLIC RACKPOOL_SIMULATION)
+endif()
+
+if(RACKPOOL_BUILD_TOOLS)
+  foreach(layer registry image mount snapshotter daemon rack replay torture cli)
+    rackpool_add_subdirectories(${layer})
+  endforeach()
+endif()

@@ -1,0 +1,41 @@
+// Hooks for the deterministic simulator. Unless RACKPOOL_SIMULATION is defined, every macro
+// expands to a constant and no hook or mutant name reaches the binary.
+#pragma once
+
+#ifdef RACKPOOL_SIMULATION
+
+#include <cstdint>
+
+// The simulator defines these functions.
+namespace rackpool::simulation {
+
+// Lets the scheduler switch threads or inject a fault.
+void reach_schedule_point();
+// Suspends the calling thread until `is_locked` is false.
+void wait_for_unlock(const bool& is_locked);
+// Returns the switch of the mutant `name`. The reference stays valid for ever.
+const bool& get_mutant_switch(const char* name);
+// Records that the calling thread reached the event `name`. Never switches threads.
+void record_event(const char* name, std::uint64_t first = 0, std::uint64_t second = 0);
+
+}  // namespace rackpool::simulation
+
+// A step in private memory whose order relative to other threads matters.
+#define RACKPOOL_SCHEDULE_POINT() ::rackpool::simulation::reach_schedule_point()
+// Whether the named deliberate defect is enabled. The simulator must detect each one.
+#define RACKPOOL_MUTANT(name)                                                         \
+  ([] {                                                                               \
+    static const bool& is_enabled = ::rackpool::simulation::get_mutant_switch(#name); \
+    return is_enabled;                                                                \
+  }())
+// Marks a rare branch or feeds a checker, with up to two integers.
+#define RACKPOOL_EVENT(name, ...) \
+  ::rackpool::simulation::record_event(#name __VA_OPT__(, ) __VA_ARGS__)
+
+#else
+
+#define RACKPOOL_SCHEDULE_POINT() static_cast<void>(0)
+#define RACKPOOL_MUTANT(name) false
+#define RACKPOOL_EVENT(name, ...) static_cast<void>(0)
+
+#endif

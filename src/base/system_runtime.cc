@@ -1,0 +1,73 @@
+#include <linux/futex.h>
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+#include <random>
+#include <thread>
+
+#include "base/runtime.h"
+
+namespace rackpool {
+namespace {
+
+class SystemThread final : public Thread {
+ public:
+  SystemThread(const char* name, ThreadPriority priority, std::function<void()> body)
+      : thread_(std::move(body)) {
+    pthread_setname_np(thread_.native_handle(), name);
+    // Set explicitly for normal threads too, since a thread inherits its creator's policy. Without
+    // CAP_SYS_NICE or RLIMIT_RTPRIO the call fails and the thread keeps normal priority.
+    const bool is_real_time = priority == ThreadPriority::lease;
+    const sched_param parameters{.sched_priority = is_real_time ? 1 : 0};
+    pthread_setschedparam(thread_.native_handle(), is_real_time ? SCHED_RR : SCHED_OTHER,
+                          &parameters);
+  }
+
+ private:
+  std::jthread thread_;
+};
+
+class SystemRuntime final : public Runtime {
+ public:
+  TimePoint get_time() override { return std::chrono::steady_clock::now(); }
+
+  std::uint64_t get_random() override {
+    thread_local std::mt19937_64 generator = [] {
+      std::random_device device;
+      std::seed_seq seeds{device(), device(), device(), device()};
+      return std::mt19937_64(seeds);
+    }();
+    return generator();
+  }
+
+  std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,
+                                       std::function<void()> body) override {
+    return std::make_unique<SystemThread>(name, priority, std::move(body));
+  }
+
+  void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected,
+            Duration timeout) override {
+    if (timeout <= Duration::zero()) return;
+    const timespec relative{.tv_sec = timeout.count() / std::nano::den,
+                            .tv_nsec = timeout.count() % std::nano::den};
+    syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, expected, &relative);
+  }
+
+  void wake_all(const std::atomic<std::uint32_t>& word) override {
+    syscall(SYS_futex, &word, FUTEX_WAKE_PRIVATE, INT_MAX);
+  }
+
+  void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
+};
+
+}  // namespace
+
+Runtime& get_system_runtime() {
+  // Never destroyed: a node with static storage duration may outlive any static runtime.
+  static auto* const runtime = new SystemRuntime;
+  return *runtime;
+}
+
+}  // namespace rackpool
