@@ -1,0 +1,23 @@
+// Sizes and durations as users write them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool {
+
+// Parses a decimal number and a unit: B, kB, MB, GB, TB, KiB, MiB, GiB or TiB, in any letter case.
+// Only 0 needs no unit.
+[[nodiscard]] Result<std::uint64_t> parse_size(std::string_view text);
+// Parses a decimal number and a unit: ns, us, ms, s, m or h. Only 0 needs no unit.
+[[nodiscard]] Result<Duration> parse_duration(std::string_view text);
+
+// Both round to three or four digits, for example "1.50 GiB" and "250 ms".
+[[nodiscard]] std::string format_size(std::uint64_t byte_count);
+[[nodiscard]] std::string format_duration(Duration duration);
+
+}  // namespace rackpool

@@ -1,0 +1,13 @@
+# The `rackpool` command. It must start in a few milliseconds, so it links no gRPC, libcurl or FUSE.
+
+find_package(CLI11 REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(rackpool_cli ${sources})
+set_target_properties(rackpool_cli PROPERTIES OUTPUT_NAME rackpool)
+target_compile_definitions(rackpool_cli PRIVATE RACKPOOL_VERSION="${PROJECT_VERSION}")
+# Argument parsing is not hot, and CLI11 compiles faster at this level.
+target_compile_options(rackpool_cli PRIVATE -O1)
+target_link_libraries(
+  rackpool_cli PRIVATE rackpool_rack $<TARGET_NAME_IF_EXISTS:rackpool_replay>
+                       $<TARGET_NAME_IF_EXISTS:rackpool_torture> CLI11::CLI11)

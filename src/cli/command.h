@@ -1,0 +1,72 @@
+// What a subcommand implements. Each one lives in `<name>_command.cc` and registers itself:
+//
+//   const CommandRegistration<GetCommand> registration("get", CommandGroup::data, "Print a value");
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/errors.h"
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool::cli {
+
+// The options that every command accepts, before or after its name.
+struct GlobalOptions {
+  // Absolute.
+  std::filesystem::path rack_directory;
+  // Whether --rack or $RACKPOOL_RACK named `rack_directory`.
+  bool has_explicit_rack = false;
+  NodeId node_id{};
+  bool has_explicit_node = false;
+  std::string tenant = "default";
+  // The arguments after `--`, unchanged, if the command accepts them.
+  std::vector<std::string> trailing_arguments;
+};
+
+class Command {
+ public:
+  virtual ~Command() = default;
+
+  virtual void add_options(CLI::App& /*parser*/) {}
+  // Whether the arguments after `--` are a command line to run, and not positional arguments.
+  [[nodiscard]] virtual bool accepts_trailing_arguments() const { return false; }
+  // Returns the process's exit code. An error is printed, and its code selects the exit code.
+  [[nodiscard]] virtual Result<int> execute(const GlobalOptions& options) = 0;
+};
+
+// The sections of `rackpool --help`.
+enum class CommandGroup { rack, data, images, testing };
+
+struct CommandEntry {
+  std::string name;
+  CommandGroup group;
+  std::string description;
+  std::unique_ptr<Command> command;
+};
+
+[[nodiscard]] std::vector<CommandEntry>& get_command_entries();
+
+template <typename CommandType>
+struct CommandRegistration {
+  CommandRegistration(const char* name, CommandGroup group, const char* description) {
+    get_command_entries().push_back({name, group, description, std::make_unique<CommandType>()});
+  }
+};
+
+// Options whose values carry units, such as 8GiB and 250ms. `target` must outlive the parse.
+CLI::Option* add_size_option(CLI::App& parser, const std::string& name, std::uint64_t& target,
+                             const std::string& description);
+CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Duration& target,
+                                 const std::string& description);
+
+// 1 other error, 2 usage, 3 not found, 4 fenced or unavailable, 5 full, 6 corrupt, 7 access denied.
+[[nodiscard]] int get_exit_code(ErrorCode code);
+
+}  // namespace rackpool::cli

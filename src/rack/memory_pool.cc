@@ -1,0 +1,119 @@
+#include "rack/memory_pool.h"
+
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/errors.h"
+#include "base/runtime.h"
+#include "base/units.h"
+
+namespace rackpool::rack {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The link `pool` is made first and removed last, so its target records what to clean up.
+constexpr const char* kMountPointName = "pool-memory";
+constexpr std::string_view kSharedMemoryPrefix = "/dev/shm/rackpool-";
+
+std::uint64_t get_available_memory_bytes() {
+  std::ifstream memory_info("/proc/meminfo");
+  std::string field;
+  while (memory_info >> field && field != "MemAvailable:") {
+  }
+  std::uint64_t kibibyte_count = 0;
+  memory_info >> kibibyte_count;
+  return kibibyte_count << 10;
+}
+
+Status check_capacity(std::uint64_t required_bytes, std::uint64_t available_bytes,
+                      std::string_view resource) {
+  if (required_bytes <= available_bytes) return {};
+  return make_error(ErrorCode::full,
+                    concatenate("the pool needs ", format_size(required_bytes), ", but ", resource,
+                                " has only ", format_size(available_bytes), " available"));
+}
+
+Status create_pool_link(const fs::path& link, const fs::path& target) {
+  if (::symlink(target.c_str(), link.c_str()) == 0) return {};
+  if (errno == EEXIST) {
+    return make_error(ErrorCode::conflict, concatenate(link.native(), " already exists"));
+  }
+  return make_system_error(concatenate("cannot create ", link.native()));
+}
+
+// Returns false if this process is not permitted to mount file systems.
+Result<bool> mount_huge_page_tmpfs(const fs::path& mount_point) {
+  if (::mkdir(mount_point.c_str(), 0700) != 0) {
+    return make_system_error(concatenate("cannot create ", mount_point.native()));
+  }
+  if (::mount("rackpool", mount_point.c_str(), "tmpfs", MS_NOSUID | MS_NODEV | MS_NOEXEC,
+              "huge=always,size=100%,mode=0700") == 0) {
+    return true;
+  }
+  ::rmdir(mount_point.c_str());
+  return false;
+}
+
+Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
+  const std::uint64_t space_bytes = fs::space(path.parent_path()).available;
+  const auto check_size = [&](std::uint64_t size) -> Status {
+    RACKPOOL_TRY(check_capacity(size, get_available_memory_bytes(), "this machine's memory"));
+    return check_capacity(size, space_bytes, path.parent_path().native());
+  };
+  RACKPOOL_TRY(check_size(options.pool_bytes));
+  RACKPOOL_TRY(create_pool(path, options));
+  // The file also holds the control region, whose size only create_pool knows.
+  struct stat file_status{};
+  if (::stat(path.c_str(), &file_status) != 0) return make_system_error(path.native());
+  const off_t unallocated_bytes = file_status.st_size - file_status.st_blocks * 512;
+  return unallocated_bytes <= 0 ? Status() : check_size(unallocated_bytes);
+}
+
+Status create_pool_behind_link(const fs::path& rack_directory, const PoolOptions& options) {
+  RACKPOOL_ASSIGN(is_mounted, mount_huge_page_tmpfs(rack_directory / kMountPointName));
+  if (is_mounted) return create_checked_pool(rack_directory / kMountPointName / "pool", options);
+  const fs::path path =
+      concatenate(kSharedMemoryPrefix, std::hex, get_system_runtime().get_random());
+  ::unlink((rack_directory / "pool").c_str());
+  RACKPOOL_TRY(create_pool_link(rack_directory / "pool", path));
+  return create_checked_pool(path, options);
+}
+
+}  // namespace
+
+Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& options) {
+  std::error_code error;
+  if (fs::create_directories(rack_directory, error)) ::chmod(rack_directory.c_str(), 0700);
+  RACKPOOL_TRY(create_pool_link(rack_directory / "pool", fs::path(kMountPointName) / "pool"));
+  Status status = create_pool_behind_link(rack_directory, options);
+  if (!status) std::ignore = remove_memory_pool(rack_directory);
+  return status;
+}
+
+Status remove_memory_pool(const fs::path& rack_directory) {
+  const fs::path link = rack_directory / "pool";
+  std::error_code error;
+  const fs::path target = fs::read_symlink(link, error);
+  if (target == fs::path(kMountPointName) / "pool") {
+    const fs::path mount_point = rack_directory / kMountPointName;
+    ::umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+    if (::rmdir(mount_point.c_str()) != 0 && errno != ENOENT && errno != ENOTEMPTY) {
+      return make_system_error(concatenate("cannot remove ", mount_point.native()));
+    }
+  } else if (target.native().starts_with(kSharedMemoryPrefix) &&
+             target.parent_path() == "/dev/shm") {
+    if (::unlink(target.c_str()) != 0 && errno != ENOENT) {
+      return make_system_error(concatenate("cannot remove ", target.native()));
+    }
+  } else {
+    return {};
+  }
+  if (::unlink(link.c_str()) == 0) return {};
+  return make_system_error(concatenate("cannot remove ", link.native()));
+}
+
+}  // namespace rackpool::rack

@@ -1,0 +1,21 @@
+// A pool file that is held in memory.
+#pragma once
+
+#include <filesystem>
+
+#include "rackpool/pool.h"
+#include "rackpool/result.h"
+
+namespace rackpool::rack {
+
+// Creates `rack_directory` if necessary, and a pool that `rack_directory`/pool links to. Root gets
+// a tmpfs of its own with huge pages; other users get a file in /dev/shm. Fails with `full` if the
+// machine has too little available memory, and with `conflict` if the rack already has a pool.
+[[nodiscard]] Status create_memory_pool(const std::filesystem::path& rack_directory,
+                                        const PoolOptions& options);
+
+// Removes all that create_memory_pool made inside `rack_directory`, even if that call crashed, and
+// nothing else. Succeeds if there is nothing to remove.
+[[nodiscard]] Status remove_memory_pool(const std::filesystem::path& rack_directory);
+
+}  // namespace rackpool::rack
