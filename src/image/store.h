@@ -1,0 +1,175 @@
+// One node's images: pulling them into the pool and reading their files.
+//
+// Every call survives a fence of the node: it opens a new session and retries, and fails with
+// `unavailable` only after StoreOptions::retry_timeout.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "image/file_tree.h"
+#include "image/limits.h"
+#include "rackpool/node.h"
+#include "registry/client.h"
+
+namespace rackpool::image {
+
+namespace detail {
+struct ChainState;
+struct StoreState;
+}  // namespace detail
+
+struct StoreOptions {
+  // Holds the tables of pulled images and each tenant's latest credentials for them. The store
+  // creates it, accessible to its owner only.
+  std::filesystem::path directory;
+  Duration retry_timeout = std::chrono::seconds(120);
+  // How long another node's load may make no progress before this node takes it over.
+  Duration stall_timeout = std::chrono::seconds(10);
+  // How often the pages of open chains are protected from eviction.
+  Duration protection_interval = std::chrono::seconds(10);
+  // How many bytes of one tenant's pages may be protected in the whole rack. Zero: no limit. Pass
+  // the same value on every node.
+  std::uint64_t protected_quota_bytes = 0;
+  // Uncompressed bytes between checkpoints, which is the unit of a refetch.
+  std::uint64_t checkpoint_interval_bytes = 8 << 20;
+  ImageLimits limits;
+};
+
+enum class LayerState {
+  waiting,  // Queued, or being loaded by another node or another pull.
+  loading,
+  loaded,  // Loaded by this pull.
+  cached,  // Found in the pool.
+};
+
+struct LayerProgress {
+  Digest digest;
+  std::uint64_t total_bytes = 0;
+  std::uint64_t fetched_bytes = 0;
+  LayerState state = LayerState::waiting;
+};
+
+struct PullRequest {
+  std::string tenant;
+  registry::Reference reference;
+  registry::Keychain keychain;
+  // Called on the pulling thread about ten times a second, and once at the end. Optional.
+  std::function<void(std::span<const LayerProgress>)> on_progress;
+  // Ends the pull with `unavailable`.
+  std::stop_token stop_token;
+};
+
+struct ImageLayer {
+  registry::Descriptor blob;
+  // Computed from the layer's bytes, and equal to the image's claim.
+  Digest diff_id;
+  // Names the chain from the bottom layer up to this one.
+  Digest chain_id;
+};
+
+struct Image {
+  registry::Reference reference;
+  Digest manifest_digest;
+  Digest config_digest;
+  // Bottom layer first.
+  std::vector<ImageLayer> layers;
+  // Names the chain of all layers. For an image without layers, the digest of no bytes.
+  Digest chain_id;
+  registry::RuntimeConfig runtime_config;
+};
+
+struct ImageUsage {
+  std::string tenant;
+  registry::Reference reference;
+  Digest manifest_digest;
+  std::uint64_t compressed_bytes = 0;
+  // File contents of all layers.
+  std::uint64_t size_bytes = 0;
+  // The part of `size_bytes` that the pool holds now.
+  std::uint64_t resident_bytes = 0;
+  // The part of `size_bytes` that needs no space of its own, because it repeats a page of this
+  // image or of an earlier image in the list. The sum over the list is the total saving.
+  std::uint64_t shared_bytes = 0;
+  bool is_mounted = false;
+};
+
+// Totals since the store was opened.
+struct StoreCounters {
+  std::uint64_t pull_count = 0;
+  std::uint64_t failed_pull_count = 0;
+  std::uint64_t layer_hit_count = 0;
+  std::uint64_t layer_load_count = 0;
+  std::uint64_t refetch_count = 0;
+  // Pages that were loaded but did not fit in the pool.
+  std::uint64_t uncached_page_count = 0;
+  // Current values.
+  std::uint64_t open_chain_count = 0;
+  std::uint64_t protected_bytes = 0;
+};
+
+// A tenant's open chain of layers. While it or a copy exists, its pages are protected from eviction
+// and its tables stay on disk. Copies are cheap, and must not outlive the store. Thread-safe.
+class Chain {
+ public:
+  [[nodiscard]] const FileTree& get_tree() const;
+
+  // Fills `output` from `offset` of the regular file `file`, and returns the byte count, which is
+  // short only at the end of the file. Fetches missing pages from the registry.
+  [[nodiscard]] Result<std::size_t> read(InodeNumber file, std::uint64_t offset,
+                                         MutableBytes output) const;
+  // As `read`, but returns nullopt instead of waiting for the registry or for a rejoin, and for
+  // any error.
+  [[nodiscard]] std::optional<std::size_t> read_cached(InodeNumber file, std::uint64_t offset,
+                                                       MutableBytes output) const;
+  // Fetches every page that the pool lacks.
+  [[nodiscard]] Status prefetch(const std::stop_token& stop_token = {}) const;
+
+ private:
+  friend class Store;
+  explicit Chain(std::shared_ptr<detail::ChainState> state) : state_(std::move(state)) {}
+  std::shared_ptr<detail::ChainState> state_;
+};
+
+// Thread-safe. `node` and `client` must outlive it, and no call may be in progress when it is
+// destroyed.
+class Store {
+ public:
+  // Needs neither the registry nor the pool.
+  [[nodiscard]] static Result<std::unique_ptr<Store>> open(Node& node, registry::Client& client,
+                                                           StoreOptions options);
+  ~Store();
+
+  // Resolves the reference at the registry, and loads the layers that the pool lacks or that the
+  // tenant must prove access to. Also replaces the tenant's credentials for the repository, in open
+  // chains too.
+  [[nodiscard]] Result<Image> pull(const PullRequest& request);
+
+  // Opens the chain of any layer of an image that `tenant` has pulled on this node, before a
+  // restart too, and otherwise fails with `not_found`. A chain that was open before needs neither
+  // the registry nor the pool. Cheap if the chain is open already.
+  [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id);
+
+  // Lists the images pulled on this node: those of `tenant`, or all if it is nullopt.
+  [[nodiscard]] Result<std::vector<ImageUsage>> list_images(std::optional<std::string_view> tenant);
+
+  // Removes the image from this node's list. Chains that are open keep working; once the last is
+  // closed, the tables and credentials are deleted. Pages stay in the pool until they are evicted.
+  [[nodiscard]] Status remove_image(std::string_view tenant, const registry::Reference& reference);
+
+  // Makes calls in progress and later calls fail soon with `unavailable`.
+  void request_stop();
+
+  [[nodiscard]] StoreCounters get_counters() const;
+
+ private:
+  explicit Store(std::unique_ptr<detail::StoreState> state);
+  std::unique_ptr<detail::StoreState> state_;
+};
+
+}  // namespace rackpool::image
