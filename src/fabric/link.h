@@ -1,43 +1,27 @@
 // What a back end implements. Only Port calls a Link.
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <memory>
 #include <span>
+#include <vector>
 
+#include "fabric/device.h"
 #include "fabric/geometry.h"
+#include "fabric/operations.h"
 #include "rackpool/pool.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
 
-// One uncached operation on an aligned word. A denied operation is dropped and detaches the port.
-struct WordOperation {
-  enum class Kind : std::uint8_t {
-    load,
-    // On the node's own record only.
-    store,
-    // On control words only.
-    fetch_add,
-    // On control words, and on permission words. A permission changes only if `expected` names no
-    // owner, this incarnation or a revoked one, and `operand` names no owner or this incarnation.
-    compare_exchange,
-  };
-  Kind kind = Kind::load;
-  PoolOffset offset{};
-  std::uint64_t operand = 0;
-  std::uint64_t expected = 0;
-  // Set by the call: the word's previous value, or kAllOnes if the port is detached.
-  std::uint64_t result = 0;
-};
-
-// Whole lines: `offset` and the size of `bytes` are multiples of kLineBytes.
-struct LineRead {
-  PoolOffset offset;
-  MutableBytes bytes;
-};
-struct LineWrite {
-  PoolOffset offset;
-  Bytes bytes;
+// Access to a pool that is mapped into this process, without a call to the link.
+struct DirectAccess {
+  // Null if the back end has no direct access.
+  const Device* device = nullptr;
+  // While this word is non-zero, a fault or the latency profile is active and every operation goes
+  // through the link.
+  const std::atomic<std::uint64_t>* fault_word = nullptr;
 };
 
 // One incarnation's link to the pool. Each call is one round trip, and is complete on return.
@@ -58,6 +42,16 @@ class Link {
   virtual void revoke(std::span<const Incarnation> incarnations) = 0;
   // Latches the detachment without waiting for the pool, and releases blocked callers.
   virtual void detach() = 0;
+
+  // The pointers stay valid for the link's lifetime.
+  [[nodiscard]] virtual DirectAccess get_direct_access() { return {}; }
+  // Prepares the calling thread for revocation. Idempotent.
+  virtual void register_thread() {}
+  // Port passes a function that lists its cache's dirty lines, without locking or switching
+  // threads, so that a simulated crash can write back any subset. It is valid until ~Link.
+  virtual void set_dirty_line_source(const std::function<std::vector<LineWrite>()>& /*source*/) {}
+  // Returns the atomics of all nodes on the busiest line, or 0 without the latency profile.
+  [[nodiscard]] virtual std::uint64_t count_busiest_line_atomics() { return 0; }
 };
 
 struct AttachOptions {

@@ -1,0 +1,40 @@
+// The operations that travel between a port and the pool device.
+#pragma once
+
+#include <cstdint>
+
+#include "fabric/geometry.h"
+
+namespace rackpool {
+
+// One uncached operation on an aligned word. A denied operation is dropped and detaches the port.
+struct WordOperation {
+  enum class Kind : std::uint8_t {
+    load,
+    // On the node's own record only.
+    store,
+    // On control words only.
+    fetch_add,
+    // On control words, and on permission words. A permission changes only if `expected` names no
+    // owner, this incarnation or a revoked one, and `operand` names no owner or this incarnation.
+    compare_exchange,
+  };
+  Kind kind = Kind::load;
+  PoolOffset offset{};
+  std::uint64_t operand = 0;
+  std::uint64_t expected = 0;
+  // Set by the call: the word's previous value, or kAllOnes if the port is detached.
+  std::uint64_t result = 0;
+};
+
+// Whole lines: `offset` and the size of `bytes` are multiples of kLineBytes.
+struct LineRead {
+  PoolOffset offset;
+  MutableBytes bytes;
+};
+struct LineWrite {
+  PoolOffset offset;
+  Bytes bytes;
+};
+
+}  // namespace rackpool
