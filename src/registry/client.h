@@ -42,7 +42,7 @@ struct ClientCounters {
 
 // Thread-safe, and starts no long-lived thread. Keeps connections and tokens for reuse; a token is
 // reused only with the credentials that obtained it. Each call blocks, and ends with `io_error`
-// within about a second of a request on `stop_token`.
+// within about a second of a request on `stop_token`. The process must ignore SIGPIPE.
 class Client {
  public:
   explicit Client(ClientOptions options = {});

@@ -32,9 +32,10 @@ struct ClientOptions {
   std::filesystem::path certificates_directory = "/etc/docker/certs.d";
   Platform platform;
   Duration connect_timeout = std::chrono::seconds(10);
-  // How long a response may deliver no byte before the attempt fails.
+  // How long a response may deliver less than 1 KiB before the attempt fails.
   Duration stall_timeout = std::chrono::seconds(15);
-  // How many consecutive attempts may fail without progress, for each mirror or registry.
+  // How many consecutive attempts may fail without progress. A mirror that is followed by another
+  // endpoint gets one.
   unsigned max_attempt_count = 5;
   // The delay before the second attempt. It doubles with each further one.
   Duration retry_delay = std::chrono::milliseconds(100);

@@ -1,0 +1,195 @@
+#include "registry/client.h"
+
+#include <condition_variable>
+
+#include "base/errors.h"
+#include "base/runtime.h"
+#include "registry/endpoint_client.h"
+
+namespace rackpool::registry {
+namespace {
+
+using Scope = Failure::Scope;
+
+constexpr std::string_view kManifestTypes =
+    "application/vnd.oci.image.index.v1+json, application/vnd.oci.image.manifest.v1+json, "
+    "application/vnd.docker.distribution.manifest.list.v2+json, "
+    "application/vnd.docker.distribution.manifest.v2+json";
+// Bounds a transfer whose every attempt delivers a few bytes and then fails.
+constexpr unsigned kMaxTotalAttemptCount = 1000;
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
+
+// Returns false if a stop was requested.
+bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
+// The random part keeps the nodes of a rack from retrying together.
+Duration get_retry_delay(Duration first_delay, unsigned failure_count, Duration retry_after) {
+  const Duration delay = first_delay * (1U << std::min(failure_count - 1, 16U));
+  const Duration random_delay = delay + get_system_runtime().get_random_duration(delay / 2);
+  return std::min(std::max(random_delay, retry_after), kMaxRetryDelay);
+}
+
+Error add_context(const std::string& context, const Error& error) {
+  return {error.code, context + ": " + error.describe()};
+}
+
+}  // namespace
+
+struct Client::State {
+  explicit State(ClientOptions client_options) : options(std::move(client_options)) {}
+
+  Attempt<void> fetch_with_retries(const Endpoint& endpoint, const RepositoryRequest& request,
+                                   unsigned max_attempt_count) {
+    for (unsigned attempt_count = 1, failure_count = 0;; ++attempt_count) {
+      const std::uint64_t delivered_bytes = request.download.get_delivered_bytes();
+      Attempt<void> result = endpoint_client.attempt_request(endpoint, request);
+      if (result || result.error().scope != Scope::attempt) return result;
+      const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
+      failure_count = has_progressed ? 0 : failure_count + 1;
+      if (failure_count >= max_attempt_count || attempt_count == kMaxTotalAttemptCount) {
+        result.error().error.message += concatenate(" (after ", attempt_count, " attempts)");
+        return result;
+      }
+      const Duration delay = has_progressed ? Duration{}
+                                            : get_retry_delay(options.retry_delay, failure_count,
+                                                              result.error().retry_after);
+      if (!sleep_unless_stopped(delay, request.stop_token)) {
+        return make_failure(ErrorCode::io_error, "the request was cancelled", Scope::call);
+      }
+      ++retry_count;
+    }
+  }
+
+  // Reports the last endpoint's error, prefixed by `context` unless it came from the sink.
+  Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
+    RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry));
+    Error last_error{};
+    for (const Endpoint& endpoint : endpoints) {
+      // The next endpoint is a faster retry than a delay at this one.
+      const bool is_last = &endpoint == &endpoints.back();
+      auto result = fetch_with_retries(endpoint, request, is_last ? options.max_attempt_count : 1);
+      if (result) return {};
+      if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
+      last_error = add_context(context, result.error().error);
+    }
+    return tl::unexpected(std::move(last_error));
+  }
+
+  Result<std::string> fetch_document(const Reference& reference, const Keychain& keychain,
+                                     const std::string& resource, DocumentDownload::Options limits,
+                                     const std::stop_token& stop_token) {
+    DocumentDownload download(std::move(limits));
+    Status status =
+        fetch_from_endpoints({reference.repository, keychain, resource, download, stop_token},
+                             "image " + reference.to_string());
+    metadata_bytes += download.get_received_bytes();
+    RACKPOOL_TRY(status);
+    return download.take_text();
+  }
+
+  // Follows indexes down to the platform's manifest, and stores its digest in `image`.
+  Result<Manifest> fetch_manifest(ResolvedImage& image, const Keychain& keychain,
+                                  const std::stop_token& stop_token) {
+    std::optional<Digest> digest = image.reference.digest;
+    for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
+      const std::string name = digest ? digest->to_string() : image.reference.tag;
+      RACKPOOL_ASSIGN(text, fetch_document(image.reference, keychain, "manifests/" + name,
+                                           {std::string(kManifestTypes), kMaxManifestBytes, digest},
+                                           stop_token));
+      auto manifest = parse_manifest(text, options.platform);
+      if (!manifest) return reject_image(image, manifest.error());
+      if (!manifest->is_index) {
+        image.manifest_digest = compute_digest(to_bytes(text));
+        return manifest;
+      }
+      digest = manifest->selected_manifest.digest;
+    }
+    return reject_image(image,
+                        {ErrorCode::invalid_argument,
+                         concatenate("indexes nest deeper than ", kMaxIndexDepth, " levels")});
+  }
+
+  static tl::unexpected<Error> reject_image(const ResolvedImage& image, const Error& error) {
+    return tl::unexpected(add_context("image " + image.reference.to_string(), error));
+  }
+
+  const ClientOptions options;
+  HttpTransport transport{options};
+  EndpointClient endpoint_client{options, transport};
+  std::atomic<std::uint64_t> blob_bytes{0};
+  std::atomic<std::uint64_t> metadata_bytes{0};
+  std::atomic<std::uint64_t> retry_count{0};
+};
+
+Client::Client(ClientOptions options) : state_(std::make_unique<State>(std::move(options))) {}
+
+Client::~Client() = default;
+
+Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Keychain& keychain,
+                                            const std::stop_token& stop_token) {
+  ResolvedImage image{.reference = reference};
+  RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token));
+  image.config_digest = manifest.config.digest;
+  RACKPOOL_ASSIGN(
+      text, state_->fetch_document(reference, keychain, "blobs/" + image.config_digest.to_string(),
+                                   {"*/*", kMaxConfigBytes, image.config_digest}, stop_token));
+  auto config = parse_image_config(text);
+  if (!config) return State::reject_image(image, config.error());
+  if (config->diff_ids.size() != manifest.layers.size()) {
+    return State::reject_image(
+        image, {ErrorCode::corrupt, concatenate("the manifest has ", manifest.layers.size(),
+                                                " layers, but the configuration has ",
+                                                config->diff_ids.size(), " diff_ids")});
+  }
+  for (std::size_t index = 0; index < manifest.layers.size(); ++index) {
+    image.layers.push_back({std::move(manifest.layers[index]), config->diff_ids[index]});
+  }
+  image.runtime_config = std::move(config->runtime_config);
+  image.config_json = std::move(text);
+  return image;
+}
+
+Status Client::stream_blob(const Repository& repository, const Keychain& keychain,
+                           const Descriptor& blob, const BlobSink& sink,
+                           const std::stop_token& stop_token) {
+  return stream_blob_range(repository, keychain, blob, {0, blob.size}, sink, stop_token);
+}
+
+Status Client::stream_blob_range(const Repository& repository, const Keychain& keychain,
+                                 const Descriptor& blob, ByteRange range, const BlobSink& sink,
+                                 const std::stop_token& stop_token) {
+  const std::string digest = blob.digest.to_string();
+  if (range.offset > blob.size || range.length > blob.size - range.offset) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the range of ", range.length, " bytes at offset ", range.offset,
+                                  " exceeds the ", blob.size, " bytes of blob ", digest));
+  }
+  if (range.length == 0 && blob.size != 0) return {};
+  BlobDownload download(blob.size, range, sink, state_->blob_bytes);
+  return state_->fetch_from_endpoints(
+      {repository, keychain, "blobs/" + digest, download, stop_token},
+      "blob " + repository.to_string() + "@" + digest);
+}
+
+Status Client::check_blob_access(const Repository& repository, const Keychain& keychain,
+                                 const Descriptor& blob, const std::stop_token& stop_token) {
+  // GET rather than HEAD: some registries refuse HEAD, and it would prove a weaker permission.
+  return stream_blob_range(
+      repository, keychain, blob, {0, std::min<std::uint64_t>(blob.size, 1)},
+      [](Bytes) { return Status{}; }, stop_token);
+}
+
+ClientCounters Client::get_counters() const {
+  return {.blob_bytes = state_->blob_bytes,
+          .metadata_bytes = state_->metadata_bytes,
+          .request_count = state_->transport.get_request_count(),
+          .retry_count = state_->retry_count,
+          .connection_count = state_->transport.get_connection_count()};
+}
+
+}  // namespace rackpool::registry

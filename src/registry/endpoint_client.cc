@@ -1,0 +1,229 @@
+#include "registry/endpoint_client.h"
+
+#include "base/errors.h"
+#include "registry/json_document.h"
+
+namespace rackpool::registry {
+namespace {
+
+using Scope = Failure::Scope;
+
+constexpr int kMaxRedirectCount = 10;
+// Authentications within one attempt. The second replaces a token that expired on its way.
+constexpr int kMaxAuthenticationCount = 2;
+constexpr std::size_t kMaxTokenResponseBytes = std::size_t{1} << 20;
+
+template <typename T>
+Attempt<T> to_attempt(Result<T> result) {
+  return std::move(result).map_error([](Error error) { return Failure{std::move(error)}; });
+}
+
+bool is_redirect(long status) {
+  return status == 301 || status == 302 || status == 303 || status == 307 || status == 308;
+}
+
+bool is_refusal(long status) { return status == 401 || status == 403; }
+
+// A TLS server answers plain HTTP with status 400 or by closing the connection, and a plain server
+// fails the TLS handshake.
+bool suggests_other_scheme(const HttpOutcome& outcome) {
+  return outcome.response.status == 400 ||
+         (outcome.response.status == 0 && outcome.failure == TransportFailure::interrupted);
+}
+
+// Returns " (CODE)" for the distribution protocol's error code in `body`. The error's message is
+// left out, because a server may echo credentials in it.
+std::string format_error_code(std::string_view body) {
+  const auto document = parse_json_object(body, "");
+  if (!document) return {};
+  const Json& errors = get_member(*document, "errors");
+  if (!errors.is_array() || errors.empty()) return {};
+  const std::string code = get_string_member(errors.front(), "code");
+  const bool is_identifier =
+      !code.empty() && code.size() <= 32 &&
+      code.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ_") == std::string::npos;
+  return is_identifier ? " (" + code + ")" : "";
+}
+
+Failure classify_status(const HttpResponse& response, const std::string& origin) {
+  const long status = response.status;
+  const std::string answer =
+      concatenate(origin, " answered HTTP ", status, format_error_code(response.error_body));
+  if (is_refusal(status)) return {{ErrorCode::access_denied, "access denied: " + answer}};
+  if (status == 404 || status == 410) return {{ErrorCode::not_found, "not found: " + answer}};
+  if (status == 416) return {{ErrorCode::corrupt, "the blob is truncated: " + answer}};
+  const bool is_transient = status == 408 || status == 429 || (status >= 500 && status != 501);
+  return {{ErrorCode::io_error, answer},
+          is_transient ? Scope::attempt : Scope::endpoint,
+          response.retry_after};
+}
+
+Failure classify_transport_failure(const HttpOutcome& outcome, const std::string& origin) {
+  Failure failure{{ErrorCode::io_error, origin + ": " + outcome.failure_message}, Scope::attempt};
+  if (outcome.failure == TransportFailure::cancelled) failure.scope = Scope::call;
+  if (outcome.failure == TransportFailure::certificate) {
+    failure.scope = Scope::endpoint;
+    failure.error.message += "; check this host's ca_file and client certificate";
+  }
+  return failure;
+}
+
+}  // namespace
+
+Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const RepositoryRequest& request) {
+  if (endpoint.is_scheme_unknown) endpoint.url.is_tls = has_used_tls(endpoint);
+  RACKPOOL_ASSIGN(reply, send_with_authorization(endpoint, request));
+  if (endpoint.is_scheme_unknown && reply.origin == endpoint.url.get_origin() &&
+      suggests_other_scheme(reply.outcome)) {
+    Endpoint other_endpoint = endpoint;
+    other_endpoint.url.is_tls = !endpoint.url.is_tls;
+    RACKPOOL_ASSIGN(other_reply, send_with_authorization(other_endpoint, request));
+    if (!suggests_other_scheme(other_reply.outcome) &&
+        (other_reply.outcome.response.status != 0 ||
+         other_reply.outcome.failure == TransportFailure::certificate)) {
+      endpoint = std::move(other_endpoint);
+      reply = std::move(other_reply);
+      remember_scheme(endpoint);
+    }
+  }
+  auto result = check_reply(reply, request.download);
+  // Storage refuses a signed URL that has expired. The next attempt obtains a new one.
+  if (!result && is_refusal(reply.outcome.response.status) &&
+      reply.origin != endpoint.url.get_origin()) {
+    result.error().scope = Scope::attempt;
+  }
+  return result;
+}
+
+Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
+    const Endpoint& endpoint, const RepositoryRequest& request) {
+  HttpRequest http_request{endpoint.url, request.download.get_request_headers()};
+  http_request.url.target += request.repository.path;
+  const Digest cache_key =
+      AuthorizationCache::compute_key(endpoint.url.get_origin() + http_request.url.target,
+                                      request.keychain.get_credentials(endpoint.credentials_host));
+  http_request.url.target += "/" + request.resource;
+  if (endpoint.is_mirror) {
+    http_request.url.target += "?ns=" + encode_url_component(request.repository.registry);
+  }
+
+  std::optional<Authorization> authorization = authorizations_.find_entry(cache_key);
+  std::optional<Challenge> challenge;
+  if (authorization && authorization->expiry_time <= std::chrono::steady_clock::now()) {
+    challenge = authorization->challenge;
+  }
+  for (int authentication_count = 0;;) {
+    if (challenge) {
+      authorizations_.erase_entry(cache_key);
+      RACKPOOL_ASSIGN(answer, answer_challenge(endpoint, *challenge, request));
+      authorization = std::move(answer);
+      ++authentication_count;
+    }
+    if (authorization) http_request.authorization = authorization->header;
+    RACKPOOL_ASSIGN(
+        reply, send_with_redirects(endpoint, http_request, request.download, request.stop_token));
+    if (!is_refusal(reply.outcome.response.status) || reply.origin != endpoint.url.get_origin()) {
+      if (challenge) authorizations_.store_entry(cache_key, std::move(*authorization));
+      return std::move(reply);
+    }
+    // Repeating a wrong password could only lock the account.
+    if (authentication_count == kMaxAuthenticationCount ||
+        (challenge && challenge->scheme == "basic")) {
+      return std::move(reply);
+    }
+    challenge = select_challenge(reply.outcome.response.challenges);
+    // Some registries answer an expired token with 403 and no challenge.
+    if (!challenge && authorization) challenge = authorization->challenge;
+    if (!challenge) return std::move(reply);
+  }
+}
+
+Attempt<Authorization> EndpointClient::answer_challenge(const Endpoint& endpoint,
+                                                        const Challenge& challenge,
+                                                        const RepositoryRequest& request) {
+  const Credentials credentials = request.keychain.get_credentials(endpoint.credentials_host);
+  if (!credentials.registry_token.empty()) {
+    RACKPOOL_ASSIGN(header, to_attempt(format_bearer_header(credentials.registry_token)));
+    return Authorization{challenge, std::move(header)};
+  }
+  if (challenge.scheme == "basic") {
+    std::string header = format_basic_header(credentials);
+    if (!header.empty()) return Authorization{challenge, std::move(header)};
+    return make_failure(ErrorCode::access_denied,
+                        concatenate("access denied: ", endpoint.credentials_host,
+                                    " requires a username and a password, and none were given"));
+  }
+  const std::string path =
+      endpoint.url.target.substr(std::string_view("/v2/").size()) + request.repository.path;
+  RACKPOOL_ASSIGN(token_request, to_attempt(build_token_request(challenge, path, credentials)));
+  DocumentDownload download({"application/json", kMaxTokenResponseBytes});
+  token_request.headers = download.get_request_headers();
+  RACKPOOL_ASSIGN(reply,
+                  send_with_redirects(endpoint, token_request, download, request.stop_token));
+  if (auto result = check_reply(reply, download); !result) {
+    Error& error = result.error().error;
+    // OAuth 2 reports an invalid refresh token with status 400.
+    const long status = reply.outcome.response.status;
+    const bool is_denied = is_refusal(status) || (status == 400 && !token_request.form.empty());
+    error = {is_denied ? ErrorCode::access_denied : ErrorCode::io_error,
+             "cannot obtain a token: " + error.message};
+    return tl::unexpected(std::move(result.error()));
+  }
+  return to_attempt(parse_token_response(challenge, download.take_text()));
+}
+
+Attempt<EndpointClient::Reply> EndpointClient::send_with_redirects(
+    const Endpoint& endpoint, HttpRequest request, BodyReader& reader,
+    const std::stop_token& stop_token) {
+  const std::string first_origin = request.url.get_origin();
+  for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
+    RACKPOOL_TRY(to_attempt(check_url_permitted(options_, endpoint, request.url)));
+    RACKPOOL_ASSIGN(tls, to_attempt(load_tls_settings(options_, endpoint, request.url)));
+    Reply reply{transport_.perform_request(request, tls, reader, stop_token),
+                request.url.get_origin()};
+    const HttpResponse& response = reply.outcome.response;
+    if (!is_redirect(response.status) || reply.outcome.failure != TransportFailure::none) {
+      return reply;
+    }
+    auto url = Url::parse(response.redirect_url);
+    if (!url) {
+      return make_failure(ErrorCode::io_error,
+                          reply.origin + " redirects to a location that is not an HTTP URL");
+    }
+    // Never restored, so that another host cannot direct an authorised request at the registry.
+    if (url->get_origin() != first_origin) {
+      request.authorization.clear();
+      request.form.clear();
+    }
+    request.url = std::move(*url);
+  }
+  return make_failure(ErrorCode::io_error, concatenate(first_origin, " redirects more than ",
+                                                       kMaxRedirectCount, " times"));
+}
+
+Attempt<void> EndpointClient::check_reply(const Reply& reply, Download& download) {
+  if (download.is_complete()) return {};
+  if (reply.outcome.failure != TransportFailure::none) {
+    return tl::unexpected(classify_transport_failure(reply.outcome, reply.origin));
+  }
+  if (!reply.outcome.response.is_success()) {
+    return tl::unexpected(classify_status(reply.outcome.response, reply.origin));
+  }
+  return download.finish_attempt();
+}
+
+bool EndpointClient::has_used_tls(const Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  return tls_hosts_.contains(endpoint.credentials_host);
+}
+
+void EndpointClient::remember_scheme(const Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  if (endpoint.url.is_tls) {
+    tls_hosts_.insert(endpoint.credentials_host);
+  } else {
+    tls_hosts_.erase(endpoint.credentials_host);
+  }
+}
+
+}  // namespace rackpool::registry
