@@ -16,12 +16,20 @@ Device::Device(std::byte* memory, const Geometry& geometry)
       end_(geometry.get_end_offset()),
       geometry_(geometry) {}
 
+tl::unexpected<Error> make_port_conflict_error(NodeId node_id) {
+  return make_error(ErrorCode::conflict,
+                    concatenate("node id ", to_integer(node_id), " is already attached"));
+}
+
+Status Device::check_node_id(NodeId node_id) const {
+  if (to_integer(node_id) < geometry_.port_count) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("node id ", to_integer(node_id), " is out of range: the pool has ",
+                                geometry_.port_count, " ports"));
+}
+
 Result<Incarnation> Device::get_next_incarnation(NodeId node_id) const {
-  if (to_integer(node_id) >= geometry_.port_count) {
-    return make_error(ErrorCode::invalid_argument, concatenate("node id ", to_integer(node_id),
-                                                               " is out of range: the pool has ",
-                                                               geometry_.port_count, " ports"));
-  }
+  RACKPOOL_TRY(check_node_id(node_id));
   const std::uint64_t count = to_integer(load_port(node_id).incarnation) / kMaxNodeCount + 1;
   const std::uint64_t next = count * kMaxNodeCount + to_integer(node_id);
   if (next > kIncarnationMask) {
@@ -35,8 +43,7 @@ Result<Incarnation> Device::attach(NodeId node_id, std::uint64_t first_record_wo
   RACKPOOL_ASSIGN(incarnation, get_next_incarnation(node_id));
   const PortState state = load_port(node_id).state;
   if (state != PortState::unused && state != PortState::revoked) {
-    return make_error(ErrorCode::conflict,
-                      concatenate("node id ", to_integer(node_id), " is already attached"));
+    return make_port_conflict_error(node_id);
   }
   const PoolOffset record = geometry_.get_record_offset(node_id);
   for (std::uint64_t index = 0; index < kRecordBytes; index += kWordBytes) {

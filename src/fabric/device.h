@@ -27,6 +27,9 @@ inline void order_loads() {
   return offset <= limit && size <= limit - offset;
 }
 
+// Returns the error of an attach on a port that another incarnation holds.
+[[nodiscard]] tl::unexpected<Error> make_port_conflict_error(NodeId node_id);
+
 // A view whose only state is in the memory. Thread-safe; no call blocks or switches threads.
 //
 // `issuer` is the incarnation that issues an operation, or Incarnation::none for an inspection
@@ -48,6 +51,8 @@ class Device {
                PortWord{issuer, PortState::attached}.encode();
   }
 
+  // Fails with `invalid_argument` if the pool has no such port.
+  [[nodiscard]] Status check_node_id(NodeId node_id) const;
   // Returns the incarnation that the next `attach` on `node_id` creates. Fails if the pool has no
   // such port or its count is exhausted.
   [[nodiscard]] Result<Incarnation> get_next_incarnation(NodeId node_id) const;

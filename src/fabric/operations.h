@@ -25,6 +25,8 @@ struct WordOperation {
   std::uint64_t expected = 0;
   // Set by the call: the word's previous value, or kAllOnes if the port is detached.
   std::uint64_t result = 0;
+
+  [[nodiscard]] bool is_atomic() const { return kind >= Kind::fetch_add; }
 };
 
 // Whole lines: `offset` and the size of `bytes` are multiples of kLineBytes.
@@ -35,6 +37,27 @@ struct LineRead {
 struct LineWrite {
   PoolOffset offset;
   Bytes bytes;
+};
+
+// Returns the number of lines in `transfers`, which are LineReads or LineWrites.
+template <typename Transfer>
+[[nodiscard]] std::uint64_t count_lines(std::span<const Transfer> transfers) {
+  std::uint64_t total_bytes = 0;
+  for (const Transfer& transfer : transfers) total_bytes += transfer.bytes.size();
+  return total_bytes / kLineBytes;
+}
+
+struct PoolRange {
+  PoolOffset offset{};
+  std::uint64_t size = 0;
+};
+
+// One cached load of a batch. The range may be unaligned.
+struct CachedLoad {
+  PoolOffset offset;
+  MutableBytes output;
+  // Whether `invalidate` and `barrier` on the range precede the load.
+  bool invalidate_first = false;
 };
 
 }  // namespace rackpool

@@ -3,43 +3,46 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/runtime.h"
+#include "fabric/direct_cache.h"
+#include "fabric/line_copy.h"
 #include "fabric/link.h"
+#include "fabric/link_cache.h"
+#include "fabric/metered_link.h"
+#include "fabric/sanitizers.h"
 
 namespace rackpool {
 
-// One cached load of a batch. The range may be unaligned.
-struct CachedLoad {
-  PoolOffset offset;
-  MutableBytes output;
-  // Whether `invalidate` and `barrier` on the range precede the load.
-  bool invalidate_first = false;
-};
-
 // Thread-safe. A detached port is silent: cache hits succeed, misses and uncached operations
-// return all-ones, and flushes are dropped. Only `is_attached` tells.
+// return all-ones, and flushes are dropped. Only `is_attached` tells. An access outside the pool
+// is denied, which detaches the port.
 class Port {
  public:
+  // `cache_bytes` is a power of two, and at least 4 KiB if the pool exceeds 256 GiB.
   Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime, CacheMode cache_mode,
        std::size_t cache_bytes);
+  Port(const Port&) = delete;
+  Port& operator=(const Port&) = delete;
   ~Port();
 
-  [[nodiscard]] const Geometry& get_geometry() const;
-  [[nodiscard]] Incarnation get_incarnation() const;
+  [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
+  [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
+  [[nodiscard]] FabricCounters get_counters() const { return metered_link_.get_counters(); }
 
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
 
   // Cached access to segments. A batch of loads takes at most one round trip.
-  void load(PoolOffset offset, MutableBytes output);
+  void load(PoolOffset offset, MutableBytes output) { load_batch({{CachedLoad{offset, output}}}); }
   void load_batch(std::span<const CachedLoad> loads);
   // `offset` and the size of `bytes` are multiples of kLineBytes.
   void store(PoolOffset offset, Bytes bytes);
   // Both are complete only after the calling thread's next `barrier`.
-  void flush(PoolOffset offset, std::uint64_t size);
-  void invalidate(PoolOffset offset, std::uint64_t size);
+  void flush(PoolOffset offset, std::uint64_t size) { flush_range({offset, size}, false); }
+  void invalidate(PoolOffset offset, std::uint64_t size) { flush_range({offset, size}, true); }
   void barrier();
   // Announces an access to the range. It has no effect on what any operation returns.
   void prefetch(PoolOffset offset, std::uint64_t size);
@@ -54,17 +57,154 @@ class Port {
   void execute(std::span<WordOperation> operations);
   // Loads `words.size()` consecutive words, in no particular order.
   void load_words(PoolOffset offset, std::span<std::uint64_t> words);
-  // Loads the 8 words of each of the `lines` into `words`, in no particular order.
+  // Loads the 8 words of each of the `lines` into `words`, in no particular order. A caller that
+  // is compiled for wider vector registers than the baseline passes their size.
+  template <std::size_t kVectorBytes = 16>
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words);
 
   // One round trip, ordered after every earlier access of the calling thread. If it returns true,
   // none of those accesses was lost.
   [[nodiscard]] bool is_attached();
-  void revoke(std::span<const Incarnation> incarnations);
-  void detach();
+  void revoke(std::span<const Incarnation> incarnations) { link_->revoke(incarnations); }
+  void detach() { link_->detach(); }
 
-  // Issues `count` random stores through this port, inside and outside its fault box.
+  // Issues `count` random stores through this port, inside its fault box and, for the last quarter
+  // of them, outside it.
   void inject_wild_stores(std::uint64_t seed, std::uint32_t count);
+
+ private:
+  // Each thread remembers the ports that it has registered with, by serial number.
+  static constexpr std::size_t kRegistrationSlotCount = 16;
+  static inline constinit thread_local std::array<std::uint64_t, kRegistrationSlotCount>
+      registered_serials{};
+
+  // Whether the pool is mapped, the port is attached, and no fault or latency profile is active.
+  [[nodiscard]] bool is_direct() const {
+    return fault_word_->load(std::memory_order_relaxed) == 0 && is_mapping_attached();
+  }
+  // A direct access ends with this check, because revocation may replace the mapping at any time.
+  [[nodiscard]] bool is_mapping_attached() const {
+    order_loads();
+    return std::atomic_ref(*port_word_).load() == attached_word_;
+  }
+  [[nodiscard]] std::atomic_ref<std::uint64_t> get_mapped_word(PoolOffset offset) const {
+    return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(memory_ + to_integer(offset)));
+  }
+
+  std::uint64_t execute_one(WordOperation operation);
+  void load_batch_through_link(std::span<const CachedLoad> loads);
+  void load_word_lines_through_link(std::span<const PoolOffset> lines,
+                                    std::span<std::uint64_t> words);
+  [[nodiscard]] bool is_attached_through_link();
+  void flush_range(PoolRange range, bool should_invalidate);
+
+  // The hot path reads these. Without direct access, `fault_word_` points to a non-zero constant.
+  const std::atomic<std::uint64_t>* fault_word_;
+  std::uint64_t* port_word_ = nullptr;
+  std::uint64_t attached_word_ = 0;
+  std::byte* memory_ = nullptr;
+  const Device* device_ = nullptr;
+  PoolOffset end_offset_;
+  // Unique in the process if the link needs threads to register, and otherwise 0.
+  std::uint64_t serial_ = 0;
+  Incarnation incarnation_;
+  CacheStorage storage_;
+  std::optional<DirectCache> direct_cache_;
+
+  Geometry geometry_;
+  std::unique_ptr<Link> link_;
+  MeteredLink metered_link_;
+  LinkCache link_cache_;
+  // On a mapped pool, the permission check and the store are two steps. A wild store holds this
+  // across both, so that the node cannot give up the segment between them.
+  Mutex permission_mutex_;
 };
+
+inline void Port::register_thread() {
+#ifndef RACKPOOL_SIMULATION
+  std::uint64_t& registered = registered_serials[serial_ % kRegistrationSlotCount];
+  if (registered != serial_) [[unlikely]] {
+    link_->register_thread();
+    registered = serial_;
+  }
+#endif
+}
+
+inline void Port::load_batch(std::span<const CachedLoad> loads) {
+  if (direct_cache_ && is_direct() && direct_cache_->load_batch(loads)) [[likely]] {
+    return;
+  }
+  load_batch_through_link(loads);
+}
+
+inline void Port::barrier() {
+  RACKPOOL_SCHEDULE_POINT();
+  if (link_cache_.has_pending_flushes()) link_cache_.barrier();
+}
+
+[[gnu::always_inline]] inline void Port::prefetch(PoolOffset offset, std::uint64_t size) {
+  // Beyond this, the host's stream prefetcher takes over.
+  constexpr std::uint64_t kMaxPrefetchBytes = 1024;
+  if (memory_ == nullptr) return;
+  const std::uint64_t end = to_integer(offset) + std::min(size, kMaxPrefetchBytes);
+  for (std::uint64_t line = to_integer(offset) & ~(kLineBytes - 1); line < end;
+       line += kLineBytes) {
+    __builtin_prefetch(memory_ + line);
+  }
+}
+
+inline std::uint64_t Port::load_word(PoolOffset offset) {
+  if (is_direct() && device_->is_word(offset)) [[likely]] {
+    const std::uint64_t value = get_mapped_word(offset).load();
+    return is_mapping_attached() ? value : kAllOnes;
+  }
+  return execute_one({WordOperation::Kind::load, offset});
+}
+
+inline void Port::store_word(PoolOffset offset, std::uint64_t value) {
+  execute_one({WordOperation::Kind::store, offset, value});
+}
+
+inline std::uint64_t Port::compare_exchange(PoolOffset offset, std::uint64_t expected,
+                                            std::uint64_t desired) {
+  if (is_direct() && device_->is_control_word(offset)) [[likely]] {
+    get_mapped_word(offset).compare_exchange_strong(expected, desired);
+    return is_mapping_attached() ? expected : kAllOnes;
+  }
+  return execute_one({WordOperation::Kind::compare_exchange, offset, desired, expected});
+}
+
+inline std::uint64_t Port::fetch_add(PoolOffset offset, std::uint64_t addend) {
+  if (is_direct() && device_->is_control_word(offset)) [[likely]] {
+    const std::uint64_t previous = get_mapped_word(offset).fetch_add(addend);
+    return is_mapping_attached() ? previous : kAllOnes;
+  }
+  return execute_one({WordOperation::Kind::fetch_add, offset, addend});
+}
+
+template <std::size_t kVectorBytes>
+[[gnu::always_inline]] inline void Port::load_word_lines(std::span<const PoolOffset> lines,
+                                                         std::span<std::uint64_t> words) {
+  if (is_direct()) [[likely]] {
+    [[maybe_unused]] const IgnoredRaceScope ignored_races;
+    const std::byte* const memory = memory_;
+    const PoolOffset end_offset = end_offset_;
+    auto* output = reinterpret_cast<std::byte*>(words.data());
+    for (const PoolOffset line : lines) {
+      if (line >= end_offset || to_integer(line) % kLineBytes != 0) [[unlikely]] {
+        detach();
+        break;
+      }
+      copy_line<kVectorBytes>(memory + to_integer(line), output);
+      output += kLineBytes;
+    }
+    if (is_mapping_attached()) [[likely]] {
+      return;
+    }
+  }
+  load_word_lines_through_link(lines, words);
+}
+
+inline bool Port::is_attached() { return is_direct() || is_attached_through_link(); }
 
 }  // namespace rackpool

@@ -1,0 +1,167 @@
+// The lines and tags of a node's private, direct-mapped cache.
+//
+// Lines are managed in groups that each map one aligned 4 KiB frame of the pool at a time per line,
+// so that a small object takes one lock and a page takes one lock per 4 KiB. Invariants:
+//
+// 1. A group's fields and lines change only under its lock, and no lock is held across a Link call.
+// 2. A `dirty` or `writing` line keeps its tag. A `writing` line also keeps its bytes, because a
+//    link is reading them.
+// 3. Every store and invalidation increments `generation`. A fill that was issued under another
+//    generation is not installed, so it never lands after an invalidation or over a newer store.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <memory>
+#include <vector>
+
+#include "fabric/operations.h"
+
+namespace rackpool {
+
+// A spin lock whose word also lets readers validate an unlocked read. Odd means locked.
+class SequenceLock {
+ public:
+  void lock() {
+    while (sequence_.fetch_or(1, std::memory_order_acquire) & 1) [[unlikely]] {
+      wait_until_unlocked();
+    }
+  }
+  void unlock() {
+    sequence_.store(sequence_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+  }
+  [[nodiscard]] std::uint32_t get_sequence() const {
+    return sequence_.load(std::memory_order_acquire);
+  }
+
+ private:
+  void wait_until_unlocked() const;
+
+  std::atomic<std::uint32_t> sequence_{0};
+};
+
+struct alignas(kLineBytes) CacheGroup {
+  static constexpr std::size_t kMaxLineCount = 64;
+  static constexpr std::uint32_t kInvalidTag = 0;
+
+  SequenceLock lock;
+  std::uint32_t generation = 0;
+  // One bit per line.
+  std::uint64_t dirty = 0;
+  std::uint64_t writing = 0;
+  // The line's frame number plus 1.
+  std::array<std::uint32_t, kMaxLineCount> tags{};
+};
+
+// The part of a non-empty byte range that lies in one frame.
+struct CacheChunk {
+  CacheGroup* group;
+  // The group's first line.
+  std::byte* lines;
+  std::uint32_t tag;
+  // The byte range within the frame.
+  std::uint32_t begin;
+  std::uint32_t end;
+
+  [[nodiscard]] std::uint32_t get_size() const { return end - begin; }
+  [[nodiscard]] std::uint32_t get_first_line() const { return begin / kLineBytes; }
+  [[nodiscard]] std::uint32_t get_end_line() const { return (end + kLineBytes - 1) / kLineBytes; }
+  [[nodiscard]] std::uint64_t get_mask() const {
+    return kAllOnes >> (CacheGroup::kMaxLineCount - (get_end_line() - get_first_line()))
+                           << get_first_line();
+  }
+  // Returns the lines among `candidates` that hold this chunk's frame.
+  [[nodiscard]] std::uint64_t select_resident(std::uint64_t candidates) const {
+    std::uint64_t resident = 0;
+    for (candidates &= get_mask(); candidates != 0; candidates &= candidates - 1) {
+      const int line = std::countr_zero(candidates);
+      resident |= std::uint64_t{group->tags[line] == tag} << line;
+    }
+    return resident;
+  }
+  void set_tags(std::uint32_t value) const {
+    std::fill(group->tags.data() + get_first_line(), group->tags.data() + get_end_line(), value);
+  }
+  // Drops the resident lines that are neither dirty nor being written.
+  void invalidate_clean_lines() const {
+    ++group->generation;
+    const std::uint64_t pinned = group->dirty | group->writing;
+    for (std::uint32_t line = get_first_line(); line < get_end_line(); ++line) {
+      if (group->tags[line] == tag && (pinned >> line & 1) == 0) {
+        group->tags[line] = CacheGroup::kInvalidTag;
+      }
+    }
+  }
+};
+
+// Calls `visit(first_line, line_count)` for each run of set bits.
+template <typename Visitor>
+void for_each_run(std::uint64_t mask, Visitor visit) {
+  while (mask != 0) {
+    const int first = std::countr_zero(mask);
+    visit(first, std::countr_one(mask >> first));
+    mask &= mask + (std::uint64_t{1} << first);
+  }
+}
+
+class CacheStorage {
+ public:
+  // `capacity_bytes` is a power of two. Tags must cover offsets below `end_offset`.
+  CacheStorage(std::size_t capacity_bytes, PoolOffset end_offset);
+
+  [[nodiscard]] std::size_t get_capacity_bytes() const { return capacity_bytes_; }
+  [[nodiscard]] std::uint64_t get_frame_bytes() const { return std::uint64_t{1} << frame_shift_; }
+  [[nodiscard]] PoolOffset get_line_offset(std::uint32_t tag, std::uint64_t line) const {
+    return PoolOffset{((tag - std::uint64_t{1}) << frame_shift_) + line * kLineBytes};
+  }
+
+  // Returns the first chunk of a non-empty range.
+  [[nodiscard]] CacheChunk get_chunk(PoolOffset offset, std::uint64_t size) const {
+    const std::uint64_t begin = to_integer(offset) & (get_frame_bytes() - 1);
+    const std::uint64_t position = (to_integer(offset) - begin) & (capacity_bytes_ - 1);
+    return {&groups_[position >> frame_shift_], lines_.get() + position,
+            static_cast<std::uint32_t>((to_integer(offset) >> frame_shift_) + 1),
+            static_cast<std::uint32_t>(begin),
+            static_cast<std::uint32_t>(std::min(begin + size, get_frame_bytes()))};
+  }
+
+  // Calls `visit(chunk, position)`, where `position` counts from the start of the range.
+  template <typename Visitor>
+  void for_each_chunk(PoolOffset offset, std::uint64_t size, Visitor visit) const {
+    for (std::uint64_t position = 0; position < size;) {
+      const CacheChunk chunk = get_chunk(offset + position, size - position);
+      visit(chunk, position);
+      position += chunk.get_size();
+    }
+  }
+
+  // Calls `visit(LineWrite)` for each run of the lines `mask` that is contiguous in the pool.
+  template <typename Visitor>
+  void for_each_write(const CacheChunk& chunk, std::uint64_t mask, Visitor visit) const {
+    const auto& tags = chunk.group->tags;
+    for_each_run(mask, [&](int first, int count) {
+      for (int line = first, end = first; line < first + count; line = end) {
+        while (end < first + count && tags[end] == tags[line]) ++end;
+        visit(LineWrite{get_line_offset(tags[line], line),
+                        {chunk.lines + line * kLineBytes, (end - line) * kLineBytes}});
+      }
+    });
+  }
+
+  // Takes no lock, so no other thread may be running.
+  [[nodiscard]] std::vector<LineWrite> list_dirty_lines() const;
+
+ private:
+  struct FreeDeleter {
+    void operator()(std::byte* memory) const { std::free(memory); }
+  };
+
+  std::size_t capacity_bytes_;
+  int frame_shift_;
+  std::unique_ptr<CacheGroup[]> groups_;
+  std::unique_ptr<std::byte, FreeDeleter> lines_;
+};
+
+}  // namespace rackpool

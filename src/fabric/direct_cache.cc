@@ -1,0 +1,156 @@
+#include "fabric/direct_cache.h"
+
+#include <cstring>
+#include <mutex>
+
+#include "fabric/line_copy.h"
+#include "fabric/sanitizers.h"
+
+namespace rackpool {
+
+template <std::size_t kVectorBytes>
+struct DirectLoader {
+  // How far ahead of a long copy its source is prefetched. The lock between two frames would
+  // otherwise drain the host's miss queue every 4 KiB.
+  static constexpr std::size_t kPrefetchDistanceBytes = 2048;
+
+  // Copies a chunk whose lines are all resident, without writing to the group.
+  [[gnu::always_inline]] static bool try_load_resident(const CacheChunk& chunk, std::byte* output) {
+    [[maybe_unused]] const IgnoredRaceScope ignored_races;
+    const std::uint32_t sequence = chunk.group->lock.get_sequence();
+    if ((sequence & 1) != 0) return false;
+    for (std::uint32_t line = chunk.get_first_line(); line < chunk.get_end_line(); ++line) {
+      if (chunk.group->tags[line] != chunk.tag) return false;
+    }
+    std::memcpy(output, chunk.lines + chunk.begin, chunk.get_size());
+    order_loads();  // The copy, then the sequence.
+    return chunk.group->lock.get_sequence() == sequence;
+  }
+
+  // Fills the chunk's lines from `frame`, and copies its bytes to `output` in the same pass.
+  // `remaining_bytes` counts from the chunk's start to the end of the whole load.
+  [[gnu::always_inline]] static void fill_and_copy(const CacheChunk& chunk, const std::byte* frame,
+                                                   std::byte* output, std::size_t remaining_bytes) {
+    [[maybe_unused]] const IgnoredRaceScope ignored_races;
+    std::byte* const lines = chunk.lines;
+    std::size_t position = chunk.begin;
+    const std::size_t end = chunk.end;
+    const auto copy_partial_line = [&]() __attribute__((always_inline)) {
+      const std::size_t line = position & ~(kLineBytes - 1);
+      const std::size_t size = std::min(end, line + kLineBytes) - position;
+      copy_line<kVectorBytes>(frame + line, lines + line);
+      std::memcpy(output, lines + position, size);
+      position += size;
+      output += size;
+    };
+    if (position % kLineBytes != 0) copy_partial_line();
+    const bool should_prefetch = remaining_bytes >= chunk.get_size() + kPrefetchDistanceBytes;
+    for (; position + kLineBytes <= end; position += kLineBytes, output += kLineBytes) {
+      if (should_prefetch) __builtin_prefetch(frame + position + kPrefetchDistanceBytes);
+      copy_line<kVectorBytes>(frame + position, lines + position, output);
+    }
+    if (position < end) copy_partial_line();
+  }
+
+  // A chunk with any missing line is filled whole, which is an eviction of its other lines.
+  [[gnu::always_inline]] static bool load_missing(const DirectCache& cache, const CacheChunk& chunk,
+                                                  const CachedLoad& load, std::size_t position) {
+    CacheGroup& group = *chunk.group;
+    const std::scoped_lock lock(group.lock);
+    if ((group.dirty | group.writing) != 0 && !cache.write_back(chunk, chunk.get_mask())) {
+      return false;
+    }
+    ++group.generation;
+    fill_and_copy(chunk, cache.memory_ + to_integer(load.offset) + position - chunk.begin,
+                  load.output.data() + position, load.output.size() - position);
+    order_loads();  // The fill, then the port word.
+    const bool is_attached = cache.device_.is_attached(cache.incarnation_);
+    chunk.set_tags(is_attached ? chunk.tag : CacheGroup::kInvalidTag);
+    return is_attached;
+  }
+
+  [[gnu::always_inline]] static bool load_batch(const DirectCache& cache,
+                                                std::span<const CachedLoad> loads) {
+    for (const CachedLoad& load : loads) {
+      if (!is_range_below(load.offset, load.output.size(), cache.end_offset_)) return false;
+      for (std::size_t position = 0; position < load.output.size();) {
+        const CacheChunk chunk =
+            cache.storage_.get_chunk(load.offset + position, load.output.size() - position);
+        if ((load.invalidate_first || !try_load_resident(chunk, load.output.data() + position)) &&
+            !load_missing(cache, chunk, load, position)) {
+          return false;
+        }
+        position += chunk.get_size();
+      }
+    }
+    return true;
+  }
+};
+
+namespace {
+
+RACKPOOL_TARGET_AVX512 bool load_with_avx512(const DirectCache& cache,
+                                             std::span<const CachedLoad> loads) {
+  return DirectLoader<64>::load_batch(cache, loads);
+}
+
+RACKPOOL_TARGET_AVX2 bool load_with_avx2(const DirectCache& cache,
+                                         std::span<const CachedLoad> loads) {
+  return DirectLoader<32>::load_batch(cache, loads);
+}
+
+bool load_with_baseline(const DirectCache& cache, std::span<const CachedLoad> loads) {
+  return DirectLoader<16>::load_batch(cache, loads);
+}
+
+}  // namespace
+
+DirectCache::DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation)
+    : storage_(storage),
+      device_(device),
+      memory_(device.get_address(PoolOffset{0})),
+      end_offset_(device.get_geometry().get_end_offset()),
+      incarnation_(incarnation),
+      load_batch_(get_vector_bytes() == 64   ? load_with_avx512
+                  : get_vector_bytes() == 32 ? load_with_avx2
+                                             : load_with_baseline) {}
+
+bool DirectCache::write_back(const CacheChunk& chunk, std::uint64_t mask) const {
+  if ((chunk.group->writing & mask) != 0) return false;
+  storage_.for_each_write(chunk, chunk.group->dirty & mask, [&](const LineWrite& write) {
+    device_.write_lines(incarnation_, write);
+  });
+  chunk.group->dirty &= ~mask;
+  return true;
+}
+
+bool DirectCache::store(PoolOffset offset, Bytes bytes) const {
+  bool is_complete = true;
+  storage_.for_each_chunk(offset, bytes.size(), [&](const CacheChunk& chunk, std::size_t position) {
+    CacheGroup& group = *chunk.group;
+    const std::scoped_lock lock(group.lock);
+    const std::uint64_t mask = chunk.get_mask();
+    if (((group.dirty | group.writing) & mask) != 0 &&
+        !write_back(chunk, mask & ~chunk.select_resident(group.dirty & ~group.writing))) {
+      is_complete = false;
+      return;
+    }
+    ++group.generation;
+    group.dirty |= mask;
+    chunk.set_tags(chunk.tag);
+    std::memcpy(chunk.lines + chunk.begin, bytes.data() + position, chunk.get_size());
+  });
+  return is_complete;
+}
+
+bool DirectCache::flush(PoolOffset offset, std::uint64_t size, bool should_invalidate) const {
+  bool is_complete = true;
+  storage_.for_each_chunk(offset, size, [&](const CacheChunk& chunk, std::size_t) {
+    const std::scoped_lock lock(chunk.group->lock);
+    if (!write_back(chunk, chunk.get_mask())) is_complete = false;
+    if (should_invalidate) chunk.invalidate_clean_lines();
+  });
+  return is_complete;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,76 @@
+// The cache's general path: fills and write-backs are Link calls, which may block or switch fibers.
+// It serves TCP, the simulator, injected faults and adversarial mode.
+#pragma once
+
+#include <pthread.h>
+
+#include <span>
+#include <vector>
+
+#include "base/runtime.h"
+#include "fabric/cache_adversary.h"
+#include "fabric/cache_storage.h"
+#include "fabric/metered_link.h"
+
+namespace rackpool {
+
+// Thread-safe. Every range lies inside the pool.
+class LinkCache {
+ public:
+  LinkCache(CacheStorage& storage, MeteredLink& link, Runtime& runtime, const Geometry& geometry,
+            CacheMode mode);
+
+  void load_batch(std::span<const CachedLoad> loads);
+  void store(PoolOffset offset, Bytes bytes);
+  // Completes at the calling thread's next `barrier`, or earlier.
+  void flush(PoolRange range, bool should_invalidate);
+  void barrier();
+  [[nodiscard]] bool has_pending_flushes() const {
+    return pending_count_.load(std::memory_order_acquire) != 0;
+  }
+
+ private:
+  struct Flush {
+    PoolRange range;
+    bool should_invalidate = false;
+    // The simulator's threads share one id, so there a barrier completes every thread's flushes.
+    pthread_t thread{};
+    std::uint64_t serial = 0;
+  };
+  // Lines of one chunk that were missing when the group had `generation`.
+  struct Fill {
+    CacheChunk chunk;
+    std::uint64_t mask;
+    std::uint32_t generation;
+    // Where the chunk's first byte goes, or null for a speculative fill.
+    std::byte* output;
+  };
+
+  void plan_load(const CachedLoad& load, std::vector<Fill>& fills);
+  void plan_speculative_fill(PoolRange range, std::vector<Fill>& fills);
+  void execute_fills(std::span<const Fill> fills);
+  // Copies the lines at `source` to the output and the cache. Returns their size.
+  std::size_t complete_fill(const Fill& fill, const std::byte* source);
+
+  // Returns when no line that `select(chunk, dirty_or_writing)` picks in `flushes` is dirty or
+  // being written. Without other writers of those lines, that takes one round trip.
+  template <typename Selector>
+  void write_back(std::span<const Flush> flushes, Selector select);
+  void write_back_resident(std::span<const Flush> flushes);
+  void complete_flushes(std::span<const Flush> flushes);
+  [[nodiscard]] bool try_store(const CacheChunk& chunk, const std::byte* source);
+
+  CacheStorage& storage_;
+  MeteredLink& link_;
+  CacheAdversary adversary_;
+  EventCount write_completions_;
+
+  // Never held across a Link call.
+  Mutex pending_mutex_;
+  // A flush stays listed until it is complete, so that a concurrent barrier cannot overtake it.
+  std::vector<Flush> pending_flushes_;
+  std::uint64_t next_flush_serial_ = 0;
+  std::atomic<std::size_t> pending_count_{0};
+};
+
+}  // namespace rackpool

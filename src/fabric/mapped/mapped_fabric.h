@@ -1,0 +1,13 @@
+// The mapped-file back end: node processes of one machine map the pool file.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "fabric/link.h"
+
+namespace rackpool {
+
+[[nodiscard]] Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path);
+
+}  // namespace rackpool

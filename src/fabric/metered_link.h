@@ -1,0 +1,58 @@
+// Counts the operations that a port sends through its link.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "fabric/link.h"
+
+namespace rackpool {
+
+// Totals of one port. Direct accesses to the mapped file are not counted; the latency profile turns
+// them off, so a round-trip latency of 1 ns counts everything.
+struct FabricCounters {
+  std::uint64_t round_trip_count = 0;
+  std::uint64_t read_line_count = 0;
+  std::uint64_t flushed_line_count = 0;
+  std::uint64_t atomic_count = 0;
+  // Over all nodes since the pool was created. Needs the latency profile.
+  std::uint64_t busiest_line_atomic_count = 0;
+};
+
+// Thread-safe.
+class MeteredLink {
+ public:
+  explicit MeteredLink(Link& link) : link_(link) {}
+
+  void execute(std::span<WordOperation> operations) {
+    count_round_trip(atomic_count_, std::ranges::count_if(operations, &WordOperation::is_atomic));
+    link_.execute(operations);
+  }
+  void read_lines(std::span<const LineRead> reads) {
+    count_round_trip(read_line_count_, count_lines(reads));
+    link_.read_lines(reads);
+  }
+  void write_lines(std::span<const LineWrite> writes) {
+    count_round_trip(flushed_line_count_, count_lines(writes));
+    link_.write_lines(writes);
+  }
+
+  [[nodiscard]] FabricCounters get_counters() const {
+    return {round_trip_count_.load(), read_line_count_.load(), flushed_line_count_.load(),
+            atomic_count_.load(), link_.count_busiest_line_atomics()};
+  }
+
+ private:
+  void count_round_trip(std::atomic<std::uint64_t>& counter, std::uint64_t amount) {
+    round_trip_count_.fetch_add(1, std::memory_order_relaxed);
+    if (amount != 0) counter.fetch_add(amount, std::memory_order_relaxed);
+  }
+
+  Link& link_;
+  alignas(kLineBytes) std::atomic<std::uint64_t> round_trip_count_{0};
+  std::atomic<std::uint64_t> read_line_count_{0};
+  std::atomic<std::uint64_t> flushed_line_count_{0};
+  std::atomic<std::uint64_t> atomic_count_{0};
+};
+
+}  // namespace rackpool

@@ -1,0 +1,85 @@
+// Port::inject_wild_stores: what a node with corrupted pointers does to the pool.
+#include <mutex>
+#include <random>
+
+#include "fabric/port.h"
+
+namespace rackpool {
+namespace {
+
+// The generator's output is specified, unlike that of the standard distributions, so a seed gives
+// the same stores with every standard library.
+using Generator = std::mt19937_64;
+
+// Returns a word that is random, or a value that is more likely to pass for a valid one.
+std::uint64_t generate_word(Generator& generator) {
+  switch (generator() % 4) {
+    case 0:
+      return generator() % 2 == 0 ? 0 : kAllOnes;
+    case 1: {
+      const std::uint64_t shift = generator() % 64;
+      return generator() >> shift;
+    }
+    default:
+      return generator();
+  }
+}
+
+// Blocks are carved from the start of a segment, so low offsets are chosen more often.
+PoolOffset choose_line(Generator& generator, const Geometry& geometry, SegmentId segment) {
+  const std::uint64_t line_count = geometry.get_segment_bytes() / kLineBytes;
+  const std::uint64_t shift = generator() % 2 == 0 ? 0 : generator() % geometry.segment_shift;
+  return geometry.get_segment_offset(segment) + (generator() % line_count >> shift) * kLineBytes;
+}
+
+std::vector<SegmentId> list_writable_segments(Port& port) {
+  std::vector<std::uint64_t> words(port.get_geometry().segment_count);
+  port.load_words(port.get_geometry().get_permission_offset(SegmentId{0}), words);
+  std::vector<SegmentId> segments;
+  for (std::uint32_t index = 0; index < words.size(); ++index) {
+    const auto permission = Permission::decode(words[index]);
+    if (permission.owner == port.get_incarnation() && permission.is_writable) {
+      segments.push_back(SegmentId{index});
+    }
+  }
+  return segments;
+}
+
+}  // namespace
+
+void Port::inject_wild_stores(std::uint64_t seed, std::uint32_t count) {
+  Generator generator(seed);
+  const auto store_line = [&](SegmentId segment) {
+    std::array<std::uint64_t, kLineBytes / kWordBytes> words{};
+    for (std::uint64_t& word : words) word = generate_word(generator);
+    const LineWrite write{choose_line(generator, geometry_, segment),
+                          std::as_bytes(std::span(words))};
+    std::unique_lock lock(permission_mutex_, std::defer_lock);
+    if (device_ != nullptr) lock.lock();
+    metered_link_.write_lines({&write, 1});
+  };
+  const auto store_word_in = [&](PoolOffset begin, std::uint64_t size) {
+    const PoolOffset offset = begin + generator() % (size / kWordBytes) * kWordBytes;
+    store_word(offset, generate_word(generator));
+  };
+
+  const std::vector<SegmentId> writable = list_writable_segments(*this);
+  const std::uint32_t outside_count = count / 4;
+  for (std::uint32_t index = outside_count; index < count; ++index) {
+    if (writable.empty() || generator() % 4 == 0) {
+      store_word_in(geometry_.get_record_offset(get_node_id(incarnation_)), kRecordBytes);
+    } else {
+      store_line(writable[generator() % writable.size()]);
+    }
+  }
+  for (std::uint32_t index = 0; index < outside_count; ++index) {
+    if (generator() % 2 == 0) {
+      store_line(SegmentId{static_cast<std::uint32_t>(generator() % geometry_.segment_count)});
+    } else {
+      store_word_in(PoolOffset{0},
+                    to_integer(geometry_.get_control_offset()) + geometry_.control_bytes);
+    }
+  }
+}
+
+}  // namespace rackpool
