@@ -1,0 +1,19 @@
+# rackpool_container runs and removes containers, and links no FUSE. rackpool_mount is the server.
+
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET GLOBAL fuse3)
+
+add_library(rackpool_container STATIC container.cc container_user.cc keeper.cc process.cc
+                                      runtime_spec.cc)
+target_link_libraries(rackpool_container PUBLIC rackpool_core PRIVATE nlohmann_json::nlohmann_json)
+
+add_executable(rackpool-mount-keeper keeper_main.cc)
+target_link_libraries(rackpool-mount-keeper PRIVATE rackpool_container)
+
+add_library(rackpool_mount STATIC fuse_channel.cc fuse_mount.cc fuse_operations.cc mount_server.cc
+                                  request_journal.cc tenant_executor.cc tree_record.cc)
+target_compile_definitions(rackpool_mount PRIVATE FUSE_USE_VERSION=312)
+target_link_libraries(rackpool_mount PUBLIC rackpool_container $<TARGET_NAME_IF_EXISTS:rackpool_image>
+                      PRIVATE PkgConfig::fuse3 spdlog::spdlog)
+add_dependencies(rackpool_mount rackpool-mount-keeper)

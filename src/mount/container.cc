@@ -1,0 +1,232 @@
+#include "mount/container.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "base/errors.h"
+#include "base/file_descriptor.h"
+#include "mount/mount_layout.h"
+#include "mount/process.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kForwardedSignals = {SIGHUP,  SIGINT,  SIGQUIT, SIGTERM,
+                                          SIGUSR1, SIGUSR2, SIGWINCH};
+constexpr auto kRemovalTimeout = std::chrono::seconds(20);
+constexpr auto kRetryInterval = std::chrono::milliseconds(10);
+
+// A bundle is `containers_directory`/<container id>. It holds runc's state directory too.
+class Bundle {
+ public:
+  explicit Bundle(fs::path path)
+      : path_(std::move(path)),
+        directory_(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+
+  [[nodiscard]] const fs::path& get_path() const { return path_; }
+  [[nodiscard]] std::string get_id() const { return path_.filename(); }
+  [[nodiscard]] bool exists() const { return ::access(path_.c_str(), F_OK) == 0; }
+  [[nodiscard]] bool is_open() const { return static_cast<bool>(directory_); }
+  [[nodiscard]] bool try_lock() const { return ::flock(directory_.get(), LOCK_EX | LOCK_NB) == 0; }
+
+  [[nodiscard]] std::vector<std::string> get_runc_command(
+      std::vector<std::string> arguments) const {
+    arguments.insert(arguments.begin(), {"runc", "--root", path_ / "runc"});
+    arguments.push_back(get_id());
+    return arguments;
+  }
+
+  // Kills the container, if runc has state for it, and removes its cgroups.
+  [[nodiscard]] Status delete_container() const {
+    if (::access((path_ / "runc" / get_id()).c_str(), F_OK) != 0) return {};
+    return run_process(get_runc_command({"delete", "--force"}));
+  }
+
+  // The caller holds the lock.
+  [[nodiscard]] Status remove() const {
+    RACKPOOL_TRY(delete_container());
+    ::umount2((path_ / kBundleRootName).c_str(), MNT_DETACH);
+    // std::filesystem::remove_all fails on a tree that is deeper than the descriptor limit.
+    return run_process({"rm", "-rf", "--one-file-system", path_});
+  }
+
+ private:
+  fs::path path_;
+  FileDescriptor directory_;
+};
+
+std::vector<fs::path> list_bundles(const fs::path& containers_directory) {
+  std::error_code error;
+  std::vector<fs::path> paths;
+  for (fs::directory_iterator entry(containers_directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+// Returns a new, locked bundle.
+Result<Bundle> create_bundle(const fs::path& containers_directory) {
+  if (::mkdir(containers_directory.c_str(), 0700) != 0 && errno != EEXIST) {
+    return make_system_error(concatenate("create ", containers_directory));
+  }
+  for (std::random_device random;;) {
+    const auto path = containers_directory / concatenate("rackpool-", std::hex, random(), random());
+    if (::mkdir(path.c_str(), 0700) != 0) return make_system_error(concatenate("create ", path));
+    // Until it is locked, another process may take the bundle for abandoned and remove it.
+    Bundle bundle(path);
+    if (!bundle.is_open() && errno != ENOENT) return make_system_error(concatenate("open ", path));
+    if (bundle.try_lock() && bundle.exists()) return bundle;
+  }
+}
+
+Status enter_mount_namespace() {
+  if (::unshare(CLONE_NEWNS) != 0 ||
+      ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
+    return make_system_error("create a mount namespace (running a container needs root)");
+  }
+  return {};
+}
+
+Status mount_overlay(const fs::path& bundle_path, const fs::path& image_directory) {
+  // The options name only relative paths, so that no character of a path needs escaping.
+  struct stat image_root{};
+  if (::chdir(bundle_path.c_str()) != 0 || ::symlink(image_directory.c_str(), "lower") != 0 ||
+      ::stat("lower", &image_root) != 0 || ::mkdir("upper", 0755) != 0 ||
+      ::chmod("upper", 0755) != 0 || ::chown("upper", image_root.st_uid, image_root.st_gid) != 0 ||
+      ::mkdir("work", 0700) != 0 || ::mkdir(kBundleRootName, 0700) != 0) {
+    return make_system_error(concatenate("prepare ", bundle_path, " for ", image_directory));
+  }
+  // Without `volatile`, the unmount would sync the whole file system under a layer that is deleted.
+  // Without `xino`, a file of the image would have another st_dev than its directory.
+  if (::mount("overlay", kBundleRootName, "overlay", 0,
+              "lowerdir=lower,upperdir=upper,workdir=work,index=off,xino=on,volatile") != 0) {
+    return make_system_error(concatenate("mount overlayfs in ", bundle_path));
+  }
+  return {};
+}
+
+Status write_runtime_spec(const Bundle& bundle, const ContainerOptions& options) {
+  RACKPOOL_ASSIGN(spec, build_runtime_spec(options, bundle.get_id()));
+  const fs::path path = bundle.get_path() / "config.json";
+  if (!(std::ofstream(path) << spec << std::flush)) {
+    return make_system_error(concatenate("write ", path));
+  }
+  return {};
+}
+
+// Returns the set of blocked signals.
+sigset_t block_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGCHLD);
+  for (const int number : kForwardedSignals) ::sigaddset(&signals, number);
+  ::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard runc's exit code.
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+int wait_for_runc(pid_t pid, const sigset_t& signals) {
+  int status = 0;
+  while (::waitpid(pid, &status, WNOHANG) == 0) {
+    siginfo_t signal{};
+    const int number = ::sigwaitinfo(&signals, &signal);
+    // The terminal's signals (SI_KERNEL) reach runc directly, in the same process group.
+    if (number > 0 && number != SIGCHLD && signal.si_code != SI_KERNEL) ::kill(pid, number);
+  }
+  return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+void remove_abandoned_bundles(const fs::path& containers_directory) {
+  for (const fs::path& path : list_bundles(containers_directory)) {
+    // A failure is not this container's: `remove_containers` reports it.
+    if (const Bundle bundle(path); bundle.try_lock()) std::ignore = bundle.remove();
+  }
+}
+
+// A child process that removes the container if this process is killed. It shares the bundle's
+// lock.
+class Watchdog {
+ public:
+  Watchdog(const Bundle& bundle, pid_t runc_pid) {
+    const FileDescriptor owner = open_process(::getpid());
+    const FileDescriptor runc = open_process(runc_pid);
+    pid_ = ::fork();
+    if (pid_ != 0) return;
+    ::setsid();
+    ::close_range(STDIN_FILENO, STDERR_FILENO, 0);
+    while (!wait_until_readable(owner, std::chrono::hours(1))) {
+    }
+    // runc may not have created the container yet.
+    while (!wait_until_readable(runc, kRetryInterval)) std::ignore = bundle.delete_container();
+    ::_exit(bundle.remove() ? 0 : 1);
+  }
+  Watchdog(const Watchdog&) = delete;
+  ~Watchdog() {
+    if (pid_ > 0 && ::kill(pid_, SIGKILL) == 0) ::waitpid(pid_, nullptr, 0);
+  }
+
+ private:
+  pid_t pid_;
+};
+
+// Returns the lock that keeps the tree attached, if `image_directory` is a tree of a mount.
+FileDescriptor lock_tree(const fs::path& image_directory) {
+  FileDescriptor record(::open(get_record_path(image_directory).c_str(), O_RDONLY | O_CLOEXEC));
+  ::flock(record.get(), LOCK_SH);
+  return record;
+}
+
+Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
+  RACKPOOL_TRY(write_runtime_spec(bundle, options));
+  RACKPOOL_TRY(mount_overlay(bundle.get_path(), options.image_directory));
+  const sigset_t signals = block_signals();
+  RACKPOOL_ASSIGN(pid, spawn_process(bundle.get_runc_command({"run"}), {}));
+  const Watchdog watchdog(bundle, pid);
+  remove_abandoned_bundles(bundle.get_path().parent_path());
+  return wait_for_runc(pid, signals);
+}
+
+}  // namespace
+
+Result<int> run_container(const fs::path& containers_directory, const ContainerOptions& options) {
+  const FileDescriptor tree_lock = lock_tree(options.image_directory);
+  RACKPOOL_TRY(enter_mount_namespace());
+  RACKPOOL_ASSIGN(bundle, create_bundle(containers_directory));
+  auto exit_code = run_bundle(bundle, options);
+  // The exit code matters more than a bundle, which the next container removes.
+  std::ignore = bundle.remove();
+  return exit_code;
+}
+
+Status remove_containers(const fs::path& containers_directory) {
+  const auto deadline = std::chrono::steady_clock::now() + kRemovalTimeout;
+  for (const fs::path& path : list_bundles(containers_directory)) {
+    const Bundle bundle(path);
+    // A live owner removes the bundle itself. It may not have started the container yet.
+    while (bundle.exists() && !bundle.try_lock()) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        return make_error(ErrorCode::timeout,
+                          concatenate("the process that runs ", path, " did not end within ",
+                                      kRemovalTimeout.count(), " s of its container's SIGKILL"));
+      }
+      std::ignore = bundle.delete_container();
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+    RACKPOOL_TRY(bundle.remove());
+  }
+  return {};
+}
+
+}  // namespace rackpool::mount

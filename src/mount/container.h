@@ -1,0 +1,25 @@
+// Running a container with runc, over an image's read-only root and a temporary writable layer.
+//
+// Each container has a bundle in `containers_directory`, locked by the process that runs it. The
+// overlay mount exists only in that process's mount namespace, so a crash leaves no mount behind.
+#pragma once
+
+#include <filesystem>
+
+#include "mount/runtime_spec.h"
+#include "rackpool/result.h"
+
+namespace rackpool::mount {
+
+// Runs a container on this process's standard streams, forwards signals to it and returns its exit
+// code, which is 128 + N after signal N. The container is removed even if this process is killed.
+// Needs root and a single-threaded process, which it moves to a new mount namespace and whose
+// signals it blocks.
+[[nodiscard]] Result<int> run_container(const std::filesystem::path& containers_directory,
+                                        const ContainerOptions& options);
+
+// Kills every container in `containers_directory`, and removes its processes, cgroups and files.
+// Call `remove_mount` first: a process that waits for a FUSE reply cannot be killed.
+[[nodiscard]] Status remove_containers(const std::filesystem::path& containers_directory);
+
+}  // namespace rackpool::mount

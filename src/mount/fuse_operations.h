@@ -1,0 +1,24 @@
+// The handlers of FUSE requests. They keep no state about open files or looked-up inodes, so any
+// server can answer any request.
+#pragma once
+
+#include <atomic>
+
+#include "mount/fuse_channel.h"
+#include "mount/tree_table.h"
+
+namespace rackpool::mount {
+
+// The user data of the handlers.
+struct FileSystem {
+  TreeTable trees;
+  FuseChannel* channel = nullptr;
+
+  std::atomic<std::uint64_t> read_bytes = 0;
+  std::atomic<std::uint64_t> deferred_read_count = 0;
+  std::atomic<std::uint64_t> failed_read_count = 0;
+};
+
+[[nodiscard]] const fuse_lowlevel_ops& get_fuse_operations();
+
+}  // namespace rackpool::mount

@@ -1,0 +1,52 @@
+// The keeper is a process that holds a mount's descriptors, so that the kernel does not abort the
+// mount when its server dies. It gives them to whoever connects to its socket, and it exits when
+// the mount is gone.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "rackpool/result.h"
+
+namespace rackpool::mount {
+
+struct MountDescriptors {
+  // /dev/fuse.
+  FileDescriptor device;
+  // The memory file of the request journal.
+  FileDescriptor journal;
+
+  [[nodiscard]] bool is_aborted() const;
+};
+
+struct Keeper {
+  pid_t pid = 0;
+  // Readable once the keeper has ended.
+  FileDescriptor process;
+};
+
+struct KeptMount {
+  Keeper keeper;
+  MountDescriptors descriptors;
+};
+
+// In all of these, `directory` is MountOptions::directory.
+
+// The caller reaps the keeper if that ends first.
+[[nodiscard]] Result<Keeper> start_keeper(const std::filesystem::path& program,
+                                          const std::filesystem::path& directory,
+                                          const MountDescriptors& descriptors);
+
+// Returns nullopt if no keeper is running.
+[[nodiscard]] Result<std::optional<KeptMount>> connect_to_keeper(
+    const std::filesystem::path& directory);
+
+// The keeper program's main loop, on the descriptors that it inherited from `start_keeper`.
+void run_keeper();
+
+// Ends the keeper and unmounts, if there is either. No server may be running. Every request to the
+// mount fails from then on.
+[[nodiscard]] Status remove_mount(const std::filesystem::path& directory);
+
+}  // namespace rackpool::mount

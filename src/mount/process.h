@@ -1,0 +1,37 @@
+// Starting and awaiting other programs.
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool::mount {
+
+inline constexpr int kFirstInheritedDescriptor = 3;
+
+struct SpawnOptions {
+  // Whether the child has a session of its own, and /dev/null as its standard streams.
+  bool is_detached = false;
+  // The child has these from kFirstInheritedDescriptor on, and no others but its standard streams.
+  std::vector<int> descriptors;
+};
+
+// Searches $PATH for `arguments[0]`. The child starts with no signal blocked or ignored.
+[[nodiscard]] Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
+                                          const SpawnOptions& options);
+
+// Runs a detached child to its end, and fails unless its exit code is 0.
+[[nodiscard]] Status run_process(const std::vector<std::string>& arguments);
+
+// Returns a descriptor that becomes readable when the process has ended.
+[[nodiscard]] FileDescriptor open_process(pid_t pid);
+
+// Returns whether `descriptor` became readable within `timeout`.
+[[nodiscard]] bool wait_until_readable(const FileDescriptor& descriptor, Duration timeout);
+
+}  // namespace rackpool::mount

@@ -1,0 +1,33 @@
+// The OCI runtime specification (config.json) of a container, with containerd's defaults.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "rackpool/result.h"
+
+namespace rackpool::mount {
+
+// The bundle's subdirectory that the specification names as the container's root.
+inline constexpr const char* kBundleRootName = "rootfs";
+
+struct ContainerOptions {
+  // The image's read-only root.
+  std::filesystem::path image_directory;
+  std::vector<std::string> arguments;
+  // NAME=VALUE. A later entry replaces an earlier one of the same name.
+  std::vector<std::string> environment;
+  // Empty: "/".
+  std::string working_directory;
+  // USER[:GROUP], as names of the image or as ids. Empty: root.
+  std::string user;
+  bool has_terminal = false;
+  // False: the container has a network namespace of its own, with a loopback interface only.
+  bool has_host_network = false;
+};
+
+[[nodiscard]] Result<std::string> build_runtime_spec(const ContainerOptions& options,
+                                                     const std::string& container_id);
+
+}  // namespace rackpool::mount

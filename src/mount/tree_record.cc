@@ -1,0 +1,77 @@
+#include "mount/tree_record.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "base/errors.h"
+#include "base/file_descriptor.h"
+
+namespace rackpool::mount {
+namespace {
+
+// Holds "<table format version> <chain id> <tenant's byte count> <tenant>".
+constexpr const char* kKeyName = "key";
+
+}  // namespace
+
+Status TreeRecord::write_key(const TreeKey& key) const {
+  if (::mkdir(path_.c_str(), 0700) != 0 ||
+      !(std::ofstream(path_ / kKeyName)
+        << image::kTableFormatVersion << ' ' << key.chain_id.to_string() << ' ' << key.tenant.size()
+        << ' ' << key.tenant << std::flush)) {
+    return make_system_error(concatenate("write ", path_ / kKeyName));
+  }
+  return {};
+}
+
+Result<TreeKey> TreeRecord::read_key() const {
+  std::ifstream file(path_ / kKeyName);
+  std::uint32_t format_version = 0;
+  std::string chain_id_text;
+  std::size_t tenant_bytes = 0;
+  (file >> format_version >> chain_id_text >> tenant_bytes).ignore();
+  std::string tenant(std::istreambuf_iterator<char>(file), {});
+  if (!file || format_version != image::kTableFormatVersion || tenant.size() != tenant_bytes) {
+    return make_error(
+        ErrorCode::corrupt,
+        concatenate(path_ / kKeyName, " is incomplete or has another format version"));
+  }
+  RACKPOOL_ASSIGN(chain_id, image::Digest::parse(chain_id_text));
+  return TreeKey{std::move(tenant), chain_id};
+}
+
+Status TreeRecord::add_holder(Holder holder) const {
+  if (std::ofstream(get_holder_path(holder), std::ios::app)) return {};
+  return make_system_error(concatenate("create ", get_holder_path(holder)));
+}
+
+Status TreeRecord::remove_holder(Holder holder) const {
+  if (::unlink(get_holder_path(holder).c_str()) == 0 || errno == ENOENT) return {};
+  return make_system_error(concatenate("remove ", get_holder_path(holder)));
+}
+
+bool TreeRecord::has_holder() const {
+  return ::access(get_holder_path(Holder::command).c_str(), F_OK) == 0 ||
+         ::access(get_holder_path(Holder::snapshotter).c_str(), F_OK) == 0;
+}
+
+bool TreeRecord::has_container() const {
+  const FileDescriptor directory(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) return errno != ENOENT;
+  return ::flock(directory.get(), LOCK_EX | LOCK_NB) != 0;
+}
+
+void TreeRecord::remove() const {
+  std::error_code error;
+  std::filesystem::remove_all(path_, error);
+}
+
+std::filesystem::path TreeRecord::get_holder_path(Holder holder) const {
+  RACKPOOL_ASSERT(holder != Holder::container);
+  return path_ / (holder == Holder::command ? "command" : "snapshotter");
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,40 @@
+// The record of an attached tree on the node's disk, from which the next server restores it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "mount/mount_server.h"
+
+namespace rackpool::mount {
+
+struct TreeKey {
+  std::string tenant;
+  image::Digest chain_id;
+
+  friend auto operator<=>(const TreeKey&, const TreeKey&) = default;
+};
+
+// A directory with the file "key", and an empty file for each holder but Holder::container.
+class TreeRecord {
+ public:
+  explicit TreeRecord(std::filesystem::path path) : path_(std::move(path)) {}
+
+  [[nodiscard]] Status write_key(const TreeKey& key) const;
+  // Fails if the record is incomplete, or if the inode numbers of its tree could have changed.
+  [[nodiscard]] Result<TreeKey> read_key() const;
+
+  [[nodiscard]] Status add_holder(Holder holder) const;
+  [[nodiscard]] Status remove_holder(Holder holder) const;
+  [[nodiscard]] bool has_holder() const;
+  [[nodiscard]] bool has_container() const;
+
+  void remove() const;
+
+ private:
+  [[nodiscard]] std::filesystem::path get_holder_path(Holder holder) const;
+
+  std::filesystem::path path_;
+};
+
+}  // namespace rackpool::mount
