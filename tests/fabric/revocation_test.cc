@@ -1,0 +1,215 @@
+// Revocation on the mapped file, with real processes.
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <list>
+#include <thread>
+
+#include "fabric/contract_suite.h"
+#include "fabric/mapped/pool_mapping.h"
+#include "fabric/temporary_pool.h"
+
+namespace rackpool {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A child process that exits with the result of `body`, and is killed on destruction.
+class ChildProcess {
+ public:
+  explicit ChildProcess(const std::function<int()>& body) : process_id_(fork()) {
+    if (process_id_ != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    _exit(body());
+  }
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  ~ChildProcess() {
+    if (process_id_ == 0) return;
+    kill(process_id_, SIGKILL);
+    wait_for_exit();
+  }
+
+  void stop() const {
+    kill(process_id_, SIGSTOP);
+    waitpid(process_id_, nullptr, WUNTRACED);
+  }
+  void resume() const { kill(process_id_, SIGCONT); }
+  int wait_for_exit() {
+    int status = 0;
+    waitpid(std::exchange(process_id_, 0), &status, 0);
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  }
+
+ private:
+  pid_t process_id_;
+};
+
+Geometry make_large_rack_geometry() {
+  Geometry geometry = make_test_geometry();
+  geometry.port_count = 256;
+  return geometry;
+}
+
+class RevocationTest : public testing::Test {
+ protected:
+  static constexpr int kThreadCount = 3;
+
+  // Adds to one control word per thread, and writes lines, until the port is detached.
+  int store_until_detached() const {
+    // Threads that inherit a blocked signal must be revocable too.
+    sigset_t signals;
+    sigfillset(&signals);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    TestPort port(*pool_.open().value(), runtime_, 1);
+    const PoolOffset segment = port.claim_segment(0);
+    std::list<std::jthread> threads;
+    for (int index = 0; index < kThreadCount; ++index) {
+      threads.emplace_back([&, index] {
+        port.register_thread();
+        for (std::array<std::uint64_t, 8> line{}; line[0] != kAllOnes;) {
+          line[0] = port.fetch_add(control_ + index * kLineBytes, 1);
+          if (index == 0) port.write_through(segment, std::as_bytes(std::span(line)));
+        }
+      });
+    }
+    threads.clear();
+    return port.is_attached() ? 1 : 0;
+  }
+
+  std::vector<std::uint64_t> load_written_words() {
+    std::vector<std::uint64_t> words;
+    words.reserve(kThreadCount + 1);
+    for (int index = 0; index < kThreadCount; ++index) {
+      words.push_back(revoker_.load_word(control_ + index * kLineBytes));
+    }
+    words.push_back(revoker_.load_word(geometry_.get_segment_offset(SegmentId{0})));
+    return words;
+  }
+
+  // Returns in how many trials a store landed after `revoke` had returned.
+  int count_late_stores(int trial_count, bool should_stop,
+                        const std::function<void(Incarnation)>& revoke) {
+    int late_count = 0;
+    for (int trial = 0; trial < trial_count; ++trial) {
+      const auto initial = load_written_words();
+      ChildProcess victim([&] { return store_until_detached(); });
+      for (int index = 0; index < kThreadCount; ++index) {
+        while (load_written_words()[index] < initial[index] + 100)
+          std::this_thread::sleep_for(50us);
+      }
+      if (should_stop) victim.stop();
+      const Incarnation incarnation = revoker_.load_port_word(1).incarnation;
+      revoke(incarnation);
+      const auto at_revocation = load_written_words();
+      victim.resume();
+      EXPECT_EQ(victim.wait_for_exit(), 0) << "the node must resume and find itself detached";
+      late_count += load_written_words() != at_revocation;
+      EXPECT_TRUE(revoker_.change_permission(0, {incarnation, true}, {}));
+    }
+    return late_count;
+  }
+
+  const Geometry geometry_ = make_large_rack_geometry();
+  const PoolOffset control_ = geometry_.get_control_offset();
+  const TemporaryPool pool_{geometry_};
+  Runtime& runtime_ = get_system_runtime();
+  const std::shared_ptr<Fabric> fabric_ = pool_.open().value();
+  TestPort revoker_{*fabric_, runtime_, 0};
+};
+
+// The thread sanitizer defers signal handlers, so it does not run the mechanism under test.
+#ifndef RACKPOOL_THREAD_SANITIZER
+
+TEST_F(RevocationTest, StoppedNodeStoresNothingLate) {
+  EXPECT_EQ(count_late_stores(300, true, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
+            0);
+}
+
+TEST_F(RevocationTest, RunningNodeStoresNothingLate) {
+  EXPECT_EQ(count_late_stores(300, false, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
+            0);
+}
+
+// Shows that the trials can detect a late store.
+TEST_F(RevocationTest, FlagAloneLetsAStoppedNodeStoreLate) {
+  const auto mapping = PoolMapping::create(PoolFile::open(pool_.get_path()).value()).value();
+  const auto set_flag_only = [&](Incarnation victim) {
+    mapping->get_device().begin_revocation(victim);
+    mapping->get_device().finish_revocation(victim);
+  };
+  int late_count = 0;
+  for (int round = 0; round < 100 && late_count == 0; ++round) {
+    late_count += count_late_stores(20, true, set_flag_only);
+  }
+  EXPECT_GT(late_count, 0);
+}
+
+#endif
+
+TEST_F(RevocationTest, AnotherNodeFinishesAnAbandonedRevocation) {
+  TestPort victim(*fabric_, runtime_, 1);
+  const auto mapping = PoolMapping::create(PoolFile::open(pool_.get_path()).value()).value();
+  mapping->get_device().begin_revocation(victim.get_incarnation());
+  EXPECT_FALSE(revoker_.load_port_word(1).has_revoked(victim.get_incarnation()));
+  revoker_.revoke_one(victim.get_incarnation());
+  EXPECT_TRUE(revoker_.load_port_word(1).has_revoked(victim.get_incarnation()));
+}
+
+TEST_F(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
+  {
+    const ChildProcess holder([&] {
+      const TestPort port(*pool_.open().value(), runtime_, 1);
+      while (true) pause();
+      return 0;
+    });
+    while (revoker_.load_port_word(1).state != PortState::attached)
+      std::this_thread::sleep_for(1ms);
+    holder.stop();
+    EXPECT_TRUE(has_error(fabric_->attach({.node_id = NodeId{1}}), ErrorCode::conflict));
+  }
+  EXPECT_TRUE(fabric_->attach({.node_id = NodeId{1}}));
+}
+
+TEST_F(RevocationTest, RevokesManyNodesOfOneProcessInOneBatch) {
+  std::list<TestPort> victims;
+  std::vector<Incarnation> incarnations;
+  for (std::uint32_t node_id = 1; node_id <= 250; ++node_id) {
+    incarnations.push_back(victims.emplace_back(*fabric_, runtime_, node_id).get_incarnation());
+  }
+  revoker_.revoke(incarnations);
+  for (TestPort& victim : victims) {
+    EXPECT_EQ(victim.fetch_add(control_, 1), kAllOnes);
+    EXPECT_EQ(revoker_.load_port_word(to_integer(get_node_id(victim.get_incarnation()))).state,
+              PortState::revoked);
+  }
+  EXPECT_EQ(revoker_.load_word(control_), 0U);
+}
+
+TEST_F(RevocationTest, ExitedThreadsDoNotFillTheThreadTable) {
+  for (std::size_t index = 0; index < ThreadTable::kSlotCount + 100; ++index) {
+    std::jthread([&] { revoker_.register_thread(); }).join();
+  }
+  EXPECT_TRUE(revoker_.is_attached());
+}
+
+TEST_F(RevocationTest, RefusesANodeInAnotherPidNamespace) {
+  constexpr int kNoPermission = 77;
+  ChildProcess outer([&] {
+    if (unshare(CLONE_NEWPID) != 0) return kNoPermission;
+    return ChildProcess([&] {
+             const auto link = pool_.open().value()->attach({.node_id = NodeId{1}});
+             return has_error(link, ErrorCode::access_denied) ? 0 : 1;
+           })
+        .wait_for_exit();
+  });
+  const int exit_code = outer.wait_for_exit();
+  if (exit_code == kNoPermission) GTEST_SKIP() << "creating a pid namespace needs CAP_SYS_ADMIN";
+  EXPECT_EQ(exit_code, 0);
+}
+
+}  // namespace
+}  // namespace rackpool
