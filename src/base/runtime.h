@@ -2,6 +2,8 @@
 // simulator can replace them all. Core code uses no thread_local and no std::thread.
 #pragma once
 
+#include <pthread.h>
+
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -98,8 +100,12 @@ class Mutex {
  private:
   bool is_locked_ = false;
 };
+
+using simulation::get_thread_id;
 #else
 using Mutex = std::mutex;
+
+[[nodiscard]] inline std::uint64_t get_thread_id() { return pthread_self(); }
 #endif
 
 }  // namespace rackpool

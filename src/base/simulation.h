@@ -9,8 +9,10 @@
 // The simulator defines these functions.
 namespace rackpool::simulation {
 
-// Lets the scheduler switch threads or inject a fault.
-void reach_schedule_point();
+// Lets the scheduler switch threads or inject a fault. `line` tells schedule points apart.
+void reach_schedule_point(std::uint32_t line);
+// Identifies the calling simulated thread.
+std::uint64_t get_thread_id();
 // Suspends the calling thread until `is_locked` is false.
 void wait_for_unlock(const bool& is_locked);
 // Returns the switch of the mutant `name`. The reference stays valid for ever.
@@ -21,7 +23,7 @@ void record_event(const char* name, std::uint64_t first = 0, std::uint64_t secon
 }  // namespace rackpool::simulation
 
 // A step in private memory whose order relative to other threads matters.
-#define RACKPOOL_SCHEDULE_POINT() ::rackpool::simulation::reach_schedule_point()
+#define RACKPOOL_SCHEDULE_POINT() ::rackpool::simulation::reach_schedule_point(__LINE__)
 // Whether the named deliberate defect is enabled. The simulator must detect each one.
 #define RACKPOOL_MUTANT(name)                                                         \
   ([] {                                                                               \

@@ -228,7 +228,7 @@ void LinkCache::complete_flushes(std::span<const Flush> flushes) {
 }
 
 void LinkCache::flush(PoolRange range, bool should_invalidate) {
-  Flush flush{range, should_invalidate, pthread_self()};
+  Flush flush{range, should_invalidate, get_thread_id()};
   if (adversary_.should_complete_early()) return complete_flushes({&flush, 1});
   const std::scoped_lock lock(pending_mutex_);
   flush.serial = next_flush_serial_++;
@@ -237,8 +237,8 @@ void LinkCache::flush(PoolRange range, bool should_invalidate) {
 }
 
 void LinkCache::barrier() {
-  const auto is_own = [thread = pthread_self()](const Flush& flush) {
-    return pthread_equal(flush.thread, thread) != 0;
+  const auto is_own = [thread_id = get_thread_id()](const Flush& flush) {
+    return flush.thread_id == thread_id;
   };
   std::vector<Flush> flushes;
   {

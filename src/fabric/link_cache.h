@@ -2,8 +2,6 @@
 // It serves TCP, the simulator, injected faults and adversarial mode.
 #pragma once
 
-#include <pthread.h>
-
 #include <span>
 #include <vector>
 
@@ -33,8 +31,7 @@ class LinkCache {
   struct Flush {
     PoolRange range;
     bool should_invalidate = false;
-    // The simulator's threads share one id, so there a barrier completes every thread's flushes.
-    pthread_t thread{};
+    std::uint64_t thread_id = 0;
     std::uint64_t serial = 0;
   };
   // Lines of one chunk that were missing when the group had `generation`.
