@@ -73,6 +73,7 @@ Failure classify_transport_failure(const HttpOutcome& outcome, const std::string
 Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const RepositoryRequest& request) {
   if (endpoint.is_scheme_unknown) endpoint.url.is_tls = has_used_tls(endpoint);
   RACKPOOL_ASSIGN(reply, send_with_authorization(endpoint, request));
+  std::string other_scheme_error;
   if (endpoint.is_scheme_unknown && reply.origin == endpoint.url.get_origin() &&
       suggests_other_scheme(reply.outcome)) {
     Endpoint other_endpoint = endpoint;
@@ -84,12 +85,15 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
       endpoint = std::move(other_endpoint);
       reply = std::move(other_reply);
       remember_scheme(endpoint);
+    } else if (other_reply.outcome.failure != TransportFailure::none) {
+      other_scheme_error = "; " + other_reply.origin + ": " + other_reply.outcome.failure_message;
     }
   }
   auto result = check_reply(reply, request.download);
+  if (result) return {};
+  result.error().error.message += other_scheme_error;
   // Storage refuses a signed URL that has expired. The next attempt obtains a new one.
-  if (!result && is_refusal(reply.outcome.response.status) &&
-      reply.origin != endpoint.url.get_origin()) {
+  if (is_refusal(reply.outcome.response.status) && reply.origin != endpoint.url.get_origin()) {
     result.error().scope = Scope::attempt;
   }
   return result;
