@@ -1,0 +1,73 @@
+// rackpool put, get and erase.
+
+#include <iostream>
+
+#include "cli/command.h"
+#include "cli/table.h"
+#include "daemon/client.h"
+#include "daemon/files.h"
+
+namespace rackpool::cli {
+namespace {
+
+class KeyCommand : public Command {
+ public:
+  void add_options(CLI::App& parser) override {
+    parser.add_option("KEY", key_, "Up to 1 KiB; each tenant has its own keys")->required();
+  }
+
+ protected:
+  Result<daemon::Message> send_request(const GlobalOptions& options,
+                                       daemon::Message request) const {
+    request["tenant"] = options.tenant;
+    request["key"] = key_;
+    auto result = daemon::call_node({options.rack_directory}, options.node_id, request);
+    if (!has_error(result, ErrorCode::not_found)) return result;
+    return make_error(ErrorCode::not_found,
+                      concatenate("key '", escape_text(key_), "' not found for tenant '",
+                                  escape_text(options.tenant), "'"));
+  }
+
+ private:
+  std::string key_;
+};
+
+class PutCommand : public KeyCommand {
+ public:
+  Result<int> execute(const GlobalOptions& options) override {
+    RACKPOOL_ASSIGN(value, daemon::read_descriptor(STDIN_FILENO, "standard input", kMaxValueBytes));
+    if (value.size() > kMaxValueBytes) {
+      return make_error(ErrorCode::invalid_argument,
+                        concatenate("the value exceeds the limit of ", kMaxValueBytes, " bytes"));
+    }
+    RACKPOOL_TRY(send_request(options, {{"operation", "put"}, {"value", std::move(value)}}));
+    return 0;
+  }
+};
+
+class GetCommand : public KeyCommand {
+ public:
+  Result<int> execute(const GlobalOptions& options) override {
+    RACKPOOL_ASSIGN(result, send_request(options, {{"operation", "get"}}));
+    std::cout << result.at("value").get_ref<const std::string&>();
+    return 0;
+  }
+};
+
+class EraseCommand : public KeyCommand {
+ public:
+  Result<int> execute(const GlobalOptions& options) override {
+    RACKPOOL_TRY(send_request(options, {{"operation", "erase"}}));
+    return 0;
+  }
+};
+
+const CommandRegistration<PutCommand> put_registration("put", CommandGroup::data,
+                                                       "Save standard input as a key's value");
+const CommandRegistration<GetCommand> get_registration("get", CommandGroup::data,
+                                                       "Write a key's value to standard output");
+const CommandRegistration<EraseCommand> erase_registration("erase", CommandGroup::data,
+                                                           "Remove a key");
+
+}  // namespace
+}  // namespace rackpool::cli

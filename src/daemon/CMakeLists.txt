@@ -1,0 +1,15 @@
+# rackpool_control is what the `rackpool` command shares with the daemon: the control protocol, the
+# settings and the rack's layout. rackpool-node is the daemon.
+
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(tomlplusplus REQUIRED)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-pull)
+
+add_library(rackpool_control STATIC channel.cc client.cc files.cc settings.cc settings_file.cc)
+target_link_libraries(
+  rackpool_control
+  PUBLIC rackpool_registry_names fmt::fmt nlohmann_json::nlohmann_json
+  PRIVATE tomlplusplus::tomlplusplus)
+

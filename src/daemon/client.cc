@@ -1,0 +1,79 @@
+#include "daemon/client.h"
+
+#include "base/errors.h"
+#include "base/units.h"
+
+namespace rackpool::daemon {
+namespace {
+
+std::string describe_node(NodeId node_id) {
+  return concatenate("node ", static_cast<std::uint32_t>(node_id));
+}
+
+}  // namespace
+
+Status check_node_exists(const RackLayout& rack, NodeId node_id) {
+  if (::access(rack.get_node(node_id).get_lock_file().c_str(), F_OK) == 0) return {};
+  if (errno == EACCES) return make_system_error(rack.get_nodes_directory().native());
+  if (::access(rack.get_marker_file().c_str(), F_OK) != 0) {
+    return make_error(ErrorCode::unavailable,
+                      concatenate("no rack is up in ", rack.directory.native(),
+                                  "; start one with 'rackpool up'"));
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("unknown ", describe_node(node_id), ": the rack in ",
+                                rack.directory.native(), " has no such node on this machine"));
+}
+
+Result<Client> Client::connect(const RackLayout& rack, NodeId node_id) {
+  RACKPOOL_TRY(check_node_exists(rack, node_id));
+  auto socket = connect_to_socket(rack.get_node(node_id).get_control_socket(), kSilenceTimeout);
+  if (!socket) {
+    return make_error(
+        ErrorCode::unavailable,
+        concatenate(describe_node(node_id), " is unavailable: ", socket.error().message));
+  }
+  Client client(std::move(*socket), node_id);
+  RACKPOOL_TRY(client.receive_result_if_ready());
+  return client;
+}
+
+tl::unexpected<Error> Client::describe_failure(const Error& error) const {
+  if (error.code == ErrorCode::invalid_argument) return tl::unexpected(error);
+  const std::string cause =
+      error.code == ErrorCode::timeout
+          ? concatenate("it has not responded for ", format_duration(kSilenceTimeout))
+          : error.describe();
+  return make_error(ErrorCode::unavailable,
+                    concatenate(describe_node(node_id_), " is unavailable: ", cause));
+}
+
+Result<std::optional<Message>> Client::receive_result_if_ready(
+    const ProgressCallback& on_progress) {
+  Result<std::optional<Message>> frame = receive_frame(socket_.get());
+  if (!frame) return describe_failure(frame.error());
+  if (!frame->has_value()) return std::nullopt;
+  Message& message = **frame;
+  if (message.contains("error")) return make_error(message["error"], message["message"]);
+  if (message.contains("result")) return std::make_optional(std::move(message["result"]));
+  if (on_progress) on_progress(message["progress"]);
+  return std::nullopt;
+}
+
+Result<Message> Client::call(const Message& request, const ProgressCallback& on_progress) {
+  if (const Status sent = send_message(socket_.get(), request); !sent) {
+    return describe_failure(sent.error());
+  }
+  while (true) {
+    RACKPOOL_ASSIGN(reply, receive_result_if_ready(on_progress));
+    if (reply.has_value()) return std::move(*reply);
+  }
+}
+
+Result<Message> call_node(const RackLayout& rack, NodeId node_id, const Message& request,
+                          const ProgressCallback& on_progress) {
+  RACKPOOL_ASSIGN(client, Client::connect(rack, node_id));
+  return client.call(request, on_progress);
+}
+
+}  // namespace rackpool::daemon

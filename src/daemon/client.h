@@ -1,0 +1,54 @@
+// The client side of a node's control socket.
+//
+// The daemon greets each connection with a heartbeat. The client then sends one request,
+// {"operation": NAME, ...}, and receives any number of {"progress": ...} messages followed by
+// {"result": ...} or {"error": CODE, "message": TEXT}. Heartbeats continue while the request runs,
+// so a slow request has no timeout but a silent daemon does.
+#pragma once
+
+#include <functional>
+
+#include "daemon/channel.h"
+#include "daemon/layout.h"
+
+namespace rackpool::daemon {
+
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
+inline constexpr Duration kSilenceTimeout = std::chrono::seconds(5);
+
+using ProgressCallback = std::function<void(const Message&)>;
+
+// Every call fails with `unavailable` if the daemon is dead, or silent for kSilenceTimeout.
+class Client {
+ public:
+  // Returns once the daemon has greeted, so that a paused daemon never finds a stale request when
+  // it resumes. Fails with `invalid_argument` if the rack has no such node.
+  [[nodiscard]] static Result<Client> connect(const RackLayout& rack, NodeId node_id);
+
+  // Sends `request` and returns its result.
+  [[nodiscard]] Result<Message> call(const Message& request,
+                                     const ProgressCallback& on_progress = {});
+
+  // For poll(2). When it is readable, call receive_result_if_ready.
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  // Receives one frame. Returns nullopt unless that is the request's result or error.
+  [[nodiscard]] Result<std::optional<Message>> receive_result_if_ready(
+      const ProgressCallback& on_progress = {});
+
+ private:
+  Client(FileDescriptor socket, NodeId node_id) : socket_(std::move(socket)), node_id_(node_id) {}
+  [[nodiscard]] tl::unexpected<Error> describe_failure(const Error& error) const;
+
+  FileDescriptor socket_;
+  NodeId node_id_;
+};
+
+// Fails with `unavailable` if there is no rack, and `invalid_argument` if it has no such node.
+[[nodiscard]] Status check_node_exists(const RackLayout& rack, NodeId node_id);
+
+// Connects, sends one request and returns its result.
+[[nodiscard]] Result<Message> call_node(const RackLayout& rack, NodeId node_id,
+                                        const Message& request,
+                                        const ProgressCallback& on_progress = {});
+
+}  // namespace rackpool::daemon

@@ -1,0 +1,70 @@
+// Where a rack keeps its files. Everything except a few symbolic links is inside `nodes`, which
+// only the rack's owner can enter.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "rackpool/types.h"
+
+namespace rackpool::daemon {
+
+// The directory of one node process or of the pool process.
+struct ProcessLayout {
+  std::filesystem::path directory;
+
+  // The process holds a POSIX record lock on this file for its whole life.
+  [[nodiscard]] std::filesystem::path get_lock_file() const { return directory / "process.lock"; }
+  [[nodiscard]] std::filesystem::path get_log_file() const { return directory / "process.log"; }
+  [[nodiscard]] std::filesystem::path get_settings_file() const {
+    return directory / "settings.toml";
+  }
+  [[nodiscard]] std::filesystem::path get_control_socket() const {
+    return directory / "control.sock";
+  }
+  [[nodiscard]] std::filesystem::path get_snapshotter_socket() const {
+    return directory / "snapshotter.sock";
+  }
+  [[nodiscard]] std::filesystem::path get_metrics_address_file() const {
+    return directory / "metrics.address";
+  }
+  [[nodiscard]] std::filesystem::path get_images_directory() const { return directory / "images"; }
+  [[nodiscard]] std::filesystem::path get_mount_directory() const { return directory / "mount"; }
+  [[nodiscard]] std::filesystem::path get_containers_directory() const {
+    return directory / "containers";
+  }
+  [[nodiscard]] std::filesystem::path get_snapshots_directory() const {
+    return directory / "snapshots";
+  }
+
+  // Every entry of `directory` that RackPool may create.
+  [[nodiscard]] std::vector<std::filesystem::path> list_owned_paths() const {
+    return {get_log_file(),           get_settings_file(),        get_control_socket(),
+            get_snapshotter_socket(), get_metrics_address_file(), get_images_directory(),
+            get_mount_directory(),    get_containers_directory(), get_snapshots_directory(),
+            get_lock_file()};
+  }
+};
+
+struct RackLayout {
+  std::filesystem::path directory;
+
+  [[nodiscard]] std::filesystem::path get_nodes_directory() const { return directory / "nodes"; }
+  // Exists if RackPool created the nodes directory.
+  [[nodiscard]] std::filesystem::path get_marker_file() const {
+    return get_nodes_directory() / "rackpool.marker";
+  }
+  // Replaces the marker file when `down` has kept containerd's snapshots.
+  [[nodiscard]] std::filesystem::path get_stopped_marker_file() const {
+    return get_nodes_directory() / "rackpool.stopped";
+  }
+  [[nodiscard]] ProcessLayout get_node(NodeId node_id) const {
+    return {get_nodes_directory() / std::to_string(static_cast<std::uint32_t>(node_id))};
+  }
+  [[nodiscard]] ProcessLayout get_pool_process() const {
+    return {get_nodes_directory() / "pool-process"};
+  }
+};
+
+}  // namespace rackpool::daemon

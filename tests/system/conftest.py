@@ -1,0 +1,40 @@
+"""Fixtures that start racks of real processes and remove them after the test."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from rack_driver import Rack
+
+
+@pytest.fixture
+def create_rack():
+    """Returns a function that gives a Rack in a new directory, without starting it."""
+    # Short enough for clients, such as containerd, that connect to a socket by its full path.
+    root = Path(tempfile.mkdtemp(prefix="rack-"))
+    racks = []
+
+    def create(name=None):
+        racks.append(Rack(root / (name or str(len(racks)))))
+        return racks[-1]
+
+    yield create
+    for rack in racks:
+        rack.print_logs()
+    results = [rack.run("down", check=False) for rack in reversed(racks)]
+    assert [result.stderr for result in results if result.returncode != 0] == []
+    shutil.rmtree(root)
+
+
+@pytest.fixture
+def make_rack(create_rack):
+    """Returns a function that starts a rack. It takes the arguments of Rack.up."""
+    return lambda *arguments, **options: create_rack().up(*arguments, **options)
+
+
+@pytest.fixture
+def rack(make_rack):
+    """A running rack of three nodes with the adversarial cache."""
+    return make_rack()

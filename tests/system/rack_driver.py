@@ -1,0 +1,100 @@
+"""Drives the `rackpool` command as a user would."""
+
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(
+    os.environ.get("RACKPOOL_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build")).resolve()
+RACKPOOL = BUILD_DIRECTORY / "bin" / "rackpool"
+
+EXIT_OTHER, EXIT_USAGE, EXIT_NOT_FOUND, EXIT_UNAVAILABLE = 1, 2, 3, 4
+EXIT_FULL, EXIT_CORRUPT, EXIT_ACCESS_DENIED = 5, 6, 7
+
+
+def wait_until(predicate, timeout_s=30):
+    """Returns the first true result of `predicate`, and fails the test after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"the condition is false after {timeout_s} s"
+        time.sleep(0.02)
+    return result
+
+
+def format_flags(options):
+    """Turns {"pool_size": "1GiB"} into ["--pool-size=1GiB"], and omits values that are None."""
+    return [f"--{name.replace('_', '-')}={value}"
+            for name, value in options.items() if value is not None]
+
+
+class Rack:
+    """One rack directory. Keyword arguments of the methods become flags, such as node=1."""
+
+    def __init__(self, directory, program=RACKPOOL):
+        self.directory = Path(directory)
+        self.program = program
+
+    def build_command(self, command, *arguments, **options):
+        return [str(self.program), "--rack", str(self.directory), command, *format_flags(options),
+                *(item if isinstance(item, bytes) else str(item) for item in arguments)]
+
+    def run(self, *arguments, input=b"", check=True, timeout_s=120, **options):
+        """Returns the CompletedProcess, whose stdout is bytes and whose stderr is text."""
+        result = subprocess.run(self.build_command(*arguments, **options), input=input,
+                                capture_output=True, timeout=timeout_s)
+        result.stderr = result.stderr.decode(errors="replace")
+        assert not check or result.returncode == 0, (result.returncode, result.stderr)
+        return result
+
+    def spawn(self, *arguments, **options):
+        """Returns a Popen whose three standard streams are pipes."""
+        return subprocess.Popen(self.build_command(*arguments, **options), stdin=subprocess.PIPE,
+                                stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+    def expect_error(self, exit_code, message, *arguments, **options):
+        """Asserts the exit code, that stderr contains `message`, and that stdout is empty."""
+        result = self.run(*arguments, check=False, **options)
+        assert (result.returncode, result.stdout) == (exit_code, b""), result.stderr
+        assert message in result.stderr
+
+    def up(self, nodes=3, pool_size="256MiB", cache_mode="adversarial", **options):
+        self.run("up", nodes=nodes, pool_size=pool_size, cache_mode=cache_mode, **options)
+        return self
+
+    def put_value(self, key, value, **options):
+        self.run("put", "--", key, input=value, **options)
+
+    def get_value(self, key, **options):
+        return self.run("get", "--", key, **options).stdout
+
+    def mount_image(self, image, **options):
+        return Path(os.fsdecode(self.run("mount", image, **options).stdout.rstrip(b"\n")))
+
+    def inject_fault(self, kind, node, **options):
+        self.run("fault", kind, node=node, **options)
+
+    def get_status(self):
+        return json.loads(self.run("status", "--json").stdout)
+
+    def get_node_status(self, node):
+        return next(entry for entry in self.get_status()["nodes"] if entry["id"] == node)
+
+    def wait_for_state(self, node, state):
+        wait_until(lambda: self.get_node_status(node)["state"] == state)
+
+    def get_metrics(self, node=0):
+        """Returns each sample's value by its name, with its labels if it has any."""
+        lines = self.run("metrics", node=node).stdout.decode().splitlines()
+        samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+        return {name: float(value) for name, _, value in samples}
+
+    def read_log(self, node):
+        return (self.directory / "nodes" / str(node) / "process.log").read_text(errors="replace")
+
+    def print_logs(self):
+        """pytest shows this output if the test fails."""
+        for log in sorted(self.directory.glob("nodes/*/process.log"))[:40]:
+            print(f"--- {log}\n{log.read_text(errors='replace')[-4000:]}")
