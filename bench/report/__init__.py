@@ -1,0 +1,1 @@
+"""Writes docs/performance.md from the stored benchmark results."""

@@ -1,0 +1,111 @@
+"""Assembles docs/performance.md."""
+
+import re
+import sys
+import traceback
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+from report.plots import draw_plot
+from report.projection import format_projection
+from report.results import Json, format_cell, format_table, load_result
+
+TITLES = {"replay": "Starts, index load and faults", "page_cache": "Page cache and roofline",
+          "space": "Space", "index": "Index", "containers": "Containers",
+          "containerd": "containerd", "tcp": "TCP transport"}
+
+INTRODUCTION = """\
+# Performance
+
+`bench/run.py` measures every figure here and writes this page; [its README](../bench/README.md)
+has the options. The raw results are in `bench/results/`.
+
+The fabric is simulated: nodes are processes on one machine, and each reaches the pool through a
+private cache in software. Checksums are on, every answer is checked, and each peer runs in the same
+run. Tundra's load is all of this at once on 32 nodes: 11.1 starts/s that each read 384 MB of a 6 GB
+image, 20M lookups/s, and 2M updates and frees/s."""
+
+
+def format_value(target: Json | None) -> str:
+    if target is None or target.get("value") is None:
+        return ""
+    return f"{format_cell(target['value'])} {target.get('unit', '')}".strip()
+
+
+def format_targets(results: list[Json], baseline: Json) -> str:
+    baseline_targets = {target["name"]: target for target in baseline.get("targets", [])}
+    rows = [[target["name"], target["target"], target["measured"],
+             "met" if target["is_met"] else "**missed**",
+             *([format_value(target), format_value(baseline_targets.get(target["name"]))]
+               if baseline_targets else [])]
+            for result in results for target in result.get("targets", [])]
+    columns = ["What", "Target", "Measured", "Result"]
+    if baseline_targets:
+        columns += ["Now", f"At `{baseline['run']['commit']}`"]
+    return format_table(columns, rows) if rows else ""
+
+
+def format_result_table(table: Json) -> str:
+    return "\n\n".join(filter(None, [f"### {table['title']}", table.get("note"),
+                                     format_table(table["columns"], table["rows"])]))
+
+
+def format_plot(plot: Json, topic: str, docs_directory: Path) -> str:
+    path = f"plots/{topic}_{re.sub(r'[^a-z0-9]+', '_', plot['name'].lower())}.png"
+    draw_plot(plot, docs_directory / path)
+    return f"![{plot['title']}]({path})"
+
+
+def format_runs(results: dict[str, Json]) -> str:
+    rows = [[f"`{name}`", *(result.get("run", {}).get(field)
+                            for field in ("commit", "date", "machine", "seconds")),
+             "; ".join(map(str, result.get("failures", []))) or "none"]
+            for name, result in results.items() if result]
+    return format_table(["Benchmark", "Commit", "Date", "Machine", "Seconds", "Failures"], rows)
+
+
+def list_blocks(topics: list[str], results_directory: Path,
+                docs_directory: Path) -> Iterator[str | Callable[[], str]]:
+    results = {(topic, variant): load_result(results_directory, topic, variant)
+               for topic in topics for variant in ("", "soak", "baseline")}
+    yield INTRODUCTION
+    yield "## Targets"
+    verdicts = [bool(target.get("is_met")) for (_, variant), result in results.items()
+                if variant != "baseline" for target in result.get("targets", [])]
+    yield (f"{sum(verdicts)} of {len(verdicts)} targets are met. Where the commit in "
+           "`bench/BASELINE` can run a benchmark, the last two columns compare with it.")
+    for topic in topics:
+        yield f"### {TITLES[topic]}"
+        if not results[topic, ""].get("targets"):
+            yield "Not measured."
+        yield partial(format_targets, [results[topic, ""], results[topic, "soak"]],
+                      results[topic, "baseline"])
+    for topic in topics:
+        result = results[topic, ""]
+        if result.get("tables") or result.get("plots"):
+            yield f"## {TITLES[topic]}: details"
+        for plot in result.get("plots", []):
+            yield partial(format_plot, plot, topic, docs_directory)
+        for table in result.get("tables", []):
+            yield partial(format_result_table, table)
+    yield "## Projection to 4,096 cores and 4 TB"
+    yield partial(format_projection, results["index", ""], results["page_cache", ""])
+    yield "## Runs"
+    yield format_runs({" ".join(key).strip(): result for key, result in results.items()})
+
+
+def render_block(block: str | Callable[[], str]) -> str:
+    """One malformed result must not cost the rest of the page."""
+    try:
+        return block if isinstance(block, str) else block()
+    except (ArithmeticError, LookupError, TypeError, ValueError) as error:
+        traceback.print_exc(file=sys.stderr)
+        return f"**This part of the results is malformed: {error!r}.**"
+
+
+def write_document(topics: list[str], results_directory: Path, docs_directory: Path) -> None:
+    blocks = map(render_block, list_blocks(topics, results_directory, docs_directory))
+    text = "\n\n".join(filter(None, blocks)) + "\n"
+    docs_directory.mkdir(parents=True, exist_ok=True)
+    (docs_directory / "performance.md").write_text(text)

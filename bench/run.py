@@ -1,0 +1,184 @@
+#!/usr/bin/python3
+"""Runs the benchmarks, keeps their results in bench/results/ and writes docs/performance.md.
+
+A benchmark is bench/TOPIC/benchmark.py, or else the program TOPIC_benchmark of the build. It takes
+--output FILE and --quick, and writes the JSON that bench/README.md describes.
+"""
+
+import argparse
+import datetime
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from report.document import write_document
+from report.results import Json, get_result_path
+
+REPOSITORY = Path(__file__).resolve().parents[1]
+# Seconds after which a benchmark is stopped, in the order of the run.
+TIMEOUTS = {"replay": 420, "page_cache": 60, "space": 60, "index": 255, "containers": 255,
+            "containerd": 225, "tcp": 120}
+SOAK_TIMEOUT = 1800
+# What is rerun with the programs of bench/BASELINE, and with which arguments.
+BASELINE_ARGUMENTS = {
+    "replay": ["tundra_1", "tundra_2", "tundra_3", "starts_10x", "lookups_10x", "paused_node",
+               "paused_node_100ms", "nodes_1000", "nodes_1000_idle", "nodes_1000_failures"],
+    "index": [], "containers": []}
+
+
+@dataclass(frozen=True)
+class Build:
+    directory: Path
+    commit: str
+
+
+def run_git(*arguments: str) -> str:
+    return subprocess.run(["git", "-C", REPOSITORY, *arguments], capture_output=True, text=True,
+                          check=False).stdout.strip()
+
+
+def build_baseline() -> Build:
+    commit = (REPOSITORY / "bench/BASELINE").read_text().split()[0]
+    source_directory = REPOSITORY / f"build-baseline-{commit[:8]}"
+    if not source_directory.exists():
+        archive = subprocess.check_output(["git", "-C", REPOSITORY, "archive", commit])
+        source_directory.mkdir()
+        subprocess.run(["tar", "-x", "-C", source_directory], input=archive, check=True)
+    build_directory = source_directory / "build"
+    subprocess.run(["cmake", "-S", source_directory, "-B", build_directory, "-G", "Ninja",
+                    *(["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"] if shutil.which("ccache") else [])],
+                   stdout=subprocess.DEVNULL, check=True)
+    subprocess.run(["cmake", "--build", build_directory], check=True)
+    return Build(build_directory, commit[:7])
+
+
+def describe_machine() -> str:
+    fields = {name.strip(): value.strip()
+              for path in ("/proc/cpuinfo", "/proc/meminfo")
+              for name, _, value in (line.partition(":")
+                                     for line in Path(path).read_text().splitlines())}
+    is_virtual = "hypervisor" in fields["flags"].split()
+    return (f"{len(os.sched_getaffinity(0))} {'virtual ' if is_virtual else ''}cores "
+            f"({fields['model name']}, family {fields['cpu family']}), "
+            f"{int(fields['MemTotal'].split()[0]) >> 20} GiB, "
+            f"Linux {os.uname().release.split('-')[0]}")
+
+
+def stop_process_group(process: subprocess.Popen[bytes]) -> None:
+    """Gives the benchmark 20 s to clean up after SIGTERM."""
+    for signal_number in (signal.SIGTERM, signal.SIGKILL):
+        try:
+            os.killpg(process.pid, signal_number)
+            process.wait(20)
+        except (ProcessLookupError, subprocess.TimeoutExpired):
+            continue
+
+
+def run_command(command: list[str], build: Build, timeout: float) -> list[str]:
+    """Returns the failures."""
+    try:
+        process = subprocess.Popen(
+            command, cwd=REPOSITORY, stdin=subprocess.DEVNULL, start_new_session=True,
+            env={**os.environ, "RACKPOOL_BUILD_DIRECTORY": str(build.directory)})
+    except OSError as error:
+        return [f"could not start: {error.strerror}"]
+    try:
+        exit_code = process.wait(timeout)
+        return [f"exited with code {exit_code}"] if exit_code else []
+    except subprocess.TimeoutExpired:
+        return [f"was stopped after {timeout:.0f} s"]
+    finally:
+        stop_process_group(process)
+
+
+def run_benchmark(topic: str, arguments: list[str], build: Build, timeout: float,
+                  result_path: Path) -> bool:
+    """Returns whether it succeeded. A run that measured nothing keeps the earlier figures."""
+    script = REPOSITORY / "bench" / topic / "benchmark.py"
+    command = ([sys.executable, str(script)] if script.exists()
+               else [str(build.directory / "bin" / f"{topic}_benchmark")])
+    print(f"=== {topic} at {build.commit}", flush=True)
+    begin_time = time.monotonic()
+    with tempfile.TemporaryDirectory() as directory:
+        output_path = Path(directory, "result.json")
+        failures = run_command([*command, "--output", str(output_path), *arguments], build, timeout)
+        result: Json = {}
+        try:
+            result = json.loads(output_path.read_text())
+        except (OSError, ValueError):
+            failures.append("wrote no result")
+    seconds = round(time.monotonic() - begin_time)
+    if not result and result_path.exists():
+        result = json.loads(result_path.read_text())
+        result["failures"] = [f"a rerun at {build.commit} {' and '.join(failures)}"]
+    else:
+        result["failures"] = [*result.get("failures", []), *failures]
+        result["run"] = {"commit": build.commit, "date": str(datetime.date.today()),
+                         "machine": describe_machine(), "arguments": arguments, "seconds": seconds}
+    result_path.parent.mkdir(parents=True, exist_ok=True)
+    result_path.write_text(json.dumps(result, separators=(",", ":")) + "\n")
+    print(f"=== {topic}: {'; '.join(failures) or 'succeeded'} in {seconds} s", flush=True)
+    return not failures
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("topics", nargs="*", metavar="TOPIC",
+                        help=f"default: all of {', '.join(TIMEOUTS)}")
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--quick", action="store_true",
+                      help="run small versions, and write to the build directory's bench-quick/")
+    mode.add_argument("--soak", action="store_true",
+                      help="run the long scenarios of replay and containers")
+    mode.add_argument("--baseline", action="store_true",
+                      help="build the commit in bench/BASELINE and measure that")
+    mode.add_argument("--render-only", action="store_true",
+                      help="only write the document, from the stored results")
+    arguments = parser.parse_args()
+    if unknown_topics := set(arguments.topics) - set(TIMEOUTS):
+        parser.error(f"unknown topics: {', '.join(sorted(unknown_topics))}")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    build = Build(REPOSITORY / os.environ.get("RACKPOOL_BUILD_DIRECTORY", "build"),
+                  run_git("rev-parse", "--short=7", "HEAD") or "unknown")
+    output_root = build.directory / "bench-quick" if arguments.quick else REPOSITORY
+    results_directory = output_root / "bench/results"
+    variant = "soak" if arguments.soak else "baseline" if arguments.baseline else ""
+    default_topics = {"soak": ["replay", "containers"], "baseline": list(BASELINE_ARGUMENTS),
+                      "": list(TIMEOUTS)}[variant]
+    flags = [flag for flag in ("--quick", "--soak") if getattr(arguments, flag[2:])]
+    if arguments.baseline:
+        build = build_baseline()
+    elif not arguments.render_only:
+        subprocess.run(["cmake", "--build", build.directory], check=True)
+
+    failed_topics = []
+    try:
+        for topic in [] if arguments.render_only else arguments.topics or default_topics:
+            if not run_benchmark(
+                    topic, BASELINE_ARGUMENTS.get(topic, []) if arguments.baseline else flags,
+                    build, SOAK_TIMEOUT if arguments.soak else TIMEOUTS[topic],
+                    get_result_path(results_directory, topic, variant)):
+                failed_topics.append(topic)
+    finally:
+        write_document(list(TIMEOUTS), results_directory, output_root / "docs")
+        print(f"wrote {output_root / 'docs/performance.md'}")
+    if failed_topics:
+        print(f"failed: {', '.join(failed_topics)}", file=sys.stderr)
+    return 1 if failed_topics else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
