@@ -185,8 +185,9 @@ def build_layer(plan: LayerPlan, layer_index: int, cache_directory: Path,
         root, names_file, blob = (Path(directory, name) for name in ("root", "names", "blob"))
         root.mkdir()
         write_generated_files(plan, layer_index, root)
-        directories = {str(parent) for child in set(map(os.path.dirname, plan.sizes_by_path))
-                       for parent in (Path(child), *Path(child).parents[:-1])}
+        parents = {os.path.dirname(path) for path in plan.sizes_by_path}
+        directories = {str(ancestor) for parent in map(Path, parents)
+                       for ancestor in (parent, *parent.parents[:-1])}
         paths = sorted(directories | plan.sizes_by_path.keys(), key=lambda path: path.split("/"))
         names_file.write_bytes(b"".join(os.fsencode(path[1:]) + b"\0" for path in paths))
         command = ["tar", "-c", "--owner=0", "--group=0", "--numeric-owner", "--sort=name",

@@ -12,9 +12,10 @@ namespace {
 
 using Json = nlohmann::json;
 
+// As under Docker and Kubernetes, noNewPrivileges is off: an image's setuid programs and file
+// capabilities work, within the bounding set.
 constexpr const char* kDefaultSpec = R"({
   "ociVersion": "1.0.2",
-  "process": {"noNewPrivileges": true},
   "mounts": [
     {"destination": "/proc", "type": "proc", "source": "proc",
      "options": ["nosuid", "noexec", "nodev"]},
@@ -64,15 +65,21 @@ Result<Json> build_environment(const ContainerOptions& options) {
   return environment;
 }
 
+void add_volume(const Volume& volume, Json& spec) {
+  spec["mounts"].push_back({{"destination", volume.container_path},
+                            {"type", "bind"},
+                            {"source", volume.host_path},
+                            {"options", {"bind", volume.is_read_only ? "ro" : "rw"}}});
+}
+
 void configure_network(const ContainerOptions& options, Json& spec) {
   if (!options.has_host_network) {
     spec["linux"]["namespaces"].push_back({{"type", "network"}});
     return;
   }
   for (const char* path : {"/etc/hosts", "/etc/resolv.conf"}) {
-    if (std::error_code error; !std::filesystem::exists(path, error)) continue;
-    spec["mounts"].push_back(
-        {{"destination", path}, {"type", "bind"}, {"source", path}, {"options", {"rbind", "ro"}}});
+    if (std::error_code error; std::filesystem::exists(path, error))
+      add_volume({path, path, true}, spec);
   }
 }
 
@@ -102,6 +109,7 @@ Result<std::string> build_runtime_spec(const ContainerOptions& options,
     process["capabilities"][set_name] = kCapabilities;
   }
   configure_network(options, spec);
+  for (const Volume& volume : options.volumes) add_volume(volume, spec);
   try {
     return spec.dump();
   } catch (const Json::type_error&) {

@@ -12,6 +12,13 @@ namespace rackpool::mount {
 // The bundle's subdirectory that the specification names as the container's root.
 inline constexpr const char* kBundleRootName = "rootfs";
 
+// A file or directory of the host that is visible inside the container.
+struct Volume {
+  std::filesystem::path host_path;
+  std::filesystem::path container_path;
+  bool is_read_only = false;
+};
+
 struct ContainerOptions {
   // The image's read-only root.
   std::filesystem::path image_directory;
@@ -22,6 +29,8 @@ struct ContainerOptions {
   std::string working_directory;
   // USER[:GROUP], as names of the image or as ids. Empty: root.
   std::string user;
+  // Both paths are absolute.
+  std::vector<Volume> volumes;
   bool has_terminal = false;
   // False: the container has a network namespace of its own, with a loopback interface only.
   bool has_host_network = false;
