@@ -1,18 +1,22 @@
 # The core library: every layer from base to page_cache.
 
+find_package(Boost 1.74 REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
 find_package(tl-expected REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 
 set(core_layers base fabric membership heap index recovery node page_cache)
 list(TRANSFORM core_layers APPEND /*.cc OUTPUT_VARIABLE core_patterns)
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS ${core_patterns})
+list(FILTER core_sources EXCLUDE REGEX /fabric/pool_process/)
 
 function(rackpool_add_core_library name)
   add_library(${name} STATIC ${ARGN} ${core_sources})
   target_compile_features(${name} PUBLIC cxx_std_20)
   target_include_directories(${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                             $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
-  target_link_libraries(${name} PUBLIC tl::expected PkgConfig::xxhash Threads::Threads)
+  target_link_libraries(${name} PUBLIC tl::expected PkgConfig::xxhash Threads::Threads
+                                PRIVATE $<BUILD_INTERFACE:Boost::headers> OpenSSL::SSL)
 endfunction()
 
 rackpool_add_core_library(rackpool_core)
@@ -25,7 +29,7 @@ if(RACKPOOL_BUILD_TESTS)
 endif()
 
 if(RACKPOOL_BUILD_TOOLS)
-  foreach(layer registry image mount snapshotter daemon rack replay torture cli)
+  foreach(layer fabric/pool_process registry image mount snapshotter daemon rack replay torture cli)
     rackpool_add_subdirectories(${layer})
   endforeach()
 endif()

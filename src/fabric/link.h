@@ -45,6 +45,9 @@ class Link {
 
   // The pointers stay valid for the link's lifetime.
   [[nodiscard]] virtual DirectAccess get_direct_access() { return {}; }
+  // Null if the link is silent. Otherwise the pool acknowledges each round trip after checking the
+  // port, and the link sets this flag before it returns from one that was not acknowledged.
+  [[nodiscard]] virtual const std::atomic<bool>* get_loss_flag() const { return nullptr; }
   // Prepares the calling thread for revocation. Idempotent.
   virtual void register_thread() {}
   // Port passes a function that lists its cache's dirty lines, without locking or switching

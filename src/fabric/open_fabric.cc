@@ -1,12 +1,30 @@
-#include "base/errors.h"
+#include <fstream>
+
 #include "base/rack_directory.h"
 #include "fabric/link.h"
 #include "fabric/mapped/mapped_fabric.h"
+#include "fabric/tcp/tcp_fabric.h"
 
 namespace rackpool {
 
 Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
-  return open_mapped_fabric(resolve_rack_directory(location.rack_directory) / "pool");
+  if (!location.address.empty()) {
+    return open_tcp_fabric(location.address, location.credentials_directory);
+  }
+  const std::filesystem::path directory = resolve_rack_directory(location.rack_directory);
+  std::ifstream address_file(directory / "pool.address");
+  if (!address_file) return open_mapped_fabric(directory / "pool");
+
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  std::string address;
+  for (std::string word; address.empty() && address_file >> word;) {
+    address = word.substr(word.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  }
+  std::filesystem::path credentials = location.credentials_directory;
+  if (std::error_code ignored; credentials.empty() && exists(directory / "credentials", ignored)) {
+    credentials = directory / "credentials";
+  }
+  return open_tcp_fabric(address, credentials);
 }
 
 }  // namespace rackpool

@@ -17,6 +17,7 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
            CacheMode cache_mode, std::size_t cache_bytes)
     : fault_word_(&kNoDirectAccess),
       end_offset_(geometry.get_end_offset()),
+      loss_flag_(link->get_loss_flag()),
       incarnation_(link->get_incarnation()),
       storage_(cache_bytes, end_offset_),
       geometry_(geometry),

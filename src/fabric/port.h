@@ -65,6 +65,12 @@ class Port {
   // One round trip, ordered after every earlier access of the calling thread. If it returns true,
   // none of those accesses was lost.
   [[nodiscard]] bool is_attached();
+  // As `is_attached`, for a call that has already made a round trip. A link that acknowledges its
+  // round trips needs no further one: the port was attached during the call, and nothing that the
+  // cache holds was read from the pool after a detachment.
+  [[nodiscard]] bool confirm_round_trips() {
+    return loss_flag_ != nullptr ? !loss_flag_->load() : is_attached();
+  }
   void revoke(std::span<const Incarnation> incarnations) { link_->revoke(incarnations); }
   void detach() { link_->detach(); }
 
@@ -107,6 +113,7 @@ class Port {
   PoolOffset end_offset_;
   // Unique in the process if the link needs threads to register, and otherwise 0.
   std::uint64_t serial_ = 0;
+  const std::atomic<bool>* loss_flag_;
   Incarnation incarnation_;
   CacheStorage storage_;
   std::optional<DirectCache> direct_cache_;

@@ -1,1 +1,1 @@
-rackpool_add_test_program(fabric_tests rackpool_core)
+rackpool_add_test_program(fabric_tests rackpool_pool_process)

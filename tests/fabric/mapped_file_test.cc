@@ -96,6 +96,12 @@ TEST_F(PoolFileTest, RefusesATruncatedFile) {
   expect_refusal("memory was lost");
 }
 
+TEST_F(PoolFileTest, RefusesAFileThatWasInUseWhenTheMachineRestarted) {
+  EXPECT_TRUE(pool_.open().value()->attach({}));
+  overwrite(kBootIdOffset, "another boot");
+  expect_refusal("machine restarted");
+}
+
 TEST_F(PoolFileTest, TruncationDetachesARunningNode) {
   expect_loss_is_detected([&] { std::filesystem::resize_file(path_, 0); });
 }

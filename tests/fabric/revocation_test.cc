@@ -1,13 +1,11 @@
 // Revocation on the mapped file, with real processes.
 #include <sched.h>
-#include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <list>
 #include <thread>
 
+#include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
 #include "fabric/mapped/pool_mapping.h"
 #include "fabric/temporary_pool.h"
@@ -16,37 +14,6 @@ namespace rackpool {
 namespace {
 
 using namespace std::chrono_literals;
-
-// A child process that exits with the result of `body`, and is killed on destruction.
-class ChildProcess {
- public:
-  explicit ChildProcess(const std::function<int()>& body) : process_id_(fork()) {
-    if (process_id_ != 0) return;
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    _exit(body());
-  }
-  ChildProcess(const ChildProcess&) = delete;
-  ChildProcess& operator=(const ChildProcess&) = delete;
-  ~ChildProcess() {
-    if (process_id_ == 0) return;
-    kill(process_id_, SIGKILL);
-    wait_for_exit();
-  }
-
-  void stop() const {
-    kill(process_id_, SIGSTOP);
-    waitpid(process_id_, nullptr, WUNTRACED);
-  }
-  void resume() const { kill(process_id_, SIGCONT); }
-  int wait_for_exit() {
-    int status = 0;
-    waitpid(std::exchange(process_id_, 0), &status, 0);
-    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
-  }
-
- private:
-  pid_t process_id_;
-};
 
 Geometry make_large_rack_geometry() {
   Geometry geometry = make_test_geometry();

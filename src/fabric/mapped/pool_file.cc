@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <fstream>
 
 #include "base/errors.h"
 #include "fabric/link.h"
@@ -28,6 +29,25 @@ bool try_lock_range(int descriptor, short type, off_t start, off_t length) {
 bool is_range_locked(int descriptor, off_t start, off_t length) {
   struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
   return fcntl(descriptor, F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
+}
+
+// The kernel's UUID as text. All zeros in a file that holds no unsynchronised write.
+using BootId = std::array<char, 36>;
+
+BootId get_current_boot_id() {
+  BootId id{};
+  std::ifstream("/proc/sys/kernel/random/boot_id").read(id.data(), id.size());
+  return id;
+}
+
+BootId read_boot_id(int descriptor) {
+  BootId id{};
+  return pread(descriptor, &id, sizeof id, kBootIdOffset) == sizeof id ? id : BootId{};
+}
+
+bool write_boot_id(int descriptor, const BootId& id) {
+  return pwrite(descriptor, &id, sizeof id, kBootIdOffset) == sizeof id &&
+         fdatasync(descriptor) == 0;
 }
 
 std::uint64_t compute_checksum(const PoolHeader& header) {
@@ -76,6 +96,9 @@ std::string find_header_problem(int descriptor, std::uint64_t file_bytes, PoolHe
           sizeof trailer ||
       std::memcmp(&header, &trailer, sizeof header) != 0) {
     return "does not end with a copy of its header: part of its memory was lost";
+  }
+  if (const BootId id = read_boot_id(descriptor); id != BootId{} && id != get_current_boot_id()) {
+    return "was in use when the machine restarted: part of its memory was lost";
   }
   return {};
 }
@@ -151,6 +174,17 @@ bool PoolFile::is_incarnation_locked(Incarnation incarnation) const {
   return is_range_locked(get_descriptor(), static_cast<off_t>(incarnation), 1);
 }
 
+Status PoolFile::mark_in_use() const {
+  const BootId id = get_current_boot_id();
+  if (read_boot_id(get_descriptor()) == id || write_boot_id(get_descriptor(), id)) return {};
+  return make_system_error(concatenate("cannot write to pool file ", path_));
+}
+
+Status PoolFile::mark_synchronised() const {
+  if (fdatasync(get_descriptor()) == 0 && write_boot_id(get_descriptor(), {})) return {};
+  return make_system_error(concatenate("cannot synchronise pool file ", path_));
+}
+
 Status PoolFile::lock_for_mapped_node() const {
   struct stat file_status = {};
   struct stat namespace_status = {};
@@ -174,11 +208,13 @@ Status PoolFile::lock_for_mapped_node() const {
                       concatenate("pool file ", path_, " has nodes in another pid namespace, ",
                                   "which could not revoke this one"));
   }
-  return {};
+  return mark_in_use();
 }
 
 Status PoolFile::lock_for_pool_process() const {
-  if (try_lock_range(get_descriptor(), F_WRLCK, kNamespaceLocks, kNamespaceLockCount)) return {};
+  if (try_lock_range(get_descriptor(), F_WRLCK, kNamespaceLocks, kNamespaceLockCount)) {
+    return mark_in_use();
+  }
   return make_error(
       ErrorCode::conflict,
       concatenate("pool file ", path_, " is in use by nodes or another pool process"));

@@ -17,6 +17,10 @@ namespace rackpool {
 
 inline constexpr std::uint64_t kPoolFormatVersion = 1;
 
+// Where the file names the boot of the machine during which it was last written. After a restart,
+// a file on a disk holds an arbitrary mix of old and new pages, which must not be served.
+inline constexpr std::uint64_t kBootIdOffset = 2048;
+
 struct PoolHeader {
   // "RackPool" in little-endian byte order.
   static constexpr std::uint64_t kMagic = 0x6c6f6f506b636152;
@@ -74,8 +78,14 @@ class PoolFile {
   [[nodiscard]] Status lock_for_mapped_node() const;
   // Admits a pool process as the file's only writer.
   [[nodiscard]] Status lock_for_pool_process() const;
+  // Writes the file to its file system, and records that a restart of the machine loses nothing.
+  // The caller is the only writer, and writes nothing afterwards.
+  [[nodiscard]] Status mark_synchronised() const;
 
  private:
+  // Records, before the first write, that the file's contents depend on this boot of the machine.
+  [[nodiscard]] Status mark_in_use() const;
+
   PoolFile(std::filesystem::path path, FileDescriptor descriptor, const Geometry& geometry);
 
   std::filesystem::path path_;

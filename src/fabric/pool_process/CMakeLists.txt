@@ -1,0 +1,12 @@
+# The pool process: `rackpool-pool`, and its parts as a library for tests and benchmarks.
+
+find_package(CLI11 REQUIRED)
+
+add_library(rackpool_pool_process STATIC client_session.cc peer_user.cc pool_server.cc
+                                         pool_service.cc)
+target_link_libraries(rackpool_pool_process PUBLIC rackpool_core PRIVATE OpenSSL::SSL)
+
+add_executable(rackpool_pool main.cc)
+set_target_properties(rackpool_pool PROPERTIES OUTPUT_NAME rackpool-pool)
+target_compile_options(rackpool_pool PRIVATE -O1)
+target_link_libraries(rackpool_pool PRIVATE rackpool_pool_process CLI11::CLI11)

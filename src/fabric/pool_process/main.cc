@@ -1,0 +1,61 @@
+// rackpool-pool: holds a pool's memory and serves the fabric contract over TCP.
+
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <iostream>
+
+#include "base/errors.h"
+#include "fabric/pool_process/pool_server.h"
+
+namespace rackpool::tcp {
+namespace {
+
+// A rack of 1,000 nodes holds several thousand connections. Every lease depends on this process,
+// so it also asks for a higher priority, which needs CAP_SYS_NICE.
+void raise_limits() {
+  rlimit limit = {};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  setpriority(PRIO_PROCESS, 0, -15);
+}
+
+Status serve_until_signal(const PoolServerOptions& options) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  raise_limits();
+  RACKPOOL_ASSIGN(server, PoolServer::start(options));
+  std::cout << "listening on " << server->get_address() << '\n' << std::flush;
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  return server->shut_down();
+}
+
+}  // namespace
+}  // namespace rackpool::tcp
+
+int main(int argc, char** argv) {
+  rackpool::tcp::PoolServerOptions options;
+  CLI::App parser("Serves a RackPool pool file to nodes over TCP.", "rackpool-pool");
+  parser.add_option("--pool-file", options.pool_file, "An existing pool file")->required();
+  parser.add_option("--listen", options.listen_address, "HOST:PORT; port 0 selects a free port")
+      ->capture_default_str();
+  parser.add_option("--credentials", options.credentials_directory,
+                    "The directory from 'rackpool credentials'; required unless HOST is loopback");
+  parser.add_option("--threads", options.thread_count, "Default: one for each core")
+      ->check(CLI::Range(0, 1024));
+  try {
+    parser.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? 0 : 2;
+  }
+  const rackpool::Status status = rackpool::tcp::serve_until_signal(options);
+  if (status) return 0;
+  std::cerr << "rackpool-pool: " << status.error().describe() << '\n';
+  return status.error().code == rackpool::ErrorCode::invalid_argument ? 2 : 1;
+}

@@ -1,0 +1,253 @@
+#include "fabric/pool_process/pool_server.h"
+
+#include <poll.h>
+
+#include "base/errors.h"
+#include "fabric/pool_process/client_session.h"
+#include "fabric/pool_process/peer_user.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <thread>
+
+namespace rackpool::tcp {
+namespace {
+
+using namespace std::chrono_literals;
+using Action = ClientSession::Action;
+
+// For the TLS handshake and the `open` request.
+constexpr Duration kOpenTimeout = 10s;
+// After the descriptors or the memory ran out.
+constexpr Duration kAcceptRetryDelay = 50ms;
+
+// Closes the connection of a machine that has been silent for 10 s, which frees its port even if
+// no other node is left to fence it.
+void configure_socket(Socket& socket) {
+  const auto set_option = [&](int level, int name, int value) {
+    setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 3);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+}
+
+// Lives as long as one of its handlers is pending. `Stream` is a Socket or a TLS stream.
+template <typename Stream>
+class ClientConnection : public std::enable_shared_from_this<ClientConnection<Stream>> {
+ public:
+  template <typename... StreamArguments>
+  explicit ClientConnection(PoolService& service, StreamArguments&&... arguments)
+      : stream_(std::forward<StreamArguments>(arguments)...),
+        timer_(stream_.get_executor()),
+        open_timer_(stream_.get_executor(), kOpenTimeout),
+        session_(service) {}
+
+  void start() {
+    open_timer_.async_wait([weak = this->weak_from_this()](const SystemError& /*error*/) {
+      SystemError ignored;
+      const auto self = weak.lock();
+      if (self && !self->session_.is_open()) self->stream_.lowest_layer().close(ignored);
+    });
+    if constexpr (std::is_same_v<Stream, Socket>) {
+      receive();
+    } else {
+      stream_.async_handshake(asio::ssl::stream_base::server,
+                              [self = this->shared_from_this()](const SystemError& error) {
+                                error ? self->close_gracefully() : self->receive();
+                              });
+    }
+  }
+
+ private:
+  void receive() {
+    const MutableBytes space = session_.reserve_input();
+    stream_.async_read_some(
+        asio::buffer(space.data(), space.size()),
+        [self = this->shared_from_this()](const SystemError& error, std::size_t size) {
+          if (error) return;
+          self->session_.commit_input(size);
+          self->process();
+        });
+  }
+
+  void process() { send(session_.process()); }
+
+  void send(Action action) {
+    const Bytes output = session_.get_output().get_bytes();
+    if (output.empty()) return perform(action);
+    stream_.async_write_some(
+        asio::buffer(output.data(), output.size()),
+        [self = this->shared_from_this(), action](const SystemError& error, std::size_t size) {
+          if (error) return;
+          self->session_.get_output().consume(size);
+          self->send(action);
+        });
+  }
+
+  void perform(Action action) {
+    switch (action) {
+      case Action::receive:
+        return receive();
+      case Action::resume:
+        return process();
+      case Action::wait:
+        timer_.expires_at(session_.get_resume_time());
+        return timer_.async_wait([self = this->shared_from_this()](const SystemError& /*error*/) {
+          if (!self->has_peer_closed()) self->process();
+        });
+      case Action::close:
+        return;
+    }
+  }
+
+  // Closing with unread input would reset the connection, and the peer could miss the TLS alert
+  // that names the cause.
+  void close_gracefully() {
+    SystemError ignored;
+    stream_.lowest_layer().shutdown(Socket::shutdown_send, ignored);
+    timer_.expires_after(1s);
+    timer_.async_wait([self = this->shared_from_this()](const SystemError& /*error*/) {});
+  }
+
+  [[nodiscard]] bool has_peer_closed() {
+    pollfd request{.fd = stream_.lowest_layer().native_handle(), .events = POLLRDHUP};
+    return poll(&request, 1, 0) > 0;
+  }
+
+  Stream stream_;
+  asio::steady_timer timer_;
+  asio::steady_timer open_timer_;
+  // Last, so that the incarnation is detached before the peer sees the connection close.
+  ClientSession session_;
+};
+
+class EventLoop {
+ public:
+  EventLoop() : thread_([this] { context_.run(); }) {
+    pthread_setname_np(thread_.native_handle(), "pool-server");
+  }
+  ~EventLoop() { stop(); }
+
+  [[nodiscard]] asio::io_context& get_context() { return context_; }
+  void stop() {
+    context_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+ private:
+  asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
+  std::thread thread_;
+};
+
+unsigned count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
+                                                         : std::thread::hardware_concurrency();
+}
+
+class AsioPoolServer final : public PoolServer {
+ public:
+  AsioPoolServer(std::unique_ptr<PoolService> service,
+                 std::unique_ptr<asio::ssl::context> tls_context, unsigned thread_count)
+      : service_(std::move(service)),
+        tls_context_(std::move(tls_context)),
+        loops_(thread_count != 0 ? thread_count : count_usable_cores()),
+        listener_(std::make_unique<Listener>()) {}
+
+  ~AsioPoolServer() override { close_connections(); }
+
+  [[nodiscard]] Status listen(const Endpoint& endpoint) {
+    asio::ip::tcp::acceptor& acceptor = listener_->acceptor;
+    SystemError error;
+    acceptor.open(endpoint.protocol(), error);
+    if (!error) acceptor.set_option(Socket::reuse_address(true), error);
+    if (!error) acceptor.bind(endpoint, error);
+    if (!error) acceptor.listen(Socket::max_listen_connections, error);
+    if (error) {
+      return make_error(ErrorCode::unavailable,
+                        concatenate("cannot listen on ", endpoint, ": ", error.message()));
+    }
+    address_ = concatenate(acceptor.local_endpoint(error));
+    asio::post(acceptor.get_executor(), [this] { accept(); });
+    return {};
+  }
+
+  [[nodiscard]] std::string get_address() const override { return address_; }
+
+  [[nodiscard]] Status shut_down() override {
+    close_connections();
+    return service_->persist();
+  }
+
+ private:
+  struct Listener {
+    EventLoop loop;
+    asio::ip::tcp::acceptor acceptor{loop.get_context()};
+    asio::steady_timer retry_timer{loop.get_context()};
+  };
+
+  void accept() {
+    asio::io_context& context = loops_[next_loop_index_++ % loops_.size()].get_context();
+    listener_->acceptor.async_accept(context, [this](const SystemError& error, Socket socket) {
+      if (error) {
+        listener_->retry_timer.expires_after(kAcceptRetryDelay);
+        listener_->retry_timer.async_wait([this](const SystemError& /*error*/) { accept(); });
+        return;
+      }
+      const auto executor = socket.get_executor();
+      asio::post(executor,
+                 [this, client = std::move(socket)]() mutable { serve(std::move(client)); });
+      accept();
+    });
+  }
+
+  void serve(Socket socket) {
+    configure_socket(socket);
+    if (tls_context_) {
+      std::make_shared<ClientConnection<asio::ssl::stream<Socket>>>(*service_, std::move(socket),
+                                                                    *tls_context_)
+          ->start();
+    } else if (const auto user = find_peer_user(socket); user == geteuid() || user == 0U) {
+      std::make_shared<ClientConnection<Socket>>(*service_, std::move(socket))->start();
+    }
+  }
+
+  // Destroying an event loop destroys its pending handlers, and with them their connections.
+  void close_connections() {
+    if (listener_) listener_->loop.stop();
+    listener_.reset();
+    for (EventLoop& loop : loops_) loop.stop();
+    loops_.clear();
+  }
+
+  std::unique_ptr<PoolService> service_;
+  std::unique_ptr<asio::ssl::context> tls_context_;
+  std::deque<EventLoop> loops_;
+  std::unique_ptr<Listener> listener_;
+  std::size_t next_loop_index_ = 0;
+  std::string address_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<PoolServer>> PoolServer::start(const PoolServerOptions& options) {
+  RACKPOOL_ASSIGN(endpoints,
+                  resolve_address(options.listen_address, !options.credentials_directory.empty()));
+  RACKPOOL_ASSIGN(tls_context,
+                  create_tls_context(options.credentials_directory, TlsRole::pool_process));
+  RACKPOOL_ASSIGN(service, PoolService::open(options.pool_file));
+  auto server = std::make_unique<AsioPoolServer>(std::move(service), std::move(tls_context),
+                                                 options.thread_count);
+  RACKPOOL_TRY(server->listen(endpoints.front()));
+  return server;
+}
+
+}  // namespace rackpool::tcp

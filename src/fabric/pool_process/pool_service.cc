@@ -1,0 +1,87 @@
+#include "fabric/pool_process/pool_service.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace rackpool::tcp {
+
+PoolService::PoolService(PoolFile file, std::unique_ptr<PoolMapping> mapping)
+    : file_(std::move(file)),
+      mapping_(std::move(mapping)),
+      port_locks_(file_.get_geometry().port_count) {}
+
+Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, PoolFile::open(path));
+  RACKPOOL_TRY(file.lock_for_pool_process());
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file));
+  const Device& device = mapping->get_device();
+  for (std::uint32_t id = 0; id < device.get_geometry().port_count; ++id) {
+    device.detach(device.load_port(NodeId{id}).incarnation);
+  }
+  return std::unique_ptr<PoolService>(new PoolService(std::move(file), std::move(mapping)));
+}
+
+Status PoolService::check_pool(std::uint64_t pool_id) const {
+  if (!mapping_->is_intact()) {
+    return make_error(ErrorCode::corrupt,
+                      "the pool process lost its memory: its file was truncated or overwritten, or "
+                      "its file system is full");
+  }
+  const std::uint64_t own_id = file_.get_geometry().pool_id;
+  if (pool_id == 0 || pool_id == own_id) return {};
+  return make_error(ErrorCode::corrupt,
+                    concatenate("pool ", std::hex, pool_id, " was replaced by pool ", own_id));
+}
+
+Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_record_word,
+                                        Incarnation predecessor) {
+  const Device& device = get_device();
+  RACKPOOL_TRY(device.check_node_id(node_id));
+  FaultState& faults = mapping_->get_fault_state(node_id);
+  RACKPOOL_TRY(faults.check_attachable(node_id));
+  faults.set_latency_profile(device.get_geometry().round_trip_latency_ns != 0);
+  const std::scoped_lock lock(attach_mutex_);
+  const PortWord port = device.load_port(node_id);
+  if ((port.state != PortState::attached || port.incarnation == predecessor) &&
+      device.begin_revocation(port.incarnation)) {
+    finish_revocation(port.incarnation);
+  }
+  return device.attach(node_id, first_record_word);
+}
+
+void PoolService::execute(Incarnation issuer, std::span<WordOperation> operations) {
+  const Device& device = get_device();
+  std::shared_lock shared(get_port_mutex(issuer), std::defer_lock);
+  std::unique_lock exclusive(get_port_mutex(issuer), std::defer_lock);
+  const bool may_change_permission =
+      std::ranges::any_of(operations, [&](const WordOperation& operation) {
+        return operation.is_atomic() && !device.is_control_word(operation.offset);
+      });
+  may_change_permission ? exclusive.lock() : shared.lock();
+  for (WordOperation& operation : operations) device.execute(issuer, operation);
+}
+
+void PoolService::write_lines(Incarnation issuer, const LineWrite& write) {
+  const std::shared_lock lock(get_port_mutex(issuer));
+  get_device().write_lines(issuer, write);
+}
+
+void PoolService::revoke(Incarnation issuer, Incarnation victim) {
+  {
+    // Released before the wait, because two nodes may be revoking each other.
+    const std::shared_lock lock(get_port_mutex(issuer));
+    if (issuer == Incarnation::none || !get_device().is_attached(issuer) ||
+        !get_device().begin_revocation(victim)) {
+      return;
+    }
+  }
+  finish_revocation(victim);
+}
+
+void PoolService::finish_revocation(Incarnation victim) {
+  const std::scoped_lock lock(get_port_mutex(victim));
+  get_device().finish_revocation(victim);
+}
+
+}  // namespace rackpool::tcp

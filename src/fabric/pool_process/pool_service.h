@@ -1,0 +1,57 @@
+// The pool device inside the pool process: the device rules over the mapped pool file, and a
+// revocation that waits for the operations that are being executed.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+#include <span>
+#include <vector>
+
+#include "fabric/mapped/pool_mapping.h"
+
+namespace rackpool::tcp {
+
+// Thread-safe.
+class PoolService {
+ public:
+  // Becomes the file's only writer, and detaches the incarnations of earlier pool processes.
+  [[nodiscard]] static Result<std::unique_ptr<PoolService>> open(const std::filesystem::path& path);
+
+  [[nodiscard]] const Device& get_device() const { return mapping_->get_device(); }
+  [[nodiscard]] const PoolMapping& get_mapping() const { return *mapping_; }
+  // Fails with `corrupt` if the memory was lost, or if `pool_id` is neither 0 nor this pool's.
+  [[nodiscard]] Status check_pool(std::uint64_t pool_id) const;
+
+  [[nodiscard]] Result<Incarnation> attach(NodeId node_id, std::uint64_t first_record_word,
+                                           Incarnation predecessor);
+  void execute(Incarnation issuer, std::span<WordOperation> operations);
+  void write_lines(Incarnation issuer, const LineWrite& write);
+  void revoke(Incarnation issuer, Incarnation victim);
+
+  // Writes the pool to its file system, so that it survives a restart of the machine. No other
+  // call may overlap or follow.
+  [[nodiscard]] Status persist() const { return file_.mark_synchronised(); }
+
+ private:
+  // Held shared from an operation's checks to its last store. Whoever takes it exclusively after
+  // changing a port or a permission has waited for every operation that saw the old state. Reads
+  // need no lock, because they repeat the attachment check afterwards.
+  struct alignas(kLineBytes) PortLock {
+    std::shared_mutex mutex;
+  };
+
+  PoolService(PoolFile file, std::unique_ptr<PoolMapping> mapping);
+
+  [[nodiscard]] std::shared_mutex& get_port_mutex(Incarnation incarnation) {
+    return port_locks_[to_integer(get_node_id(incarnation))].mutex;
+  }
+  void finish_revocation(Incarnation victim);
+
+  PoolFile file_;
+  std::unique_ptr<PoolMapping> mapping_;
+  std::vector<PortLock> port_locks_;
+  std::mutex attach_mutex_;
+};
+
+}  // namespace rackpool::tcp

@@ -1,0 +1,58 @@
+// A link's side of a connection to the pool process. The calling thread does its own I/O, so a
+// round trip involves no other thread of the node.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/runtime.h"
+#include "fabric/tcp/byte_queue.h"
+#include "fabric/tcp/protocol.h"
+#include "rackpool/result.h"
+
+namespace rackpool::tcp {
+
+// Where and how to connect. Thread-safe.
+struct Dialer;
+
+[[nodiscard]] Result<std::shared_ptr<Dialer>> create_dialer(
+    const std::string& address, const std::filesystem::path& credentials_directory);
+
+// One thread uses it at a time, apart from `shut_down`. After any failure it is unusable.
+class Connection {
+ public:
+  explicit Connection(std::shared_ptr<Dialer> dialer);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  // Calls that would block beyond `deadline` fail.
+  void set_deadline(TimePoint deadline);
+  // Connects, authenticates and sends `request`. Fails with `unavailable` if the pool process
+  // cannot be reached, and with `access_denied` if either side rejects the other's certificate.
+  [[nodiscard]] Result<OpenResponse> open(const OpenRequest& request);
+  // Sends one request, and receives a response of exactly the size of `response`.
+  [[nodiscard]] Status call(FrameType type, Bytes payload, MutableBytes response);
+
+  // Requests that `send_queued` has yet to send.
+  [[nodiscard]] ByteQueue& get_output() { return output_; }
+  [[nodiscard]] bool send_queued();
+  [[nodiscard]] bool receive(MutableBytes bytes);
+  // Receives a header, and returns whether it announces success with `payload_bytes`.
+  [[nodiscard]] bool receive_success(std::size_t payload_bytes);
+
+  // Makes the current and all later calls fail. Thread-safe.
+  void shut_down();
+
+ private:
+  struct Transport;
+
+  [[nodiscard]] tl::unexpected<Error> describe_failure() const;
+
+  std::shared_ptr<Dialer> dialer_;
+  std::unique_ptr<Transport> transport_;
+  ByteQueue input_;
+  ByteQueue output_;
+};
+
+}  // namespace rackpool::tcp

@@ -1,0 +1,35 @@
+// Addresses and TLS settings, which the link and the pool process share.
+#pragma once
+
+// Boost 1.74 uses std::exchange without including its header.
+#include <utility>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "rackpool/result.h"
+
+namespace rackpool::tcp {
+
+namespace asio = boost::asio;
+using Endpoint = asio::ip::tcp::endpoint;
+using Socket = asio::ip::tcp::socket;
+using SystemError = boost::system::error_code;
+
+// Resolves HOST:PORT or [IPV6]:PORT to at least one endpoint, IPv4 first. Without credentials,
+// fails with `invalid_argument` unless all of them are loopback addresses.
+[[nodiscard]] Result<std::vector<Endpoint>> resolve_address(const std::string& address,
+                                                            bool has_credentials);
+
+enum class TlsRole { node, pool_process };
+
+// Returns a TLS 1.3 context that requires the peer's certificate, or null if
+// `credentials_directory` is empty.
+[[nodiscard]] Result<std::unique_ptr<asio::ssl::context>> create_tls_context(
+    const std::filesystem::path& credentials_directory, TlsRole role);
+
+}  // namespace rackpool::tcp

@@ -1,0 +1,81 @@
+#include "fabric/tcp/tcp_fabric.h"
+
+#include "base/errors.h"
+#include "fabric/mapped/pool_file.h"
+#include "fabric/tcp/tcp_link.h"
+
+namespace rackpool::tcp {
+namespace {
+
+// For everything that has no lease to take a timeout from.
+constexpr Duration kInspectionTimeout = std::chrono::seconds(5);
+
+struct OpenConnection {
+  std::unique_ptr<Connection> connection;
+  OpenResponse response;
+};
+
+Result<OpenConnection> open_connection(const std::shared_ptr<Dialer>& dialer,
+                                       const OpenRequest& request, Duration timeout) {
+  auto connection = std::make_unique<Connection>(dialer);
+  connection->set_deadline(add_saturating(get_system_runtime().get_time(), timeout));
+  RACKPOOL_ASSIGN(response, connection->open(request));
+  return OpenConnection{std::move(connection), response};
+}
+
+class TcpFabric final : public Fabric {
+ public:
+  TcpFabric(std::shared_ptr<Dialer> dialer, const Geometry& geometry)
+      : dialer_(std::move(dialer)), geometry_(geometry) {}
+
+  [[nodiscard]] const Geometry& get_geometry() const override { return geometry_; }
+
+  [[nodiscard]] Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
+    const OpenRequest request{.role = OpenRequest::Role::attach,
+                              .pool_id = geometry_.pool_id,
+                              .incarnation = options.predecessor,
+                              .first_record_word = options.first_record_word,
+                              .node_id = options.node_id};
+    const Duration timeout =
+        options.link_timeout > Duration::zero() ? options.link_timeout : kInspectionTimeout;
+    RACKPOOL_ASSIGN(opened, open_connection(dialer_, request, timeout));
+    const OpenRequest join_request{.role = OpenRequest::Role::join,
+                                   .pool_id = geometry_.pool_id,
+                                   .incarnation = opened.response.incarnation};
+    return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), join_request,
+                                     options.link_timeout);
+  }
+
+  [[nodiscard]] Result<std::unique_ptr<Link>> open_inspection_link() override {
+    const OpenRequest request{.pool_id = geometry_.pool_id};
+    RACKPOOL_ASSIGN(opened, open_connection(dialer_, request, kInspectionTimeout));
+    return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), request,
+                                     kInspectionTimeout);
+  }
+
+  [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
+    RACKPOOL_ASSIGN(opened,
+                    open_connection(dialer_, {.pool_id = geometry_.pool_id}, kInspectionTimeout));
+    const FaultRequest request{node_id, static_cast<std::uint32_t>(fault), amount.count()};
+    return opened.connection->call(FrameType::inject_fault, get_wire_bytes(request), {});
+  }
+
+ private:
+  std::shared_ptr<Dialer> dialer_;
+  Geometry geometry_;
+};
+
+}  // namespace
+}  // namespace rackpool::tcp
+
+namespace rackpool {
+
+Result<std::shared_ptr<Fabric>> open_tcp_fabric(
+    const std::string& address, const std::filesystem::path& credentials_directory) {
+  RACKPOOL_ASSIGN(dialer, tcp::create_dialer(address, credentials_directory));
+  RACKPOOL_ASSIGN(opened, tcp::open_connection(dialer, {}, tcp::kInspectionTimeout));
+  RACKPOOL_TRY(validate_geometry(opened.response.geometry));
+  return std::make_shared<tcp::TcpFabric>(std::move(dialer), opened.response.geometry);
+}
+
+}  // namespace rackpool

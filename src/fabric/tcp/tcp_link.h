@@ -1,0 +1,51 @@
+// One incarnation's link to the pool process.
+//
+// Each round trip borrows a connection, and the link opens another when all are in use. So many
+// threads have round trips in flight, a lease renewal never queues behind a page read, and one node
+// can use many cores of the pool process. Any failure detaches the link and closes them all.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <vector>
+
+#include "fabric/link.h"
+#include "fabric/tcp/connection.h"
+
+namespace rackpool::tcp {
+
+class TcpLink final : public Link {
+ public:
+  // `connection` is open. `join_request` opens further ones. A zero `timeout` means none.
+  TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
+          const OpenRequest& join_request, Duration timeout);
+
+  [[nodiscard]] Incarnation get_incarnation() const override { return join_request_.incarnation; }
+  void execute(std::span<WordOperation> operations) override;
+  void read_lines(std::span<const LineRead> reads) override;
+  void write_lines(std::span<const LineWrite> writes) override;
+  void revoke(std::span<const Incarnation> incarnations) override;
+  void detach() override;
+  [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
+
+ private:
+  // Returns null if the link is or becomes detached.
+  [[nodiscard]] Connection* acquire_connection(TimePoint deadline);
+  void release_connection(Connection* connection);
+  // Sends `entries` as a pipeline of frames and receives their responses. Returns false, with the
+  // link detached, unless all of them succeeded.
+  template <typename Codec>
+  bool exchange_frames(std::span<typename Codec::Entry> entries);
+
+  std::shared_ptr<Dialer> dialer_;
+  OpenRequest join_request_;
+  Duration timeout_;
+  std::atomic<bool> is_detached_{false};
+
+  std::mutex mutex_;
+  std::condition_variable connection_released_;
+  std::vector<std::unique_ptr<Connection>> connections_;
+  std::vector<Connection*> idle_connections_;
+};
+
+}  // namespace rackpool::tcp

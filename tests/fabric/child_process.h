@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <functional>
+#include <utility>
+
+namespace rackpool {
+
+// A child process that exits with the result of `body`, and is killed on destruction.
+class ChildProcess {
+ public:
+  explicit ChildProcess(const std::function<int()>& body) : process_id_(fork()) {
+    if (process_id_ != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    _exit(body());
+  }
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  ~ChildProcess() {
+    if (process_id_ == 0) return;
+    kill(process_id_, SIGKILL);
+    wait_for_exit();
+  }
+
+  void stop() const {
+    kill(process_id_, SIGSTOP);
+    waitpid(process_id_, nullptr, WUNTRACED);
+  }
+  void resume() const { kill(process_id_, SIGCONT); }
+  int wait_for_exit() {
+    int status = 0;
+    waitpid(std::exchange(process_id_, 0), &status, 0);
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  }
+
+ private:
+  pid_t process_id_;
+};
+
+}  // namespace rackpool

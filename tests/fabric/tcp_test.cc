@@ -1,0 +1,319 @@
+// The TCP back end: the contract with and without TLS, and the failures of a network.
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <fstream>
+#include <list>
+#include <thread>
+
+#include "base/file_descriptor.h"
+#include "fabric/child_process.h"
+#include "fabric/contract_suite.h"
+#include "fabric/mapped/pool_file.h"
+#include "fabric/pool_process/pool_server.h"
+#include "fabric/tcp/credentials.h"
+#include "fabric/tcp/protocol.h"
+#include "fabric/temporary_pool.h"
+
+namespace rackpool::tcp {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+void run_over_tcp(bool uses_tls, const Geometry& geometry, const ContractBackend::Body& body) {
+  const TemporaryPool pool(geometry);
+  const std::filesystem::path credentials = uses_tls ? pool.get_directory() / "credentials" : "";
+  ASSERT_TRUE(!uses_tls || create_credentials(credentials));
+  const auto server = PoolServer::start({pool.get_path(), "127.0.0.1:0", credentials, 3}).value();
+  std::ofstream(pool.get_directory() / "pool.address") << server->get_address() << "\r\n";
+  body(*pool.open().value(), get_system_runtime());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Tcp, FabricContract,
+    testing::Values(ContractBackend{"plain", std::bind_front(run_over_tcp, false)},
+                    ContractBackend{"tls", std::bind_front(run_over_tcp, true)}));
+
+// A client that sends whatever bytes the test chooses.
+class RawClient {
+ public:
+  explicit RawClient(const std::string& address) : socket_(socket(AF_INET, SOCK_STREAM, 0)) {
+    const sockaddr_in peer{.sin_family = AF_INET,
+                           .sin_port = htons(std::stoi(address.substr(address.find(':') + 1))),
+                           .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    EXPECT_EQ(connect(socket_.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer), 0);
+  }
+
+  template <WireType... Values>
+  void send_values(const Values&... values) {
+    (send(socket_.get(), &values, sizeof values, MSG_NOSIGNAL), ...);
+  }
+  Incarnation attach(NodeId node_id) {
+    send_values(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)},
+                OpenRequest{.role = OpenRequest::Role::attach, .node_id = node_id});
+    struct {
+      FrameHeader header;
+      OpenResponse body;
+    } response;
+    EXPECT_EQ(recv(socket_.get(), &response, sizeof response, MSG_WAITALL), sizeof response);
+    return response.body.incarnation;
+  }
+  // Returns all that the server sends until it closes the connection.
+  std::string receive_until_closed() {
+    std::string received;
+    for (char byte = 0; recv(socket_.get(), &byte, 1, 0) == 1;) received += byte;
+    return received;
+  }
+
+ private:
+  FileDescriptor socket_;
+};
+
+Geometry make_large_geometry() {
+  Geometry geometry = make_test_geometry();
+  geometry.port_count = 1000;
+  geometry.segment_shift = 23;
+  return geometry;
+}
+
+class TcpTest : public testing::Test {
+ protected:
+  void start_server(const std::filesystem::path& credentials = {}) {
+    server_.reset();
+    server_ = PoolServer::start({pool_.get_path(), address_, credentials, 2}).value();
+    address_ = server_->get_address();
+  }
+  // Starts a pool process that can be stopped and killed.
+  void start_server_process() {
+    start_server();
+    server_.reset();
+    process_.emplace([&] {
+      const auto server = PoolServer::start({pool_.get_path(), address_, {}, 2});
+      while (server) pause();
+      return 1;
+    });
+    while (!connect_fabric()) std::this_thread::sleep_for(1ms);
+  }
+  Result<std::shared_ptr<Fabric>> connect_fabric(const std::filesystem::path& credentials = {}) {
+    return open_fabric({.address = address_, .credentials_directory = credentials});
+  }
+  std::filesystem::path make_credentials(const char* name) {
+    EXPECT_TRUE(create_credentials(pool_.get_directory() / name));
+    return pool_.get_directory() / name;
+  }
+
+  Geometry geometry_ = make_large_geometry();
+  const PoolOffset control_ = geometry_.get_control_offset();
+  const TemporaryPool pool_{geometry_};
+  Runtime& runtime_ = get_system_runtime();
+  std::string address_ = "127.0.0.1:0";
+  std::unique_ptr<PoolServer> server_;
+  std::optional<ChildProcess> process_;
+};
+
+TEST_F(TcpTest, PipelinesBatchesThatExceedAFrame) {
+  start_server();
+  const auto fabric = connect_fabric().value();
+  TestPort port(*fabric, runtime_, 0, {.cache_bytes = 4 << 20});
+  const PoolOffset offset = port.claim_segment(0);
+  const auto bytes = make_pattern(1, 7 << 20);
+  port.write_through(offset, bytes);
+  EXPECT_TRUE(port.load_fresh_bytes(offset, bytes.size()) == bytes);
+  std::vector<WordOperation> batch(20'000, {WordOperation::Kind::fetch_add, control_, 1});
+  port.execute(batch);
+  for (std::uint64_t index = 0; index < batch.size(); ++index)
+    ASSERT_EQ(batch[index].result, index);
+}
+
+TEST_F(TcpTest, HoldsAThousandNodes) {
+  rlimit limit = {};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  start_server();
+  const auto fabric = connect_fabric().value();
+  std::list<TestPort> ports;
+  std::vector<Incarnation> victims;
+  for (std::uint32_t id = 0; id < 1000; ++id) {
+    ports.emplace_back(*fabric, runtime_, id);
+    if (id % 4 == 1) victims.push_back(ports.back().get_incarnation());
+  }
+  ports.front().revoke(victims);
+  for (TestPort& port : ports) port.fetch_add(control_, 1);
+  EXPECT_EQ(ports.front().load_word(control_), 750U);
+}
+
+TEST_F(TcpTest, MalformedFrameClosesOnlyItsConnection) {
+  start_server();
+  TestPort bystander(*connect_fabric().value(), runtime_, 0);
+  const std::vector<std::function<void(RawClient&)>> senders{
+      [](RawClient& client) { client.send_values(FrameHeader{FrameType{77}}); },
+      [](RawClient& client) { client.send_values(FrameHeader{FrameType::success}); },
+      [](RawClient& client) { client.send_values(FrameHeader{FrameType::write_lines, 1, ~0U}); },
+      [](RawClient& client) { client.send_values(FrameHeader{FrameType::revoke, 513, 4104}); },
+      [](RawClient& client) { client.send_values(FrameHeader{FrameType::execute, 2, 32}); },
+      [](RawClient& client) {
+        client.send_values(FrameHeader{FrameType::execute, 1, 32}, WireOperation{.kind = 9});
+      },
+      [](RawClient& client) {
+        client.send_values(FrameHeader{FrameType::read_lines, 2, 32}, PoolRange{{}, 64},
+                           PoolRange{{}, kAllOnes - 63});
+      },
+      [](RawClient& client) {
+        client.send_values(FrameHeader{FrameType::write_lines, 1, 16}, PoolRange{{}, 64});
+      },
+      [](RawClient& client) {
+        client.send_values(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)}, OpenRequest{});
+      },
+  };
+  for (const auto& send_malformed_frame : senders) {
+    RawClient client(address_);
+    client.attach(NodeId{1});
+    send_malformed_frame(client);
+    EXPECT_EQ(client.receive_until_closed(), "");
+    EXPECT_EQ(bystander.load_port_word(1).state, PortState::detached);
+  }
+  EXPECT_TRUE(bystander.is_attached());
+}
+
+TEST_F(TcpTest, RequiresAnOpenRequestOfThisVersion) {
+  start_server();
+  RawClient unopened(address_);
+  unopened.send_values(FrameHeader{FrameType::read_lines, 1, 16}, PoolRange{{}, 64});
+  EXPECT_EQ(unopened.receive_until_closed(), "");
+  RawClient newer(address_);
+  newer.send_values(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)},
+                    OpenRequest{.version = 9});
+  EXPECT_THAT(newer.receive_until_closed(), HasSubstr("not version 9"));
+}
+
+TEST_F(TcpTest, BytesInFlightNeverLandAfterRevocation) {
+  start_server();
+  TestPort revoker(*connect_fabric().value(), runtime_, 0);
+  RawClient victim(address_);
+  const Incarnation incarnation = victim.attach(NodeId{1});
+  victim.send_values(FrameHeader{FrameType::execute, 1, sizeof(WireOperation)});
+  revoker.revoke_one(incarnation);
+  victim.send_values(WireOperation{to_integer(WordOperation::Kind::fetch_add), control_, 1, 0});
+  const std::string response = victim.receive_until_closed();
+  ASSERT_EQ(response.size(), sizeof(FrameHeader));
+  EXPECT_EQ(read_wire_value<FrameHeader>(to_bytes(response)).type, FrameType::detached);
+  EXPECT_EQ(revoker.load_word(control_), 0U);
+}
+
+TEST_F(TcpTest, SilentPoolProcessBlocksNoCallerPastTheTimeout) {
+  start_server_process();
+  const auto fabric = connect_fabric().value();
+  TestPort port(*fabric, runtime_, 0, {.link_timeout = 1s});
+  process_->stop();
+  const TimePoint start = runtime_.get_time();
+  {
+    std::list<std::jthread> threads;
+    for (int index = 0; index < 4; ++index) {
+      threads.emplace_back([&] { EXPECT_EQ(port.load_word(control_), kAllOnes); });
+    }
+  }
+  EXPECT_LT(runtime_.get_time() - start, 2s);
+  EXPECT_FALSE(port.confirm_round_trips());
+  EXPECT_TRUE(has_error(fabric->attach({.node_id = NodeId{1}, .link_timeout = 100ms}),
+                        ErrorCode::unavailable));
+  process_->resume();
+  EXPECT_FALSE(port.is_attached()) << "detachment is latched";
+}
+
+TEST_F(TcpTest, KilledPoolProcessRestartsOnItsFile) {
+  start_server_process();
+  const auto fabric = connect_fabric().value();
+  TestPort before(*fabric, runtime_, 0);
+  const PoolOffset offset = before.claim_segment(0);
+  before.write_through(offset, make_pattern(1, 4096));
+  process_.reset();
+  EXPECT_TRUE(has_error(fabric->attach({}), ErrorCode::unavailable));
+  start_server();
+  TestPort after(*fabric, runtime_, 0);
+  EXPECT_EQ(after.load_bytes(offset, 4096), make_pattern(1, 4096));
+  EXPECT_TRUE(after.load_port_word(0).has_revoked(before.get_incarnation()));
+  EXPECT_FALSE(before.is_attached());
+}
+
+TEST_F(TcpTest, OrderlyShutdownSurvivesARestartOfTheMachine) {
+  const auto read_boot_id = [&] {
+    std::ifstream file(pool_.get_path());
+    return file.seekg(kBootIdOffset).get();
+  };
+  start_server();
+  EXPECT_NE(read_boot_id(), 0);
+  EXPECT_TRUE(server_->shut_down());
+  EXPECT_EQ(read_boot_id(), 0);
+}
+
+TEST_F(TcpTest, NeverMixesTwoPools) {
+  start_server();
+  const auto fabric = connect_fabric().value();
+  TestPort port(*fabric, runtime_, 0);
+  std::filesystem::resize_file(pool_.get_path(), 0);
+  EXPECT_FALSE(port.is_attached());
+  EXPECT_THAT(fabric->attach({}).error().message, HasSubstr("lost its memory"));
+
+  std::filesystem::remove(pool_.get_path());
+  ++geometry_.pool_id;
+  ASSERT_TRUE(create_pool_file(pool_.get_path(), geometry_));
+  start_server();
+  EXPECT_TRUE(has_error(fabric->attach({}), ErrorCode::corrupt));
+  EXPECT_TRUE(has_error(fabric->open_inspection_link(), ErrorCode::corrupt));
+  EXPECT_EQ(connect_fabric().value()->get_geometry().pool_id, geometry_.pool_id);
+}
+
+TEST_F(TcpTest, FileHasOneKindOfWriter) {
+  {
+    const TestPort mapped(*pool_.open().value(), runtime_, 0);
+    EXPECT_TRUE(has_error(PoolServer::start({pool_.get_path()}), ErrorCode::conflict));
+  }
+  start_server();
+  EXPECT_TRUE(has_error(PoolServer::start({pool_.get_path()}), ErrorCode::conflict));
+  EXPECT_TRUE(has_error(pool_.open().value()->attach({}), ErrorCode::access_denied));
+}
+
+TEST_F(TcpTest, RejectsBadAddresses) {
+  for (const char* address : {"localhost", ":80", "127.0.0.1:", "127.0.0.1:65536", "[::1]:x"}) {
+    EXPECT_THAT(open_fabric({.address = address}).error().message, HasSubstr("not HOST:PORT"));
+  }
+  EXPECT_THAT(PoolServer::start({pool_.get_path(), "0.0.0.0:0"}).error().message,
+              HasSubstr("needs TLS credentials"));
+}
+
+TEST_F(TcpTest, RefusesAnotherUserWithoutTls) {
+  if (geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
+  start_server_process();
+  constexpr uid_t kNobody = 65534;
+  EXPECT_EQ(ChildProcess([&] {
+              return setuid(kNobody) == 0 && !connect_fabric() ? 0 : 1;
+            }).wait_for_exit(),
+            0);
+}
+
+TEST_F(TcpTest, AuthenticatesBothSides) {
+  using std::filesystem::copy_options;
+  const auto own = make_credentials("own");
+  const auto other = make_credentials("other");
+  EXPECT_TRUE(has_error(create_credentials(own), ErrorCode::conflict));
+  start_server(own);
+  EXPECT_TRUE(connect_fabric(own));
+  EXPECT_FALSE(connect_fabric());
+  EXPECT_TRUE(has_error(connect_fabric(own / "missing"), ErrorCode::not_found));
+  EXPECT_TRUE(has_error(connect_fabric(other), ErrorCode::access_denied)) << "unknown pool process";
+
+  copy_file(own / kAuthorityFileName, other / kAuthorityFileName, copy_options::overwrite_existing);
+  EXPECT_TRUE(has_error(connect_fabric(other), ErrorCode::access_denied)) << "unknown node";
+
+  copy_file(own / kNodeIdentityFileName, other / kPoolIdentityFileName,
+            copy_options::overwrite_existing);
+  start_server(other);
+  EXPECT_TRUE(has_error(connect_fabric(own), ErrorCode::access_denied)) << "a node as the pool";
+}
+
+}  // namespace
+}  // namespace rackpool::tcp
