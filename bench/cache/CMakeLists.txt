@@ -1,0 +1,4 @@
+find_package(benchmark REQUIRED)
+
+add_executable(cache_microbenchmark cache_microbenchmark.cc)
+target_link_libraries(cache_microbenchmark PRIVATE rackpool_core benchmark::benchmark)
