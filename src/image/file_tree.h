@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "image/table_format.h"
+#include "image/table_file.h"
 #include "rackpool/result.h"
 
 namespace rackpool::image {
@@ -80,19 +80,16 @@ class FileTree {
   // size of the regular file `file`.
   [[nodiscard]] PageSlice locate_bytes(InodeNumber file, std::uint64_t offset) const;
   // The pages of all layers, bottom layer first.
-  [[nodiscard]] std::span<const PageRecord> get_pages() const { return pages_; }
+  [[nodiscard]] std::span<const PageRecord> get_pages() const { return shared_.pages; }
   // For each layer, the index in get_pages() of its first page.
   [[nodiscard]] std::span<const std::uint32_t> get_layer_offsets() const { return layer_offsets_; }
 
  private:
-  [[nodiscard]] bool is_inode_valid(InodeNumber number) const;
-  [[nodiscard]] std::string_view get_string(StringRecord record) const;
+  [[nodiscard]] bool is_inode_valid(const InodeRecord& inode) const;
 
   std::span<const InodeRecord> inodes_;
   std::span<const ChildRecord> children_;
-  std::span<const XattrRecord> xattrs_;
-  std::span<const char> strings_;
-  std::span<const PageRecord> pages_;
+  SharedSections shared_;
   std::span<const std::uint32_t> layer_offsets_;
 };
 

@@ -19,6 +19,8 @@ struct ImageLimits {
   std::uint32_t max_metadata_bytes = 512 << 20;
   // For a layer's blob, its uncompressed stream, and the sum of its file sizes.
   std::uint64_t max_layer_bytes = std::uint64_t{256} << 30;
+  // For a whole chain: 1 TiB in full pages.
+  std::uint32_t max_page_count = 1 << 24;
   // Bytes of a layer's stream after the end of its archive.
   std::uint64_t max_trailing_bytes = 64 << 20;
 };

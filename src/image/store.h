@@ -20,7 +20,7 @@
 namespace rackpool::image {
 
 namespace detail {
-struct ChainState;
+class ChainState;
 struct StoreState;
 }  // namespace detail
 
@@ -63,6 +63,9 @@ struct PullRequest {
   std::function<void(std::span<const LayerProgress>)> on_progress;
   // Ends the pull with `unavailable`.
   std::stop_token stop_token;
+  // If not empty, names a user of the image that Store::remove_image must not affect. The image
+  // then stays until Store::unpin_image.
+  std::string pin;
 };
 
 struct ImageLayer {
@@ -82,12 +85,17 @@ struct Image {
   // Names the chain of all layers. For an image without layers, the digest of no bytes.
   Digest chain_id;
   registry::RuntimeConfig runtime_config;
+  // Pages that this pull loaded but that did not fit in the pool.
+  std::uint64_t uncached_page_count = 0;
 };
 
 struct ImageUsage {
   std::string tenant;
   registry::Reference reference;
   Digest manifest_digest;
+  Digest chain_id;
+  // PullRequest::pin.
+  std::string pin;
   std::uint64_t compressed_bytes = 0;
   // File contents of all layers.
   std::uint64_t size_bytes = 0;
@@ -161,6 +169,10 @@ class Store {
   // Removes the image from this node's list. Chains that are open keep working; once the last is
   // closed, the tables and credentials are deleted. Pages stay in the pool until they are evicted.
   [[nodiscard]] Status remove_image(std::string_view tenant, const registry::Reference& reference);
+
+  // As remove_image, for an image that was pulled with `pin`.
+  [[nodiscard]] Status unpin_image(std::string_view tenant, std::string_view pin,
+                                   const Digest& manifest_digest);
 
   // Makes calls in progress and later calls fail soon with `unavailable`.
   void request_stop();

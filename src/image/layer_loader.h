@@ -1,0 +1,35 @@
+// Streaming one layer into pages and a layer table.
+//
+// Each stage has a thread and a bounded queue, so memory does not grow with the file contents:
+//
+//   download -+- decompress -+- read the archive, cut pages -- workers: hash and store pages
+//             |              +- hash the stream
+//             +- hash the blob
+//             +- workers: inflate ahead of the decompression stage
+#pragma once
+
+#include "image/channel.h"
+#include "image/limits.h"
+#include "image/page_cutter.h"
+#include "registry/client.h"
+
+namespace rackpool::image {
+
+struct LayerLoadRequest {
+  // The digest and size that the blob must have.
+  registry::Descriptor blob;
+  // Passes the blob to its first argument. Must end soon after a request on its second.
+  std::function<Status(const registry::BlobSink&, const std::stop_token&)> stream_blob;
+  PageSink store_page;
+  // An empty file that receives the layer table.
+  int table_descriptor = -1;
+  std::uint64_t checkpoint_interval_bytes = 0;
+  // Whether workers inflate a gzip stream ahead. It takes up to twice the processor time.
+  bool inflate_in_parallel = false;
+  ImageLimits limits;
+};
+
+// Completes the table only if the blob matches its digest. The table records the computed diffID.
+[[nodiscard]] Status load_layer(const LayerLoadRequest& request, WorkerPool& workers);
+
+}  // namespace rackpool::image

@@ -1,0 +1,144 @@
+#include "image/pool_access.h"
+
+#include <condition_variable>
+
+#include "base/errors.h"
+#include "base/runtime.h"
+
+namespace rackpool::image {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxIdleSessionCount = 64;
+// Bounds how late a wait for a rejoin notices a stop request.
+constexpr Duration kOpenSessionTimeout = 200ms;
+
+bool is_fence_error(const Status& status) {
+  return has_error(status, ErrorCode::fenced) || has_error(status, ErrorCode::outcome_unknown) ||
+         has_error(status, ErrorCode::unavailable);
+}
+
+}  // namespace
+
+std::string make_name(std::string_view kind, std::initializer_list<std::string_view> parts) {
+  std::string text = std::to_string(kTableFormatVersion);
+  for (const std::string_view part : parts) {
+    text.append(" ").append(std::to_string(part.size())).append(" ").append(part);
+  }
+  return std::string(kind) + "-" + registry::compute_digest(to_bytes(text)).to_hex();
+}
+
+Status check_not_stopped(const std::stop_token& stop_token) {
+  if (!stop_token.stop_requested()) return {};
+  return make_error(ErrorCode::unavailable, "the operation was cancelled");
+}
+
+void sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+}
+
+Status PoolAccess::run_in_session(const Operation& operation, Duration open_timeout) {
+  std::optional<Session> session;
+  if (const std::lock_guard lock(mutex_); !idle_sessions_.empty()) {
+    session = std::move(idle_sessions_.back());
+    idle_sessions_.pop_back();
+  }
+  if (!session) {
+    auto opened = node_.open_session(open_timeout);
+    // Other callers hold every session of the node.
+    if (has_error(opened, ErrorCode::full)) opened.error().code = ErrorCode::unavailable;
+    RACKPOOL_TRY(opened);
+    session = std::move(*opened);
+  }
+  Status status = operation(*session);
+  const std::lock_guard lock(mutex_);
+  if (is_fence_error(status)) {
+    const Incarnation fenced = session->get_incarnation();
+    std::erase_if(idle_sessions_, [&](Session& idle) { return idle.get_incarnation() == fenced; });
+  } else if (idle_sessions_.size() < kMaxIdleSessionCount) {
+    idle_sessions_.push_back(std::move(*session));
+  }
+  return status;
+}
+
+Status PoolAccess::run_once(const Operation& operation) { return run_in_session(operation, {}); }
+
+Status PoolAccess::run_with_retry(const Operation& operation) {
+  RACKPOOL_TRY(check_not_stopped(stop_token_));
+  Status status = run_once(operation);
+  if (!is_fence_error(status)) return status;
+  const TimePoint deadline = add_saturating(std::chrono::steady_clock::now(), retry_timeout_);
+  while (true) {
+    status = run_in_session(operation, kOpenSessionTimeout);
+    if (!is_fence_error(status)) return status;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::unavailable,
+                        concatenate("the node has not rejoined the pool within ",
+                                    retry_timeout_ / 1ms, " ms: ", status.error().describe()));
+    }
+    sleep_unless_stopped(1ms, stop_token_);
+    RACKPOOL_TRY(check_not_stopped(stop_token_));
+  }
+}
+
+Result<bool> PoolAccess::read_page(Key key, std::size_t offset, MutableBytes output) {
+  std::size_t page_size = 0;
+  Status status = run_with_retry([&](Session& session) {
+    return page_cache::read_page(session, key, offset, output).map([&](std::size_t size) {
+      page_size = size;
+    });
+  });
+  if (has_error(status, ErrorCode::not_found)) return false;
+  RACKPOOL_TRY(status);
+  return page_size >= offset + output.size();
+}
+
+Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
+  Status status = run_with_retry([&](Session& session) {
+    return page_cache::insert_page(session, key, page).map([](bool) {});
+  });
+  if (has_error(status, ErrorCode::full)) return false;
+  RACKPOOL_TRY(status);
+  return true;
+}
+
+Result<bool> PoolAccess::replace_page(Key key, Bytes page) {
+  std::vector<std::byte> current(page.size());
+  RACKPOOL_ASSIGN(is_present, read_page(key, 0, current));
+  if (is_present && std::ranges::equal(current, page)) return true;
+  Status status =
+      run_with_retry([&](Session& session) { return page_cache::erase_page(session, key); });
+  if (!has_error(status, ErrorCode::not_found)) RACKPOOL_TRY(status);
+  return insert_page(key, page);
+}
+
+Result<bool> PoolAccess::contains_page(Key key) {
+  bool is_present = false;
+  RACKPOOL_TRY(run_with_retry([&](Session& session) {
+    return page_cache::contains_page(session, key).map([&](bool value) { is_present = value; });
+  }));
+  return is_present;
+}
+
+Status PoolAccess::run_single_flight(const SingleFlight& flight) {
+  Result<bool> is_loaded = false;
+  const auto poll = [&] {
+    is_loaded = check_not_stopped(flight.stop_token).and_then(flight.is_loaded);
+    return !is_loaded || *is_loaded;
+  };
+  std::optional<LoadLock> lock;
+  RACKPOOL_TRY(run_with_retry([&](Session& session) -> Status {
+    RACKPOOL_ASSIGN(acquired,
+                    page_cache::acquire_load_lock(session, make_shared_key(flight.name),
+                                                  {flight.timeout, flight.stall_timeout, poll}));
+    lock = std::move(acquired);
+    return {};
+  }));
+  if (!lock) return is_loaded.map([](bool) {});
+  return flight.load([&] { lock->report_progress(); });
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,86 @@
+// The image layer's use of the page cache, which survives a fence of the node.
+#pragma once
+
+#include <bit>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <unordered_set>
+#include <vector>
+
+#include "image/table_format.h"
+#include "rackpool/node.h"
+#include "rackpool/page_cache.h"
+
+namespace rackpool::image {
+
+struct DigestHash {
+  [[nodiscard]] std::size_t operator()(const Digest& digest) const noexcept {
+    return std::bit_cast<std::array<std::size_t, 4>>(digest.bytes)[0];
+  }
+};
+using DigestSet = std::unordered_set<Digest, DigestHash>;
+
+// Returns the key of the page of file contents with `digest`, which must outlive the key.
+[[nodiscard]] inline Key make_content_key(const Digest& digest) {
+  return {kSharedNamespace,
+          {reinterpret_cast<const char*>(digest.bytes.data()), digest.bytes.size()}};
+}
+
+// Returns a name for anything other than file contents. It is a file name, and never has the length
+// of a content key. Different arguments give different names.
+[[nodiscard]] std::string make_name(std::string_view kind,
+                                    std::initializer_list<std::string_view> parts);
+[[nodiscard]] inline Key make_shared_key(std::string_view name) { return {kSharedNamespace, name}; }
+
+// Returns `unavailable` if `stop_token` has a request.
+[[nodiscard]] Status check_not_stopped(const std::stop_token& stop_token);
+// Returns early after a request on `stop_token`.
+void sleep_unless_stopped(Duration duration, const std::stop_token& stop_token);
+
+// Thread-safe.
+class PoolAccess {
+ public:
+  using Operation = std::function<Status(Session&)>;
+
+  PoolAccess(Node& node, Duration retry_timeout, std::stop_token stop_token)
+      : node_(node), retry_timeout_(retry_timeout), stop_token_(std::move(stop_token)) {}
+
+  // Runs `operation` without waiting for a rejoin.
+  [[nodiscard]] Status run_once(const Operation& operation);
+  // Repeats `operation` on a new session while it fails because the node is fenced.
+  [[nodiscard]] Status run_with_retry(const Operation& operation);
+
+  // Fills `output` from `offset`. Returns false if the page is absent, damaged or too short.
+  [[nodiscard]] Result<bool> read_page(Key key, std::size_t offset, MutableBytes output);
+  // Returns false if the pool is full.
+  [[nodiscard]] Result<bool> insert_page(Key key, Bytes page);
+  // Returns false if the pool is full. For a key whose page may be obsolete.
+  [[nodiscard]] Result<bool> replace_page(Key key, Bytes page);
+  [[nodiscard]] Result<bool> contains_page(Key key);
+
+  // Runs `load` unless `is_loaded` returns true, while no other thread of the rack runs a load of
+  // the same name. `load` receives a thread-safe function with which to report its progress.
+  struct SingleFlight {
+    std::string name;
+    std::function<Result<bool>()> is_loaded;
+    std::function<Status(const std::function<void()>& report_progress)> load;
+    Duration stall_timeout{};
+    // Fails with `timeout` after waiting this long for another load.
+    Duration timeout = Duration::max();
+    std::stop_token stop_token;
+  };
+  [[nodiscard]] Status run_single_flight(const SingleFlight& flight);
+
+ private:
+  [[nodiscard]] Status run_in_session(const Operation& operation, Duration open_timeout);
+
+  Node& node_;
+  const Duration retry_timeout_;
+  const std::stop_token stop_token_;
+  std::mutex mutex_;
+  std::vector<Session> idle_sessions_;
+};
+
+}  // namespace rackpool::image
