@@ -60,8 +60,12 @@ class Node {
 
   Node(Node&&) noexcept;
   Node& operator=(Node&&) noexcept;
-  // Leaves the rack without delaying any other node. Sessions that still exist become fenced.
+  // Calls `leave`.
   ~Node();
+
+  // Leaves the rack without delaying any other node. Sessions that still exist become fenced, and
+  // `open_session` fails with `unavailable` from then on.
+  void leave();
 
   // Opens a session on the current incarnation. While the node is fenced, waits up to `timeout`
   // for the rejoin and then fails with `unavailable`. At most 1,024 sessions are open at a time.
@@ -72,8 +76,8 @@ class Node {
 
  private:
   friend struct detail::Access;
-  explicit Node(std::unique_ptr<detail::NodeState> state);
-  std::unique_ptr<detail::NodeState> state_;
+  explicit Node(std::unique_ptr<detail::NodeCore> state);
+  std::unique_ptr<detail::NodeCore> state_;
 };
 
 }  // namespace rackpool

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct PoolOptions {
   std::uint64_t lock_capacity = 0;
   // A power of two. A value must fit in one segment.
   std::uint64_t segment_bytes = 0;
+  // The share of the pool that one tenant's values may occupy. 100 turns the quotas off.
+  std::uint32_t tenant_quota_percent = 93;
   Duration renew_deadline = std::chrono::seconds(1);
   // Default: twice `renew_deadline`, and at least 2 s.
   Duration lease_duration{};
@@ -70,6 +73,8 @@ struct PoolStatus {
   PoolOptions options;
   std::uint64_t epoch = 0;
   std::uint64_t safe_epoch = 0;
+  // The node that advanced `epoch` last.
+  std::optional<NodeId> ticking_node;
   std::uint64_t capacity_bytes = 0;
   // Bytes of unowned segments, plus unused bytes inside the segments of live nodes.
   std::uint64_t free_bytes = 0;

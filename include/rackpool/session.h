@@ -4,6 +4,7 @@
 // and locks fail every call for ever, and a failed read zeroes its output.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,7 +18,7 @@ namespace detail {
 struct Access;
 struct DraftState;
 struct LockState;
-class NodeState;
+class NodeCore;
 class SessionState;
 }  // namespace detail
 
@@ -41,9 +42,7 @@ class ObjectView {
   struct Fields {
     detail::SessionState* session;
     std::uint64_t section_serial;
-    std::uint64_t reference;
-    std::uint64_t key_hash;
-    std::uint32_t name_bytes;
+    std::array<std::uint64_t, 6> object;
     ValueInfo info;
   };
   explicit ObjectView(const Fields& fields) : fields_(fields) {}

@@ -1,0 +1,40 @@
+// Non-cryptographic hashes for keys and checksums. Their values are part of the pool format.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "rackpool/types.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace rackpool {
+
+// A bijection in which every output bit depends on every input bit.
+[[nodiscard]] constexpr std::uint64_t mix_bits(std::uint64_t value) {
+  value = (value ^ value >> 32) * 0xd6e8feb86659fd93;
+  value = (value ^ value >> 32) * 0xd6e8feb86659fd93;
+  return value ^ value >> 32;
+}
+
+// Maps the high bits of `hash` to [0, limit).
+[[nodiscard]] constexpr std::uint64_t reduce_to_range(std::uint64_t hash, std::uint64_t limit) {
+  return static_cast<std::uint64_t>(static_cast<__uint128_t>(hash) * limit >> 64);
+}
+
+[[nodiscard]] inline std::uint64_t hash_text(std::string_view text, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(text.data(), text.size(), seed);
+}
+
+// XXH3 with the widest SIMD instructions that the processor has.
+[[nodiscard]] std::uint64_t hash_long_bytes(Bytes bytes);
+
+[[nodiscard]] inline std::uint64_t hash_bytes(Bytes bytes) {
+  // XXH3 uses no SIMD up to this size, so the inline version is the faster one.
+  constexpr std::size_t kScalarLimit = 240;
+  return bytes.size() <= kScalarLimit ? XXH3_64bits(bytes.data(), bytes.size())
+                                      : hash_long_bytes(bytes);
+}
+
+}  // namespace rackpool

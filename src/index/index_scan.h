@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "fabric/port.h"
+#include "membership/layout.h"
+
+namespace rackpool {
+
+// Calls `visit(slot_offset, word)` for each non-zero word of `buckets`, in order, until it returns
+// false. Returns whether the scan reached the end. It reads each word once, at an unspecified time.
+template <typename Visitor>
+bool scan_buckets(Port& port, const BucketArray& buckets, Visitor visit) {
+  constexpr std::uint64_t kChunkWordCount = 1 << 15;
+  const std::uint64_t word_count = buckets.bucket_count * kWordsPerLine;
+  std::vector<std::uint64_t> words;
+  for (std::uint64_t first = 0; first < word_count; first += words.size()) {
+    words.resize(std::min(kChunkWordCount, word_count - first));
+    const PoolOffset offset = buckets.offset + first * kWordBytes;
+    port.load_words(offset, words);
+    for (std::size_t index = 0; index < words.size(); ++index) {
+      if (words[index] == 0) continue;
+      if (words[index] == kAllOnes && !port.is_attached()) return false;
+      if (!visit(offset + index * kWordBytes, words[index])) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,57 @@
+// Rack-wide locks. A lock is one word in the control region: bits 0-35 are the holder, bit 47 is
+// the tentative bit, and the other 27 bits are a fingerprint of the name. It needs no allocation,
+// lies in no fault box, and is free the moment that its holder is revoked.
+//
+// Two names that share a bucket and a fingerprint exclude each other, which is safe.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/runtime.h"
+#include "fabric/port.h"
+#include "index/slot.h"
+
+namespace rackpool {
+
+// A committed lock word and where it is.
+struct LockEntry {
+  PoolOffset slot{};
+  std::uint64_t word = 0;
+
+  friend bool operator==(const LockEntry&, const LockEntry&) = default;
+};
+
+// Thread-safe.
+class LockTable {
+ public:
+  struct Attempt {
+    enum class Outcome { acquired, held, contended, table_full, detached };
+    Outcome outcome;
+    // This node's entry if `acquired`, and the holder's if `held`.
+    LockEntry entry{};
+  };
+
+  LockTable(Port& port, const Layout& layout, BucketArray buckets)
+      : port_(port), layout_(layout), buckets_(buckets) {}
+
+  [[nodiscard]] std::uint64_t hash_name(Key name) const;
+  [[nodiscard]] Attempt try_acquire(std::uint64_t name_hash);
+  // Returns whether `entry` was still there.
+  bool erase(const LockEntry& entry);
+  // Erases the words of revoked incarnations.
+  void erase_revoked(std::span<const PortWord> ports);
+
+ private:
+  [[nodiscard]] Attempt insert(const BucketPair& buckets, PairWords words, std::uint64_t word);
+  bool erase_if_revoked(const LockEntry& entry);
+
+  Port& port_;
+  const Layout& layout_;
+  BucketArray buckets_;
+  // Two threads of one node would write identical tentative words, and one could commit the
+  // other's. Attempts with the same fingerprint therefore take turns.
+  std::array<Mutex, 64> attempt_mutexes_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,99 @@
+// The bytes of an object.
+//
+//   small value: header | tenant | name | value | zeros to the end of the line
+//   large value: header | tenant | name | chunk checksums | zeros | value | zeros
+//
+// The header's check covers the key, the header and the object's address, so an object's identity
+// is known even when its value is damaged, and a copy at the wrong address is damage. Each value
+// checksum covers the key, the version and one chunk.
+#pragma once
+
+#include <cstring>
+#include <vector>
+
+#include "fabric/port.h"
+#include "index/slot.h"
+
+namespace rackpool {
+
+inline constexpr std::size_t kChunkBytes = 4096;
+
+struct ObjectHeader {
+  // Of a small value. Zero for a large one.
+  std::uint64_t value_checksum;
+  std::uint64_t check : 32;
+  std::uint64_t value_size : 21;
+  std::uint64_t name_size : 11;
+  std::uint64_t incarnation : kIncarnationBits;
+  std::uint64_t tenant_size : 8;
+  // Whether the publish had no condition.
+  std::uint64_t is_unconditional : 1;
+  std::uint64_t unused : 19;
+  std::uint64_t sequence;
+
+  [[nodiscard]] static ObjectHeader decode(const std::byte* object) {
+    ObjectHeader header;
+    std::memcpy(&header, object, sizeof header);
+    return header;
+  }
+
+  [[nodiscard]] bool is_large() const { return value_size > kChunkBytes; }
+  [[nodiscard]] std::size_t get_key_end() const { return sizeof *this + tenant_size + name_size; }
+  [[nodiscard]] std::size_t get_table_position() const {
+    return round_up(get_key_end(), kWordBytes);
+  }
+  [[nodiscard]] std::size_t get_value_position() const {
+    if (!is_large()) return get_key_end();
+    const std::size_t chunk_count = round_up(value_size, kChunkBytes) / kChunkBytes;
+    return round_up(get_table_position() + chunk_count * kWordBytes, kLineBytes);
+  }
+  [[nodiscard]] std::size_t get_object_bytes() const { return get_value_position() + value_size; }
+
+  // The pool's identity is part of a version, so that none matches in a replacement pool.
+  [[nodiscard]] Version get_version(const Layout& layout) const {
+    return {incarnation | layout.geometry.pool_id << kIncarnationBits, sequence};
+  }
+
+  // A hash of the key and of every field but the two checks.
+  [[nodiscard]] std::uint64_t compute_identity(std::uint64_t key_hash) const {
+    std::array<std::uint64_t, 4> words;
+    std::memcpy(words.data(), this, sizeof *this);
+    return mix_bits(mix_bits(key_hash + words[3]) + words[2] + (words[1] >> 32) * kOddMultiplier);
+  }
+  [[nodiscard]] static std::uint32_t compute_check(std::uint64_t identity, PoolOffset offset) {
+    return (identity ^ to_integer(offset) * kOddMultiplier) >> 32;
+  }
+  [[nodiscard]] static std::uint64_t compute_checksum(std::uint64_t identity,
+                                                      std::size_t chunk_index, Bytes chunk) {
+    return hash_bytes(chunk) ^ (identity + chunk_index * kOddMultiplier);
+  }
+
+  static constexpr std::uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+};
+static_assert(sizeof(ObjectHeader) == 32);
+
+// The lines that hold any header and key.
+inline constexpr std::size_t kMaxPrefixBytes =
+    round_up(sizeof(ObjectHeader) + kMaxTenantBytes + kMaxKeyBytes, kLineBytes);
+// The largest block that can hold a small value.
+inline constexpr std::size_t kMaxSmallBlockBytes =
+    get_block_bytes(get_size_class(kMaxPrefixBytes + kChunkBytes));
+
+// Returns a header with the sizes set. They must be within the limits of rackpool/types.h.
+[[nodiscard]] inline ObjectHeader make_header(Key key, std::size_t value_size) {
+  ObjectHeader header{};
+  header.value_size = value_size;
+  header.name_size = key.name.size();
+  header.tenant_size = key.tenant.size();
+  return header;
+}
+
+// Stores and flushes a whole object, with the checks of `header` filled in. `buffer` is scratch.
+void write_object(Port& port, PoolOffset offset, const Probe& probe, ObjectHeader header,
+                  Bytes value, std::vector<std::byte>& buffer);
+
+// Copies a block byte for byte and adjusts the header's check to its new address. A damaged object
+// stays damaged. The caller must own the source, so that it cannot be reused meanwhile.
+void copy_object(Port& port, Slot source, PoolOffset destination, std::vector<std::byte>& buffer);
+
+}  // namespace rackpool

@@ -1,0 +1,132 @@
+#include "index/object_reader.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace rackpool {
+
+std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot, Bytes object) {
+  const ObjectHeader header = ObjectHeader::decode(object.data());
+  if (header.get_key_end() > object.size()) return std::nullopt;
+  const auto* tenant = reinterpret_cast<const char*>(object.data()) + sizeof header;
+  const Probe probe(
+      layout, slot.get_kind(),
+      {{tenant, header.tenant_size}, {tenant + header.tenant_size, header.name_size}});
+  if (probe.tag != slot.get_tag() || !match_object(probe, slot, object)) return std::nullopt;
+  return IdentifiedObject{header, probe};
+}
+
+Bytes load_prefix(Port& port, Slot slot, MutableBytes buffer) {
+  const CachedLoad load{slot.get_offset(),
+                        buffer.first(std::min<std::size_t>(buffer.size(), slot.get_block_bytes())),
+                        !RACKPOOL_MUTANT(skip_prefix_invalidate)};
+  RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
+  port.load_batch({&load, 1});
+  return load.output;
+}
+
+std::optional<IdentifiedObject> load_identity(Port& port, const Layout& layout, Slot slot,
+                                              PrefixBuffer& buffer) {
+  if (!slot.is_in_bounds(layout)) return std::nullopt;
+  return identify_object(layout, slot, load_prefix(port, slot, buffer));
+}
+
+tl::unexpected<Error> make_damage_error(Slot slot) {
+  RACKPOOL_EVENT(damage_detected);
+  return make_error(ErrorCode::corrupt,
+                    concatenate("the object at pool offset ", to_integer(slot.get_offset()),
+                                " is damaged; overwrite or erase its key"));
+}
+
+RangeReader::ChunkPlan::ChunkPlan(const Request& request, std::byte* scratch)
+    : first_chunk(request.offset / kChunkBytes) {
+  const std::size_t value_size = request.header.value_size;
+  const std::size_t begin = request.offset;
+  const std::size_t end = begin + request.output.size();
+  const std::size_t outer_end = std::min(round_up(end, kChunkBytes), value_size);
+  const std::size_t middle_begin = std::min(round_up(begin, kChunkBytes), outer_end);
+  const std::size_t middle_end =
+      end == outer_end ? end : std::max(end / kChunkBytes * kChunkBytes, middle_begin);
+
+  const std::size_t chunk_count = round_up(end, kChunkBytes) / kChunkBytes - first_chunk;
+  checksums = {scratch, request.header.is_large() ? chunk_count * kWordBytes : 0};
+  head = {checksums.data() + checksums.size(), middle_begin - first_chunk * kChunkBytes};
+  tail = {head.data() + head.size(), outer_end - middle_end};
+  if (middle_end > middle_begin) {
+    middle = request.output.subspan(middle_begin - begin, middle_end - middle_begin);
+  }
+  scratch_bytes = checksums.size() + head.size() + tail.size();
+}
+
+void RangeReader::read(std::span<Request> requests) {
+  constexpr std::size_t kMaxScratchBytes =
+      2 * kChunkBytes + (kMaxValueBytes / kChunkBytes * 2) * kWordBytes;
+  if (scratch_.size() < requests.size() * kMaxScratchBytes) {
+    scratch_.resize(requests.size() * kMaxScratchBytes);
+  }
+  plans_.clear();
+  loads_.clear();
+  std::byte* scratch = scratch_.data();
+  for (const Request& request : requests) {
+    const ChunkPlan& plan = plans_.emplace_back(request, scratch);
+    scratch += plan.scratch_bytes;
+    add_loads(request, plan);
+  }
+  port_.load_batch(loads_);
+
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    Request& request = requests[index];
+    const ChunkPlan& plan = plans_[index];
+    request.is_intact = verify(request, plan) || RACKPOOL_MUTANT(skip_checksums);
+    if (!request.is_intact) {
+      std::ranges::fill(request.output, std::byte{0});
+      continue;
+    }
+    MutableBytes output = request.output;
+    if (!plan.head.empty()) {
+      const Bytes head = plan.head.subspan(request.offset % kChunkBytes);
+      const std::size_t count = std::min(head.size(), output.size());
+      std::memcpy(output.data(), head.data(), count);
+      output = output.subspan(count);
+    }
+    output = output.subspan(plan.middle.size());
+    std::copy_n(plan.tail.begin(), output.size(), output.begin());
+  }
+}
+
+// Large ranges are invalidated on every read. They outsize the cache, so a stamp would save little.
+void RangeReader::add_loads(const Request& request, const ChunkPlan& plan) {
+  const auto add = [this](PoolOffset offset, MutableBytes output) {
+    if (!output.empty())
+      loads_.push_back({offset, output, !RACKPOOL_MUTANT(skip_range_invalidate)});
+  };
+  const PoolOffset object = request.slot.get_offset();
+  add(object + request.header.get_table_position() + plan.first_chunk * kWordBytes, plan.checksums);
+  PoolOffset offset = object + request.header.get_value_position() + plan.first_chunk * kChunkBytes;
+  for (const MutableBytes part : {plan.head, plan.middle, plan.tail}) {
+    add(offset, part);
+    offset = offset + part.size();
+  }
+}
+
+bool RangeReader::verify(const Request& request, const ChunkPlan& plan) {
+  std::size_t index = 0;
+  for (Bytes part : {plan.head, plan.middle, plan.tail}) {
+    for (; !part.empty(); ++index) {
+      const Bytes chunk = part.first(std::min(part.size(), kChunkBytes));
+      part = part.subspan(chunk.size());
+      std::uint64_t expected = request.header.value_checksum;
+      if (request.header.is_large()) {
+        std::memcpy(&expected, &plan.checksums[index * kWordBytes], kWordBytes);
+      }
+      if (expected !=
+          ObjectHeader::compute_checksum(request.identity, plan.first_chunk + index, chunk)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,100 @@
+// Reading and verifying the object that a slot references. The caller has loaded the slot inside a
+// read section that is still open. Every byte from the pool is untrusted, and every result is
+// valid only if `is_attached` succeeds afterwards.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "index/object_format.h"
+#include "rackpool/result.h"
+
+namespace rackpool {
+
+// Returns the header if `object`, the first bytes of the block of `slot`, belongs to the key of
+// `probe` and the header is intact.
+[[nodiscard]] inline std::optional<ObjectHeader> match_object(const Probe& probe, Slot slot,
+                                                              Bytes object) {
+  const ObjectHeader header = ObjectHeader::decode(object.data());
+  const Key& key = probe.key;
+  if (header.tenant_size != key.tenant.size() || header.name_size != key.name.size() ||
+      header.get_key_end() > object.size() || header.get_object_bytes() > slot.get_block_bytes()) {
+    return std::nullopt;
+  }
+  const auto* tenant = reinterpret_cast<const char*>(object.data()) + sizeof header;
+  const bool is_same_key =
+      (key.tenant == std::string_view(tenant, key.tenant.size()) ||
+       RACKPOOL_MUTANT(skip_tenant_comparison)) &&
+      key.name == std::string_view(tenant + key.tenant.size(), key.name.size());
+  const bool is_intact =
+      header.check ==
+      ObjectHeader::compute_check(header.compute_identity(probe.hash), slot.get_offset());
+  if (!is_same_key || !(is_intact || RACKPOOL_MUTANT(skip_checksums))) return std::nullopt;
+  return header;
+}
+
+// An object whose header is intact. The key in `probe` points into the bytes it was parsed from.
+struct IdentifiedObject {
+  ObjectHeader header;
+  Probe probe;
+};
+
+// Returns the object's own key, or nullopt if its header or key is damaged. `object` holds the
+// block, or at least its first kMaxPrefixBytes.
+[[nodiscard]] std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot,
+                                                              Bytes object);
+
+// Invalidates and loads as many of the block's first bytes as `buffer` holds, and returns them.
+[[nodiscard]] Bytes load_prefix(Port& port, Slot slot, MutableBytes buffer);
+
+using PrefixBuffer = std::array<std::byte, kMaxPrefixBytes>;
+
+// Loads and identifies the object, after checking the bounds of `slot`.
+[[nodiscard]] std::optional<IdentifiedObject> load_identity(Port& port, const Layout& layout,
+                                                            Slot slot, PrefixBuffer& buffer);
+
+[[nodiscard]] tl::unexpected<Error> make_damage_error(Slot slot);
+
+// Copies ranges of values out of the pool and verifies each chunk that they touch. One thread uses
+// it at a time.
+class RangeReader {
+ public:
+  struct Request {
+    Slot slot;
+    ObjectHeader header;
+    std::uint64_t identity;
+    // `output` is non-empty, and the range lies inside the value.
+    std::size_t offset;
+    MutableBytes output;
+    // Set by `read`. The output of a damaged range is zeroed.
+    bool is_intact = false;
+  };
+
+  explicit RangeReader(Port& port) : port_(port) {}
+
+  // Performs all `requests` in one round trip.
+  void read(std::span<Request> requests);
+
+ private:
+  // The chunks that a range touches. Those that it covers only in part are loaded into `scratch_`.
+  struct ChunkPlan {
+    ChunkPlan(const Request& request, std::byte* scratch);
+
+    std::size_t first_chunk;
+    MutableBytes checksums;
+    MutableBytes head;
+    MutableBytes middle;
+    MutableBytes tail;
+    std::size_t scratch_bytes;
+  };
+
+  void add_loads(const Request& request, const ChunkPlan& plan);
+  static bool verify(const Request& request, const ChunkPlan& plan);
+
+  Port& port_;
+  std::vector<std::byte> scratch_;
+  std::vector<ChunkPlan> plans_;
+  std::vector<CachedLoad> loads_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,121 @@
+// The words of the index, and the two buckets that a key may be in.
+#pragma once
+
+#include <emmintrin.h>
+
+#include <array>
+#include <bit>
+#include <cstdint>
+
+#include "base/hash.h"
+#include "heap/block.h"
+#include "membership/layout.h"
+
+namespace rackpool {
+
+// Bits 0-37: line number. 38-45: size class. 46: kind. 47: tentative. 48-63: fingerprint, which is
+// never zero. An empty slot is zero.
+class Slot {
+ public:
+  static constexpr int kClassShift = 38;
+  static constexpr int kTagShift = 46;
+  static constexpr std::uint64_t kTentativeBit = std::uint64_t{1} << 47;
+  static constexpr std::uint64_t kRangeMask = (std::uint64_t{1} << kTagShift) - 1;
+  static_assert(std::uint64_t{1} << kClassShift == (std::uint64_t{1} << kOffsetBits) / kLineBytes);
+
+  constexpr Slot() = default;
+  constexpr explicit Slot(std::uint64_t word) : word_(word) {}
+  // `tag` is bits 46-63.
+  constexpr Slot(std::uint32_t tag, PoolOffset offset, SizeClass size_class)
+      : word_(std::uint64_t{tag} << kTagShift |
+              std::uint64_t{to_integer(size_class)} << kClassShift |
+              to_integer(offset) / kLineBytes) {}
+
+  [[nodiscard]] constexpr std::uint64_t get_word() const { return word_; }
+  [[nodiscard]] constexpr bool is_empty() const { return word_ == 0; }
+  [[nodiscard]] constexpr bool is_tentative() const { return (word_ & kTentativeBit) != 0; }
+  [[nodiscard]] constexpr bool is_committed() const { return !is_empty() && !is_tentative(); }
+  [[nodiscard]] constexpr std::uint32_t get_tag() const { return word_ >> kTagShift; }
+  [[nodiscard]] constexpr ObjectKind get_kind() const {
+    return ObjectKind{static_cast<std::uint8_t>(get_tag() & 1)};
+  }
+  [[nodiscard]] constexpr PoolOffset get_offset() const {
+    return PoolOffset{(word_ & ((std::uint64_t{1} << kClassShift) - 1)) * kLineBytes};
+  }
+  [[nodiscard]] constexpr SizeClass get_size_class() const {
+    return SizeClass{static_cast<std::uint8_t>(word_ >> kClassShift)};
+  }
+  [[nodiscard]] constexpr std::uint32_t get_block_bytes() const {
+    return rackpool::get_block_bytes(get_size_class());
+  }
+  [[nodiscard]] bool is_in_bounds(const Layout& layout) const {
+    return layout.is_in_one_segment(get_offset(), get_block_bytes());
+  }
+
+ private:
+  std::uint64_t word_ = 0;
+};
+
+inline constexpr std::size_t kPairSlotCount = 2 * kWordsPerLine;
+using PairWords = std::span<const std::uint64_t, kPairSlotCount>;
+
+// Two distinct buckets. Their slots are numbered from 0 to kPairSlotCount - 1.
+struct BucketPair {
+  std::array<PoolOffset, 2> lines;
+
+  // Uses the high bits of `hash`, whose low bits are left for the fingerprint.
+  [[nodiscard]] static BucketPair select(const BucketArray& array, std::uint64_t hash) {
+    const std::uint64_t first = reduce_to_range(hash, array.bucket_count);
+    std::uint64_t second = reduce_to_range(hash * 0x9e3779b97f4a7c15, array.bucket_count - 1);
+    second += second >= first ? 1 : 0;
+    return {{array.get_bucket_offset(first), array.get_bucket_offset(second)}};
+  }
+
+  [[nodiscard]] PoolOffset get_slot_offset(std::size_t position) const {
+    return lines[position / kWordsPerLine] + position % kWordsPerLine * kWordBytes;
+  }
+  [[nodiscard]] bool contains(PoolOffset slot) const {
+    return slot - lines[0] < kLineBytes || slot - lines[1] < kLineBytes;
+  }
+};
+
+// A key with everything that derives from its hash.
+struct Probe {
+  Probe() = default;
+  Probe(const Layout& layout, ObjectKind kind, Key key)
+      : key(key),
+        hash(hash_text(key.name,
+                       hash_text(key.tenant, layout.parameters.hash_seed + to_integer(kind)))),
+        buckets(BucketPair::select(layout.index, hash)) {
+    const auto fingerprint =
+        static_cast<std::uint32_t>(hash & ((1U << layout.parameters.fingerprint_bits) - 1));
+    tag = std::max(fingerprint, 1U) << 2 | to_integer(kind);
+  }
+
+  [[nodiscard]] ObjectKind get_kind() const {
+    return ObjectKind{static_cast<std::uint8_t>(tag & 1)};
+  }
+
+  Key key;
+  std::uint64_t hash;
+  BucketPair buckets;
+  // Slot::get_tag of a committed slot for this key.
+  std::uint32_t tag;
+};
+
+// Returns a bit for each of `words` whose tag equals `tag`. SSE2 is part of every x86-64 processor.
+[[nodiscard]] inline std::uint32_t match_tag(PairWords words, std::uint32_t tag) {
+  const __m128i expected = _mm_set1_epi32(static_cast<int>(tag));
+  const auto match_four = [&](std::size_t first) {
+    const auto* halves = reinterpret_cast<const float*>(&words[first]);
+    const __m128 high_halves =
+        _mm_shuffle_ps(_mm_loadu_ps(halves), _mm_loadu_ps(halves + 4), _MM_SHUFFLE(3, 1, 3, 1));
+    const __m128i tags = _mm_srli_epi32(_mm_castps_si128(high_halves), Slot::kTagShift - 32);
+    return _mm_cmpeq_epi32(tags, expected);
+  };
+  return static_cast<std::uint32_t>(
+      _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(match_four(0), match_four(4)),
+                                        _mm_packs_epi32(match_four(8), match_four(12)))));
+}
+
+}  // namespace rackpool

@@ -1,0 +1,77 @@
+// Which blocks this node's cache is known to hold no stale line of.
+//
+// A stamp is a block and the epoch of a section that saw it linked after invalidating it. The block
+// cannot be reused before `safe_epoch` exceeds the stamp by more than K, the incoherence bound, so
+// any open section with an epoch of at most the stamp plus K may skip the invalidation.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "index/slot.h"
+#include "membership/node_record.h"
+
+namespace rackpool {
+
+// Lossy and thread-safe. Each stamp is one word: the slot's range under a truncated epoch.
+class StampTable {
+ public:
+  // `entry_count` is a power of two.
+  StampTable(std::size_t entry_count, std::uint64_t incoherence_bound)
+      : entries_(std::make_unique<std::atomic<std::uint64_t>[]>(entry_count)),
+        index_mask_(entry_count - 1),
+        incoherence_bound_(incoherence_bound) {}
+
+  // Whether a section with `epoch`, which has seen `slot` linked, may trust cached lines of its
+  // block. If so, raises the stamp to `epoch`.
+  [[nodiscard]] bool renew(Slot slot, Epoch epoch) {
+    std::atomic<std::uint64_t>& entry = get_entry(slot);
+    // Pairs with the store in `record`: the invalidation is complete before this thread's load.
+    const std::uint64_t stamp = entry.load(std::memory_order_acquire);
+    const std::uint64_t difference = encode(slot, epoch) - stamp;
+    if ((difference & Slot::kRangeMask) != 0) return false;
+    const std::uint64_t age = difference >> Slot::kTagShift;
+    const bool is_from_later_section = age > kEpochModulus - kMaxLagEpochs;
+    if (age == 0 || is_from_later_section) return true;
+    if (age > incoherence_bound_ && !RACKPOOL_MUTANT(trust_expired_stamp)) return false;
+    record(slot, epoch);
+    return true;
+  }
+
+  // Call only after the invalidation of the whole block is complete.
+  void record(Slot slot, Epoch epoch) {
+    RACKPOOL_SCHEDULE_POINT();
+    get_entry(slot).store(encode(slot, epoch), std::memory_order_release);
+  }
+
+  // Erases every stamp before its truncated epoch can look recent again. The agent calls it on
+  // each tick. A stamp's age is thus below kClearInterval + 2 * kMaxLagEpochs: the interval, one
+  // jump of the node's epoch, and the lag of a section that stores a stamp after the erasure.
+  void expire(Epoch epoch) {
+    const std::uint64_t period = to_integer(epoch) / kClearInterval;
+    if (std::exchange(period_, period) == period) return;
+    for (std::size_t index = 0; index <= index_mask_; ++index) {
+      entries_[index].store(0, std::memory_order_relaxed);
+    }
+  }
+
+ private:
+  static constexpr std::uint64_t kEpochModulus = std::uint64_t{1} << (64 - Slot::kTagShift);
+  static constexpr std::uint64_t kClearInterval = kMaxLagEpochs / 2;
+  static_assert(kClearInterval + 2 * kMaxLagEpochs < kEpochModulus - kMaxLagEpochs);
+
+  static std::uint64_t encode(Slot slot, Epoch epoch) {
+    return (slot.get_word() & Slot::kRangeMask) | to_integer(epoch) << Slot::kTagShift;
+  }
+  std::atomic<std::uint64_t>& get_entry(Slot slot) {
+    return entries_[(to_integer(slot.get_offset()) * 0x9e3779b97f4a7c15 >> 40) & index_mask_];
+  }
+
+  std::unique_ptr<std::atomic<std::uint64_t>[]> entries_;
+  std::size_t index_mask_;
+  std::uint64_t incoherence_bound_;
+  // Agent thread only.
+  std::uint64_t period_ = 0;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,57 @@
+// The insert protocol that the index and the lock tables share.
+//
+// An inserter writes a tentative word, rereads both buckets, and commits only if no rival is left.
+// Two inserters of one key each write before they reread, so at least one of them sees the other:
+// it clears a tentative rival, and withdraws before a committed one. No step waits for another
+// node, so an inserter that dies blocks nobody.
+#pragma once
+
+#include "fabric/port.h"
+#include "index/slot.h"
+
+namespace rackpool {
+
+enum class InsertOutcome {
+  committed,
+  // Another thread interfered, or the port is detached. Nothing was committed.
+  retry,
+  // The port was detached during the commit.
+  unknown,
+};
+
+// Inserts `word` at `position` of `buckets`, which was seen empty. In both tables, a word has the
+// bit Slot::kTentativeBit. `is_rival(word)` says whether a word, taken as committed, has the same
+// fingerprint, and `is_same_key(word)` whether a committed rival is the key itself.
+template <typename RivalPredicate, typename KeyPredicate>
+[[nodiscard]] InsertOutcome insert_tentatively(Port& port, const BucketPair& buckets,
+                                               std::size_t position, std::uint64_t word,
+                                               RivalPredicate is_rival, KeyPredicate is_same_key) {
+  const PoolOffset slot = buckets.get_slot_offset(position);
+  const std::uint64_t tentative = word | Slot::kTentativeBit;
+  if (port.compare_exchange(slot, 0, tentative) != 0) return InsertOutcome::retry;
+
+  std::array<std::uint64_t, kPairSlotCount> words{};
+  if (!RACKPOOL_MUTANT(skip_insert_reread)) port.load_word_lines(buckets.lines, words);
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    std::uint64_t other = index == position ? 0 : words[index];
+    while (other != 0 && other != kAllOnes && is_rival(other & ~Slot::kTentativeBit)) {
+      if ((other & Slot::kTentativeBit) == 0) {
+        if (!is_same_key(other)) break;
+        RACKPOOL_EVENT(insert_withdrawn);
+        static_cast<void>(port.compare_exchange(slot, tentative, 0));
+        return InsertOutcome::retry;
+      }
+      if (RACKPOOL_MUTANT(ignore_tentative_rival)) break;
+      RACKPOOL_EVENT(tentative_rival_cleared);
+      // A clear fails if the rival has just committed, so the word that it returns is examined.
+      const std::uint64_t seen = port.compare_exchange(buckets.get_slot_offset(index), other, 0);
+      other = seen == other || RACKPOOL_MUTANT(ignore_failed_clear) ? 0 : seen;
+    }
+  }
+
+  const std::uint64_t seen = port.compare_exchange(slot, tentative, word);
+  if (seen == tentative) return InsertOutcome::committed;
+  return seen == kAllOnes ? InsertOutcome::unknown : InsertOutcome::retry;
+}
+
+}  // namespace rackpool

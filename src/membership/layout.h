@@ -1,0 +1,118 @@
+// The pool's settings, and the position of every structure in the control region.
+#pragma once
+
+#include <cstdint>
+
+#include "fabric/geometry.h"
+#include "rackpool/pool.h"
+#include "rackpool/result.h"
+
+namespace rackpool {
+
+inline constexpr std::uint64_t kWordsPerLine = kLineBytes / kWordBytes;
+inline constexpr std::uint64_t kTokenStripeCount = 64;
+// A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
+inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;
+
+// Stored as Geometry::parameters.
+struct PoolParameters {
+  std::uint64_t node_count;
+  std::uint64_t index_capacity;
+  std::uint64_t lock_capacity;
+  std::uint64_t inbox_word_count;
+  std::uint64_t hash_seed;
+  std::uint64_t fingerprint_bits;
+  std::uint64_t tenant_quota_percent;
+  std::uint64_t incoherence_bound;
+  std::uint64_t is_adversarial;
+  Duration renew_deadline;
+  Duration lease_duration;
+  Duration tick_interval;
+};
+
+// Counters that any node increments to notify all others. They share one line.
+enum class Signal : std::uint64_t {
+  // An allocation is waiting for a segment.
+  pressure,
+  // Under pressure, some node has begun work that may free a segment.
+  relief,
+  // Under pressure, some node has unlinked a block.
+  reclamation,
+  // The number of revoked incarnations that have been recovered. Hints may be lost with each.
+  sweep,
+  // A segment was given up with objects in it.
+  abandonment,
+  // Some page segments are marked for eviction.
+  eviction,
+  count,
+};
+
+// Format settings that only tests change.
+struct FormatTuning {
+  std::uint64_t inbox_word_count = 0;
+  std::uint64_t fingerprint_bits = 16;
+};
+
+// Resolves the defaults of `options` and validates them.
+[[nodiscard]] Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
+                                         std::uint64_t hash_seed, const FormatTuning& tuning = {});
+
+// A hash table of one-line buckets in the control region.
+struct BucketArray {
+  PoolOffset offset;
+  std::uint64_t bucket_count;
+
+  [[nodiscard]] PoolOffset get_bucket_offset(std::uint64_t bucket) const {
+    return offset + bucket * kLineBytes;
+  }
+  [[nodiscard]] PoolOffset get_end_offset() const { return get_bucket_offset(bucket_count); }
+};
+
+// Immutable once constructed.
+struct Layout {
+  // Fails with `corrupt` if the parameters in `geometry` are inconsistent.
+  [[nodiscard]] static Result<Layout> parse(const Geometry& geometry);
+
+  [[nodiscard]] PoolOptions get_options() const;
+
+  [[nodiscard]] PoolOffset get_signal_offset(Signal signal) const {
+    return signals + to_integer(signal) * kWordBytes;
+  }
+  // An inbox is a line for its tail, a line for its count of lost hints, and then its cells.
+  [[nodiscard]] PoolOffset get_inbox_offset(NodeId node_id) const {
+    return inboxes +
+           to_integer(node_id) * (2 * kLineBytes + parameters.inbox_word_count * kWordBytes);
+  }
+  [[nodiscard]] SegmentId get_segment_id(PoolOffset offset) const {
+    return SegmentId{static_cast<std::uint32_t>((offset - data_begin) >> geometry.segment_shift)};
+  }
+  [[nodiscard]] PoolOffset get_segment_offset(SegmentId segment) const {
+    return data_begin + (std::uint64_t{to_integer(segment)} << geometry.segment_shift);
+  }
+  // Whether the range is non-empty and lies inside one segment.
+  [[nodiscard]] bool is_in_one_segment(PoolOffset offset, std::uint64_t size) const {
+    const std::uint64_t first = to_integer(offset);
+    return size != 0 && offset >= data_begin && offset < data_end &&
+           (first ^ (first + size - 1)) >> geometry.segment_shift == 0;
+  }
+
+  Geometry geometry;
+  PoolParameters parameters;
+  PoolOffset epoch;
+  PoolOffset safe_epoch;
+  PoolOffset signals;
+  // kTokenStripeCount lines.
+  PoolOffset lock_tokens;
+  // Two words for each segment, which belong to the eviction policy.
+  PoolOffset segment_usage;
+  BucketArray locks;
+  BucketArray load_locks;
+  // One progress counter for each word of `load_locks`.
+  PoolOffset load_progress;
+  PoolOffset inboxes;
+  BucketArray index;
+  PoolOffset data_begin;
+  PoolOffset data_end;
+};
+
+}  // namespace rackpool

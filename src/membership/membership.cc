@@ -1,0 +1,197 @@
+#include "membership/membership.h"
+
+#include <array>
+
+#include "base/errors.h"
+
+namespace rackpool {
+
+Result<std::unique_ptr<Link>> attach_node(Fabric& fabric, const Layout& layout, NodeId node_id,
+                                          Incarnation predecessor) {
+  RACKPOOL_ASSIGN(inspection_link, fabric.open_inspection_link());
+  WordOperation load{.offset = layout.epoch};
+  inspection_link->execute({&load, 1});
+  if (load.result == kAllOnes) return make_error(ErrorCode::unavailable, "the pool is unreachable");
+  return fabric.attach({.node_id = node_id,
+                        .first_record_word = encode_lease(node_id, Epoch{load.result}),
+                        .link_timeout = layout.parameters.lease_duration,
+                        .predecessor = predecessor});
+}
+
+// The first node epoch is read after the attach. A scan that missed this port has therefore read
+// an epoch that is no later, and cannot raise `safe_epoch` above it.
+Membership::Membership(Port& port, const Layout& layout, Runtime& runtime)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
+      sections_(load_epoch()),
+      history_(layout.parameters.renew_deadline),
+      scanner_(port, layout),
+      quiescent_epoch_(sections_.get_node_epoch()),
+      renewal_time_(runtime.get_time()),
+      takeover_delay_(3 * layout.parameters.tick_interval +
+                      runtime.get_random_duration(3 * layout.parameters.tick_interval)),
+      fencer_(runtime),
+      agent_(runtime) {}
+
+void Membership::start(Callbacks callbacks) {
+  callbacks_ = std::move(callbacks);
+  agent_.start("pool-agent", ThreadPriority::lease, [this] { return run_agent(); });
+  fencer_.start("pool-fencer", ThreadPriority::lease, [this] { return run_fencer(); });
+}
+
+void Membership::stop() {
+  agent_.stop();
+  fencer_.stop();
+}
+
+bool Membership::is_grace_period_stalled() const {
+  constexpr std::uint64_t kHealthyLagEpochs = 6;
+  return count_lag(safe_epoch_.load(), sections_.get_node_epoch()) > kHealthyLagEpochs;
+}
+
+// A section with epoch s trusts a stamp t while s <= t + K, and t is at most `epoch`. Every such
+// section has ended, and none can start, once safe_epoch > epoch + K.
+bool Membership::has_grace_period_ended(Epoch epoch) const {
+  if (RACKPOOL_MUTANT(skip_grace_period)) return true;
+  const std::uint64_t bound =
+      RACKPOOL_MUTANT(ignore_incoherence_bound) ? 0 : layout_.parameters.incoherence_bound;
+  if (RACKPOOL_MUTANT(end_grace_period_early)) return safe_epoch_.load() >= epoch + bound;
+  return count_lag(epoch, safe_epoch_.load()) > bound;
+}
+
+Duration Membership::run_agent() {
+  if (is_detached_) return Worker::kUntilWoken;
+  port_.register_thread();
+  const NodeId node_id = get_node_id(port_.get_incarnation());
+  std::array<WordOperation, 3> loads{{{.offset = layout_.safe_epoch},
+                                      {.offset = layout_.epoch},
+                                      {.offset = Geometry::get_port_offset(node_id)}}};
+  port_.execute(loads);
+  const TimePoint now = runtime_.get_time();
+  if (loads[2].result != PortWord{port_.get_incarnation(), PortState::attached}.encode()) {
+    return report_detachment("its port was revoked or its link was lost");
+  }
+  Epoch epoch{loads[1].result};
+  if (now - renewal_time_ >= layout_.parameters.lease_duration ||
+      count_lag(quiescent_epoch_, epoch) + 1 >= kMaxLagEpochs) {
+    RACKPOOL_EVENT(self_detached);
+    return report_detachment("it did not renew its lease for lease_duration");
+  }
+  safe_epoch_.store(Epoch{loads[0].result});
+  history_.record(epoch, now);
+
+  ticked_epoch_ = try_tick(epoch, now);
+  is_ticker_.store(ticked_epoch_.has_value());
+  if (ticked_epoch_) {
+    epoch = *ticked_epoch_;
+    history_.record(epoch, runtime_.get_time());
+  } else {
+    recovered_revoked_count_.reset();
+  }
+
+  quiescent_epoch_ = sections_.advance(epoch);
+  port_.store_word(record_offset_, encode_lease(node_id, quiescent_epoch_));
+  renewal_time_ = now;
+
+  if (ticked_epoch_ || is_fencing_overdue(now)) scan_leases(epoch);
+  callbacks_.on_renewal();
+  // Round trips count towards the interval, so that a slow link does not also slow the ticks.
+  const Duration interval = layout_.parameters.tick_interval;
+  return std::max(interval - (runtime_.get_time() - now), interval / 4);
+}
+
+Duration Membership::report_detachment(const char* reason) {
+  port_.detach();
+  is_detached_ = true;
+  is_ticker_.store(false);
+  callbacks_.on_detached(reason);
+  return Worker::kUntilWoken;
+}
+
+std::optional<Epoch> Membership::try_tick(Epoch epoch, TimePoint now) {
+  if (ticked_epoch_ != epoch && now - history_.get_last_change_time() < takeover_delay_) {
+    return std::nullopt;
+  }
+  const std::uint64_t current = to_integer(epoch);
+  if (port_.compare_exchange(layout_.epoch, current, current + 1) != current) return std::nullopt;
+  if (ticked_epoch_ != epoch) {
+    RACKPOOL_EVENT(ticker_taken_over);
+    port_.store_word(record_offset_ + offsetof(NodeRecord, takeover_epoch), current + 1);
+  }
+  return epoch + 1;
+}
+
+// The ticker fences nobody if it joined recently or its clock has stopped. Every other node
+// therefore scans too once a record is overdue, after a random delay so that few of them do.
+bool Membership::is_fencing_overdue(TimePoint now) {
+  if (safe_epoch_.load() >= history_.get_deadline_epoch()) {
+    backup_scan_time_.reset();
+    return false;
+  }
+  const bool is_overdue = backup_scan_time_ && now >= *backup_scan_time_;
+  if (is_overdue || !backup_scan_time_) {
+    const Duration delay = layout_.parameters.renew_deadline / 8;
+    backup_scan_time_ = now + delay + runtime_.get_random_duration(2 * delay);
+  }
+  return is_overdue;
+}
+
+void Membership::scan_leases(Epoch epoch) {
+  std::optional<LeaseScan> scan = scanner_.scan(epoch, history_.get_deadline_epoch());
+  if (!scan) return;
+  // A lost race leaves a valid older value, which the next scan raises.
+  const std::uint64_t previous = to_integer(safe_epoch_.load());
+  if (scan->safe_epoch && to_integer(*scan->safe_epoch) > previous &&
+      port_.compare_exchange(layout_.safe_epoch, previous, to_integer(*scan->safe_epoch)) ==
+          previous) {
+    safe_epoch_.store(*scan->safe_epoch);
+  }
+  if (!scan->expired.empty()) {
+    {
+      const std::lock_guard lock(expired_mutex_);
+      expired_ = std::move(scan->expired);
+    }
+    fencer_.wake();
+  }
+  if (ticked_epoch_ && recovered_revoked_count_ != scan->revoked_count) {
+    recovered_revoked_count_ = scan->revoked_count;
+    callbacks_.on_recovery_needed();
+  }
+}
+
+Duration Membership::run_fencer() {
+  std::vector<ExpiredLease> expired;
+  {
+    const std::lock_guard lock(expired_mutex_);
+    expired.swap(expired_);
+  }
+  if (expired.empty()) return Worker::kUntilWoken;
+  port_.register_thread();
+  // The agent lists an incarnation again on each tick until its revocation is complete.
+  std::vector<WordOperation> loads;
+  loads.reserve(expired.size());
+  for (const ExpiredLease& lease : expired) {
+    loads.push_back({.offset = Geometry::get_port_offset(get_node_id(lease.incarnation))});
+  }
+  port_.execute(loads);
+  std::vector<Incarnation> incarnations;
+  for (std::size_t index = 0; index < expired.size(); ++index) {
+    Incarnation& incarnation = expired[index].incarnation;
+    if (PortWord::decode(loads[index].result).has_revoked(incarnation)) {
+      incarnation = Incarnation::none;
+    } else {
+      incarnations.push_back(incarnation);
+    }
+  }
+  if (incarnations.empty() || !port_.is_attached()) return Worker::kUntilWoken;
+  port_.revoke(incarnations);
+  for (const ExpiredLease& lease : expired) {
+    if (lease.incarnation != Incarnation::none) callbacks_.on_peer_fenced(lease);
+  }
+  callbacks_.on_recovery_needed();
+  return Worker::kUntilWoken;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,69 @@
+// A node's record. Only its node writes it, and it lies in that node's fault box, so every reader
+// treats it as untrusted.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/hash.h"
+#include "fabric/geometry.h"
+
+namespace rackpool {
+
+enum class Epoch : std::uint64_t {};
+
+[[nodiscard]] constexpr Epoch operator+(Epoch epoch, std::uint64_t count) {
+  return Epoch{to_integer(epoch) + count};
+}
+// Returns by how many epochs `earlier` precedes `later`, or 0 if it does not.
+[[nodiscard]] constexpr std::uint64_t count_lag(Epoch earlier, Epoch later) {
+  return earlier < later ? to_integer(later) - to_integer(earlier) : 0;
+}
+
+// The lease word is a 44-bit epoch (2,000 years of 4 ms ticks) under a 20-bit check.
+inline constexpr int kEpochBits = 44;
+inline constexpr std::uint64_t kEpochMask = (std::uint64_t{1} << kEpochBits) - 1;
+
+[[nodiscard]] constexpr std::uint64_t encode_lease(NodeId node_id, Epoch quiescent_epoch) {
+  const std::uint64_t epoch = to_integer(quiescent_epoch) & kEpochMask;
+  const std::uint64_t check = mix_bits(epoch | (to_integer(node_id) + 1ULL) << kEpochBits);
+  return epoch | (check & ~kEpochMask);
+}
+
+// Returns nullopt if `word` is malformed.
+[[nodiscard]] constexpr std::optional<Epoch> decode_lease(NodeId node_id, std::uint64_t word) {
+  const Epoch epoch{word & kEpochMask};
+  return word == encode_lease(node_id, epoch) ? std::optional(epoch) : std::nullopt;
+}
+
+// For display only.
+struct NodeStatistics {
+  std::uint64_t owned_bytes = 0;
+  std::uint64_t exposed_bytes = 0;
+  std::uint64_t value_bytes = 0;
+  std::uint64_t page_bytes = 0;
+  std::uint64_t pending_reclaim_bytes = 0;
+  std::uint64_t page_hit_count = 0;
+  std::uint64_t page_miss_count = 0;
+  std::uint64_t unused = 0;
+
+  friend bool operator==(const NodeStatistics&, const NodeStatistics&) = default;
+};
+
+// The largest tenants of the node's value segments; see recovery/tenant_quota.h.
+using TenantShares = std::array<std::uint64_t, 16>;
+
+struct NodeRecord {
+  std::uint64_t lease;
+  // The incarnation, once it has left the rack of its own accord.
+  std::uint64_t departed_incarnation;
+  // The epoch at which the node last took over the ticking. For display only.
+  std::uint64_t takeover_epoch;
+  std::array<std::uint64_t, 5> unused;
+  NodeStatistics statistics;
+  TenantShares tenant_shares;
+};
+static_assert(sizeof(NodeRecord) == kRecordBytes);
+
+}  // namespace rackpool

@@ -1,0 +1,106 @@
+// The read sections of one node, in private memory.
+//
+// Invariants:
+// 1. The value that `advance` returns never exceeds the epoch of an open section.
+// 2. A section that opens later has an epoch of at least that value.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "base/runtime.h"
+#include "membership/node_record.h"
+
+namespace rackpool {
+
+inline constexpr std::size_t kMaxSessionCount = 1024;
+
+class SectionTable {
+ public:
+  static constexpr Epoch kIdle{kAllOnes};
+
+  struct alignas(kLineBytes) Slot {
+    // Written by the slot's thread, read by the agent.
+    std::atomic<Epoch> epoch{kIdle};
+    std::atomic<bool> is_claimed{false};
+  };
+
+  explicit SectionTable(Epoch epoch) : node_epoch_(epoch), quiescent_epoch_(epoch) {}
+
+  // Returns nullptr if every slot is claimed. Thread-safe.
+  [[nodiscard]] Slot* claim_slot();
+
+  // Opens a section in `slot` and returns its epoch.
+  [[nodiscard]] Epoch enter(Slot& slot) {
+    const Epoch announced = node_epoch_.load(std::memory_order_relaxed);
+    RACKPOOL_SCHEDULE_POINT();
+    // Orders the announcement before the reload and before the section's loads from the pool.
+    // Either `advance` sees the slot, or the reload sees the epoch that `advance` stored.
+    if (!RACKPOOL_MUTANT(skip_section_announcement)) slot.epoch.store(announced);
+    RACKPOOL_SCHEDULE_POINT();
+    return RACKPOOL_MUTANT(skip_epoch_reload) ? announced : node_epoch_.load();
+  }
+
+  // Orders the section's loads from the pool before the agent's next record store.
+  static void leave(Slot& slot) { slot.epoch.store(kIdle, std::memory_order_release); }
+
+  // Makes `epoch` the node's epoch and returns its quiescent epoch. Agent thread only.
+  [[nodiscard]] Epoch advance(Epoch epoch);
+
+  // Thread-safe.
+  [[nodiscard]] Epoch get_node_epoch() const { return node_epoch_.load(std::memory_order_relaxed); }
+
+ private:
+  // Written by the agent, read by every section.
+  alignas(kLineBytes) std::atomic<Epoch> node_epoch_;
+  Epoch quiescent_epoch_;
+  // No slot at or above this index has ever been claimed.
+  std::atomic<std::size_t> used_slot_count_{0};
+  std::array<Slot, kMaxSessionCount> slots_;
+};
+
+// One thread's nested read sections. Inner sections share the epoch of the outermost.
+class SectionStack {
+ public:
+  SectionStack(SectionTable& table, SectionTable::Slot& slot) : table_(table), slot_(slot) {}
+  SectionStack(const SectionStack&) = delete;
+  ~SectionStack() { slot_.is_claimed.store(false); }
+
+  void enter() {
+    if (depth_++ == 0 || RACKPOOL_MUTANT(reenter_nested_section)) {
+      epoch_ = table_.enter(slot_);
+      RACKPOOL_EVENT(section_opened, to_integer(epoch_));
+    }
+  }
+  void leave() {
+    if (--depth_ == 0) {
+      RACKPOOL_EVENT(section_closed);
+      SectionTable::leave(slot_);
+      ++serial_;
+    }
+  }
+
+  [[nodiscard]] bool is_open() const { return depth_ != 0; }
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  // Changes whenever the outermost section ends.
+  [[nodiscard]] std::uint64_t get_serial() const { return serial_; }
+
+ private:
+  SectionTable& table_;
+  SectionTable::Slot& slot_;
+  std::uint64_t depth_ = 0;
+  std::uint64_t serial_ = 0;
+  Epoch epoch_{};
+};
+
+class SectionGuard {
+ public:
+  explicit SectionGuard(SectionStack& stack) : stack_(stack) { stack_.enter(); }
+  SectionGuard(const SectionGuard&) = delete;
+  ~SectionGuard() { stack_.leave(); }
+
+ private:
+  SectionStack& stack_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "fabric/port.h"
+#include "membership/layout.h"
+#include "membership/section_table.h"
+
+namespace rackpool {
+
+// This node's view of the rack-wide signals. Thread-safe.
+class SignalBoard {
+ public:
+  SignalBoard(Port& port, const Layout& layout, const SectionTable& sections)
+      : port_(port), layout_(layout), sections_(sections) {}
+
+  void raise(Signal signal) { port_.fetch_add(layout_.get_signal_offset(signal), 1); }
+  void raise_to(Signal signal, std::uint64_t value) {
+    const PoolOffset offset = layout_.get_signal_offset(signal);
+    for (std::uint64_t expected = 0; expected < value;) {
+      const std::uint64_t seen = port_.compare_exchange(offset, expected, value);
+      expected = seen == expected ? value : seen;
+    }
+  }
+  // For signals that describe a lasting state. It costs the rack at most one atomic per node and
+  // tick.
+  void raise_once_per_tick(Signal signal) {
+    const Epoch epoch = sections_.get_node_epoch() + 1;
+    if (raised_epochs_[to_integer(signal)].exchange(epoch) != epoch) raise(signal);
+  }
+
+  // Loads the signals, and `other_word` in the same round trip. Returns whether any of them has
+  // changed. Agent thread only.
+  bool poll(PoolOffset other_word) {
+    std::array<WordOperation, kCount + 1> loads;
+    for (std::size_t index = 0; index < kCount; ++index) {
+      loads[index].offset = layout_.get_signal_offset(Signal{index});
+    }
+    loads[kCount].offset = other_word;
+    port_.execute(loads);
+    bool is_changed = false;
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      if (values_[index].load() == loads[index].result) continue;
+      values_[index].store(loads[index].result);
+      is_changed = true;
+    }
+    return is_changed;
+  }
+
+  [[nodiscard]] std::uint64_t load_value(Signal signal) {
+    return port_.load_word(layout_.get_signal_offset(signal));
+  }
+  // The value at the last `poll`.
+  [[nodiscard]] std::uint64_t get_value(Signal signal) const {
+    return values_[to_integer(signal)].load();
+  }
+  // Returns whether the signal differs from `seen_value`, and updates that.
+  [[nodiscard]] bool consume(Signal signal, std::uint64_t& seen_value) const {
+    const std::uint64_t value = get_value(signal);
+    return std::exchange(seen_value, value) != value;
+  }
+
+ private:
+  static constexpr std::size_t kCount = to_integer(Signal::count);
+
+  Port& port_;
+  const Layout& layout_;
+  const SectionTable& sections_;
+  std::array<std::atomic<std::uint64_t>, kCount + 1> values_{};
+  std::array<std::atomic<Epoch>, kCount> raised_epochs_{};
+};
+
+}  // namespace rackpool

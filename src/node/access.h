@@ -1,0 +1,35 @@
+// Entry points for the page cache, the simulator, fault injection and the benchmarks. They are not
+// part of the public library.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/runtime.h"
+#include "fabric/link.h"
+#include "membership/layout.h"
+#include "node/tuning.h"
+#include "rackpool/node.h"
+#include "rackpool/page_cache.h"
+#include "rackpool/pool.h"
+
+namespace rackpool {
+
+// Connects to the pool. It is called again for each rejoin.
+using FabricFactory = std::function<Result<std::shared_ptr<Fabric>>()>;
+
+struct detail::Access {
+  // `runtime` must outlive the node and all its sessions and locks.
+  [[nodiscard]] static Result<Node> join(FabricFactory open_pool, Runtime& runtime,
+                                         const JoinOptions& options, const Tuning& tuning = {});
+  [[nodiscard]] static Result<Inspector> open_inspector(std::shared_ptr<Fabric> fabric,
+                                                        Runtime& runtime = get_system_runtime());
+  // Does nothing while the node has no incarnation.
+  static void inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count);
+
+  [[nodiscard]] static SessionState& get_state(Session& session) { return *session.state_; }
+  [[nodiscard]] static Session make_session(std::unique_ptr<SessionState> state);
+  [[nodiscard]] static LoadLock make_load_lock(std::unique_ptr<LoadLockState> state);
+};
+
+}  // namespace rackpool

@@ -1,0 +1,132 @@
+#include "node/allocator.h"
+
+#include "base/errors.h"
+#include "node/member.h"
+
+namespace rackpool {
+
+Allocator::Allocator(Member& member)
+    : member_(member),
+      quiet_timeout_(2 * get_housekeeping_interval(member.layout) +
+                     (member.layout.parameters.incoherence_bound + 12) *
+                         member.layout.parameters.tick_interval) {}
+
+Result<Block> Allocator::allocate(ThreadCache& cache, const AllocationRequest& request) {
+  if (const std::optional<Block> block = take_block(cache, request)) [[likely]] {
+    return *block;
+  }
+  return allocate_with_claim(cache, request);
+}
+
+std::optional<Block> Allocator::take_block(ThreadCache& cache, const AllocationRequest& request) {
+  if (request.kind == ObjectKind::value) return cache.allocate(request.size_class);
+  member_.caches.note_activity();
+  return member_.heap.allocate_page(request.size_class);
+}
+
+Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const AllocationRequest& request) {
+  const PoolParameters& parameters = member_.layout.parameters;
+  SignalBoard& signals = member_.signals;
+  // A value outwaits a failed node's lease, since its fence ends the grace period. A page does not:
+  // its reader is better served uncached. Ticks are counted, so a stopped clock ends the wait too.
+  const Duration total_timeout =
+      quiet_timeout_ + (request.kind == ObjectKind::value ? parameters.lease_duration : Duration{});
+  Duration waited{};
+  Duration quiet_deadline = quiet_timeout_;
+  std::uint64_t seen_relief = signals.get_value(Signal::relief);
+  while (true) {
+    std::unique_lock lock(claim_mutex_);
+    if (const std::optional<Block> block = take_block(cache, request)) return *block;
+    const Shortage shortage = claim_segment(request);
+    if (!member_.port.is_attached()) return member_.make_fenced_error();
+    if (shortage == Shortage::none) continue;
+
+    RACKPOOL_EVENT(allocation_under_pressure);
+    signals.raise_once_per_tick(Signal::pressure);
+    const Refusal refusal{
+        request.kind, shortage, member_.runtime.get_time(),
+        signals.load_value(Signal::relief) + signals.load_value(Signal::reclamation)};
+    if (!request.may_wait && !RACKPOOL_MUTANT(wait_inside_section))
+      return refuse(request, shortage);
+    if (waited == Duration{} && repeats_refusal(refusal)) return refuse(request, shortage);
+    if (signals.consume(Signal::relief, seen_relief) ||
+        member_.membership.is_grace_period_stalled()) {
+      quiet_deadline = waited + quiet_timeout_;
+    }
+    if (waited >= std::min(quiet_deadline, total_timeout)) {
+      last_refusal_ = refusal;
+      return refuse(request, shortage);
+    }
+    lock.unlock();
+    member_.runtime.sleep_for(parameters.tick_interval / 2);
+    waited += std::max(parameters.tick_interval / 2, member_.runtime.get_time() - refusal.time);
+  }
+}
+
+Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
+  const bool is_value = request.kind == ObjectKind::value;
+  if (is_value) {
+    // Housekeeping also reports, but a node can fill a small pool between two of its runs.
+    if (value_claim_count_ >= next_report_claim_count_) {
+      next_report_claim_count_ += 1 + value_claim_count_ / 8;
+      member_.quota.report_shares();
+    }
+    const Shortage shortage = check_value_limits(request.tenant, false);
+    if (shortage != Shortage::none) return shortage;
+  }
+  const std::optional<SegmentId> segment = member_.segments.claim(request.kind);
+  if (!segment) {
+    member_.pages->request_eviction();
+    return Shortage::no_free_segment;
+  }
+  if (is_value) {
+    // Other nodes may have passed the first check at the same time.
+    const Shortage shortage = check_value_limits(request.tenant, true);
+    if (shortage != Shortage::none) {
+      static_cast<void>(member_.segments.change(
+          *segment, {member_.port.get_incarnation(), true, kValueLabel}, {}));
+      return shortage;
+    }
+    ++value_claim_count_;
+  } else {
+    member_.pages->initialize_segment(*segment);
+  }
+  member_.heap.add_empty_segment(*segment, request.kind);
+  member_.pages->request_eviction();
+  return Shortage::none;
+}
+
+Allocator::Shortage Allocator::check_value_limits(std::string_view tenant, bool is_claimed) {
+  const std::uint64_t needed_count = member_.segments.get_reserved_count() + (is_claimed ? 0 : 1);
+  if (!member_.segments.has_segments_without(kValueLabel, needed_count))
+    return Shortage::value_limit;
+  return member_.quota.permits_segment(tenant, is_claimed) ? Shortage::none
+                                                           : Shortage::tenant_quota;
+}
+
+// On a pool that stays full, only the first refusal takes a wait. The others are immediate until
+// some node reports that it has unlinked or freed something.
+bool Allocator::repeats_refusal(const Refusal& refusal) {
+  return last_refusal_ && last_refusal_->kind == refusal.kind &&
+         last_refusal_->shortage == refusal.shortage &&
+         last_refusal_->signal_sum == refusal.signal_sum &&
+         refusal.time - last_refusal_->time < member_.layout.parameters.renew_deadline;
+}
+
+tl::unexpected<Error> Allocator::refuse(const AllocationRequest& request, Shortage shortage) {
+  RACKPOOL_EVENT(allocation_refused);
+  member_.counters->refused_count.fetch_add(1, std::memory_order_relaxed);
+  const Layout& layout = member_.layout;
+  const std::string detail =
+      concatenate("no room for a block of ", get_block_bytes(request.size_class),
+                  " bytes in a pool of ", layout.data_end - layout.data_begin, " bytes");
+  if (shortage != Shortage::tenant_quota) {
+    return make_error(ErrorCode::full, "the pool is full: " + detail);
+  }
+  return make_error(
+      ErrorCode::full,
+      concatenate("the pool is full for tenant '", request.tenant, "', whose quota is ",
+                  layout.parameters.tenant_quota_percent, "%: ", detail));
+}
+
+}  // namespace rackpool

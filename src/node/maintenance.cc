@@ -1,0 +1,205 @@
+#include "node/maintenance.h"
+
+#include "base/errors.h"
+#include "node/member.h"
+
+namespace rackpool {
+namespace {
+
+// An idle node runs its housekeeping this many times less often.
+constexpr int kIdleSlowdown = 5;
+// A sweep also runs at this multiple of `renew_deadline`, for hints that were lost unnoticed.
+constexpr int kSweepPeriodFactor = 15;
+
+}  // namespace
+
+Duration get_housekeeping_interval(const Layout& layout) {
+  return std::max(
+      std::min<Duration>(layout.parameters.renew_deadline / 10, std::chrono::milliseconds(100)),
+      2 * layout.parameters.tick_interval);
+}
+
+Maintenance::Maintenance(Member& member)
+    : member_(member),
+      housekeeping_interval_(get_housekeeping_interval(member.layout)),
+      sender_(member.port, member.layout),
+      inbox_(member.port, member.layout, member.runtime),
+      reclaimer_(member.port, member.heap, member.membership),
+      evacuator_(member.port, member.layout, member.segments, member.heap, reclaimer_),
+      sweep_time_(member.runtime.get_time()),
+      reclaimer_worker_(member.runtime),
+      recovery_worker_(member.runtime) {}
+
+void Maintenance::start() {
+  reclaimer_worker_.start("pool-reclaimer", ThreadPriority::normal,
+                          [this] { return run_reclaimer(); });
+  recovery_worker_.start("pool-recovery", ThreadPriority::normal,
+                         [this] { return run_recovery(); });
+}
+
+void Maintenance::stop() {
+  recovery_worker_.stop();
+  reclaimer_worker_.stop();
+}
+
+void Maintenance::poll() {
+  const PoolOffset inbox_tail = member_.layout.get_inbox_offset(member_.get_id());
+  if (member_.signals.poll(inbox_tail) || member_.caches.has_activity()) reclaimer_worker_.wake();
+  if (member_.signals.consume(Signal::abandonment, seen_abandonment_) &&
+      member_.membership.is_ticker()) {
+    recovery_worker_.wake();
+  }
+}
+
+void Maintenance::request_recovery() {
+  is_recovery_requested_.store(true);
+  recovery_worker_.wake();
+}
+
+Duration Maintenance::run_reclaimer() {
+  member_.port.register_thread();
+  const PoolParameters& parameters = member_.layout.parameters;
+  const TimePoint now = member_.runtime.get_time();
+  exchange_hints();
+  install_adopted_segments();
+
+  if (member_.signals.consume(Signal::sweep, seen_sweep_) ||
+      now - sweep_time_ >= kSweepPeriodFactor * parameters.renew_deadline) {
+    sweep_time_ = now;
+    reclaimer_.request_sweep();
+  }
+  bool has_more_work = reclaimer_.continue_sweep();
+  if (member_.signals.consume(Signal::eviction, seen_eviction_) || is_eviction_pending_) {
+    is_eviction_pending_ = member_.pages->evict_marked_segments(reclaimer_);
+  }
+  if (reclaimer_.has_retired_blocks()) {
+    has_heap_changed_ = true;
+    member_.counters->freed_block_count.fetch_add(reclaimer_.release_expired(),
+                                                  std::memory_order_relaxed);
+    member_.heap.release_empty_segments(false);
+  }
+  has_more_work |= relieve_pressure(now);
+  if (now - housekeeping_time_ >= housekeeping_interval_) {
+    housekeeping_time_ = now;
+    run_housekeeping();
+  }
+
+  if (has_more_work) return Duration::zero();
+  if (reclaimer_.has_retired_blocks() || inbox_.has_unfilled_cells() || is_eviction_pending_) {
+    return parameters.tick_interval;
+  }
+  const bool is_idle = !has_heap_changed_ && reported_statistics_.exposed_bytes == 0;
+  return housekeeping_interval_ * (is_idle ? kIdleSlowdown : 1);
+}
+
+void Maintenance::exchange_hints() {
+  hints_.clear();
+  if (member_.caches.consume_activity()) {
+    has_heap_changed_ = true;
+    member_.caches.collect_hints(hints_);
+    sender_.send(hints_);
+    hints_.clear();
+  }
+  if (inbox_.receive(hints_)) reclaimer_.request_sweep();
+  reclaimer_.process_hints(hints_);
+}
+
+void Maintenance::install_adopted_segments() {
+  std::vector<AdoptedSegment> segments;
+  {
+    const std::lock_guard lock(adopted_mutex_);
+    segments.swap(adopted_);
+  }
+  if (segments.empty()) return;
+  std::vector<SegmentId> ids;
+  ids.reserve(segments.size());
+  for (AdoptedSegment& segment : segments) {
+    member_.heap.add_adopted_segment(segment.id, segment.kind, std::move(segment.blocks));
+    ids.push_back(segment.id);
+  }
+  reclaimer_.begin_adoption_grace_period(std::move(ids));
+  // Hints that arrived between the scan and now named segments that the heap did not have.
+  reclaimer_.request_sweep();
+  is_eviction_pending_ = true;
+  housekeeping_time_ = {};
+}
+
+bool Maintenance::relieve_pressure(TimePoint now) {
+  const PoolParameters& parameters = member_.layout.parameters;
+  if (member_.signals.consume(Signal::pressure, seen_pressure_)) pressure_time_ = now;
+  const Duration age = pressure_time_ ? now - *pressure_time_ : Duration::max();
+  has_recent_pressure_.store(age < parameters.lease_duration);
+  // A waiting allocation raises the signal on every tick.
+  if (age > 3 * parameters.tick_interval) return false;
+
+  member_.caches.release_blocks();
+  const bool has_released = member_.heap.release_empty_segments(true);
+  const std::uint64_t previous_bytes = evacuator_.get_evacuated_bytes();
+  const Evacuator::Outcome outcome = evacuator_.evacuate_segment();
+  member_.counters->evacuated_bytes.fetch_add(evacuator_.get_evacuated_bytes() - previous_bytes,
+                                              std::memory_order_relaxed);
+  if (outcome == Evacuator::Outcome::needs_segment) member_.pages->request_eviction();
+
+  // The ticker adopts, so it is where the other nodes' sparse segments are merged.
+  const bool has_abandoned = outcome == Evacuator::Outcome::nothing_to_do &&
+                             !member_.membership.is_ticker() && evacuator_.abandon_sparse_segment();
+  if (has_abandoned) member_.signals.raise(Signal::abandonment);
+  if (has_released || has_abandoned || outcome == Evacuator::Outcome::evacuated) {
+    has_heap_changed_ = true;
+    member_.signals.raise_once_per_tick(Signal::relief);
+  }
+  return outcome == Evacuator::Outcome::evacuated;
+}
+
+void Maintenance::run_housekeeping() {
+  member_.caches.release_blocks();
+  member_.heap.release_empty_segments(false);
+  member_.heap.seal_idle_segments();
+  if (std::exchange(has_heap_changed_, false)) member_.quota.report_shares();
+
+  NodeStatistics statistics = member_.heap.get_statistics();
+  statistics.page_hit_count = member_.counters->page_hit_count.load(std::memory_order_relaxed);
+  statistics.page_miss_count = member_.counters->page_miss_count.load(std::memory_order_relaxed);
+  reported_statistics_ = statistics;
+  // Stored even if nothing changed, which repairs any damage to the record.
+  const auto words = std::bit_cast<std::array<std::uint64_t, kWordsPerLine>>(statistics);
+  const PoolOffset offset =
+      member_.membership.get_record_offset() + offsetof(NodeRecord, statistics);
+  std::array<WordOperation, kWordsPerLine> stores;
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    stores[index] = {WordOperation::Kind::store, offset + index * kWordBytes, words[index]};
+  }
+  member_.port.execute(stores);
+}
+
+Duration Maintenance::run_recovery() {
+  const bool is_after_fence = is_recovery_requested_.exchange(false);
+  if (!is_after_fence && !member_.membership.is_ticker()) return Worker::kUntilWoken;
+  member_.port.register_thread();
+  const std::vector<PortWord> ports = member_.segments.load_ports();
+  std::vector<AdoptedSegment> segments =
+      adopt_orphaned_segments(member_.port, member_.layout, member_.segments, ports, [this] {
+        if (has_recent_pressure()) member_.signals.raise_once_per_tick(Signal::relief);
+        return recovery_worker_.is_stopping();
+      });
+  if (!segments.empty()) {
+    member_.report_event(NodeEvent::Kind::recovered, member_.port.get_incarnation(),
+                         concatenate("adopted ", segments.size(), " segments"));
+    const std::lock_guard lock(adopted_mutex_);
+    std::ranges::move(segments, std::back_inserter(adopted_));
+  }
+  reclaimer_worker_.wake();
+
+  // A fenced node may have unlinked blocks without sending the hints.
+  std::uint64_t revoked_count = 0;
+  for (const PortWord& port : ports) revoked_count += count_revoked_incarnations(port);
+  if (!is_after_fence || member_.signals.load_value(Signal::sweep) >= revoked_count) {
+    return Worker::kUntilWoken;
+  }
+  member_.locks.erase_revoked(ports);
+  member_.load_locks.erase_revoked(ports);
+  member_.signals.raise_to(Signal::sweep, revoked_count);
+  return Worker::kUntilWoken;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,73 @@
+// An incarnation's background work: one thread reclaims, seals, evacuates and evicts, and another
+// recovers fenced incarnations, so that a long index scan delays no reuse.
+#pragma once
+
+#include "base/worker.h"
+#include "recovery/adoption.h"
+#include "recovery/evacuator.h"
+#include "recovery/hint_inbox.h"
+
+namespace rackpool {
+
+struct Member;
+
+// How often an active node seals idle segments and updates its record's statistics.
+[[nodiscard]] Duration get_housekeeping_interval(const Layout& layout);
+
+class Maintenance {
+ public:
+  explicit Maintenance(Member& member);
+
+  void start();
+  void stop();
+
+  // The following are thread-safe and do not block.
+  // Wakes whichever thread has work. The agent calls it on each tick.
+  void poll();
+  void request_recovery();
+  // Whether some allocation in the rack has waited for a segment within the last lease.
+  [[nodiscard]] bool has_recent_pressure() const { return has_recent_pressure_.load(); }
+
+ private:
+  Duration run_reclaimer();
+  void exchange_hints();
+  void install_adopted_segments();
+  // Returns whether more can be done at once.
+  bool relieve_pressure(TimePoint now);
+  void run_housekeeping();
+  Duration run_recovery();
+
+  Member& member_;
+  Duration housekeeping_interval_;
+
+  // Reclaimer's thread only.
+  HintSender sender_;
+  HintInbox inbox_;
+  Reclaimer reclaimer_;
+  Evacuator evacuator_;
+  std::vector<PoolOffset> hints_;
+  std::uint64_t seen_pressure_ = 0;
+  std::uint64_t seen_sweep_ = 0;
+  std::uint64_t seen_eviction_ = 0;
+  std::optional<TimePoint> pressure_time_;
+  TimePoint housekeeping_time_{};
+  TimePoint sweep_time_;
+  bool is_eviction_pending_ = false;
+  // Whether blocks were allocated or freed since the last housekeeping.
+  bool has_heap_changed_ = false;
+  NodeStatistics reported_statistics_;
+
+  // Agent thread only.
+  std::uint64_t seen_abandonment_ = 0;
+
+  std::atomic<bool> has_recent_pressure_{false};
+  std::atomic<bool> is_recovery_requested_{false};
+  // Written by the recovery thread, taken by the reclaimer's.
+  Mutex adopted_mutex_;
+  std::vector<AdoptedSegment> adopted_;
+
+  Worker reclaimer_worker_;
+  Worker recovery_worker_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,83 @@
+// One incarnation of a node: its port and every layer on top of it. Sessions and locks share its
+// ownership, so that they outlive a fence and keep failing.
+#pragma once
+
+#include <memory>
+
+#include "index/lock_queue.h"
+#include "index/lock_table.h"
+#include "index/stamp_table.h"
+#include "membership/membership.h"
+#include "membership/signal_board.h"
+#include "node/allocator.h"
+#include "node/maintenance.h"
+#include "node/page_service.h"
+#include "node/tuning.h"
+#include "rackpool/node.h"
+#include "recovery/tenant_quota.h"
+
+namespace rackpool {
+
+// NodeCounters, shared by a node's incarnations.
+struct SharedCounters {
+  std::atomic<std::uint64_t> fence_count{0};
+  std::atomic<std::uint64_t> freed_block_count{0};
+  std::atomic<std::uint64_t> refused_count{0};
+  std::atomic<std::uint64_t> page_hit_count{0};
+  std::atomic<std::uint64_t> page_miss_count{0};
+  std::atomic<std::uint64_t> evicted_bytes{0};
+  std::atomic<std::uint64_t> evacuated_bytes{0};
+};
+
+struct MemberSettings {
+  JoinOptions options;
+  Tuning tuning;
+  std::shared_ptr<SharedCounters> counters;
+};
+
+struct Member {
+  // The calling thread has just attached `link`.
+  Member(std::unique_ptr<Link> link, const Layout& layout, Runtime& runtime,
+         const MemberSettings& settings);
+
+  // Starts the threads. `on_detached` is called once, on the agent thread.
+  void start(std::function<void(const char* reason)> on_detached);
+  // Revokes this incarnation, so that the others need not wait for its lease, and stops.
+  void leave();
+  // Detaches and waits for the threads. It must be called before destruction if `start` was.
+  void stop();
+
+  [[nodiscard]] NodeId get_id() const { return get_node_id(port.get_incarnation()); }
+  [[nodiscard]] tl::unexpected<Error> make_fenced_error() const;
+  [[nodiscard]] Status check_attached() {
+    if (port.is_attached()) [[likely]] {
+      return {};
+    }
+    return make_fenced_error();
+  }
+  void report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const;
+
+  const Layout layout;
+  const Tuning tuning;
+  const std::function<void(const NodeEvent&)> on_event;
+  const std::shared_ptr<SharedCounters> counters;
+  Runtime& runtime;
+  Port port;
+  Membership membership;
+  SignalBoard signals;
+  SegmentTable segments;
+  Heap heap;
+  ThreadCacheRegistry caches;
+  StampTable stamps;
+  LockTable locks;
+  LockTable load_locks;
+  LockQueue lock_queue;
+  TenantQuota quota;
+  Allocator allocator;
+  Maintenance maintenance;
+  const std::unique_ptr<PageService> pages;
+  // The first version sequence number that no session has reserved.
+  std::atomic<std::uint64_t> next_sequence{1};
+};
+
+}  // namespace rackpool

@@ -1,0 +1,193 @@
+#include "node/session_state.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/errors.h"
+
+namespace rackpool::detail {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = Commit::Outcome;
+
+Status check_value_size(const Layout& layout, Key key, std::size_t value_size) {
+  if (value_size > kMaxValueBytes) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("the value has ", value_size, " bytes, but the limit is ", kMaxValueBytes));
+  }
+  if (make_header(key, value_size).get_object_bytes() > layout.geometry.get_segment_bytes()) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("a value of ", value_size, " bytes does not fit in a segment of ",
+                                  layout.geometry.get_segment_bytes(), " bytes"));
+  }
+  return {};
+}
+
+}  // namespace
+
+SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& slot)
+    : member_(std::move(member)),
+      sections_(member_->membership.get_sections(), slot),
+      reader_(member_->port, member_->layout,
+              member_->tuning.uses_stamps ? &member_->stamps : nullptr),
+      writer_(member_->port, member_->layout, member_->runtime, member_->tuning.absorbs_writes),
+      cache_(member_->caches),
+      hint_sender_(member_->port, member_->layout) {}
+
+SessionState::~SessionState() { RACKPOOL_ASSERT(!sections_.is_open()); }
+
+Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
+                             std::span<FoundObject> found) {
+  Port& port = member_->port;
+  port.register_thread();
+  const bool was_attached = RACKPOOL_MUTANT(check_attachment_before_loads) && port.is_attached();
+  {
+    const SectionGuard section(sections_);
+    reader_.look_up(kind, lookups, sections_.get_epoch(), found);
+  }
+  // A revoked node's section protects nothing, so only a check after the last load validates it.
+  if (was_attached || RACKPOOL_MUTANT(skip_lookup_attachment_check) || port.is_attached())
+      [[likely]] {
+    return {};
+  }
+  for (Lookup& lookup : lookups) {
+    if (!RACKPOOL_MUTANT(keep_fenced_output)) std::ranges::fill(lookup.output, std::byte{0});
+    lookup.result = member_->make_fenced_error();
+  }
+  return member_->make_fenced_error();
+}
+
+Status SessionState::load(const FoundObject& object, std::size_t offset, MutableBytes output) {
+  member_->port.register_thread();
+  Status status = reader_.load(object, offset, output);
+  if (RACKPOOL_MUTANT(skip_load_attachment_check) || member_->port.is_attached()) return status;
+  std::ranges::fill(output, std::byte{0});
+  return member_->make_fenced_error();
+}
+
+Result<Block> SessionState::allocate(const Probe& probe, std::size_t value_size) {
+  member_->port.register_thread();
+  RACKPOOL_TRY(check_key(probe.get_kind(), probe.key));
+  RACKPOOL_TRY(check_value_size(member_->layout, probe.key, value_size));
+  const SizeClass size_class =
+      get_size_class(make_header(probe.key, value_size).get_object_bytes());
+  return member_->allocator.allocate(
+      cache_, {probe.get_kind(), size_class, probe.key.tenant, !sections_.is_open()});
+}
+
+Result<Version> SessionState::publish(const Probe& probe, const Block& block, Bytes value,
+                                      const std::optional<Version>& expected) {
+  Port& port = member_->port;
+  port.register_thread();
+  ObjectHeader header = make_header(probe.key, value.size());
+  header.incarnation = to_integer(port.get_incarnation());
+  header.sequence = take_sequence_number();
+  header.is_unconditional = expected ? 0 : 1;
+  write_object(port, block.offset, probe, header, value, object_buffer_);
+
+  const Slot object(probe.tag, block.offset, block.size_class);
+  const Commit commit =
+      commit_with_retries([&] { return writer_.try_publish(probe, object, expected); });
+  if (commit.outcome != Outcome::committed) {
+    // No reader has seen the block: a tentative slot is never followed.
+    abandon(block);
+  } else if (Heap::mark_published(block, commit.slot)) {
+    queue_hint(block.offset);
+  }
+  RACKPOOL_TRY(get_commit_status(commit.outcome));
+  return header.get_version(member_->layout);
+}
+
+// Stores and their flush happen together in `publish`, so a draft never leaves a dirty line.
+void SessionState::abandon(const Block& block) {
+  member_->heap.release({&block, 1});
+  member_->caches.note_activity();
+}
+
+Result<Version> SessionState::put(ObjectKind kind, Key key, Bytes value,
+                                  const std::optional<Version>& expected) {
+  const Probe probe(member_->layout, kind, key);
+  for (const PoolOffset line : probe.buckets.lines) member_->port.prefetch(line, kLineBytes);
+  RACKPOOL_ASSIGN(block, allocate(probe, value.size()));
+  return publish(probe, block, value, expected);
+}
+
+Status SessionState::erase(ObjectKind kind, Key key) {
+  member_->port.register_thread();
+  RACKPOOL_TRY(check_key(kind, key));
+  const Probe probe(member_->layout, kind, key);
+  return get_commit_status(commit_with_retries([&] { return writer_.try_erase(probe); }).outcome);
+}
+
+template <typename Attempt>
+Commit SessionState::commit_with_retries(Attempt attempt) {
+  constexpr int kImmediateRetryCount = 2;
+  Backoff backoff(member_->runtime, 4us, 500us);
+  for (int retry_count = 0;; ++retry_count) {
+    Commit commit{};
+    if (RACKPOOL_MUTANT(commit_outside_section)) {
+      commit = attempt();
+    } else {
+      const SectionGuard section(sections_);
+      commit = attempt();
+    }
+    if (!commit.unlinked.is_empty()) queue_hint(commit.unlinked.get_offset());
+    if (commit.outcome != Outcome::retry || !member_->port.is_attached()) return commit;
+    // Two inserters of one key can clear each other's tentative slots for ever.
+    if (retry_count >= kImmediateRetryCount) backoff.sleep();
+  }
+}
+
+Status SessionState::get_commit_status(Outcome outcome) {
+  if (outcome == Outcome::committed) [[likely]] {
+    return {};
+  }
+  if (outcome == Outcome::unknown) {
+    RACKPOOL_EVENT(outcome_unknown_reported);
+    return make_error(ErrorCode::outcome_unknown, member_->make_fenced_error().value().message +
+                                                      "; the write took effect once or never");
+  }
+  if (!RACKPOOL_MUTANT(skip_write_attachment_check)) RACKPOOL_TRY(member_->check_attached());
+  switch (outcome) {
+    case Outcome::absorbed:
+      return {};
+    case Outcome::conflict:
+      return make_error(ErrorCode::conflict);
+    case Outcome::not_found:
+      return make_error(ErrorCode::not_found);
+    case Outcome::index_full:
+      member_->counters->refused_count.fetch_add(1, std::memory_order_relaxed);
+      return make_error(
+          ErrorCode::full,
+          concatenate(
+              "the index is full: this tenant has no free slot for the key (index_capacity is ",
+              member_->layout.parameters.index_capacity, ")"));
+    default:
+      return member_->make_fenced_error();
+  }
+}
+
+void SessionState::queue_hint(PoolOffset block) {
+  cache_.add_hint(block, hint_batch_);
+  if (!hint_batch_.empty()) {
+    hint_sender_.send(hint_batch_);
+    hint_batch_.clear();
+  }
+  if (member_->maintenance.has_recent_pressure()) [[unlikely]] {
+    member_->signals.raise_once_per_tick(Signal::reclamation);
+  }
+}
+
+std::uint64_t SessionState::take_sequence_number() {
+  constexpr std::uint64_t kReservationSize = 1 << 16;
+  if (RACKPOOL_MUTANT(reuse_version)) return 1;
+  if (next_sequence_ == end_sequence_) {
+    next_sequence_ = member_->next_sequence.fetch_add(kReservationSize);
+    end_sequence_ = next_sequence_ + kReservationSize;
+  }
+  return next_sequence_++;
+}
+
+}  // namespace rackpool::detail

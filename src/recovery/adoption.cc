@@ -1,0 +1,85 @@
+#include "recovery/adoption.h"
+
+#include "index/index_scan.h"
+#include "index/slot.h"
+
+namespace rackpool {
+namespace {
+
+WordOperation make_permission_change(const Layout& layout, SegmentId segment, Permission expected,
+                                     Permission desired) {
+  return {.kind = WordOperation::Kind::compare_exchange,
+          .offset = layout.geometry.get_permission_offset(segment),
+          .operand = desired.encode(),
+          .expected = expected.encode()};
+}
+
+Permission get_sealed_permission(const Port& port, ObjectKind kind, std::uint16_t extra_label) {
+  return {port.get_incarnation(), false, static_cast<std::uint16_t>(get_label(kind) | extra_label)};
+}
+
+std::vector<AdoptedSegment> claim_orphans(Port& port, const Layout& layout, SegmentTable& table,
+                                          std::span<const PortWord> ports) {
+  const std::vector<Permission> permissions = table.load_all();
+  std::vector<AdoptedSegment> orphans;
+  std::vector<WordOperation> claims;
+  for (std::uint32_t id = 0; id < permissions.size(); ++id) {
+    if (!is_orphaned(permissions[id], ports)) continue;
+    const ObjectKind kind = get_kind(permissions[id]);
+    orphans.push_back({SegmentId{id}, kind, {}});
+    claims.push_back(make_permission_change(layout, SegmentId{id}, permissions[id],
+                                            get_sealed_permission(port, kind, kUnscannedLabel)));
+  }
+  if (!claims.empty()) port.execute(claims);
+  std::vector<AdoptedSegment> claimed;
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    if (claims[index].result == claims[index].expected)
+      claimed.push_back(std::move(orphans[index]));
+  }
+  return claimed;
+}
+
+}  // namespace
+
+// The order is revocation, claim, scan. Only a segment's owner links blocks of it, so once the old
+// owner is revoked and the claim is made, no reference can appear behind the scan.
+std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& layout,
+                                                    SegmentTable& table,
+                                                    std::span<const PortWord> ports,
+                                                    const std::function<bool()>& is_cancelled) {
+  std::vector<AdoptedSegment> segments = claim_orphans(port, layout, table, ports);
+  if (segments.empty()) return {};
+  RACKPOOL_EVENT(adoption_started, segments.size());
+  std::vector<AdoptedSegment*> by_id(layout.geometry.segment_count);
+  for (AdoptedSegment& segment : segments) by_id[to_integer(segment.id)] = &segment;
+
+  std::uint16_t visit_count = 0;
+  const bool is_complete =
+      scan_buckets(port, layout.index, [&](PoolOffset slot_offset, std::uint64_t word) {
+        if (++visit_count == 0 && is_cancelled()) return false;
+        const Slot slot(word);
+        if (!slot.is_in_bounds(layout)) return true;
+        AdoptedSegment* segment = by_id[to_integer(layout.get_segment_id(slot.get_offset()))];
+        if (segment == nullptr) return true;
+        if (!slot.is_tentative()) {
+          segment->blocks.push_back({slot.get_offset(), slot_offset, slot.get_size_class()});
+        } else if (!RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) {
+          RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
+          static_cast<void>(port.compare_exchange(slot_offset, word, 0));
+        }
+        return true;
+      });
+  if (!is_complete) return {};
+
+  std::vector<WordOperation> changes;
+  changes.reserve(segments.size());
+  for (const AdoptedSegment& segment : segments) {
+    changes.push_back(make_permission_change(
+        layout, segment.id, get_sealed_permission(port, segment.kind, kUnscannedLabel),
+        get_sealed_permission(port, segment.kind, 0)));
+  }
+  port.execute(changes);
+  return segments;
+}
+
+}  // namespace rackpool

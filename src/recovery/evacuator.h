@@ -1,0 +1,48 @@
+// Frees sparse value segments under pressure, by republishing their objects elsewhere with the same
+// version.
+#pragma once
+
+#include "recovery/reclaimer.h"
+
+namespace rackpool {
+
+// Runs on the reclaimer's thread.
+class Evacuator {
+ public:
+  Evacuator(Port& port, const Layout& layout, SegmentTable& table, Heap& heap, Reclaimer& reclaimer)
+      : port_(port), layout_(layout), table_(table), heap_(heap), reclaimer_(reclaimer) {}
+
+  enum class Outcome {
+    // The node's segments are as dense as it can make them.
+    nothing_to_do,
+    evacuated,
+    // The sparsest segment has drafts.
+    busy,
+    // The objects fit neither in the node's other segments nor in a free one.
+    needs_segment,
+  };
+
+  // Evacuates the sparsest segment if the node's unused bytes add up to a whole segment.
+  [[nodiscard]] Outcome evacuate_segment();
+  // Gives up an idle segment that is less than half full, so that its adopter can merge it with
+  // those of other nodes. Returns whether there was one.
+  [[nodiscard]] bool abandon_sparse_segment();
+
+  [[nodiscard]] std::uint64_t get_evacuated_bytes() const { return evacuated_bytes_; }
+
+ private:
+  bool move_object(const PublishedBlock& source);
+  std::optional<Block> allocate_destination(SizeClass size_class);
+
+  Port& port_;
+  const Layout& layout_;
+  SegmentTable& table_;
+  Heap& heap_;
+  Reclaimer& reclaimer_;
+  std::uint64_t evacuated_bytes_ = 0;
+  // Scratch.
+  std::vector<std::byte> buffer_;
+  std::vector<Block> destinations_;
+};
+
+}  // namespace rackpool

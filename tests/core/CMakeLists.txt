@@ -1,0 +1,1 @@
+rackpool_add_test_program(core_test rackpool_core)
