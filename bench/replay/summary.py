@@ -63,7 +63,7 @@ def list_start_targets(reports: Reports) -> Iterator[Json]:
 
 
 def get_pause_slowdown(report: Json) -> float:
-    """Returns the larger ratio, of lookups and updates, of the p99 with the pause to that without."""
+    """Returns the p99 with the pause over the p99 without, for the slower kind of operation."""
     before = report["index"]["latency_without_fault"]
     during = report["index"]["latency_with_other_fault"]
     return float(max(during[kind]["p99_us"] / before[kind]["p99_us"] for kind in before))
