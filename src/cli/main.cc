@@ -7,6 +7,8 @@
 
 #include "base/rack_directory.h"
 #include "cli/command.h"
+#include "daemon/client.h"
+#include "rack/rack_files.h"
 
 namespace rackpool::cli {
 namespace {
@@ -79,6 +81,13 @@ std::vector<std::string> extract_trailing_arguments(std::vector<std::string>& ar
   return trailing_arguments;
 }
 
+// On a machine that runs some of a rack's nodes, the default is the first of those.
+NodeId get_default_node(const daemon::RackLayout& rack) {
+  if (daemon::check_node_exists(rack, NodeId{0})) return NodeId{0};
+  const std::vector<NodeId> node_ids = rack::list_local_nodes(rack);
+  return node_ids.empty() ? NodeId{0} : node_ids.front();
+}
+
 Result<int> run_command_line(std::vector<std::string> arguments) {
   GlobalOptions options;
   CLI::App parser("One page cache and one index for a rack, in a non-coherent memory pool.",
@@ -115,6 +124,7 @@ Result<int> run_command_line(std::vector<std::string> arguments) {
   options.has_explicit_rack =
       !options.rack_directory.empty() || std::getenv("RACKPOOL_RACK") != nullptr;
   options.rack_directory = resolve_rack_directory(options.rack_directory);
+  if (!options.has_explicit_node) options.node_id = get_default_node({options.rack_directory});
   return command->execute(options);
 }
 

@@ -13,3 +13,7 @@ target_link_libraries(
   PUBLIC rackpool_registry_names fmt::fmt nlohmann_json::nlohmann_json
   PRIVATE tomlplusplus::tomlplusplus)
 
+add_executable(rackpool-node control_server.cc image_handlers.cc image_services.cc main.cc
+                             metric_sources.cc metrics.cc value_handlers.cc)
+target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rackpool_mount
+                                            PkgConfig::prometheus spdlog::spdlog)

@@ -12,7 +12,8 @@
 namespace rackpool::daemon {
 namespace {
 
-constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
+// This also bounds the depth of a settings file's tables, over which toml++ recurses.
+constexpr std::size_t kMaxFileBytes = 64 << 10;
 
 }  // namespace
 

@@ -87,6 +87,8 @@ void add_pool_fields(std::vector<SettingField>& fields, Settings& settings) {
         "Behaviour of each node's simulated cache (default: fast)"},
        {"pool.round_trip_latency", &pool.round_trip_latency, "--round-trip-latency", kScopes,
         "Latency profile: the cost of each round trip to the pool, such as 750ns"},
+       {"pool.tenant_quota_percent", &pool.tenant_quota_percent, "--tenant-quota-percent", kScopes,
+        "Share of the pool for one tenant's values, and for its protected pages; 100: no limit"},
        {"pool.file", &settings.pool_file, "--pool-file", kScopes,
         "Keep the pool in this file, which is reused if it exists and which 'down' keeps"}});
 }

@@ -72,12 +72,12 @@ class SettingsReader {
       const auto field = std::ranges::find(fields, key, &SettingField::key);
       if (field != fields.end()) {
         RACKPOOL_TRY(read_field(node, *field));
-      } else if (!node.is_table()) {
-        return make_key_error(node, key, "unknown setting");
-      } else if (key == kHostsKey) {
+      } else if (node.is_table() && key == kHostsKey) {
         RACKPOOL_TRY(read_hosts(*node.as_table()));
-      } else {
+      } else if (node.is_table() && prefix.empty()) {
         RACKPOOL_TRY(read_table(*node.as_table(), key + ".", fields));
+      } else {
+        return make_key_error(node, key, "unknown setting");
       }
     }
     return {};

@@ -2,4 +2,4 @@
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(rackpool_rack STATIC ${sources})
-target_link_libraries(rackpool_rack PUBLIC rackpool_control PRIVATE rackpool_container)
+target_link_libraries(rackpool_rack PUBLIC rackpool_control PRIVATE rackpool_container OpenSSL::SSL)

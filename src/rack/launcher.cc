@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "daemon/client.h"
 #include "daemon/files.h"
+#include "fabric/tcp/endpoint.h"
 #include "rack/memory_pool.h"
 #include "rack/process.h"
 #include "rack/rack_files.h"
@@ -95,6 +96,14 @@ std::vector<std::string> make_pool_arguments(const RackLayout& rack, const Setti
   return arguments;
 }
 
+// The pool process would refuse the same settings, but only after the pool has been created.
+Status check_listen_settings(const Settings& settings) {
+  RACKPOOL_TRY(
+      tcp::resolve_address(settings.listen_address, !settings.credentials_directory.empty()));
+  RACKPOOL_TRY(tcp::create_tls_context(settings.credentials_directory, tcp::TlsRole::pool_process));
+  return {};
+}
+
 Status record_pool_process(const RackLayout& rack, const Settings& settings) {
   RACKPOOL_TRY(daemon::save_settings(rack.get_pool_process().get_settings_file(), settings));
   return publish_pool_address(rack, settings.listen_address, settings.credentials_directory);
@@ -138,9 +147,12 @@ Status start_all_processes(const RackLayout& rack, Settings settings) {
   RACKPOOL_ASSIGN(status, inspector.get_status());
   if (settings.transport == daemon::Transport::tcp) {
     if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
+    RACKPOOL_TRY(check_listen_settings(settings));
     RACKPOOL_TRY(create_process_files(rack.get_pool_process(), settings));
     RACKPOOL_TRY(spawn_pool_process(rack, settings));
   }
+  // The settings file may be that of a rack on several machines.
+  settings.pool_address.clear();
   const std::string first_metrics_address = settings.metrics_address;
   std::vector<NodeId> node_ids;
   for (std::uint32_t id = 0; id < status.options.node_count; ++id) {
@@ -150,6 +162,33 @@ Status start_all_processes(const RackLayout& rack, Settings settings) {
     RACKPOOL_TRY(create_process_files(rack.get_node(node_ids.emplace_back(NodeId{id})), settings));
   }
   return spawn_nodes(rack, node_ids);
+}
+
+Status launch_pool_process(const RackLayout& rack, const Settings& settings, StartMode mode) {
+  const ProcessLayout layout = rack.get_pool_process();
+  RACKPOOL_TRY(check_not_running(layout, "the pool process"));
+  if (!settings.pool_file.empty() || !fs::exists(rack.directory / "pool")) {
+    // After a reboot, the link to a pool in memory remains without its target.
+    if (settings.pool_file.empty()) RACKPOOL_TRY(remove_memory_pool(rack.directory));
+    RACKPOOL_TRY(provide_pool(rack, settings));
+  }
+  RACKPOOL_TRY(create_process_files(layout, settings));
+  if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
+  RACKPOOL_TRY(record_pool_process(rack, settings));
+  return replace_this_process(layout, make_pool_arguments(rack, settings));
+}
+
+// Succeeds while a pool process is unreachable, because the node then waits for it.
+Status check_node_settings(const RackLayout& rack, const Settings& settings) {
+  const Result<PoolStatus> status =
+      Inspector::open({rack.directory, settings.pool_address, settings.credentials_directory})
+          .and_then([](Inspector inspector) { return inspector.get_status(); });
+  if (has_error(status, ErrorCode::unavailable) && !settings.pool_address.empty()) return {};
+  if (!status) return tl::unexpected(status.error());
+  if (settings.node_id < status->options.node_count) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("unknown node ", settings.node_id, ": the rack has nodes 0 to ",
+                                status->options.node_count - 1));
 }
 
 }  // namespace
@@ -173,6 +212,8 @@ Status restart_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
     RACKPOOL_TRY(daemon::check_node_exists(rack, node_id));
     layouts.push_back(rack.get_node(node_id));
   }
+  Result<FileDescriptor> lock = lock_rack(rack, LOCK_SH);
+  RACKPOOL_TRY(lock);
   RACKPOOL_TRY(kill_processes(layouts));
   return spawn_nodes(rack, node_ids);
 }
@@ -180,6 +221,8 @@ Status restart_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
 Status restart_pool_process(const RackLayout& rack) {
   const ProcessLayout layout = rack.get_pool_process();
   RACKPOOL_ASSIGN(settings, daemon::load_settings(layout.get_settings_file()));
+  Result<FileDescriptor> lock = lock_rack(rack, LOCK_SH);
+  RACKPOOL_TRY(lock);
   RACKPOOL_TRY(kill_processes({&layout, 1}));
   return spawn_pool_process(rack, settings);
 }
@@ -190,33 +233,24 @@ Status start_pool_process(const RackLayout& rack, Settings settings, StartMode m
   if (address.port == 0 && mode == StartMode::foreground) {
     return make_error(ErrorCode::invalid_argument, "--listen: port 0 requires --detach");
   }
-  const ProcessLayout layout = rack.get_pool_process();
+  RACKPOOL_TRY(check_listen_settings(settings));
   RACKPOOL_ASSIGN(lock, create_rack_files(rack, /*may_exist=*/true));
-  RACKPOOL_TRY(check_not_running(layout, "the pool process"));
-  if (!settings.pool_file.empty() || !fs::exists(rack.directory / "pool")) {
-    // After a reboot, the link to a pool in memory remains without its target.
-    if (settings.pool_file.empty()) RACKPOOL_TRY(remove_memory_pool(rack.directory));
-    RACKPOOL_TRY(provide_pool(rack, settings));
-  }
-  RACKPOOL_TRY(create_process_files(layout, settings));
-  if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
-  RACKPOOL_TRY(record_pool_process(rack, settings));
-  lock = {};
-  return replace_this_process(layout, make_pool_arguments(rack, settings));
+  const bool is_new_rack = !fs::exists(rack.directory / "pool") && list_local_nodes(rack).empty();
+  Status status = launch_pool_process(rack, settings, mode);
+  if (!status && is_new_rack) std::ignore = stop_locked_rack(rack, lock, SnapshotPolicy::keep);
+  return status;
 }
 
 Status start_node(const RackLayout& rack, const Settings& settings, StartMode mode) {
   const NodeId node_id{settings.node_id};
-  if (settings.pool_address.empty()) {
-    RACKPOOL_TRY(Inspector::open({.rack_directory = rack.directory}));
-  }
-  RACKPOOL_ASSIGN(lock, create_rack_files(rack, /*may_exist=*/true));
+  RACKPOOL_TRY(check_node_settings(rack, settings));
+  Result<FileDescriptor> lock = create_rack_files(rack, /*may_exist=*/true);
+  RACKPOOL_TRY(lock);
   RACKPOOL_TRY(check_not_running(rack.get_node(node_id), describe_node(node_id)));
   if (!settings.pool_address.empty()) {
     RACKPOOL_TRY(publish_pool_address(rack, settings.pool_address, settings.credentials_directory));
   }
   RACKPOOL_TRY(create_process_files(rack.get_node(node_id), settings));
-  lock = {};
   if (mode == StartMode::detached) return spawn_nodes(rack, {&node_id, 1});
   return replace_this_process(rack.get_node(node_id), make_node_arguments(rack, node_id));
 }

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <mntent.h>
 #include <spawn.h>
-#include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/wait.h>
 
@@ -143,9 +142,9 @@ void remove_empty_directories(const RackLayout& rack) {
 
 }  // namespace
 
-Result<FileDescriptor> lock_rack(const RackLayout& rack) {
+Result<FileDescriptor> lock_rack(const RackLayout& rack, int mode) {
   FileDescriptor directory(::open(rack.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory && TEMP_FAILURE_RETRY(::flock(directory.get(), LOCK_EX)) == 0) return directory;
+  if (directory && TEMP_FAILURE_RETRY(::flock(directory.get(), mode)) == 0) return directory;
   return make_system_error(concatenate("cannot lock ", rack.directory.native()));
 }
 

@@ -1,14 +1,17 @@
 // Creates and removes the files of a rack directory, and never touches any other.
 #pragma once
 
+#include <sys/file.h>
+
 #include "base/file_descriptor.h"
 #include "daemon/layout.h"
 #include "daemon/settings.h"
 
 namespace rackpool::rack {
 
-// Serialises the commands that start and stop processes. Children share it until their exec.
-[[nodiscard]] Result<FileDescriptor> lock_rack(const daemon::RackLayout& rack);
+// Serialises the commands that start and stop processes. Children share it until their exec, so
+// `down` finds every process that a killed `up` has forked. Restarts take it with LOCK_SH.
+[[nodiscard]] Result<FileDescriptor> lock_rack(const daemon::RackLayout& rack, int mode = LOCK_EX);
 
 // Creates the rack directory if necessary, locks it, and creates its nodes directory. If the rack
 // already exists, fails with `conflict` unless `may_exist`.

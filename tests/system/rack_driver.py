@@ -2,26 +2,45 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 from pathlib import Path
+
+import pytest
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(
     os.environ.get("RACKPOOL_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build")).resolve()
 RACKPOOL = BUILD_DIRECTORY / "bin" / "rackpool"
+IS_SANITIZED = bool(
+    re.search(r"RACKPOOL_SANITIZER:STRING=.", (BUILD_DIRECTORY / "CMakeCache.txt").read_text()))
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 EXIT_OTHER, EXIT_USAGE, EXIT_NOT_FOUND, EXIT_UNAVAILABLE = 1, 2, 3, 4
 EXIT_FULL, EXIT_CORRUPT, EXIT_ACCESS_DENIED = 5, 6, 7
 
 
-def wait_until(predicate, timeout_s=30):
+def wait_until(predicate, timeout_s=30, interval_s=0.02):
     """Returns the first true result of `predicate`, and fails the test after `timeout_s`."""
     deadline = time.monotonic() + timeout_s
     while not (result := predicate()):
         assert time.monotonic() < deadline, f"the condition is false after {timeout_s} s"
-        time.sleep(0.02)
+        time.sleep(interval_s)
     return result
+
+
+def read_command_line(pid):
+    """Returns no bytes for a zombie or an unused pid."""
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_bytes()
+    except OSError:
+        return b""
+
+
+def is_running(pid):
+    return read_command_line(pid) != b""
 
 
 def format_flags(options):
@@ -90,6 +109,14 @@ class Rack:
         lines = self.run("metrics", node=node).stdout.decode().splitlines()
         samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
         return {name: float(value) for name, _, value in samples}
+
+    def assert_removed(self):
+        """Asserts that no file, mount or process of the rack exists."""
+        assert not self.directory.exists(), list(self.directory.rglob("*"))
+        name = os.fsencode(self.directory)
+        assert name + b"/" not in Path("/proc/self/mounts").read_bytes()
+        command_lines = [read_command_line(pid) for pid in os.listdir("/proc") if pid.isdigit()]
+        assert [line for line in command_lines if name + b"\0" in line or name + b"/" in line] == []
 
     def read_log(self, node):
         return (self.directory / "nodes" / str(node) / "process.log").read_text(errors="replace")

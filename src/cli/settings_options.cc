@@ -1,0 +1,44 @@
+#include "cli/settings_options.h"
+
+namespace rackpool::cli {
+
+void SettingsOptions::add_options(CLI::App& parser, daemon::SettingScope scope) {
+  parser.add_option("--config", settings_file_, "TOML settings, which flags override")
+      ->type_name("FILE");
+  daemon::Settings settings;
+  for (const daemon::SettingField& field : daemon::list_setting_fields(settings)) {
+    if ((field.scopes & scope) == 0) continue;
+    const auto store_text = [this, key = field.key](const std::string& text) {
+      text_by_key_[key] = text;
+    };
+    parser.add_option_function<std::string>(field.flag, store_text, field.description)
+        ->type_name(field.get_type_name());
+  }
+}
+
+Result<daemon::Settings> SettingsOptions::load_settings() const {
+  RACKPOOL_ASSIGN(settings, settings_file_.empty() ? daemon::Settings()
+                                                   : daemon::load_settings(settings_file_));
+  for (const daemon::SettingField& field : daemon::list_setting_fields(settings)) {
+    const auto text = text_by_key_.find(field.key);
+    if (text == text_by_key_.end()) continue;
+    if (const Status status = field.assign(text->second, std::filesystem::current_path());
+        !status) {
+      return make_error(status.error().code, concatenate(field.flag, ": ", status.error().message));
+    }
+  }
+  RACKPOOL_TRY(daemon::validate_settings(settings));
+  return std::move(settings);
+}
+
+Result<Inspector> SettingsOptions::open_inspector(const GlobalOptions& options) const {
+  RACKPOOL_ASSIGN(settings, load_settings());
+  Result<Inspector> inspector = Inspector::open(
+      {options.rack_directory, settings.pool_address, settings.credentials_directory});
+  if (!has_error(inspector, ErrorCode::not_found)) return inspector;
+  return make_error(ErrorCode::unavailable,
+                    concatenate("no rack is up in ", options.rack_directory.native(), " (",
+                                inspector.error().describe(), ")"));
+}
+
+}  // namespace rackpool::cli

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "daemon/control_server.h"
+#include "daemon/image_services.h"
+
+namespace rackpool::daemon {
+
+// Adds the operations pull, prefetch, mount, list_images and remove_image.
+void add_image_handlers(HandlerTable& handlers, LazyImageServices& services);
+
+}  // namespace rackpool::daemon

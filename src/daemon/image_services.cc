@@ -1,0 +1,32 @@
+#include "daemon/image_services.h"
+
+#include "base/errors.h"
+
+namespace rackpool::daemon {
+
+Result<ImageServices*> LazyImageServices::open_services() {
+  const std::lock_guard lock(mutex_);
+  if (services_) return services_.get();
+  RACKPOOL_ASSIGN(inspector, Inspector::open(location_));
+  RACKPOOL_ASSIGN(status, inspector.get_status());
+  auto services = std::make_unique<ImageServices>(settings_.registry);
+  const image::StoreOptions store_options{
+      .directory = layout_.get_images_directory(),
+      .retry_timeout = settings_.image_retry_timeout,
+      .protected_quota_bytes = status.capacity_bytes / 100 * status.options.tenant_quota_percent};
+  RACKPOOL_ASSIGN(store, image::Store::open(node_, services->client, store_options));
+  services->store = std::move(store);
+  const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
+                                          .idle_timeout = settings_.mount_idle_timeout};
+  RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
+  services->mounts = std::move(mounts);
+  services_ = std::move(services);
+  open_services_.store(services_.get());
+  return services_.get();
+}
+
+bool LazyImageServices::has_images() const {
+  return ::access(layout_.get_images_directory().c_str(), F_OK) == 0;
+}
+
+}  // namespace rackpool::daemon

@@ -1,0 +1,163 @@
+// rackpool-node RACK_DIRECTORY NODE_ID: one node's daemon. `rackpool up` and `rackpool node` start
+// it, with its settings file written and its lock file held.
+//
+// The daemon runs no destructor. It must survive SIGKILL at any instruction anyway, so SIGTERM only
+// adds the leave, which spares the other nodes the wait for its lease.
+
+#include <poll.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <iostream>
+
+#include "base/errors.h"
+#include "daemon/files.h"
+#include "daemon/image_handlers.h"
+#include "daemon/metric_sources.h"
+#include "daemon/value_handlers.h"
+
+namespace rackpool::daemon {
+namespace {
+
+constexpr Duration kJoinRetryDelay = std::chrono::milliseconds(100);
+
+void configure_logging(LogLevel level) {
+  constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                               spdlog::level::err};
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(kLevels.at(static_cast<std::size_t>(level)));
+}
+
+void log_node_event(const NodeEvent& event) {
+  const auto node_id = fmt::underlying(event.node_id);
+  const auto incarnation = fmt::underlying(event.incarnation);
+  switch (event.kind) {
+    case NodeEvent::Kind::joined:
+      return spdlog::info("node {} joined as incarnation {}", node_id, incarnation);
+    case NodeEvent::Kind::fenced:
+      return spdlog::warn("this node (incarnation {}) was fenced: {}", incarnation, event.reason);
+    case NodeEvent::Kind::fenced_peer:
+      return spdlog::warn("fenced node {} (incarnation {}): {}", node_id, incarnation,
+                          event.reason);
+    case NodeEvent::Kind::recovered:
+      return spdlog::info("recovery: {}", event.reason);
+    case NodeEvent::Kind::pool_replaced:
+      return spdlog::error("the pool was replaced, and its values are lost: {}", event.reason);
+  }
+}
+
+// Returns a descriptor that is readable once the process is asked to stop. Threads inherit the
+// signal mask, so this precedes the first of them.
+FileDescriptor block_stop_signals() {
+  ::signal(SIGPIPE, SIG_IGN);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP}) ::sigaddset(&signals, number);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+// Waits for an unreachable pool, and for the fence of an incarnation that still holds the port.
+Result<Node> join_rack(const JoinOptions& options, const FileDescriptor& stop_signal) {
+  std::string logged_reason;
+  while (true) {
+    Result<Node> node = Node::join(options);
+    if (!has_error(node, ErrorCode::unavailable) && !has_error(node, ErrorCode::conflict)) {
+      return node;
+    }
+    if (const std::string reason = node.error().describe(); reason != logged_reason) {
+      spdlog::warn("cannot join yet: {}", reason);
+      logged_reason = reason;
+    }
+    if (wait_for_events(stop_signal.get(), POLLIN, kJoinRetryDelay)) ::_exit(EXIT_SUCCESS);
+  }
+}
+
+class Daemon {
+ public:
+  Daemon(Node node, PoolLocation location, ProcessLayout layout, Settings settings)
+      : node_(std::move(node)),
+        location_(std::move(location)),
+        layout_(std::move(layout)),
+        settings_(std::move(settings)),
+        image_services_(node_, location_, layout_, settings_) {}
+
+  // Returns when `stop_signal` is readable, or if a service cannot start.
+  Status serve_requests(const FileDescriptor& stop_signal) {
+    // Containers may be waiting for the replies to their reads.
+    if (std::filesystem::exists(layout_.get_mount_directory())) {
+      RACKPOOL_TRY(image_services_.open_services());
+    }
+    RACKPOOL_TRY(start_metrics());
+    add_value_handlers(handlers_, node_);
+    add_image_handlers(handlers_, image_services_);
+    RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_control_socket()));
+    serve_control_socket(listener.get(), stop_signal.get(), handlers_);
+    spdlog::info("leaving the rack");
+    return {};
+  }
+
+  void leave_rack() { node_.leave(); }
+
+ private:
+  Status start_metrics() {
+    metrics_ = std::make_shared<Metrics>(std::vector<Metrics::Source>{
+        std::bind_front(write_core_metrics, std::cref(node_), location_),
+        std::bind_front(write_image_metrics, std::cref(image_services_))});
+    handlers_["metrics"] = [this](const Message&, Connection&) {
+      return Message{{"text", metrics_->format_text()}};
+    };
+    if (settings_.metrics_address == kMetricsDisabled) return {};
+    RACKPOOL_ASSIGN(address, metrics_->start_server(settings_.metrics_address));
+    spdlog::info("serving metrics at http://{}/metrics", address);
+    return write_private_file(layout_.get_metrics_address_file(), address);
+  }
+
+  Node node_;
+  PoolLocation location_;
+  ProcessLayout layout_;
+  Settings settings_;
+  LazyImageServices image_services_;
+  std::shared_ptr<Metrics> metrics_;
+  HandlerTable handlers_;
+};
+
+[[noreturn]] void exit_with_status(const Status& status) {
+  if (!status) spdlog::error(status.error().describe());
+  ::_exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+Status run_daemon(const RackLayout& rack, NodeId node_id) {
+  const FileDescriptor stop_signal = block_stop_signals();
+  raise_descriptor_limit();
+  const ProcessLayout layout = rack.get_node(node_id);
+  RACKPOOL_ASSIGN(settings, load_settings(layout.get_settings_file()));
+  configure_logging(settings.log_level);
+  const PoolLocation location{rack.directory, settings.pool_address,
+                              settings.credentials_directory};
+  RACKPOOL_ASSIGN(node, join_rack({.location = location,
+                                   .node_id = node_id,
+                                   .cache_bytes = settings.cache_bytes,
+                                   .accept_new_pool = true,
+                                   .on_event = log_node_event},
+                                  stop_signal));
+  Daemon daemon(std::move(node), location, layout, settings);
+  const Status status = daemon.serve_requests(stop_signal);
+  daemon.leave_rack();
+  exit_with_status(status);
+}
+
+}  // namespace
+}  // namespace rackpool::daemon
+
+int main(int argc, char** argv) {
+  if (argc != 3) {
+    std::cerr << "rackpool-node is started by 'rackpool up' and 'rackpool node'\n";
+    return 2;
+  }
+  const rackpool::NodeId node_id{static_cast<std::uint32_t>(std::strtoul(argv[2], nullptr, 10))};
+  rackpool::daemon::exit_with_status(rackpool::daemon::run_daemon({argv[1]}, node_id));
+}

@@ -1,0 +1,15 @@
+// The definitions of the daemon's metrics. docs/operations.md lists them.
+#pragma once
+
+#include "daemon/image_services.h"
+#include "daemon/metrics.h"
+#include "rackpool/node.h"
+
+namespace rackpool::daemon {
+
+// The node's own metrics, and those of the whole pool, which every node reports.
+void write_core_metrics(const Node& node, const PoolLocation& location, MetricWriter& writer);
+// All zero until the services are open.
+void write_image_metrics(const LazyImageServices& services, MetricWriter& writer);
+
+}  // namespace rackpool::daemon

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "rackpool/pool.h"
+
+namespace rackpool::daemon {
+
+inline constexpr std::array kNodeStates{NodeState::live, NodeState::fenced, NodeState::absent};
+
+[[nodiscard]] constexpr const char* get_state_name(NodeState state) {
+  return std::array{"absent", "live", "fenced"}.at(static_cast<std::size_t>(state));
+}
+
+// Sums over the nodes of a PoolStatus.
+struct PoolTotals {
+  explicit PoolTotals(const PoolStatus& status) {
+    for (const NodeStatus& node : status.nodes) {
+      ++node_count_by_state.at(static_cast<std::size_t>(node.state));
+      if (node.state != NodeState::live) continue;
+      value_bytes += node.value_bytes;
+      page_bytes += node.page_bytes;
+      exposed_bytes += node.exposed_bytes;
+      page_hit_count += node.page_hit_count;
+      page_miss_count += node.page_miss_count;
+      if (!slowest_node || node.lag_epochs > slowest_node->lag_epochs) slowest_node = node;
+    }
+  }
+
+  [[nodiscard]] std::uint32_t get_node_count(NodeState state) const {
+    return node_count_by_state.at(static_cast<std::size_t>(state));
+  }
+
+  std::array<std::uint32_t, kNodeStates.size()> node_count_by_state{};
+  // The remaining members cover the live nodes.
+  std::uint64_t value_bytes = 0;
+  std::uint64_t page_bytes = 0;
+  std::uint64_t exposed_bytes = 0;
+  std::uint64_t page_hit_count = 0;
+  std::uint64_t page_miss_count = 0;
+  // The node that holds back the grace period most.
+  std::optional<NodeStatus> slowest_node;
+};
+
+}  // namespace rackpool::daemon
