@@ -5,7 +5,7 @@ find_package(OpenSSL 3 REQUIRED)
 find_package(tl-expected REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 
-set(core_layers base fabric membership heap index recovery node page_cache)
+set(core_layers base fabric membership heap index recovery node page_cache c_api)
 list(TRANSFORM core_layers APPEND /*.cc OUTPUT_VARIABLE core_patterns)
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS ${core_patterns})
 list(FILTER core_sources EXCLUDE REGEX /fabric/pool_process/)

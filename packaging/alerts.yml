@@ -1,0 +1,52 @@
+# Example Prometheus alerts. operations.md says what to do about each one.
+# Every node reports the rackpool_pool_* metrics, so scrape each rack as a job of its own.
+groups:
+  - name: rackpool
+    rules:
+      - alert: RackPoolNodeDown
+        expr: up{job=~"rackpool.*"} == 0 or rackpool_node_live == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.instance }} is not running or cannot rejoin"
+      - alert: RackPoolRepeatedFences
+        expr: increase(rackpool_node_fences_total[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} was fenced more than twice in 15 minutes"
+      - alert: RackPoolReclamationBacklog
+        expr: max by (job) (rackpool_pool_pending_reclaim_bytes / rackpool_pool_capacity_bytes) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 10% of the pool awaits reclamation"
+      - alert: RackPoolValuesNearCapacity
+        expr: max by (job) (rackpool_pool_value_bytes / rackpool_pool_capacity_bytes) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Values, which are never evicted, fill more than 80% of the pool"
+      - alert: RackPoolWritesRefused
+        expr: increase(rackpool_node_refusals_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} found the pool, the index or a quota full"
+      - alert: RackPoolImagesRefetched
+        expr: sum by (job) (rate(rackpool_image_refetches_total[10m])) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The images in use do not fit in the pool"
+      - alert: RackPoolPullsFailing
+        expr: >-
+          sum by (job) (rate(rackpool_image_pull_failures_total[10m]))
+          > 0.2 * sum by (job) (rate(rackpool_image_pulls_total[10m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 20% of image pulls fail"
+      - alert: RackPoolContainerReadsFailing
+        expr: increase(rackpool_mount_read_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Containers on {{ $labels.instance }} got EIO from their image"

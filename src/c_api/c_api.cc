@@ -1,0 +1,227 @@
+#include <vector>
+
+#include "base/errors.h"
+#include "rackpool/node.h"
+#include "rackpool/page_cache.h"
+#include "rackpool/rackpool.h"
+
+// NOLINTBEGIN(readability-identifier-naming): the C header names them.
+struct rackpool_node : rackpool::Node {};
+struct rackpool_session : rackpool::Session {};
+struct rackpool_lock : rackpool::Lock {};
+// NOLINTEND(readability-identifier-naming)
+
+namespace rackpool {
+namespace {
+
+static_assert(RACKPOOL_INVALID_ARGUMENT == static_cast<int>(ErrorCode::invalid_argument) &&
+              RACKPOOL_UNAVAILABLE == static_cast<int>(ErrorCode::unavailable) &&
+              RACKPOOL_IO_ERROR == static_cast<int>(ErrorCode::io_error));
+
+thread_local Error latest_error{ErrorCode::invalid_argument, "no call has failed on this thread"};
+
+// No exception may reach a C caller.
+template <typename Operation>
+rackpool_code run_operation(const Operation& operation) noexcept {
+  Status status;
+  try {
+    status = operation();
+  } catch (const std::bad_alloc&) {
+    status = make_error(ErrorCode::io_error, "out of memory");
+  }
+  if (status) return RACKPOOL_OK;
+  latest_error = std::move(status.error());
+  return static_cast<rackpool_code>(latest_error.code);
+}
+
+template <typename... Pointers>
+Status check_not_null(Pointers... pointers) {
+  if ((... && (pointers != nullptr))) return {};
+  return make_error(ErrorCode::invalid_argument, "a required pointer argument is null");
+}
+
+Status check_buffer(const void* buffer, std::size_t size) {
+  return size == 0 ? Status() : check_not_null(buffer);
+}
+
+Result<Key> convert_key(const rackpool_key* key) {
+  RACKPOOL_TRY(check_not_null(key));
+  RACKPOOL_TRY(check_not_null(key->tenant, key->name));
+  return Key{key->tenant, {static_cast<const char*>(key->name), key->name_size}};
+}
+
+Duration convert_timeout(std::int64_t timeout_ms) {
+  constexpr std::int64_t kMaxTimeoutMs = Duration::max() / std::chrono::milliseconds(1);
+  if (timeout_ms < 0 || timeout_ms > kMaxTimeoutMs) return Duration::max();
+  return std::chrono::milliseconds(timeout_ms);
+}
+
+Status convert_lookup(const rackpool_lookup& lookup, Lookup& output) {
+  RACKPOOL_ASSIGN(key, convert_key(&lookup.key));
+  RACKPOOL_TRY(check_buffer(lookup.buffer, lookup.buffer_size));
+  output.key = key;
+  output.output = {static_cast<std::byte*>(lookup.buffer), lookup.buffer_size};
+  output.offset = lookup.offset;
+  return {};
+}
+
+void store_lookup_result(const Result<ValueInfo>& result, rackpool_lookup& lookup) {
+  const ValueInfo info = result.value_or(ValueInfo());
+  lookup.value_size = info.size;
+  lookup.version = {info.version.writer, info.version.sequence};
+  lookup.code = result ? RACKPOOL_OK : static_cast<rackpool_code>(result.error().code);
+}
+
+Status join_pool(const PoolLocation& location, rackpool_node** output) {
+  RACKPOOL_TRY(check_not_null(output));
+  *output = nullptr;
+  RACKPOOL_ASSIGN(node, Node::join({.location = location}));
+  *output = new rackpool_node{std::move(node)};
+  return {};
+}
+
+Status get_value(rackpool_session* session, rackpool_lookup* lookup) {
+  RACKPOOL_TRY(check_not_null(session, lookup));
+  Lookup request;
+  Result<ValueInfo> result = convert_lookup(*lookup, request).and_then([&] {
+    return session->get(request.key, request.output, request.offset);
+  });
+  store_lookup_result(result, *lookup);
+  RACKPOOL_TRY(result);
+  return {};
+}
+
+Status get_values(rackpool_session* session, std::span<rackpool_lookup> lookups) {
+  std::vector<Lookup> requests(lookups.size());
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    RACKPOOL_TRY(convert_lookup(lookups[index], requests[index]));
+  }
+  RACKPOOL_TRY(session->get_batch(requests));
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    store_lookup_result(requests[index].result, lookups[index]);
+  }
+  return {};
+}
+
+Status call_loader(const rackpool_page_source& source, std::uint64_t offset, MutableBytes output) {
+  const int code = source.load(source.context, offset, output.data(), output.size());
+  if (code == RACKPOOL_OK) return {};
+  const bool is_known = code > RACKPOOL_OK && code <= RACKPOOL_IO_ERROR;
+  return make_error(is_known ? static_cast<ErrorCode>(code) : ErrorCode::io_error,
+                    concatenate("the loader returned ", code, " for offset ", offset));
+}
+
+}  // namespace
+}  // namespace rackpool
+
+using namespace rackpool;
+
+const char* rackpool_get_error_message() {
+  if (latest_error.message.empty()) latest_error.message = latest_error.describe();
+  return latest_error.message.c_str();
+}
+
+rackpool_code rackpool_join(const char* rack_directory, rackpool_node** node) {
+  return run_operation(
+      [&] { return join_pool({rack_directory == nullptr ? "" : rack_directory}, node); });
+}
+
+rackpool_code rackpool_join_address(const char* address, const char* credentials_directory,
+                                    rackpool_node** node) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(address));
+    return join_pool({{}, address, credentials_directory == nullptr ? "" : credentials_directory},
+                     node);
+  });
+}
+
+void rackpool_leave(rackpool_node* node) { delete node; }
+
+rackpool_code rackpool_open_session(rackpool_node* node, int64_t timeout_ms,
+                                    rackpool_session** session) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(node, session));
+    *session = nullptr;
+    RACKPOOL_ASSIGN(opened_session, node->open_session(convert_timeout(timeout_ms)));
+    *session = new rackpool_session{std::move(opened_session)};
+    return {};
+  });
+}
+
+void rackpool_close_session(rackpool_session* session) { delete session; }
+
+rackpool_code rackpool_get(rackpool_session* session, rackpool_lookup* lookup) {
+  return run_operation([&] { return get_value(session, lookup); });
+}
+
+rackpool_code rackpool_get_batch(rackpool_session* session, rackpool_lookup* lookups,
+                                 size_t lookup_count) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session));
+    RACKPOOL_TRY(check_buffer(lookups, lookup_count));
+    const std::span batch(lookups, lookup_count);
+    return get_values(session, batch).map_error([&](Error error) {
+      for (rackpool_lookup& lookup : batch) store_lookup_result(make_error(error.code), lookup);
+      return error;
+    });
+  });
+}
+
+rackpool_code rackpool_put(rackpool_session* session, const rackpool_key* key, const void* value,
+                           size_t value_size, const rackpool_version* expected_version,
+                           rackpool_version* new_version) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session));
+    RACKPOOL_TRY(check_buffer(value, value_size));
+    RACKPOOL_ASSIGN(name, convert_key(key));
+    std::optional<Version> expected;
+    if (expected_version != nullptr) {
+      expected = Version{expected_version->writer, expected_version->sequence};
+    }
+    const Bytes bytes(static_cast<const std::byte*>(value), value_size);
+    RACKPOOL_ASSIGN(version, session->put(name, bytes, expected));
+    if (new_version != nullptr) *new_version = {version.writer, version.sequence};
+    return {};
+  });
+}
+
+rackpool_code rackpool_erase(rackpool_session* session, const rackpool_key* key) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session));
+    RACKPOOL_ASSIGN(name, convert_key(key));
+    return session->erase(name);
+  });
+}
+
+rackpool_code rackpool_acquire_lock(rackpool_session* session, const rackpool_key* name,
+                                    int64_t timeout_ms, rackpool_lock** lock,
+                                    uint64_t* fencing_token) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session, lock));
+    *lock = nullptr;
+    RACKPOOL_ASSIGN(key, convert_key(name));
+    RACKPOOL_ASSIGN(held_lock, session->acquire_lock(key, convert_timeout(timeout_ms)));
+    if (fencing_token != nullptr) *fencing_token = held_lock.get_fencing_token();
+    *lock = new rackpool_lock{std::move(held_lock)};
+    return {};
+  });
+}
+
+rackpool_code rackpool_release_lock(rackpool_lock* lock) {
+  const std::unique_ptr<rackpool_lock> owner(lock);
+  return run_operation([&] { return lock != nullptr ? lock->unlock() : check_not_null(lock); });
+}
+
+rackpool_code rackpool_read_pages(rackpool_session* session, const rackpool_page_source* source,
+                                  uint64_t offset, void* buffer, size_t size) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session, source));
+    RACKPOOL_TRY(check_not_null(source->load));
+    RACKPOOL_TRY(check_buffer(buffer, size));
+    RACKPOOL_ASSIGN(key, convert_key(&source->key));
+    const PageSource pages{key, source->size, std::bind_front(call_loader, std::cref(*source))};
+    RACKPOOL_TRY(
+        page_cache::read(*session, pages, offset, {static_cast<std::byte*>(buffer), size}));
+    return {};
+  });
+}
