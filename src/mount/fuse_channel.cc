@@ -12,8 +12,7 @@ namespace {
 
 // A starting container sends its next request within this time, and a worker that has not gone to
 // sleep answers it sooner (journal/fuse-latency.md).
-const auto kSpinDuration =
-    std::chrono::microseconds(getenv("X_SPIN") ? atoi(getenv("X_SPIN")) : 100);
+constexpr auto kSpinDuration = std::chrono::microseconds(100);
 
 // The request that this thread's handler is answering.
 thread_local Bytes current_request;

@@ -13,7 +13,7 @@ namespace {
 // Trees are immutable and inode numbers are never reused, so the kernel's caches never expire.
 constexpr double kCacheTimeoutSeconds = 1e9;
 // A read of this size takes longer than waking another worker.
-const std::size_t kLongReadBytes = (getenv("X_LONG") ? atoi(getenv("X_LONG")) : 128) << 10;
+constexpr std::size_t kLongReadBytes = 128 << 10;
 // "." and "..".
 constexpr off_t kDotEntryCount = 2;
 
@@ -71,8 +71,7 @@ void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
   // Everything else is off. FUSE_CAP_AUTO_INVAL_DATA would check attributes before each read.
   connection->want =
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS |
-                             FUSE_CAP_READDIRPLUS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_POSIX_ACL |
-                             (getenv("X_AUTO") ? FUSE_CAP_READDIRPLUS_AUTO : 0));
+                             FUSE_CAP_READDIRPLUS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_POSIX_ACL);
   // libfuse derives the largest read from this.
   connection->max_write = kMaxReadBytes;
   // The kernel holds back all read-ahead above this count, and deferred requests are part of it.
