@@ -18,7 +18,8 @@ void wait_for_unlock(const bool& is_locked);
 // Returns the switch of the mutant `name`. The reference stays valid for ever.
 const bool& get_mutant_switch(const char* name);
 // Records that the calling thread reached the event `name`. Never switches threads.
-void record_event(const char* name, std::uint64_t first = 0, std::uint64_t second = 0);
+void record_event(const char* name, std::uint64_t first = 0, std::uint64_t second = 0,
+                  std::uint64_t third = 0);
 
 }  // namespace rackpool::simulation
 
@@ -30,7 +31,7 @@ void record_event(const char* name, std::uint64_t first = 0, std::uint64_t secon
     static const bool& is_enabled = ::rackpool::simulation::get_mutant_switch(#name); \
     return is_enabled;                                                                \
   }())
-// Marks a rare branch or feeds a checker, with up to two integers.
+// Marks a rare branch or feeds a checker, with up to three integers.
 #define RACKPOOL_EVENT(name, ...) \
   ::rackpool::simulation::record_event(#name __VA_OPT__(, ) __VA_ARGS__)
 

@@ -74,7 +74,8 @@ void Heap::release(std::span<const Block> blocks) {
     const std::uint64_t bytes = get_block_bytes(block.size_class);
     const State state = block.record->load().state;
     RACKPOOL_ASSERT(state != State::free && state != State::published);
-    RACKPOOL_EVENT(block_freed, to_integer(block.offset), bytes);
+    RACKPOOL_EVENT(block_freed, to_integer(block.offset), bytes,
+                   to_integer(port_.get_incarnation()));
     if (state == State::retired) {
       segment.retired_bytes -= bytes;
     } else {
@@ -272,7 +273,8 @@ void Heap::stop_allocation(OwnedSegment& segment) {
 
 void Heap::begin_draft(const Block& block) {
   OwnedSegment& segment = *block.segment;
-  RACKPOOL_EVENT(block_allocated, to_integer(block.offset), get_block_bytes(block.size_class));
+  RACKPOOL_EVENT(block_allocated, to_integer(block.offset), get_block_bytes(block.size_class),
+                 to_integer(port_.get_incarnation()));
   block.record->set_state(State::draft);
   segment.used_bytes += get_block_bytes(block.size_class);
   segment.peak_bytes = std::max(segment.peak_bytes, segment.used_bytes);

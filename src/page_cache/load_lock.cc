@@ -63,6 +63,7 @@ Result<std::optional<LoadLock>> page_cache::acquire_load_lock(Session& session, 
     const LockTable::Attempt attempt = member.load_locks.try_acquire(name_hash);
     RACKPOOL_TRY(member.check_attached());
     if (attempt.outcome == Outcome::acquired || attempt.outcome == Outcome::table_full) {
+      if (attempt.outcome == Outcome::table_full) RACKPOOL_EVENT(load_lock_table_full);
       LoadLock lock = detail::Access::make_load_lock(std::make_unique<detail::LoadLockState>(
           state.share_member(),
           attempt.outcome == Outcome::acquired ? std::optional(attempt.entry) : std::nullopt));

@@ -1,0 +1,207 @@
+#include "simulator/checkers/block_checker.h"
+
+namespace rackpool::simulation {
+namespace {
+
+// The format of a slot, as docs/pool-format.md gives it.
+bool is_tentative(std::uint64_t word) { return (word >> 47 & 1) != 0; }
+bool is_committed(std::uint64_t word) { return word != 0 && !is_tentative(word); }
+std::uint64_t decode_offset(std::uint64_t word) { return (word & 0x3f'ffff'ffff) * kLineBytes; }
+
+std::uint64_t decode_block_bytes(std::uint64_t word) {
+  const std::uint64_t size_class = word >> 38 & 0xff;
+  if (size_class <= 32) return size_class * kLineBytes;
+  return (16 + size_class % 16) * kLineBytes << (size_class / 16 - 1);
+}
+
+}  // namespace
+
+BlockChecker::BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder,
+                           const Layout& layout, FenceChecker& fences, ValueChecker& values)
+    : scheduler_(scheduler),
+      pool_(pool),
+      recorder_(recorder),
+      fences_(fences),
+      values_(values),
+      index_(layout.index),
+      first_offset_(to_integer(pool.get_geometry().get_segment_offset({}))),
+      lines_((to_integer(pool.get_geometry().get_end_offset()) - first_offset_) / kLineBytes) {
+  pool.add_observer(*this);
+}
+
+BlockChecker::TaskState& BlockChecker::get_task_state(const Task& task) {
+  if (task.id >= tasks_.size()) tasks_.resize(task.id + 1);
+  return tasks_[task.id];
+}
+
+bool BlockChecker::is_index_word(PoolOffset offset) const {
+  return offset - index_.offset < index_.bucket_count * kLineBytes;
+}
+
+BlockChecker::LineRange BlockChecker::get_range(std::uint64_t offset, std::uint64_t size) const {
+  const std::uint64_t begin = (offset - first_offset_) / kLineBytes;
+  if (begin >= lines_.size() || size == 0 || begin + size / kLineBytes > lines_.size()) {
+    recorder_.report_violation("overlap", "the block of ", size, " bytes at ", format_hex(offset),
+                               " is outside the segments");
+  }
+  return {begin, begin + size / kLineBytes};
+}
+
+BlockChecker::LineRange BlockChecker::decode_slot(std::uint64_t word) const {
+  return get_range(decode_offset(word), decode_block_bytes(word));
+}
+
+std::span<BlockChecker::Line> BlockChecker::get_lines(LineRange range) {
+  return std::span(lines_).subspan(range.begin, range.end - range.begin);
+}
+
+Incarnation BlockChecker::get_owner(std::uint64_t line) const {
+  const Geometry& geometry = pool_.get_geometry();
+  const SegmentId segment{static_cast<std::uint32_t>(line * kLineBytes >> geometry.segment_shift)};
+  return Permission::decode(pool_.get_device().get_word(geometry.get_permission_offset(segment)))
+      .owner;
+}
+
+void BlockChecker::check_unreferenced(LineRange range, const char* action) {
+  for (std::uint64_t line = range.begin; line < range.end; ++line) {
+    const auto describe = [&] {
+      return concatenate("the line at ", format_hex(first_offset_ + line * kLineBytes), " was ",
+                         action);
+    };
+    if (lines_[line].is_linked) {
+      recorder_.report_violation("overlap", describe(), " while the index references it");
+    }
+    if (lines_[line].hold_count == 0) continue;
+    for (const TaskState& task : tasks_) {
+      const bool is_held = std::ranges::any_of(task.held_slots, [&](std::uint64_t word) {
+        return line >= decode_slot(word).begin && line < decode_slot(word).end;
+      });
+      if (is_held && !fences_.is_revoked(task.incarnation)) {
+        recorder_.report_violation("reuse", describe(), " while an open section of the unrevoked ",
+                                   format_incarnation(task.incarnation), " holds its block");
+      }
+    }
+    RACKPOOL_COUNT_CASE("reuse.block_of_revoked_section");
+  }
+}
+
+void BlockChecker::handle_event(std::string_view name, const EventArguments& arguments) {
+  TaskState& task = get_task_state(scheduler_.get_current_task());
+  if (name == "section_opened") {
+    task.is_in_section = true;
+  } else if (name == "section_closed") {
+    end_section(task);
+  } else if (name == "block_allocated" || name == "block_freed") {
+    const auto [offset, size, incarnation] = arguments;
+    // A detached incarnation's heap runs on for a while, without any effect.
+    if (!fences_.is_attached(Incarnation{incarnation})) return;
+    const LineRange range = get_range(offset, size);
+    if (get_owner(range.begin) != Incarnation{incarnation}) {
+      recorder_.report_violation("overlap", name, " at ", format_hex(offset), " by ",
+                                 format_incarnation(Incarnation{incarnation}), ", not its owner");
+    }
+    if (name == "block_allocated") return allocate_block(range);
+    check_unreferenced(range, "freed");
+    for (Line& line : get_lines(range)) line.is_allocated = false;
+  }
+}
+
+void BlockChecker::allocate_block(LineRange range) {
+  RACKPOOL_COUNT_CASE("overlap.checked_allocation");
+  check_unreferenced(range, "allocated");
+  for (Line& line : get_lines(range)) {
+    if (!std::exchange(line.is_allocated, true)) continue;
+    recorder_.report_violation("overlap", "the block at ",
+                               format_hex(first_offset_ + range.begin * kLineBytes),
+                               " overlaps a block that is still allocated");
+  }
+}
+
+void BlockChecker::end_section(TaskState& task) {
+  task.is_in_section = false;
+  for (const std::uint64_t word : task.held_slots) {
+    const std::span<Line> lines = get_lines(decode_slot(word));
+    if (!lines[0].is_linked) RACKPOOL_COUNT_CASE("reuse.section_held_unlinked_block");
+    for (Line& line : lines) --line.hold_count;
+  }
+  task.held_slots.clear();
+}
+
+void BlockChecker::on_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) {
+  if (!is_index_word(offset) || !is_committed(word)) return;
+  TaskState& task = get_task_state(scheduler_.get_current_task());
+  if (!task.is_in_section || std::ranges::count(task.held_slots, word) != 0) return;
+  task.incarnation = issuer;
+  task.held_slots.push_back(word);
+  for (Line& line : get_lines(decode_slot(word))) ++line.hold_count;
+}
+
+void BlockChecker::on_word_change(Incarnation issuer, const WordOperation& operation,
+                                  std::uint64_t previous, std::uint64_t current) {
+  if (is_index_word(operation.offset))
+    return change_slot(issuer, operation.offset, previous, current);
+  const Geometry& geometry = pool_.get_geometry();
+  const std::uint64_t segment =
+      (operation.offset - geometry.get_permission_offset({})) / kWordBytes;
+  if (segment >= geometry.segment_count) return;
+  const std::uint64_t line_count = geometry.get_segment_bytes() / kLineBytes;
+  const LineRange range{segment * line_count, (segment + 1) * line_count};
+  if (current == 0) check_unreferenced(range, "returned to the pool");
+  if (Permission::decode(previous).owner == Permission::decode(current).owner) return;
+  for (Line& line : get_lines(range)) line.is_allocated = false;
+}
+
+void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
+                               std::uint64_t current) {
+  tentative_slots_.erase(slot);
+  if (is_tentative(current)) tentative_slots_[slot] = issuer;
+  // A task that is not publishing a value moves the one that the slot referenced.
+  ValueId value = values_.get_pending_value(scheduler_.get_current_task());
+  if (is_committed(previous)) {
+    const std::span<Line> lines = get_lines(decode_slot(previous));
+    if (value == kNoValue) value = lines[0].value;
+    for (Line& line : lines) line.is_linked = false;
+  }
+  if (!is_committed(current)) return;
+  const LineRange range = decode_slot(current);
+  if (get_owner(range.begin) != issuer) {
+    recorder_.report_violation("overlap", format_incarnation(issuer), " linked the block at ",
+                               format_hex(decode_offset(current)), ", which it does not own");
+  }
+  check_unreferenced(range, "linked");
+  for (Line& line : get_lines(range)) {
+    line.is_linked = true;
+    line.value = value;
+    if (line.is_damaged) values_.mark_damaged(value);
+  }
+}
+
+void BlockChecker::on_line_change(Incarnation, PoolOffset offset, Bytes) {
+  const LineRange range = get_range(to_integer(offset), kLineBytes);
+  Line& line = lines_[range.begin];
+  line.is_damaged = get_task_state(scheduler_.get_current_task()).is_wild;
+  if (!line.is_damaged) return check_unreferenced(range, "overwritten");
+  RACKPOOL_COUNT_CASE("fault_box.damaged_line");
+  // An unlinked version may still have readers.
+  values_.mark_damaged(line.value);
+}
+
+void BlockChecker::check_rolled_back(Incarnation incarnation) {
+  RACKPOOL_COUNT_CASE("deadlines.rollback");
+  for (const auto& [slot, issuer] : tentative_slots_) {
+    if (issuer != incarnation) continue;
+    recorder_.report_violation("deadlines", "the tentative slot of ", format_incarnation(issuer),
+                               " at ", format_hex(to_integer(slot)), " is not rolled back");
+  }
+}
+
+std::vector<PoolOffset> BlockChecker::list_linked_blocks() const {
+  std::vector<PoolOffset> blocks;
+  for (PoolOffset slot = index_.offset; is_index_word(slot); slot = slot + kWordBytes) {
+    const std::uint64_t word = pool_.get_device().get_word(slot);
+    if (is_committed(word)) blocks.push_back(PoolOffset{decode_offset(word)});
+  }
+  return blocks;
+}
+
+}  // namespace rackpool::simulation

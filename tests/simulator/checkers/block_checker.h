@@ -1,0 +1,80 @@
+// Checks P2 and P5 on a shadow of the segments. It follows the index words that reach the pool, so
+// it knows which lines are linked, and which an open section could hold a reference to: those of
+// every committed slot that the section has loaded. Such a line must not be allocated or changed,
+// and its segment must not be freed.
+#pragma once
+
+#include "membership/layout.h"
+#include "simulator/checkers/value_checker.h"
+#include "simulator/engine/hooks.h"
+
+namespace rackpool::simulation {
+
+class BlockChecker final : public PoolObserver {
+ public:
+  // A range of lines, numbered from the first line of the first segment.
+  struct LineRange {
+    std::uint64_t begin;
+    std::uint64_t end;
+  };
+
+  // Takes only the position of the index from `layout`.
+  BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder, const Layout& layout,
+               FenceChecker& fences, ValueChecker& values);
+
+  void handle_event(std::string_view name, const EventArguments& arguments);
+  // Every line that `task` changes is damage.
+  void mark_wild_task(const Task& task) { get_task_state(task).is_wild = true; }
+  // Reports a tentative slot that `incarnation` has left behind.
+  void check_rolled_back(Incarnation incarnation);
+  [[nodiscard]] std::vector<PoolOffset> list_linked_blocks() const;
+
+  void on_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) override;
+  void on_word_change(Incarnation issuer, const WordOperation& operation, std::uint64_t previous,
+                      std::uint64_t current) override;
+  void on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
+
+ private:
+  struct Line {
+    bool is_linked = false;
+    // By the segment's present owner.
+    bool is_allocated = false;
+    bool is_damaged = false;
+    // The value that the line belongs to while it is linked.
+    ValueId value = kNoValue;
+    std::uint32_t hold_count = 0;
+  };
+  struct TaskState {
+    bool is_wild = false;
+    bool is_in_section = false;
+    Incarnation incarnation = Incarnation::none;
+    // The distinct committed slots that the open section has loaded.
+    std::vector<std::uint64_t> held_slots;
+  };
+
+  TaskState& get_task_state(const Task& task);
+  [[nodiscard]] bool is_index_word(PoolOffset offset) const;
+  [[nodiscard]] LineRange get_range(std::uint64_t offset, std::uint64_t size) const;
+  [[nodiscard]] LineRange decode_slot(std::uint64_t word) const;
+  [[nodiscard]] std::span<Line> get_lines(LineRange range);
+  [[nodiscard]] Incarnation get_owner(std::uint64_t line) const;
+  // `action` completes the sentence "the line was ...".
+  void check_unreferenced(LineRange range, const char* action);
+  void allocate_block(LineRange range);
+  void end_section(TaskState& task);
+  void change_slot(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
+                   std::uint64_t current);
+
+  Scheduler& scheduler_;
+  SimulatedPool& pool_;
+  Recorder& recorder_;
+  FenceChecker& fences_;
+  ValueChecker& values_;
+  BucketArray index_;
+  std::uint64_t first_offset_;
+  std::vector<Line> lines_;
+  std::vector<TaskState> tasks_;
+  std::map<PoolOffset, Incarnation> tentative_slots_;
+};
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,93 @@
+#include "simulator/checkers/deadline_checker.h"
+
+namespace rackpool::simulation {
+
+DeadlineChecker::DeadlineChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder,
+                                 FenceChecker& fences, Duration lease_duration, bool is_enabled)
+    : scheduler_(scheduler),
+      pool_(pool),
+      recorder_(recorder),
+      fences_(fences),
+      lease_duration_(lease_duration),
+      is_enabled_(is_enabled),
+      nodes_(pool.get_geometry().port_count) {
+  pool.add_observer(*this);
+}
+
+void DeadlineChecker::begin_impairment(NodeId node_id, bool affects_clock) {
+  NodeHealth& node = nodes_[to_integer(node_id)];
+  ++node.impairment_count;
+  node.last_impairment_start = scheduler_.get_time();
+  node.has_clock_fault |= affects_clock;
+}
+
+void DeadlineChecker::end_impairment(NodeId node_id) {
+  NodeHealth& node = nodes_[to_integer(node_id)];
+  node.last_impairment_end = scheduler_.get_time();
+  if (--node.impairment_count == 0 && std::exchange(node.has_clock_fault, false)) {
+    node.last_clock_fault_end = scheduler_.get_time();
+  }
+}
+
+bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_time) {
+  const bool has_witness = std::ranges::any_of(nodes_, [&](const NodeHealth& node) {
+    return node.is_attached && node.attach_time <= failure_time &&
+           node.is_healthy_since(failure_time);
+  });
+  if (!is_enabled_ || !has_witness) return false;
+  RACKPOOL_COUNT_CASE("deadlines.fence");
+  if (!fences_.is_revoked(incarnation)) {
+    recorder_.report_violation("deadlines", format_incarnation(incarnation), " failed at ",
+                               format_duration(failure_time), " and is not revoked");
+  }
+  const Geometry& geometry = pool_.get_geometry();
+  for (std::uint32_t segment = 0; segment < geometry.segment_count; ++segment) {
+    const auto word =
+        pool_.get_device().get_word(geometry.get_permission_offset(SegmentId{segment}));
+    if (Permission::decode(word.load()).owner != incarnation) continue;
+    recorder_.report_violation("deadlines", format_incarnation(incarnation), " failed at ",
+                               format_duration(failure_time), " and still owns segment ", segment);
+  }
+  return std::ranges::all_of(
+      nodes_, [&](const NodeHealth& node) { return node.last_impairment_start <= failure_time; });
+}
+
+void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_time) {
+  const NodeHealth& node = nodes_[to_integer(get_node_id(incarnation))];
+  if (!is_enabled_ || !node.is_healthy_since(resume_time) ||
+      node.last_clock_fault_end >= node.attach_time) {
+    return;
+  }
+  RACKPOOL_COUNT_CASE("deadlines.detachment_after_pause");
+  if (!fences_.is_attached(incarnation)) return;
+  recorder_.report_violation("deadlines", format_incarnation(incarnation),
+                             " is still attached after a pause of more than lease_duration");
+}
+
+bool DeadlineChecker::is_fence_justified(const NodeHealth& victim, Incarnation actor) const {
+  const Duration window_start = scheduler_.get_time() - lease_duration_;
+  if (!victim.is_healthy_since(std::max(window_start, victim.attach_time))) return true;
+  if (actor == Incarnation::none) return false;
+  const NodeHealth& revoker = nodes_[to_integer(get_node_id(actor))];
+  if (revoker.has_clock_fault || revoker.last_clock_fault_end > revoker.attach_time) return true;
+  // An impaired revoker may carry out a decision that was right when it was taken.
+  return !revoker.is_healthy_since(window_start) && !victim.is_healthy_since(victim.attach_time);
+}
+
+void DeadlineChecker::on_port_change(Incarnation incarnation, PortState state, Incarnation actor) {
+  NodeHealth& node = nodes_[to_integer(get_node_id(incarnation))];
+  if (state == PortState::attached) {
+    node.incarnation = incarnation;
+    node.is_attached = true;
+    node.attach_time = scheduler_.get_time();
+    return;
+  }
+  if (node.incarnation != incarnation || !std::exchange(node.is_attached, false)) return;
+  if (!is_enabled_ || fences_.is_damaged(incarnation)) return;
+  RACKPOOL_COUNT_CASE("deadlines.justified_fence");
+  if (is_fence_justified(node, actor)) return;
+  recorder_.report_violation("false_fence", "the healthy ", format_incarnation(incarnation),
+                             " was fenced by ", format_incarnation(actor));
+}
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,58 @@
+// Checks the timing promises in virtual time: a failed node is revoked and its segments are adopted
+// within `lease_duration` (P3, P4), and a healthy node is never fenced.
+#pragma once
+
+#include "simulator/checkers/fence_checker.h"
+
+namespace rackpool::simulation {
+
+class DeadlineChecker final : public PoolObserver {
+ public:
+  // Without `is_enabled`, because the run preempts threads without bound, nothing is checked.
+  DeadlineChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder,
+                  FenceChecker& fences, Duration lease_duration, bool is_enabled);
+
+  // Impairments nest. An impaired node may be fenced, and is not relied on to fence others. With
+  // `affects_clock` it may also fence healthy nodes.
+  void begin_impairment(NodeId node_id, bool affects_clock = false);
+  void end_impairment(NodeId node_id);
+
+  // Called `lease_duration` after `failure_time`, when `incarnation` has been unable to renew its
+  // lease ever since. Returns whether a healthy node was there to meet the deadline, and no other
+  // node has failed since, so that the recovery must be complete too.
+  bool check_fenced(Incarnation incarnation, Duration failure_time);
+  // Called shortly after `incarnation` resumed from a pause of more than `lease_duration` that
+  // ended at `resume_time`.
+  void check_detached(Incarnation incarnation, Duration resume_time);
+
+  void on_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
+
+ private:
+  struct NodeHealth {
+    int impairment_count = 0;
+    Duration last_impairment_start = Duration::min();
+    Duration last_impairment_end = Duration::min();
+    // The end of the impairment that included the last clock fault.
+    Duration last_clock_fault_end = Duration::min();
+    bool has_clock_fault = false;
+    Incarnation incarnation = Incarnation::none;
+    bool is_attached = false;
+    Duration attach_time{};
+
+    [[nodiscard]] bool is_healthy_since(Duration time) const {
+      return impairment_count == 0 && last_impairment_end <= time;
+    }
+  };
+
+  [[nodiscard]] bool is_fence_justified(const NodeHealth& victim, Incarnation actor) const;
+
+  Scheduler& scheduler_;
+  SimulatedPool& pool_;
+  Recorder& recorder_;
+  FenceChecker& fences_;
+  Duration lease_duration_;
+  bool is_enabled_;
+  std::vector<NodeHealth> nodes_;
+};
+
+}  // namespace rackpool::simulation

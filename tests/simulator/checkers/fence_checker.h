@@ -1,0 +1,73 @@
+// Records when each incarnation was detached and revoked, and checks P3 and P6 against that:
+// nothing takes effect after a revocation or outside the issuer's fault box, and a call succeeds
+// only if its incarnation was attached when it began.
+#pragma once
+
+#include <unordered_map>
+
+#include "simulator/checkers/linearizability.h"
+#include "simulator/engine/simulated_pool.h"
+
+namespace rackpool::simulation {
+
+// One call of the public API.
+struct Call {
+  const char* name;
+  Incarnation incarnation;
+  LogicalTime invoked;
+};
+
+class FenceChecker final : public PoolObserver {
+ public:
+  FenceChecker(SimulatedPool& pool, Recorder& recorder);
+
+  [[nodiscard]] LogicalTime advance_time() { return ++time_; }
+  // Both return kNever if that has not happened.
+  [[nodiscard]] LogicalTime get_detachment_time(Incarnation incarnation) const;
+  [[nodiscard]] LogicalTime get_revocation_time(Incarnation incarnation) const;
+  [[nodiscard]] bool is_attached(Incarnation incarnation) const {
+    return get_detachment_time(incarnation) == kNever;
+  }
+  [[nodiscard]] bool is_revoked(Incarnation incarnation) const {
+    return get_revocation_time(incarnation) != kNever;
+  }
+
+  // From now on `incarnation` may issue stores that the fabric denies.
+  void mark_damaged(Incarnation incarnation) { lifetimes_[incarnation].is_damaged = true; }
+  [[nodiscard]] bool is_damaged(Incarnation incarnation) const;
+
+  [[nodiscard]] Call begin_call(const char* name, Incarnation incarnation) {
+    return {name, incarnation, advance_time()};
+  }
+  // `allowed_errors` lists what the call may return apart from `fenced`. `output` is what a read
+  // must zero when it is fenced.
+  template <typename T>
+  void check_result(const Call& call, const Result<T>& result,
+                    std::initializer_list<ErrorCode> allowed_errors, Bytes output = {}) {
+    check_error(call, result ? nullptr : &result.error(), allowed_errors, output);
+  }
+
+  void on_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
+  void on_denial(Incarnation issuer, PoolOffset offset) override;
+  void on_word_change(Incarnation issuer, const WordOperation& operation, std::uint64_t previous,
+                      std::uint64_t current) override;
+  void on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
+
+ private:
+  struct Lifetime {
+    LogicalTime detached = kNever;
+    LogicalTime revoked = kNever;
+    bool is_damaged = false;
+  };
+
+  void check_error(const Call& call, const Error* error,
+                   std::initializer_list<ErrorCode> allowed_errors, Bytes output);
+  void check_not_revoked(Incarnation issuer, PoolOffset offset);
+
+  SimulatedPool& pool_;
+  Recorder& recorder_;
+  std::unordered_map<Incarnation, Lifetime> lifetimes_;
+  LogicalTime time_ = 0;
+};
+
+}  // namespace rackpool::simulation

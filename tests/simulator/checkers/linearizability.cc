@@ -1,0 +1,188 @@
+#include "simulator/checkers/linearizability.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/errors.h"
+#include "simulator/engine/random.h"
+
+namespace rackpool::simulation {
+namespace {
+
+// A search that exceeds this is reported as a violation, never as a pass.
+constexpr std::size_t kMaxVisitedStates = 4'000'000;
+
+class Search {
+ public:
+  Search(std::vector<RegisterOperation> operations, const std::vector<bool>& is_damaged)
+      : operations_(std::move(operations)),
+        is_damaged_(is_damaged),
+        is_done_(operations_.size()),
+        pending_observer_counts_(is_damaged.size()) {
+    std::ranges::stable_sort(operations_, {}, &RegisterOperation::invoked);
+    for (std::size_t index = 0; index < operations_.size(); ++index) count_observer(index, 1);
+  }
+
+  // Returns whether the operations that are not done can follow, with `state` in the register.
+  bool extend_order(ValueId state) {
+    const std::size_t undo_size = order_.size();
+    std::vector<std::size_t> candidates = complete_reads(state);
+    if (candidates.empty()) return true;
+    if (order_.size() >= longest_order_size_) {
+      longest_order_size_ = order_.size();
+      blocked_operation_ = candidates.front();
+    }
+    if (visited_.size() < kMaxVisitedStates &&
+        visited_.insert(done_hash_ ^ mix_bits(~state)).second) {
+      for (const std::size_t index : candidates) {
+        if (try_write(index, state)) return true;
+      }
+      // An optional operation that blocks the others may have had no effect.
+      if (operations_[candidates.front()].is_optional) {
+        mark_done(candidates.front());
+        if (extend_order(state)) return true;
+      }
+    }
+    while (order_.size() > undo_size) undo_last();
+    return false;
+  }
+
+  [[nodiscard]] std::string describe_failure() const {
+    if (visited_.size() >= kMaxVisitedStates) return "the search exceeded kMaxVisitedStates";
+    const RegisterOperation& blocked = operations_[blocked_operation_];
+    std::string text = "no order gets past " + describe_operation(blocked) + "; nearby operations:";
+    for (std::size_t index = 0; index < operations_.size(); ++index) {
+      const RegisterOperation& operation = operations_[index];
+      const bool is_before = operation.returned < blocked.invoked && index + 8 < blocked_operation_;
+      if (!is_before && (operation.invoked < blocked.returned || index < blocked_operation_ + 4)) {
+        text += "\n    " + describe_operation(operation);
+      }
+    }
+    return text;
+  }
+
+ private:
+  [[nodiscard]] bool is_satisfied(const Precondition& precondition, ValueId state) const {
+    switch (precondition.kind) {
+      case Precondition::Kind::any:
+        return true;
+      case Precondition::Kind::equals:
+        return state == precondition.value;
+      case Precondition::Kind::differs:
+        // A damaged value has no readable version, so it conflicts with every condition.
+        return state != precondition.value || is_damaged_[state];
+      case Precondition::Kind::is_damaged:
+        return is_damaged_[state];
+    }
+    return false;
+  }
+
+  // Returns the operations that may come next, the one that returned first at the front.
+  [[nodiscard]] std::vector<std::size_t> find_candidates() const {
+    std::vector<std::size_t> candidates;
+    LogicalTime first_return = kNever;
+    for (std::size_t index = first_pending_;
+         index < operations_.size() && operations_[index].invoked < first_return; ++index) {
+      if (is_done_[index]) continue;
+      candidates.push_back(index);
+      first_return = std::min(first_return, operations_[index].returned);
+    }
+    std::ranges::stable_sort(candidates, {},
+                             [&](std::size_t index) { return operations_[index].returned; });
+    return candidates;
+  }
+
+  // A read that is possible now can be ordered now without excluding any order of the others.
+  // Returns the remaining candidates.
+  std::vector<std::size_t> complete_reads(ValueId state) {
+    for (;;) {
+      std::vector<std::size_t> candidates = find_candidates();
+      const std::size_t previous_size = order_.size();
+      for (const std::size_t index : candidates) {
+        const RegisterOperation& operation = operations_[index];
+        if (!operation.written && is_satisfied(operation.precondition, state)) mark_done(index);
+      }
+      if (order_.size() == previous_size) return candidates;
+    }
+  }
+
+  bool try_write(std::size_t index, ValueId state) {
+    const RegisterOperation& operation = operations_[index];
+    if (!operation.written || !is_satisfied(operation.precondition, state)) return false;
+    mark_done(index);
+    // A value is written once, so it cannot be overwritten before all its observers are done.
+    if ((state == kNoValue || pending_observer_counts_[state] == 0) &&
+        extend_order(*operation.written)) {
+      return true;
+    }
+    undo_last();
+    return false;
+  }
+
+  void count_observer(std::size_t index, int change) {
+    const RegisterOperation& operation = operations_[index];
+    if (operation.precondition.kind == Precondition::Kind::equals && !operation.is_optional) {
+      pending_observer_counts_[operation.precondition.value] += change;
+    }
+  }
+
+  void mark_done(std::size_t index) {
+    is_done_[index] = true;
+    order_.push_back(index);
+    done_hash_ ^= mix_bits(index + 1);
+    count_observer(index, -1);
+    while (first_pending_ < operations_.size() && is_done_[first_pending_]) ++first_pending_;
+  }
+
+  void undo_last() {
+    const std::size_t index = order_.back();
+    order_.pop_back();
+    is_done_[index] = false;
+    done_hash_ ^= mix_bits(index + 1);
+    count_observer(index, 1);
+    first_pending_ = std::min(first_pending_, index);
+  }
+
+  std::vector<RegisterOperation> operations_;
+  const std::vector<bool>& is_damaged_;
+  std::vector<bool> is_done_;
+  std::vector<int> pending_observer_counts_;
+  std::vector<std::size_t> order_;
+  std::size_t first_pending_ = 0;
+  // A hash collision can only prune an order, so it could raise a false alarm but hide nothing.
+  std::uint64_t done_hash_ = 0;
+  std::unordered_set<std::uint64_t> visited_;
+  std::size_t longest_order_size_ = 0;
+  std::size_t blocked_operation_ = 0;
+};
+
+std::string describe_value(ValueId value) {
+  return value == kNoValue ? "no value" : concatenate("value ", value);
+}
+
+}  // namespace
+
+std::string describe_operation(const RegisterOperation& operation) {
+  std::string text = concatenate("[", operation.invoked, ", ");
+  text += operation.returned == kNever ? "never]" : concatenate(operation.returned, "]");
+  if (operation.is_optional) text += " possibly";
+  const Precondition& precondition = operation.precondition;
+  if (precondition.kind == Precondition::Kind::equals) {
+    text += " saw " + describe_value(precondition.value);
+  } else if (precondition.kind == Precondition::Kind::differs) {
+    text += " saw other than " + describe_value(precondition.value);
+  } else if (precondition.kind == Precondition::Kind::is_damaged) {
+    text += " saw a damaged value";
+  }
+  if (operation.written) text += " wrote " + describe_value(*operation.written);
+  return text;
+}
+
+std::optional<std::string> find_linearizability_violation(std::vector<RegisterOperation> operations,
+                                                          const std::vector<bool>& is_damaged) {
+  Search search(std::move(operations), is_damaged);
+  if (search.extend_order(kNoValue)) return std::nullopt;
+  return search.describe_failure();
+}
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,46 @@
+#include "simulator/engine/hooks.h"
+
+#include <map>
+#include <unordered_map>
+
+#include "base/simulation.h"
+#include "simulator/engine/recorder.h"
+
+namespace rackpool::simulation {
+namespace {
+
+EventHandler event_handler;
+
+bool& find_mutant_switch(std::string_view name) {
+  static std::map<std::string, bool> switches;
+  return switches[std::string(name)];
+}
+
+}  // namespace
+
+void set_mutant_enabled(std::string_view name, bool is_enabled) {
+  find_mutant_switch(name) = is_enabled;
+}
+
+void set_event_handler(EventHandler handler) { event_handler = std::move(handler); }
+
+const bool& get_mutant_switch(const char* name) { return find_mutant_switch(name); }
+
+void reach_schedule_point(std::uint32_t line) { Scheduler::get_instance()->take_step(line); }
+
+void wait_for_unlock(const bool& is_locked) {
+  Scheduler::get_instance()->wait_for_unlock(is_locked);
+}
+
+std::uint64_t get_thread_id() { return Scheduler::get_instance()->get_current_task().id; }
+
+void record_event(const char* name, std::uint64_t first, std::uint64_t second,
+                  std::uint64_t third) {
+  static std::unordered_map<const char*, CaseCounts::iterator> entries;
+  const auto [entry, is_new] = entries.try_emplace(name);
+  if (is_new) entry->second = get_case_counts().try_emplace(name).first;
+  ++entry->second->second;
+  if (event_handler) event_handler(entry->second->first, {first, second, third});
+}
+
+}  // namespace rackpool::simulation

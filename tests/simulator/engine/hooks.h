@@ -1,0 +1,19 @@
+// The simulator's side of base/simulation.h.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <string_view>
+
+namespace rackpool::simulation {
+
+// The switch stays as set across runs.
+void set_mutant_enabled(std::string_view name, bool is_enabled);
+
+using EventArguments = std::array<std::uint64_t, 3>;
+// Receives every RACKPOOL_EVENT. Events are also counted as cases, under their own names.
+using EventHandler = std::function<void(std::string_view name, const EventArguments& arguments)>;
+void set_event_handler(EventHandler handler);
+
+}  // namespace rackpool::simulation

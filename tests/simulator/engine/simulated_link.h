@@ -1,0 +1,46 @@
+// One incarnation's link to a SimulatedPool. Other tasks run before and after each round trip,
+// between the operations of a batch, and between the words of an uncached line.
+#pragma once
+
+#include "simulator/engine/simulated_pool.h"
+
+namespace rackpool::simulation {
+
+class SimulatedLink final : public Link {
+ public:
+  SimulatedLink(SimulatedPool& pool, Incarnation incarnation, Duration timeout);
+  ~SimulatedLink() override;
+
+  [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
+  void execute(std::span<WordOperation> operations) override;
+  void read_lines(std::span<const LineRead> reads) override;
+  void write_lines(std::span<const LineWrite> writes) override;
+  void revoke(std::span<const Incarnation> incarnations) override;
+  void detach() override;
+  void set_dirty_line_source(const std::function<std::vector<LineWrite>()>& source) override {
+    list_dirty_lines_ = source;
+  }
+
+  [[nodiscard]] bool is_attached() const {
+    return !is_latched_ && pool_.device_.is_attached(incarnation_);
+  }
+  [[nodiscard]] const Process& get_process() const { return process_; }
+  void write_back_random_lines();
+
+ private:
+  // Waits for the link. Returns whether it was attached when the round trip was issued.
+  bool begin_round_trip(std::uint32_t site);
+  void take_step(std::uint32_t site) { pool_.scheduler_.take_step(site); }
+  [[nodiscard]] std::uint32_t get_site(std::uint32_t operation_kind, PoolOffset offset) const;
+  void read_uncached_lines(const LineRead& read, std::uint32_t site);
+  void read_words(PoolOffset offset, std::byte* line, std::uint64_t word_mask);
+
+  SimulatedPool& pool_;
+  const Process& process_;
+  Incarnation incarnation_;
+  Duration timeout_;
+  bool is_latched_ = false;
+  std::function<std::vector<LineWrite>()> list_dirty_lines_;
+};
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,96 @@
+// The simulator's back end: the device rules of fabric/device.h over private memory, with steps,
+// link faults and timeouts around them.
+#pragma once
+
+#include <vector>
+
+#include "fabric/link.h"
+#include "simulator/engine/random.h"
+#include "simulator/engine/recorder.h"
+
+namespace rackpool::simulation {
+
+// Set in the site of the step that stands for the latency of a round trip.
+inline constexpr std::uint32_t kRoundTripSite = 1U << 31;
+
+// Sees what happens to the pool's memory. No call may take a step.
+class PoolObserver {
+ public:
+  virtual ~PoolObserver() = default;
+
+  // `actor` is the incarnation that caused the change, if any. A detachment is reported when the
+  // link latches it, which may be before the port word changes.
+  virtual void on_port_change(Incarnation /*incarnation*/, PortState /*state*/,
+                              Incarnation /*actor*/) {}
+  virtual void on_denial(Incarnation /*issuer*/, PoolOffset /*offset*/) {}
+  virtual void on_word_load(Incarnation /*issuer*/, PoolOffset /*offset*/, std::uint64_t /*word*/) {
+  }
+  virtual void on_word_change(Incarnation /*issuer*/, const WordOperation& /*operation*/,
+                              std::uint64_t /*previous*/, std::uint64_t /*current*/) {}
+  virtual void on_line_change(Incarnation /*issuer*/, PoolOffset /*offset*/, Bytes /*line*/) {}
+};
+
+class SimulatedLink;
+
+class SimulatedPool {
+ public:
+  // With `is_detachment_silent`, as over a network, the pool does not learn that a link was cut or
+  // has detached itself: its port reads as attached until it is revoked.
+  SimulatedPool(Scheduler& scheduler, Recorder& recorder, const Geometry& geometry,
+                std::uint64_t seed, bool is_detachment_silent);
+
+  // Returns the view of the pool that the current task's process uses. Its links are subject to
+  // the faults of the node id that they attach as.
+  [[nodiscard]] std::shared_ptr<Fabric> open_fabric();
+  void add_observer(PoolObserver& observer) { observers_.push_back(&observer); }
+
+  [[nodiscard]] const Geometry& get_geometry() const { return device_.get_geometry(); }
+  // Unchecked access that takes no step.
+  [[nodiscard]] const Device& get_device() const { return device_; }
+  // A hash of every change of the memory so far, with its time.
+  [[nodiscard]] std::uint64_t get_history_hash() const { return history_hash_; }
+
+  [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount);
+  // Writes back a random subset of the dirty lines of the crashed `process`.
+  void release_links(const Process& process);
+
+ private:
+  friend class SimulatedFabric;
+  friend class SimulatedLink;
+
+  struct PortConditions {
+    bool is_stalled = false;
+    bool is_cut = false;
+    Duration delay{};
+    // The link of the port's latest incarnation, until it is destroyed or its process crashes.
+    SimulatedLink* link = nullptr;
+  };
+
+  Result<std::unique_ptr<Link>> attach(const AttachOptions& options);
+  void begin_revocation(Incarnation incarnation, Incarnation actor);
+  void finish_revocation(Incarnation incarnation, Incarnation actor);
+  void notify_port_change(Incarnation incarnation, PortState state, Incarnation actor);
+  void notify_denial(Incarnation issuer, PoolOffset offset);
+  // Both apply an operation whose link was attached when it was issued. It lands unless the
+  // revocation of `issuer` has finished since.
+  void apply_word_operation(Incarnation issuer, WordOperation& operation);
+  void apply_line_write(Incarnation issuer, PoolOffset offset, Bytes line);
+  template <typename Operation>
+  void apply_in_flight(Incarnation issuer, PoolOffset offset, const Operation& operation);
+  [[nodiscard]] std::string describe_offset(PoolOffset offset) const;
+
+  Scheduler& scheduler_;
+  Recorder& recorder_;
+  Random random_;
+  std::vector<std::uint64_t> memory_;
+  Device device_;
+  bool is_detachment_silent_;
+  std::vector<PortConditions> ports_;
+  std::vector<PoolObserver*> observers_;
+  std::uint64_t history_hash_ = 0;
+};
+
+// For example "node 3.2" for the second incarnation of node 3.
+[[nodiscard]] std::string format_incarnation(Incarnation incarnation);
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,40 @@
+// The clock, threads and randomness of one simulated process.
+#pragma once
+
+#include "base/runtime.h"
+#include "simulator/engine/random.h"
+#include "simulator/engine/scheduler.h"
+
+namespace rackpool::simulation {
+
+class SimulatedRuntime final : public Runtime {
+ public:
+  SimulatedRuntime(Scheduler& scheduler, Process& process, std::uint64_t seed);
+
+  TimePoint get_time() override;
+  std::uint64_t get_random() override { return random_.draw_bits(); }
+  std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,
+                                       std::function<void()> body) override;
+  void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected,
+            Duration timeout) override;
+  void wake_all(const std::atomic<std::uint32_t>& word) override { scheduler_.wake_all(&word); }
+  void sleep_for(Duration duration) override;
+
+  // From now on the clock advances by `percent` of virtual time. Timeouts follow the clock, except
+  // that they still expire while it is stopped: every wait may return early.
+  void set_clock_rate(std::int64_t percent);
+  void advance_clock(Duration duration) { clock_base_ += duration; }
+
+ private:
+  [[nodiscard]] Duration convert_timeout(Duration timeout) const;
+
+  Scheduler& scheduler_;
+  Process& process_;
+  Random random_;
+  // The clock read `clock_base_` at the virtual time `virtual_base_`.
+  TimePoint clock_base_;
+  Duration virtual_base_;
+  std::int64_t clock_percent_ = 100;
+};
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,175 @@
+// rackpool-simulator: see docs/simulator.md.
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <iostream>
+#include <thread>
+
+#include "simulator/campaign.h"
+#include "simulator/coverage.h"
+#include "simulator/crash_points.h"
+#include "simulator/engine/hooks.h"
+
+namespace rackpool::simulation {
+namespace {
+
+struct Arguments {
+  std::uint64_t first_seed = 0;
+  std::uint64_t seed_count = 1000;
+  std::string seed_file;
+  std::string mutant;
+  std::vector<std::string> expected_checkers;
+  std::string scenario;
+  std::uint64_t schedule_count = 1;
+  std::optional<std::uint64_t> traced_case;
+  std::uint32_t job_count = std::thread::hardware_concurrency();
+  std::uint64_t max_failure_count = 20;
+  bool requires_coverage = false;
+  bool prints_cases = false;
+};
+
+// Each line is blank, a comment that starts with '#', or a seed and an optional comment.
+std::vector<std::uint64_t> list_seeds(const Arguments& arguments) {
+  std::vector<std::uint64_t> seeds;
+  if (arguments.seed_file.empty()) {
+    seeds.resize(arguments.seed_count);
+    std::iota(seeds.begin(), seeds.end(), arguments.first_seed);
+    return seeds;
+  }
+  std::ifstream file(arguments.seed_file);
+  for (std::string line; std::getline(file >> std::ws, line);) {
+    if (!line.starts_with('#')) seeds.push_back(std::stoull(line));
+  }
+  return seeds;
+}
+
+RunResult run_seed(const Arguments& arguments, std::uint64_t seed, std::ostream* trace_stream) {
+  Configuration configuration = draw_configuration(seed);
+  if (!arguments.mutant.empty()) {
+    configuration.has_checksums =
+        configuration.has_damage() && arguments.mutant != "skip_checksums";
+  }
+  return run_random_rack(configuration, trace_stream);
+}
+
+int print_trace_result(const RunResult& result) {
+  std::cout << result.step_count << " steps, history hash " << format_hex(result.history_hash)
+            << '\n';
+  if (result.violation)
+    std::cout << result.violation->checker << ' ' << result.violation->message << '\n';
+  return result.violation ? 1 : 0;
+}
+
+// `describe_case` names a case in the way that `--trace` accepts it.
+CampaignResult run_and_print(const Arguments& arguments, std::uint64_t case_count,
+                             const CaseFunction& run_case,
+                             const std::function<std::string(std::uint64_t)>& describe_case) {
+  CampaignResult result =
+      run_campaign({case_count, arguments.job_count, arguments.max_failure_count}, run_case);
+  for (const auto& [case_index, violation] : result.failures) {
+    std::cout << describe_case(case_index) << ": " << violation.checker << ": " << violation.message
+              << '\n';
+  }
+  for (const auto& [name, count] : result.case_counts) {
+    if (arguments.prints_cases) std::cout << std::setw(14) << count << "  " << name << '\n';
+  }
+  std::cout << result.finished_count << " runs, " << result.failures.size() << " failed, "
+            << format_duration(result.processor_time /
+                               std::max<std::uint64_t>(result.finished_count, 1))
+            << " of processor time each\n";
+  return result;
+}
+
+int run_seeds(const Arguments& arguments) {
+  if (!arguments.mutant.empty()) set_mutant_enabled(arguments.mutant, true);
+  if (arguments.traced_case)
+    return print_trace_result(run_seed(arguments, *arguments.traced_case, &std::cout));
+  const std::vector<std::uint64_t> seeds = list_seeds(arguments);
+  const CampaignResult result = run_and_print(
+      arguments, seeds.size(),
+      [&](std::uint64_t index) { return run_seed(arguments, seeds[index], nullptr).violation; },
+      [&](std::uint64_t index) { return concatenate("seed ", seeds[index]); });
+  const std::vector<std::string_view> missed = list_missed_cases(result.case_counts);
+  for (const std::string_view name : missed) {
+    if (arguments.requires_coverage) std::cout << "no run exercised the case " << name << '\n';
+  }
+  return result.failures.empty() && (missed.empty() || !arguments.requires_coverage) ? 0 : 1;
+}
+
+// A seed counts only if it fails with the mutant and passes without it.
+int detect_mutant(const Arguments& arguments) {
+  const std::vector<std::uint64_t> seeds = list_seeds(arguments);
+  const auto run_case = [&](std::uint64_t index) {
+    return run_seed(arguments, seeds[index], nullptr).violation;
+  };
+  set_mutant_enabled(arguments.mutant, true);
+  const auto is_expected = [&](const Violation& violation) {
+    return std::ranges::count(arguments.expected_checkers, violation.checker) != 0;
+  };
+  const CampaignResult mutated =
+      run_campaign({seeds.size(), arguments.job_count, 1, is_expected}, run_case);
+  if (mutated.failures.empty()) {
+    std::cout << arguments.mutant << " survived " << seeds.size() << " seeds\n";
+    return 1;
+  }
+  const auto& [index, violation] = mutated.failures.front();
+  std::cout << arguments.mutant << ": seed " << seeds[index] << ": " << violation.checker << ": "
+            << violation.message << '\n';
+  set_mutant_enabled(arguments.mutant, false);
+  const CampaignResult original =
+      run_campaign({1}, [&, index = index](std::uint64_t) { return run_case(index); });
+  if (!original.failures.empty()) std::cout << "but that seed also fails without the mutant\n";
+  return original.failures.empty() ? 0 : 1;
+}
+
+int enumerate_crash_points(const Arguments& arguments) {
+  const CrashEnumeration enumeration(arguments.scenario, arguments.schedule_count);
+  if (arguments.traced_case)
+    return print_trace_result(enumeration.run_case(*arguments.traced_case, &std::cout));
+  const CampaignResult result = run_and_print(
+      arguments, enumeration.get_case_count(),
+      [&](std::uint64_t index) { return enumeration.run_case(index, nullptr).violation; },
+      [&](std::uint64_t index) { return concatenate(arguments.scenario, " case ", index); });
+  return result.failures.empty() ? 0 : 1;
+}
+
+int run_program(int argument_count, char** argument_values) {
+  Arguments arguments;
+  CLI::App app("Runs RackPool's core library in a deterministic simulator.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--first-seed", arguments.first_seed, "The first seed to run");
+  app.add_option("--seed-count", arguments.seed_count, "How many consecutive seeds to run");
+  app.add_option("--seed-file", arguments.seed_file, "Run the seeds in this file instead")
+      ->check(CLI::ExistingFile);
+  auto* mutant = app.add_option("--mutant", arguments.mutant, "Enable this deliberate defect");
+  app.add_option("--expect", arguments.expected_checkers,
+                 "Succeed only if one of these checkers detects the mutant")
+      ->needs(mutant);
+  app.add_option("--crash-points", arguments.scenario,
+                 "Fail a node at every step of this operation")
+      ->check(CLI::IsMember(list_scenarios()))
+      ->excludes(mutant);
+  app.add_option("--schedule-count", arguments.schedule_count, "Schedules for each crash point");
+  app.add_option("--trace", arguments.traced_case,
+                 "Print the trace of this one seed or crash case");
+  app.add_option("--jobs", arguments.job_count, "Parallel processes")->check(CLI::PositiveNumber);
+  app.add_option("--max-failures", arguments.max_failure_count, "Stop after this many failures")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--require-coverage", arguments.requires_coverage,
+               "Fail unless every checker's cases occurred");
+  app.add_flag("--print-cases", arguments.prints_cases, "Print how often each case occurred");
+  CLI11_PARSE(app, argument_count, argument_values);
+  // The trace must be complete even if the run ends in a failed assertion.
+  if (arguments.traced_case) std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  if (!arguments.scenario.empty()) return enumerate_crash_points(arguments);
+  return arguments.expected_checkers.empty() ? run_seeds(arguments) : detect_mutant(arguments);
+}
+
+}  // namespace
+}  // namespace rackpool::simulation
+
+// Crashed nodes never unwind, so the process exits without a leak check.
+int main(int argument_count, char** argument_values) {
+  const int exit_code = rackpool::simulation::run_program(argument_count, argument_values);
+  std::cout.flush();
+  std::_Exit(exit_code);
+}

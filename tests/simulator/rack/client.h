@@ -1,0 +1,64 @@
+// One application thread. Each method performs calls of the public API and hands what was sent and
+// returned to the checkers.
+#pragma once
+
+#include "rackpool/node.h"
+#include "simulator/rack/world.h"
+
+namespace rackpool::simulation {
+
+class Client {
+ public:
+  Client(World& world, Node& node)
+      : world_(world), node_(node), random_(world.random.draw_bits()) {}
+
+  // Opens a session unless the client has one that is not known to be fenced. Every other method
+  // needs a session.
+  [[nodiscard]] bool ensure_session(Duration timeout);
+  void close_session() { session_.reset(); }
+  [[nodiscard]] Session& get_session() { return *session_; }
+
+  // Each of these returns whether the operation succeeded.
+  bool get_value(KeyIndex key);
+  bool put_value(KeyIndex key, std::size_t size, std::optional<Version> expected = {});
+  // On the version that this client last saw, or on the key's absence.
+  bool put_conditionally(KeyIndex key, std::size_t size);
+  // Stores the value in pieces, leaves a gap, and sometimes abandons the draft.
+  bool publish_draft(KeyIndex key, std::size_t size);
+  bool erase_value(KeyIndex key);
+  void get_batch(std::span<const KeyIndex> keys);
+  // Finds `keys` in nested sections and loads the views `hold_duration` later.
+  void read_views(std::span<const KeyIndex> keys, Duration hold_duration);
+  // Calls `critical_section` while it holds the lock.
+  bool run_under_lock(std::uint32_t lock_index, Duration timeout,
+                      const std::function<void()>& critical_section);
+  // With `is_random`, reads a random range and the loader sometimes fails.
+  bool read_pages(std::uint32_t source_index, bool is_random);
+  // Inserts, reads, erases or protects a single page, or evicts all pages.
+  void change_pages(std::uint32_t source_index);
+
+ private:
+  static constexpr std::byte kUnwrittenByte{0x5c};
+
+  [[nodiscard]] Call begin_call(const char* name) {
+    return world_.fences.begin_call(name, session_->get_incarnation());
+  }
+  template <typename T>
+  bool note_result(const Result<T>& result) {
+    is_fenced_ |= has_error(result, ErrorCode::fenced);
+    return result.has_value();
+  }
+  // Returns an output buffer, which is not zero, and an offset for a whole or partial read.
+  std::pair<std::vector<std::byte>, std::size_t> draw_read_range();
+  void find_view(ReadSection& section, std::span<const KeyIndex> keys, Duration hold_duration);
+  bool store_range(Draft& draft, ValueId value, std::size_t begin, std::size_t end);
+
+  World& world_;
+  Node& node_;
+  Random random_;
+  std::optional<Session> session_;
+  bool is_fenced_ = false;
+  std::map<KeyIndex, Version> seen_versions_;
+};
+
+}  // namespace rackpool::simulation

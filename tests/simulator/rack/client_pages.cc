@@ -1,0 +1,69 @@
+// The page operations of Client.
+#include "simulator/checkers/value_pattern.h"
+#include "simulator/rack/client.h"
+
+namespace rackpool::simulation {
+
+bool Client::read_pages(std::uint32_t source_index, bool is_random) {
+  const PageChecker::Source& source = world_.pages.get_source(source_index);
+  const std::size_t offset = is_random ? random_.draw_below(source.size) : 0;
+  const std::size_t size = is_random ? random_.draw_between(1, source.size - offset) : source.size;
+  std::vector output(size, kUnwrittenByte);
+  const Call call = begin_call("read_pages");
+  bool has_loader_failed = false;
+  const auto load = [&](std::uint64_t load_offset, MutableBytes page) -> Status {
+    world_.pages.begin_load(call, source_index, load_offset);
+    world_.scheduler.sleep_for(random_.draw_logarithmic(world_.configuration.schedule.round_trip,
+                                                        world_.configuration.pool.tick_interval));
+    world_.pages.finish_load(call);
+    has_loader_failed = is_random && random_.draw_percent(5);
+    if (has_loader_failed) return make_error(ErrorCode::io_error);
+    fill_pattern(source.pattern, load_offset, page);
+    return {};
+  };
+  const auto result =
+      page_cache::read(*session_, {source.get_key(), source.size, load}, offset, output);
+  if (has_loader_failed) {
+    world_.fences.check_result(call, result, {ErrorCode::io_error}, output);
+  } else {
+    world_.fences.check_result(call, result, {}, output);
+  }
+  if (result) world_.pages.check_bytes(source_index, offset, output);
+  return note_result(result);
+}
+
+// The page is the start of the source, under the source's own key, which `read` never uses.
+void Client::change_pages(std::uint32_t source_index) {
+  const PageChecker::Source& source = world_.pages.get_source(source_index);
+  const Key key = source.get_key();
+  std::vector page(std::min(source.size, world_.configuration.tuning.page_bytes), kUnwrittenByte);
+  const auto check_call = [&](const char* name, const auto& function,
+                              std::initializer_list<ErrorCode> allowed_errors) {
+    const Call call = begin_call(name);
+    const auto result = function();
+    world_.fences.check_result(call, result, allowed_errors);
+    return note_result(result);
+  };
+  const std::uint64_t choice = random_.draw_below(100);
+  if (choice < 40) {
+    fill_pattern(source.pattern, 0, page);
+    check_call("insert_page", [&] { return page_cache::insert_page(*session_, key, page); },
+               {ErrorCode::full});
+  } else if (choice < 75) {
+    if (check_call("read_page", [&] { return page_cache::read_page(*session_, key, 0, page); },
+                   {ErrorCode::not_found})) {
+      world_.pages.check_bytes(source_index, 0, page);
+    }
+  } else if (choice < 85) {
+    check_call("erase_page", [&] { return page_cache::erase_page(*session_, key); },
+               {ErrorCode::not_found, ErrorCode::outcome_unknown});
+  } else if (choice < 95) {
+    const Duration duration = random_.draw_duration(world_.configuration.duration);
+    check_call("protect_pages",
+               [&] { return page_cache::protect_pages(*session_, {&key, 1}, duration); }, {});
+  } else {
+    check_call("evict_all_pages", [&] { return page_cache::evict_all_pages(*session_); }, {});
+  }
+}
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,152 @@
+#include "simulator/rack/configuration.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kOperationsPerRun = 700;
+
+void draw_pool(Random& random, Configuration& configuration) {
+  PoolOptions& pool = configuration.pool;
+  const bool is_large = random.draw_below(100) == 0;
+  pool.node_count =
+      is_large ? random.draw_between(12, 40) : random.draw_from({1, 2, 2, 3, 3, 4, 5});
+  pool.application_count = 0;
+  pool.segment_bytes = random.draw_from({4096, 4096, 8192, 16384});
+  const std::uint64_t segments_per_node = random.draw_from({1, 2, 2, 4});
+  pool.pool_bytes =
+      pool.segment_bytes * (pool.node_count * segments_per_node + random.draw_between(1, 4));
+  pool.index_capacity = random.draw_from({8, 8, 16, 64});
+  pool.lock_capacity = random.draw_from({8, 16});
+  pool.tenant_quota_percent = random.draw_from({100, 100, 93, 50});
+  pool.renew_deadline = random.draw_from<Duration>({1s, 1s, 250ms, 100ms});
+  pool.lease_duration = 2 * pool.renew_deadline;
+  pool.tick_interval = pool.renew_deadline / (is_large ? 24 : random.draw_from({24, 24, 32, 64}));
+  pool.incoherence_bound = random.draw_from({0, 1, 1, 2, 4});
+  pool.cache_mode = random.draw_percent(80) ? CacheMode::adversarial : CacheMode::fast;
+  configuration.format.inbox_word_count = random.draw_from({1, 4, 64});
+  configuration.format.fingerprint_bits = random.draw_from({1, 2, 4, 16});
+  configuration.tuning.uses_stamps = random.draw_percent(90);
+  configuration.tuning.absorbs_writes = random.draw_percent(85);
+  configuration.tuning.page_bytes = pool.segment_bytes / random.draw_from({2, 4, 16});
+  configuration.cache_bytes = random.draw_from({1024, 4096, 16384, 65536});
+  // Stamps and other compact fields hold truncated epochs.
+  const std::uint64_t boundary = std::uint64_t{1} << random.draw_between(8, 43);
+  configuration.initial_epoch = random.draw_percent(25) ? 0 : boundary - random.draw_below(200);
+  configuration.initial_attach_count = random.draw_from({0, 0, 254, 65534, (1 << 25) - 5000});
+  configuration.is_detachment_silent = random.draw_percent(30);
+}
+
+void draw_schedule(Random& random, Configuration& configuration) {
+  const PoolOptions& pool = configuration.pool;
+  ScheduleOptions& schedule = configuration.schedule;
+  schedule.round_trip =
+      pool.tick_interval / random.draw_logarithmic(pool.node_count > 8 ? 200 : 60, 4000);
+  schedule.preemption_period = random.draw_percent(5) ? 0 : random.draw_logarithmic(40, 4000);
+  schedule.site_selectivity = random.draw_from({1, 1, 4, 16});
+  const Duration grace_period = (pool.incoherence_bound + 6) * pool.tick_interval;
+  if (random.draw_percent(50)) {
+    schedule.preemption_budget = pool.renew_deadline / 6;
+    schedule.max_preemption = random.draw_from(
+        {50 * schedule.round_trip, pool.tick_interval, schedule.preemption_budget});
+  } else {
+    schedule.max_preemption = random.draw_from(
+        {3 * pool.tick_interval, grace_period, 2 * grace_period, 2 * pool.renew_deadline});
+  }
+}
+
+template <typename Kind>
+void draw_weights(Random& random, std::uint64_t enabled_percent, Weights<Kind>& weights) {
+  for (std::uint32_t& weight : weights.values) {
+    weight = random.draw_percent(enabled_percent) ? random.draw_logarithmic(1, 8) : 0;
+  }
+}
+
+void draw_faults(Random& random, Configuration& configuration) {
+  draw_weights(random, 35, configuration.faults);
+  const bool has_faults = random.draw_percent(75) && configuration.faults.get_total() != 0;
+  if (!has_faults || random.draw_percent(50)) {
+    configuration.faults[FaultKind::wild_stores] = 0;
+    configuration.faults[FaultKind::plausible_damage] = 0;
+  }
+  if (has_faults && configuration.faults.get_total() != 0) {
+    configuration.fault_count = random.draw_logarithmic(1, 12);
+  }
+  const std::uint64_t deadline_count =
+      configuration.fault_count == 0 ? random.draw_between(1, 3) : random.draw_between(3, 6);
+  configuration.duration = configuration.pool.renew_deadline * deadline_count;
+  if (configuration.has_damage()) configuration.format.fingerprint_bits = 16;
+  // Only checksums detect damage. Without damage they could only hide a defect.
+  configuration.has_checksums = configuration.has_damage() || random.draw_percent(25);
+}
+
+void draw_workload(Random& random, Configuration& configuration) {
+  const PoolOptions& pool = configuration.pool;
+  WorkloadOptions& workload = configuration.workload;
+  draw_weights(random, 55, workload.operations);
+  workload.operations[OperationKind::get] += random.draw_from({1, 4, 16});
+  workload.operations[OperationKind::put] += random.draw_from({1, 4, 16});
+  workload.operations[OperationKind::erase] *= random.draw_from({1, 3});
+  workload.operations[OperationKind::reopen_session] /= 4;
+  workload.clients_per_node = pool.node_count > 8 ? 1 : random.draw_from({1, 2, 2, 3, 4});
+  const std::uint64_t client_count = pool.node_count * workload.clients_per_node;
+  workload.key_count = random.draw_logarithmic(1 + client_count / 8, 24);
+  workload.lock_count = random.draw_from({1, 1, 2, 4, 20});
+  workload.page_source_count = random.draw_logarithmic(1, 24);
+  workload.max_name_bytes = random.draw_from({4, 4, 40, 300});
+  workload.max_value_bytes = random.draw_logarithmic(16, pool.segment_bytes - 1024);
+  workload.has_uniform_sizes = random.draw_percent(50);
+  workload.are_bursts_aligned = random.draw_percent(50);
+  workload.burst_size = random.draw_from({1, 2, 4, 8});
+  workload.burst_period =
+      configuration.duration * client_count * workload.burst_size / kOperationsPerRun;
+}
+
+template <typename Kind>
+std::string format_weights(const Weights<Kind>& weights) {
+  std::string text;
+  for (const std::uint32_t weight : weights.values) text += concatenate(" ", weight);
+  return text;
+}
+
+}  // namespace
+
+Configuration draw_configuration(std::uint64_t seed) {
+  Random random(seed);
+  Configuration configuration{.seed = seed};
+  draw_pool(random, configuration);
+  draw_schedule(random, configuration);
+  draw_faults(random, configuration);
+  draw_workload(random, configuration);
+  return configuration;
+}
+
+std::string describe_configuration(const Configuration& configuration) {
+  const PoolOptions& pool = configuration.pool;
+  const ScheduleOptions& schedule = configuration.schedule;
+  const WorkloadOptions& workload = configuration.workload;
+  return concatenate(
+      "seed ", configuration.seed,                                                             //
+      "\n  pool: ", pool.node_count, " nodes, ", pool.pool_bytes / pool.segment_bytes,         //
+      " segments of ", pool.segment_bytes, " bytes, index_capacity ", pool.index_capacity,     //
+      ", fingerprint_bits ", configuration.format.fingerprint_bits,                            //
+      ", inbox_word_count ", configuration.format.inbox_word_count,                            //
+      ", tenant_quota_percent ", pool.tenant_quota_percent,                                    //
+      ", checksums ", configuration.has_checksums ? "on" : "off",                              //
+      "\n  time: renew_deadline ", format_duration(pool.renew_deadline),                       //
+      ", tick_interval ", format_duration(pool.tick_interval),                                 //
+      ", incoherence_bound ", pool.incoherence_bound,                                          //
+      ", initial_epoch ", configuration.initial_epoch,                                         //
+      "\n  schedule: round_trip ", format_duration(schedule.round_trip),                       //
+      ", preemption_period ", schedule.preemption_period,                                      //
+      ", max_preemption ", format_duration(schedule.max_preemption),                           //
+      ", deadlines ", configuration.has_deadlines() ? "checked" : "unchecked",                 //
+      "\n  workload: ", workload.clients_per_node, " clients per node, ", workload.key_count,  //
+      " keys, max_value_bytes ", workload.max_value_bytes,                                     //
+      ", operation weights", format_weights(workload.operations),                              //
+      "\n  faults: ", configuration.fault_count, " in ", format_duration(configuration.duration),
+      ", fault weights", format_weights(configuration.faults));
+}
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,110 @@
+// Everything that a seed decides before its run starts. Each seed enables a random subset of the
+// operations and faults (swarm testing), so that no common feature always masks a rare one.
+#pragma once
+
+#include <array>
+#include <numeric>
+#include <string>
+
+#include "membership/layout.h"
+#include "node/tuning.h"
+#include "simulator/engine/step_policy.h"
+
+namespace rackpool::simulation {
+
+enum class OperationKind {
+  get,
+  get_batch,
+  read_views,
+  put,
+  conditional_put,
+  publish_draft,
+  erase,
+  lock,
+  read_pages,
+  change_pages,
+  reopen_session,
+  count,
+};
+
+enum class FaultKind {
+  crash,
+  pause,
+  stall,
+  cut,
+  delay,
+  stopped_clock,
+  skewed_clock,
+  leave,
+  stuck_reader,
+  wild_stores,
+  plausible_damage,
+  count,
+};
+
+// The relative frequency of each enumerator.
+template <typename Kind>
+struct Weights {
+  std::array<std::uint32_t, to_integer(Kind::count)> values{};
+
+  std::uint32_t& operator[](Kind kind) { return values[to_integer(kind)]; }
+  std::uint32_t operator[](Kind kind) const { return values[to_integer(kind)]; }
+  [[nodiscard]] std::uint32_t get_total() const {
+    return std::reduce(values.begin(), values.end());
+  }
+  // The total must be positive.
+  [[nodiscard]] Kind draw_kind(Random& random) const {
+    std::uint64_t position = random.draw_below(get_total());
+    std::size_t index = 0;
+    while (position >= values[index]) position -= values[index++];
+    return static_cast<Kind>(index);
+  }
+};
+
+struct WorkloadOptions {
+  Weights<OperationKind> operations;
+  std::uint32_t clients_per_node = 1;
+  std::uint32_t key_count = 1;
+  std::uint32_t lock_count = 1;
+  std::uint32_t page_source_count = 1;
+  std::size_t max_name_bytes = 8;
+  // Values are larger than half of `max_value_bytes` if `has_uniform_sizes`.
+  std::size_t max_value_bytes = 64;
+  bool has_uniform_sizes = false;
+  // Each client issues about `burst_size` operations in each `burst_period`. With
+  // `are_bursts_aligned`, all clients start theirs at the same moment and favour the same key.
+  Duration burst_period{};
+  std::uint32_t burst_size = 1;
+  bool are_bursts_aligned = false;
+};
+
+struct Configuration {
+  std::uint64_t seed = 0;
+  PoolOptions pool;
+  FormatTuning format;
+  Tuning tuning;
+  std::size_t cache_bytes = 0;
+  std::uint64_t initial_epoch = 0;
+  std::uint64_t initial_attach_count = 0;
+  bool is_detachment_silent = false;
+  bool has_checksums = true;
+  ScheduleOptions schedule;
+  WorkloadOptions workload;
+  Weights<FaultKind> faults;
+  std::uint32_t fault_count = 0;
+  // How long the clients run and faults begin.
+  Duration duration{};
+
+  // Whether preemptions are bounded, so that the deadlines must hold.
+  [[nodiscard]] bool has_deadlines() const {
+    return schedule.preemption_budget != Duration::zero();
+  }
+  [[nodiscard]] bool has_damage() const {
+    return faults[FaultKind::wild_stores] + faults[FaultKind::plausible_damage] != 0;
+  }
+};
+
+[[nodiscard]] Configuration draw_configuration(std::uint64_t seed);
+[[nodiscard]] std::string describe_configuration(const Configuration& configuration);
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,186 @@
+#include "simulator/rack/healthy_phase.h"
+
+#include "node/access.h"
+#include "simulator/rack/client.h"
+
+namespace rackpool::simulation {
+namespace {
+
+class HealthyPhase {
+ public:
+  HealthyPhase(World& world, Rack& rack)
+      : world_(world), rack_(rack), geometry_(world.pool.get_geometry()) {}
+
+  void run() {
+    wait_for_renewals();
+    for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id) {
+      run_client(NodeId{id}, [&](Client& client) { read_everything(client, id); });
+    }
+    world_.values.check_linearizability();
+    wait_for_segments("sealing", "is idle but writable",
+                      [](const Permission& permission) { return !permission.is_writable; });
+    check_consistency();
+
+    run_client(draw_node(), [&](Client& client) { erase_everything(client); });
+    wait_for_empty_pool();
+    read_cold_source();
+    for (std::uint32_t id = 0; id < std::min(rack_.get_node_count(), 5U); ++id) {
+      run_client(NodeId{id}, [&](Client& client) {
+        require(client.put_value(0, 16) && client.get_value(0) && client.erase_value(0), "write");
+      });
+    }
+    run_client(draw_node(), [&](Client& client) { erase_everything(client); });
+    wait_for_empty_pool();
+    run_client(draw_node(), [&](Client& client) { allocate_everything(client.get_session()); });
+    world_.values.check_linearizability();
+  }
+
+ private:
+  NodeId draw_node() { return NodeId(world_.random.draw_below(rack_.get_node_count())); }
+  [[nodiscard]] std::uint64_t load_word(PoolOffset offset) const {
+    return world_.pool.get_device().get_word(offset);
+  }
+
+  void require(bool has_succeeded, const char* operation) {
+    if (has_succeeded) return;
+    world_.recorder.report_violation("liveness", "a healthy node failed to ", operation);
+  }
+
+  void run_client(NodeId id, const std::function<void(Client&)>& body) {
+    world_.scheduler.join_task(start_client(id, body));
+  }
+
+  const Task& start_client(NodeId id, const std::function<void(Client&)>& body) {
+    return rack_.start_application_task(
+        rack_.get_process(id), "operator", [this, body](Node& node) {
+          Client client(world_, node);
+          require(client.ensure_session(world_.configuration.pool.lease_duration),
+                  "open a session");
+          body(client);
+        });
+  }
+
+  // A fence that was earned before the faults ended may still be carried out. None is pending once
+  // the grace period has passed several times with every node attached.
+  void wait_for_renewals() {
+    std::vector<std::uint64_t> ports(rack_.get_node_count());
+    std::uint64_t stable_epoch = 0;
+    const auto is_stable = [&] {
+      for (std::uint32_t id = 0; id < ports.size(); ++id) {
+        const PortWord port = world_.pool.get_device().load_port(NodeId{id});
+        if (std::exchange(ports[id], port.encode()) != port.encode() ||
+            !world_.fences.is_attached(port.incarnation) ||
+            rack_.get_process(NodeId{id}).node == nullptr) {
+          stable_epoch = load_word(world_.layout.epoch);
+        }
+      }
+      return load_word(world_.layout.safe_epoch) > stable_epoch + 2;
+    };
+    world_.wait_until(is_stable, "liveness", [] { return "the grace period does not advance"; });
+  }
+
+  // In a large rack, the nodes share out the keys and locks.
+  void read_everything(Client& client, std::uint32_t id) {
+    const WorkloadOptions& workload = world_.configuration.workload;
+    const std::uint32_t stride = (rack_.get_node_count() + 1) / 2;
+    for (KeyIndex key = id % stride; key < workload.key_count; key += stride) client.get_value(key);
+    for (std::uint32_t lock = id; lock < workload.lock_count; lock += rack_.get_node_count()) {
+      require(client.run_under_lock(lock, Duration::zero(), [] {}), "acquire a free lock");
+    }
+    require(client.read_pages(id % workload.page_source_count, false), "read a page");
+  }
+
+  void check_consistency() {
+    const auto report = detail::Access::open_inspector(world_.pool.open_fabric(),
+                                                       rack_.get_process(NodeId{0}).runtime)
+                            .and_then([](Inspector inspector) { return inspector.check(); });
+    require(report.has_value(), "check the pool");
+    RACKPOOL_COUNT_CASE("consistency.check");
+    if (report->problem_count != 0 && !world_.configuration.has_damage()) {
+      world_.recorder.report_violation("consistency", report->problems.front());
+    }
+  }
+
+  void erase_everything(Client& client) {
+    for (KeyIndex key = 0; key < world_.values.get_key_count(); ++key) client.erase_value(key);
+    require(page_cache::evict_all_pages(client.get_session()).has_value(), "evict the pages");
+  }
+
+  // Every node reads the same new source at once.
+  void read_cold_source() {
+    const std::uint32_t index = world_.configuration.workload.page_source_count;
+    world_.pages.add_source("", "cold", world_.configuration.tuning.page_bytes);
+    for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id) {
+      start_client(NodeId{id}, [this, index](Client& client) {
+        require(client.read_pages(index, false), "read a page");
+      });
+    }
+    rack_.wait_for_application_tasks();
+    const std::uint64_t load_count = world_.pages.get_source(index).load_count;
+    if (load_count == 1) return;
+    world_.recorder.report_violation("single_flight", "a healthy rack loaded one page ", load_count,
+                                     " times");
+  }
+
+  void wait_for_segments(const char* checker, const char* complaint,
+                         const std::function<bool(const Permission&)>& is_expected) {
+    std::uint32_t segment = 0;
+    const auto are_all_expected = [&] {
+      for (segment = 0; segment < geometry_.segment_count; ++segment) {
+        const PoolOffset word = geometry_.get_permission_offset(SegmentId{segment});
+        if (!is_expected(Permission::decode(load_word(word)))) return false;
+      }
+      return true;
+    };
+    world_.wait_until(are_all_expected, checker,
+                      [&] { return concatenate("segment ", segment, " ", complaint); });
+  }
+
+  void wait_for_empty_pool() {
+    wait_for_segments("leak", "is not free although the pool is empty",
+                      [](const Permission& permission) { return permission == Permission{}; });
+    const Layout& layout = world_.layout;
+    for (const BucketArray& table : {layout.index, layout.locks, layout.load_locks}) {
+      for (PoolOffset slot = table.offset; slot < table.get_end_offset();
+           slot = slot + kWordBytes) {
+        if (load_word(slot) == 0) continue;
+        world_.wait_until([&] { return load_word(slot) == 0; }, "leak",
+                          [&] {
+                            return concatenate("the slot at ", format_hex(to_integer(slot)),
+                                               " still holds ", format_hex(load_word(slot)));
+                          });
+      }
+    }
+    RACKPOOL_COUNT_CASE("leak.empty_pool");
+  }
+
+  // Values may take every segment but the share that is reserved for pages. Each draft fills one
+  // segment and has a tenant of its own, so that no quota applies.
+  void allocate_everything(Session& session) {
+    const std::uint64_t reserved_count = std::max<std::uint64_t>(2, geometry_.segment_count / 40);
+    std::vector<Draft> drafts;
+    while (drafts.size() + reserved_count < geometry_.segment_count) {
+      const std::string tenant = std::to_string(drafts.size());
+      Result<Draft> draft = session.allocate({tenant, "k"}, geometry_.get_segment_bytes() - 128);
+      if (!draft) {
+        world_.recorder.report_violation("leak", "an empty pool of ", geometry_.segment_count,
+                                         " segments refused draft ", drafts.size(), ": ",
+                                         draft.error().describe());
+      }
+      drafts.push_back(std::move(*draft));
+    }
+  }
+
+  World& world_;
+  Rack& rack_;
+  const Geometry& geometry_;
+};
+
+}  // namespace
+
+void run_healthy_phase(World& world, Rack& rack) {
+  RACKPOOL_TRACE(world.recorder, "the healthy phase begins");
+  HealthyPhase(world, rack).run();
+}
+
+}  // namespace rackpool::simulation

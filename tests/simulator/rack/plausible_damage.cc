@@ -1,0 +1,111 @@
+#include "simulator/rack/plausible_damage.h"
+
+#include <cstring>
+
+#include "index/object_format.h"
+#include "membership/node_record.h"
+#include "simulator/engine/simulated_link.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using Kind = WordOperation::Kind;
+
+class Forger {
+ public:
+  Forger(World& world, NodeId id, Random& random)
+      : world_(world),
+        layout_(world.layout),
+        random_(random),
+        id_(id),
+        incarnation_(world.pool.get_device().load_port(id).incarnation) {}
+
+  void forge_lease() {
+    RACKPOOL_COUNT_CASE("fault_box.forged_lease");
+    const std::uint64_t epoch = world_.pool.get_device().get_word(layout_.epoch);
+    const Epoch forged{random_.draw_from<std::uint64_t>({kEpochMask, epoch + 100'000, 0})};
+    execute({Kind::store, layout_.geometry.get_record_offset(id_), encode_lease(id_, forged)});
+  }
+
+  void forge_statistics() {
+    for (std::uint64_t position = kWordBytes; position < kRecordBytes; position += kWordBytes) {
+      const auto word =
+          random_.draw_from<std::uint64_t>({kAllOnes, kAllOnes - 1, to_integer(incarnation_)});
+      execute({Kind::store, layout_.geometry.get_record_offset(id_) + position, word});
+    }
+  }
+
+  // Follows the protocol of recovery/hint_inbox.h, for a block that is linked.
+  void forge_hint() {
+    const std::vector<PoolOffset> blocks = world_.blocks.list_linked_blocks();
+    if (blocks.empty()) return;
+    RACKPOOL_COUNT_CASE("fault_box.forged_hint");
+    const PoolOffset block = blocks[random_.draw_below(blocks.size())];
+    const PoolOffset inbox = layout_.get_inbox_offset(get_node_id(load_permission(block).owner));
+    const auto hint = random_.draw_from(
+        {to_integer(block), to_integer(block), to_integer(block) + 8, kAllOnes - 63});
+    const std::uint64_t cell =
+        execute({Kind::fetch_add, inbox, 1}) % layout_.parameters.inbox_word_count;
+    execute({Kind::compare_exchange, inbox + 2 * kLineBytes + cell * kWordBytes, hint});
+  }
+
+  // Overwrites one of the node's own objects with another object, or gives it other sizes.
+  void forge_header() {
+    std::vector<PoolOffset> blocks = world_.blocks.list_linked_blocks();
+    if (blocks.empty()) return;
+    const PoolOffset source = blocks[random_.draw_below(blocks.size())];
+    std::erase_if(blocks, [&](PoolOffset block) {
+      return load_permission(block).owner != incarnation_ || !load_permission(block).is_writable;
+    });
+    if (blocks.empty()) return;
+    RACKPOOL_COUNT_CASE("fault_box.forged_header");
+    const PoolOffset target = blocks[random_.draw_below(blocks.size())];
+    const bool is_copy = random_.draw_percent(50);
+    std::array<std::byte, kLineBytes> line{};
+    std::memcpy(line.data(), world_.pool.get_device().get_address(is_copy ? source : target),
+                kLineBytes);
+    if (!is_copy) {
+      ObjectHeader header = ObjectHeader::decode(line.data());
+      header.value_size =
+          random_.draw_from<std::uint64_t>({0, header.value_size + 64U, kMaxValueBytes});
+      header.name_size =
+          random_.draw_from<std::uint64_t>({header.name_size, header.name_size, 2047});
+      header.sequence += random_.draw_below(2);
+      std::memcpy(line.data(), &header, sizeof header);
+    }
+    const LineWrite write{target, line};
+    create_link().write_lines({&write, 1});
+  }
+
+ private:
+  [[nodiscard]] Permission load_permission(PoolOffset block) const {
+    const PoolOffset word = layout_.geometry.get_permission_offset(layout_.get_segment_id(block));
+    return Permission::decode(world_.pool.get_device().get_word(word));
+  }
+
+  std::uint64_t execute(WordOperation operation) {
+    create_link().execute({&operation, 1});
+    return operation.result;
+  }
+
+  // The node may destroy its own link at any step.
+  SimulatedLink create_link() { return {world_.pool, incarnation_, Duration::zero()}; }
+
+  World& world_;
+  const Layout& layout_;
+  Random& random_;
+  NodeId id_;
+  Incarnation incarnation_;
+};
+
+}  // namespace
+
+void inject_plausible_damage(World& world, NodeId id, Random& random) {
+  Forger forger(world, id, random);
+  for (std::uint64_t count = random.draw_below(8); count > 0; --count) forger.forge_hint();
+  for (std::uint64_t count = random.draw_below(3); count > 0; --count) forger.forge_header();
+  if (random.draw_percent(30)) forger.forge_statistics();
+  if (random.draw_percent(60)) forger.forge_lease();
+}
+
+}  // namespace rackpool::simulation

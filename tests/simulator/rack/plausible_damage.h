@@ -1,0 +1,12 @@
+#pragma once
+
+#include "simulator/rack/world.h"
+
+namespace rackpool::simulation {
+
+// Issues, as the latest incarnation of `id`, stores that random bytes would never produce: a
+// well-formed lease with a future epoch, extreme statistics, hints that name live blocks, and
+// forged headers in the node's writable segments.
+void inject_plausible_damage(World& world, NodeId id, Random& random);
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,96 @@
+#include "simulator/rack/rack.h"
+
+#include "node/access.h"
+
+namespace rackpool::simulation {
+
+NodeProcess::NodeProcess(World& world, NodeId id)
+    : id(id),
+      process(world.scheduler.create_process(concatenate("node", to_integer(id)), to_integer(id))),
+      runtime(world.scheduler, process, world.random.draw_bits()) {
+  runtime.set_clock_rate(world.random.draw_between(98, 102));
+}
+
+Rack::Rack(World& world, JoinHandler on_join)
+    : world_(world),
+      on_join_(std::move(on_join)),
+      processes_(world.configuration.pool.node_count) {}
+
+Incarnation Rack::get_incarnation(NodeId id) const {
+  return world_.pool.get_device().load_port(id).incarnation;
+}
+
+void Rack::start_node(NodeId id) {
+  NodeProcess& process = all_processes_.emplace_back(world_, id);
+  processes_[to_integer(id)] = &process;
+  process.main_task = &world_.scheduler.start_task(process.process, "main",
+                                                   [this, &process] { run_node(process); });
+}
+
+void Rack::crash_node(NodeId id) {
+  NodeProcess& process = get_process(id);
+  process.process.is_crashed = true;
+  process.node = nullptr;
+  world_.pool.release_links(process.process);
+}
+
+void Rack::stop_node(NodeId id) {
+  NodeProcess& process = get_process(id);
+  process.is_leaving = true;
+  world_.scheduler.wake_all(&process);
+  world_.scheduler.join_task(*process.main_task);
+}
+
+const Task& Rack::start_application_task(NodeProcess& process, std::string name,
+                                         std::function<void(Node&)> body) {
+  return *process.application_tasks.emplace_back(
+      &world_.scheduler.start_task(process.process, std::move(name),
+                                   [node = process.node, body = std::move(body)] { body(*node); }));
+}
+
+void Rack::wait_for_application_tasks() {
+  for (const NodeProcess* process : processes_) {
+    world_.wait_until(
+        [&] { return std::ranges::all_of(process->application_tasks, &Task::is_finished); },
+        "liveness",
+        [&] { return concatenate("a call on ", process->process.name, " does not return"); });
+  }
+}
+
+void Rack::run_on_node(NodeId id, const std::function<void(Node&)>& body) {
+  NodeProcess& process = get_process(id);
+  if (process.node != nullptr)
+    world_.scheduler.join_task(start_application_task(process, "operator", body));
+}
+
+void Rack::run_node(NodeProcess& process) {
+  const Configuration& configuration = world_.configuration;
+  const JoinOptions options{.node_id = process.id,
+                            .cache_bytes = configuration.cache_bytes,
+                            .on_event = [this](const NodeEvent& event) {
+                              RACKPOOL_TRACE(world_.recorder, "node event ", to_integer(event.kind),
+                                             " for ", format_incarnation(event.incarnation), ": ",
+                                             event.reason);
+                            }};
+  const auto open_fabric = [this]() -> Result<std::shared_ptr<Fabric>> {
+    return world_.pool.open_fabric();
+  };
+  while (!process.is_leaving) {
+    Result<Node> node =
+        detail::Access::join(open_fabric, process.runtime, options, configuration.tuning);
+    if (!node) {
+      if (node.error().code != ErrorCode::unavailable) {
+        world_.recorder.report_violation("error_codes", "join: ", node.error().describe());
+      }
+      world_.scheduler.sleep_for(4 * configuration.pool.tick_interval);
+      continue;
+    }
+    process.node = &*node;
+    on_join_(*this, process);
+    while (!process.is_leaving) world_.scheduler.wait_on(&process, Duration::max());
+    process.node = nullptr;
+    for (const Task* task : process.application_tasks) world_.scheduler.join_task(*task);
+  }
+}
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,62 @@
+#include "simulator/rack/world.h"
+
+#include "simulator/engine/hooks.h"
+
+namespace rackpool::simulation {
+namespace {
+
+Layout plan_layout(const Configuration& configuration, Random& random) {
+  const std::uint64_t pool_id = random.draw_bits() | 1;
+  return plan_pool(configuration.pool, pool_id, random.draw_bits(), configuration.format)
+      .and_then(Layout::parse)
+      .value();
+}
+
+}  // namespace
+
+World::World(const Configuration& configuration, std::ostream* trace_stream)
+    : configuration(configuration),
+      random(~configuration.seed),
+      recorder(scheduler, trace_stream),
+      policy(scheduler, recorder, configuration.schedule, random.draw_bits()),
+      layout(plan_layout(configuration, random)),
+      pool(scheduler, recorder, layout.geometry, random.draw_bits(),
+           configuration.is_detachment_silent),
+      fences(pool, recorder),
+      values(scheduler, pool, recorder, fences),
+      locks(recorder, fences),
+      pages(recorder, fences, values),
+      blocks(scheduler, pool, recorder, layout, fences, values),
+      deadlines(scheduler, pool, recorder, fences, configuration.pool.lease_duration,
+                configuration.has_deadlines()) {
+  set_mutant_enabled("skip_checksums", !configuration.has_checksums);
+  set_event_handler([this](std::string_view name, const EventArguments& arguments) {
+    RACKPOOL_TRACE(recorder, name, "(", format_hex(arguments[0]), ", ", arguments[1], ")");
+    blocks.handle_event(name, arguments);
+    if (name == "load_taken_over" || name == "load_lock_table_full") pages.allow_concurrent_loads();
+  });
+
+  // The state of a pool that has been in use for a long time.
+  const Device& device = pool.get_device();
+  device.get_word(layout.epoch).store(configuration.initial_epoch);
+  device.get_word(layout.safe_epoch).store(configuration.initial_epoch);
+  for (std::uint32_t id = 0;
+       id < layout.geometry.port_count && configuration.initial_attach_count != 0; ++id) {
+    const Incarnation incarnation{configuration.initial_attach_count * kMaxNodeCount + id};
+    device.get_word(Geometry::get_port_offset(NodeId{id}))
+        .store(PortWord{incarnation, PortState::revoked}.encode());
+  }
+}
+
+World::~World() { set_event_handler(nullptr); }
+
+void World::wait_until(const std::function<bool()>& condition, const char* checker,
+                       const std::function<std::string()>& description) {
+  const Duration deadline = scheduler.get_time() + 10 * configuration.pool.lease_duration;
+  while (!condition()) {
+    if (scheduler.get_time() > deadline) recorder.report_violation(checker, description());
+    scheduler.sleep_for(configuration.pool.tick_interval);
+  }
+}
+
+}  // namespace rackpool::simulation

@@ -1,0 +1,38 @@
+// The engine, the pool and the checkers of one run.
+#pragma once
+
+#include "simulator/checkers/block_checker.h"
+#include "simulator/checkers/deadline_checker.h"
+#include "simulator/checkers/lock_checker.h"
+#include "simulator/checkers/page_checker.h"
+#include "simulator/checkers/value_checker.h"
+#include "simulator/rack/configuration.h"
+
+namespace rackpool::simulation {
+
+struct World {
+  // `trace_stream` may be null.
+  World(const Configuration& configuration, std::ostream* trace_stream);
+  ~World();
+
+  // Polls `condition` until it holds. After ten lease durations, reports a violation of `checker`
+  // with the text that `description` returns.
+  void wait_until(const std::function<bool()>& condition, const char* checker,
+                  const std::function<std::string()>& description);
+
+  const Configuration configuration;
+  Random random;
+  Scheduler scheduler;
+  Recorder recorder;
+  StepPolicy policy;
+  const Layout layout;
+  SimulatedPool pool;
+  FenceChecker fences;
+  ValueChecker values;
+  LockChecker locks;
+  PageChecker pages;
+  BlockChecker blocks;
+  DeadlineChecker deadlines;
+};
+
+}  // namespace rackpool::simulation

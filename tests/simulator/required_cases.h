@@ -1,0 +1,1 @@
+inline constexpr const char* kRequiredCases[]{"runs"};

@@ -1,0 +1,50 @@
+#include "simulator/run.h"
+
+#include "simulator/rack/fault_injector.h"
+#include "simulator/rack/healthy_phase.h"
+#include "simulator/rack/workload.h"
+
+namespace rackpool::simulation {
+
+RunResult run_script(const Configuration& configuration, std::ostream* trace_stream,
+                     const std::function<void(World&)>& script) {
+  if (trace_stream != nullptr) *trace_stream << describe_configuration(configuration) << '\n';
+  World world(configuration, trace_stream);
+  bool is_complete = false;
+  world.scheduler.start_task(world.scheduler.create_process("rack"), "script", [&] {
+    script(world);
+    is_complete = true;
+    world.scheduler.stop();
+  });
+  world.scheduler.run();
+  RunResult result{world.recorder.get_violation(), world.scheduler.get_step_count(),
+                   world.pool.get_history_hash()};
+  if (!is_complete && !result.violation) result.violation = {"liveness", "every task is blocked"};
+  RACKPOOL_COUNT_CASE("runs");
+  get_case_counts()["steps"] += result.step_count;
+  return result;
+}
+
+RunResult run_random_rack(const Configuration& configuration, std::ostream* trace_stream) {
+  return run_script(configuration, trace_stream, [&](World& world) {
+    create_keys(world);
+    const auto has_ended = [&] { return world.scheduler.get_time() >= configuration.duration; };
+    Rack rack(world, [&](Rack& started_rack, NodeProcess& process) {
+      for (std::uint32_t index = 0; index < configuration.workload.clients_per_node; ++index) {
+        started_rack.start_application_task(process, concatenate("client", index), [&](Node& node) {
+          run_workload(world, node, [&] { return has_ended() || process.is_leaving; });
+        });
+      }
+    });
+    for (std::uint32_t id = 0; id < rack.get_node_count(); ++id) rack.start_node(NodeId{id});
+    FaultInjector faults(world, rack);
+    faults.start_random_faults();
+    world.scheduler.sleep_for(configuration.duration);
+    world.policy.stop_preemptions();
+    faults.wait_for_healing();
+    rack.wait_for_application_tasks();
+    run_healthy_phase(world, rack);
+  });
+}
+
+}  // namespace rackpool::simulation
