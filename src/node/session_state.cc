@@ -48,8 +48,8 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
     reader_.look_up(kind, lookups, sections_.get_epoch(), found);
   }
   // A revoked node's section protects nothing, so only a check after the last load validates it.
-  if (was_attached || RACKPOOL_MUTANT(skip_lookup_attachment_check) || port.is_attached())
-      [[likely]] {
+  if (was_attached || RACKPOOL_MUTANT(skip_lookup_attachment_check) ||
+      (lookups.empty() ? port.is_attached() : port.confirm_round_trips())) [[likely]] {
     return {};
   }
   for (Lookup& lookup : lookups) {

@@ -1,0 +1,244 @@
+#!/usr/bin/python3
+"""Lookups, publishes and hot metadata, beside liburcu's cds_lfht on the same cores."""
+
+import argparse
+import json
+import os
+import signal
+import statistics
+import subprocess
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = ROOT / os.environ.get("RACKPOOL_BUILD_DIRECTORY", "build") / "bin/index_load"
+CORE_COUNT = len(os.sched_getaffinity(0))
+UPDATES_PER_S = 2e6 * CORE_COUNT / 32
+BATCH_SIZE = 32
+SWITCH_LATENCY_NS = 750
+DISTRIBUTIONS = {"uniform": 0.0, "Zipf 0.99": 0.99}
+
+
+@dataclass
+class Benchmark:
+    is_quick: bool
+    report: Json = field(default_factory=lambda: {"targets": [], "tables": [], "plots": []})
+
+    @property
+    def key_count(self) -> int:
+        return 200_000 if self.is_quick else 500_000 * CORE_COUNT
+
+    def run_scenario(self, phases: list[Json], **settings: Any) -> Json:
+        seconds = 0.1 if self.is_quick else 0.7
+        scenario = {"node_count": CORE_COUNT, "key_count": self.key_count, **settings}
+        scenario["phases"] = [{"seconds": seconds, **phase} for phase in phases]
+        # The tunable gives the peer's heap the huge pages that the pool has.
+        environment = {**os.environ, "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+        with subprocess.Popen(
+            [PROGRAM, json.dumps(scenario)], env=environment, stdout=subprocess.PIPE
+        ) as process:
+            try:
+                output = process.communicate()[0]
+            finally:
+                process.terminate()
+        if process.returncode != 0:
+            sys.exit(f"index_load exited with code {process.returncode} for {scenario}")
+        result: Json = json.loads(output)
+        return result
+
+    def measure_rates(self, phases: list[Json], **settings: Any) -> list[float]:
+        """Returns each phase's rate in millions of operations a second."""
+        results = self.run_scenario(phases, **settings)["phases"]
+        return [round(result["operations_per_s"] / 1e6, 3) for result in results]
+
+    def add_target(self, name: str, target: str, measured: str, is_met: bool, rate: float) -> None:
+        self.report["targets"].append({
+            "name": name, "target": target, "measured": measured, "is_met": is_met,
+            "value": rate, "unit": "M/s",
+        })
+
+    def add_plot(self, name: str, title: str, x_label: str, series: Json) -> None:
+        self.report["plots"].append({
+            "name": name, "title": title, "x_label": x_label, "series": series,
+            "y_label": "million operations/s", "log_x": True, "log_y": True,
+        })
+
+
+def make_lookup_phases() -> dict[str, Json]:
+    return {
+        f"{kind} lookups, {distribution}": {
+            "batch_size": batch_size, "zipf": zipf, "updates_per_s": UPDATES_PER_S,
+        }
+        for kind, batch_size in (("Single", 1), ("Batched", BATCH_SIZE))
+        for distribution, zipf in DISTRIBUTIONS.items()
+    }
+
+
+def compare_with_peer(benchmark: Benchmark) -> None:
+    phases = make_lookup_phases()
+    for distribution, zipf in DISTRIBUTIONS.items():
+        phases[f"Publish and free, {distribution}"] = {"operation": "publish", "zipf": zipf}
+    runs: dict[str, list[list[float]]] = {"rackpool": [], "liburcu": []}
+    for _ in range(1 if benchmark.is_quick else 3):
+        for system, results in runs.items():
+            results.append(benchmark.measure_rates(list(phases.values()), system=system))
+
+    rows = []
+    for index, name in enumerate(phases):
+        rates, peer_rates = ([run[index] for run in results] for results in runs.values())
+        rate, peer_rate = statistics.median(rates), statistics.median(peer_rates)
+        ratio_target = {"Single": 1, "Batched": 3, "Publish": 2}[name.split()[0]]
+        rate_target = 20 if name.startswith("Publish") else 0
+        benchmark.add_target(
+            name,
+            f"{ratio_target}x `cds_lfht`" + (f", and {rate_target}M/s" if rate_target else ""),
+            f"{rate / peer_rate:.2f}x ({rate:.0f}M/s against {peer_rate:.0f}M/s)",
+            rate >= max(ratio_target * peer_rate, rate_target),
+            rate,
+        )
+        rows.append([name, *(", ".join(f"{run:.1f}" for run in r) for r in (rates, peer_rates))])
+    benchmark.report["tables"].append({
+        "title": "Every run, in millions a second",
+        "note": f"{benchmark.key_count:,} keys with 64-byte values, every value checked, and "
+        f"{UPDATES_PER_S:,.0f} updates/s beside the lookups. RackPool runs {CORE_COUNT} nodes and "
+        f"batches of {BATCH_SIZE}; the peer runs {CORE_COUNT} threads, with QSBR. The runs "
+        "alternate. The peer has no batch call, so its batched rows are a tight loop of lookups.",
+        "columns": ["Load", "RackPool", "`cds_lfht`"],
+        "rows": rows,
+    })
+
+
+def measure_node_scaling(benchmark: Benchmark) -> None:
+    counts = [count for count in (1, 2, 4, 8, 16, 32) if count <= CORE_COUNT]
+    loads: dict[str, Json] = {
+        "Batched lookups": {"batch_size": BATCH_SIZE},
+        "Single lookups": {},
+        "Publishes": {"operation": "publish"},
+    }
+    phases = [{**load, "node_count": count, "seconds": 0.2} for load in loads.values()
+              for count in counts]
+    rates = iter(benchmark.measure_rates(phases))
+    series = {name: [[count, next(rates)] for count in counts] for name in loads}
+    benchmark.add_plot("index_by_nodes", "Throughput against nodes, uniform keys", "nodes", series)
+
+
+def measure_switch_latency(benchmark: Benchmark) -> None:
+    phases = make_lookup_phases()
+    result = benchmark.run_scenario(list(phases.values()), latency_ns=SWITCH_LATENCY_NS,
+                                    measures_costs=True)
+    for key in ("fabric_operations", "index_scan_slots_per_s"):
+        benchmark.report[key] = result[key]
+    benchmark.report["tables"].append({
+        "title": f"Lookups with the latency profile at {SWITCH_LATENCY_NS} ns",
+        "columns": ["Load", "Lookups, M/s", "Updates, M/s"],
+        "rows": [
+            [name, round(phase["operations_per_s"] / 1e6, 1), round(phase["updates_per_s"] / 1e6, 2)]
+            for name, phase in zip(phases, result["phases"])
+        ],
+    })
+    single, batch = (result["fabric_operations"][key] for key in ("lookup", "lookup_batch"))
+    benchmark.report["targets"].append({
+        "name": "Round trips of a lookup and of a batch",
+        "target": "at most 3, and no write to the pool",
+        "measured": f"{single['round_trips']:.2f} and {batch['round_trips']:.2f}, with "
+        f"{single['flushes']:.2f} flushed lines and {single['atomics']:.2f} atomics; the counts "
+        "include the node's lease renewals",
+        "is_met": all(round(cost["round_trips"], 1) <= 3 and round(cost["atomics"], 1) == 0
+                      and cost["flushes"] == 0 for cost in (single, batch)),
+    })
+
+
+def measure_hot_metadata(benchmark: Benchmark) -> None:
+    loads: dict[str, Json] = {
+        "Zipf 0.99 lookups under updates": {"zipf": 0.99, "updates_per_s": UPDATES_PER_S / 10},
+        "Lookups of one key": {"key_count": 1, "updates_per_s": 1000},
+        "Publishes of one key": {"operation": "publish", "key_count": 1},
+        "One lock": {"operation": "lock", "key_count": 1},
+    }
+    many_threads, many_nodes = (8, 64) if benchmark.is_quick else (128, 1000)
+    racks = {
+        f"{CORE_COUNT} nodes x {many_threads} threads": [
+            (1, 1), (CORE_COUNT // 4 or 1, 1), (CORE_COUNT, 1), (CORE_COUNT, many_threads // 8),
+            (CORE_COUNT, many_threads),
+        ],
+        f"{many_nodes:,} nodes": [(CORE_COUNT, 1), (many_nodes // 4, 1), (many_nodes, 1)],
+    }
+    for number, (rack, shapes) in enumerate(racks.items()):
+        phases = [{**load, "node_count": node_count, "thread_count": thread_count}
+                  for load in loads.values() for node_count, thread_count in shapes]
+        rates = iter(benchmark.measure_rates(
+            phases, node_count=shapes[-1][0], thread_count=shapes[-1][1],
+            key_count=benchmark.key_count // 16, latency_ns=SWITCH_LATENCY_NS,
+        ))
+        series = {name: [[nodes * threads, next(rates)] for nodes, threads in shapes]
+                  for name in loads}
+        benchmark.add_plot(f"hot_metadata_{number}", f"Hot metadata at {SWITCH_LATENCY_NS} ns, "
+                           f"up to {rack}", "threads in the rack", series)
+        for name, points in series.items():
+            peak, last = max(point[1] for point in points), points[-1][1]
+            benchmark.add_target(f"{name}, {rack}", "80% of the peak",
+                                 f"{last / peak:.0%} ({last:.2f}M/s of {peak:.2f}M/s)",
+                                 last >= 0.8 * peak, last)
+
+
+def compare_designs(benchmark: Benchmark) -> None:
+    """The alternatives of journal/bounded-incoherence.md and journal/hot-keys.md."""
+    designs: dict[str, Json] = {"Invalidate on every read": {"uses_stamps": False}}
+    designs.update({f"Stamps, K = {bound}": {"incoherence_bound": bound} for bound in (0, 4, 64)})
+    load = {"zipf": 0.99, "updates_per_s": UPDATES_PER_S / 4, "seconds": 0.3}
+    phases = [load, {**load, "batch_size": BATCH_SIZE}]
+    environments: list[Json] = [{}, {"latency_ns": SWITCH_LATENCY_NS}, {"is_adversarial": True}]
+    key_count = benchmark.key_count // 16
+    benchmark.report["tables"].append({
+        "title": "Invalidation designs, in millions of Zipf 0.99 lookups a second",
+        "note": f"{key_count:,} keys. Each cell is single / batched.",
+        "columns": ["Design", "Fast cache", f"{SWITCH_LATENCY_NS} ns", "Adversarial cache"],
+        "rows": [
+            [name, *("{:.1f} / {:.1f}".format(*benchmark.measure_rates(
+                phases, key_count=key_count, **design, **environment))
+                for environment in environments)]
+            for name, design in designs.items()
+        ],
+    })
+    phases = [{"operation": "publish", "key_count": 1, "seconds": 0.4}]
+    benchmark.report["tables"].append({
+        "title": "Publishes of one key, in millions a second",
+        "columns": ["A writer that loses a race", "Fast cache", f"{SWITCH_LATENCY_NS} ns"],
+        "rows": [
+            [name, *(benchmark.measure_rates(phases, key_count=1, absorbs_writes=absorbs_writes,
+                                             **environment)[0] for environment in environments[:2])]
+            for name, absorbs_writes in (("is absorbed", True), ("retries", False))
+        ],
+    })
+
+
+STEPS = {
+    "peer": compare_with_peer,
+    "latency": measure_switch_latency,
+    "nodes": measure_node_scaling,
+    "hot": measure_hot_metadata,
+    "designs": compare_designs,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--quick", action="store_true")
+    parser.add_argument("--steps", nargs="+", choices=STEPS, default=list(STEPS))
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    benchmark = Benchmark(arguments.quick)
+    for step in arguments.steps:
+        STEPS[step](benchmark)
+        arguments.output.write_text(json.dumps(benchmark.report, indent=1) + "\n")
+    for target in benchmark.report["targets"]:
+        print(f"{target['name']}: {target['measured']}")
+
+
+if __name__ == "__main__":
+    main()
