@@ -16,4 +16,5 @@ target_link_libraries(
 add_executable(rackpool-node control_server.cc image_handlers.cc image_services.cc main.cc
                              metric_sources.cc metrics.cc value_handlers.cc)
 target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rackpool_mount
+                                            rackpool_snapshotter
                                             PkgConfig::prometheus spdlog::spdlog)

@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <csignal>
 #include <iostream>
 
@@ -17,6 +18,7 @@
 #include "daemon/image_handlers.h"
 #include "daemon/metric_sources.h"
 #include "daemon/value_handlers.h"
+#include "snapshotter/server.h"
 
 namespace rackpool::daemon {
 namespace {
@@ -91,6 +93,7 @@ class Daemon {
     if (std::filesystem::exists(layout_.get_mount_directory())) {
       RACKPOOL_TRY(image_services_.open_services());
     }
+    RACKPOOL_TRY(start_snapshotter());
     RACKPOOL_TRY(start_metrics());
     add_value_handlers(handlers_, node_);
     add_image_handlers(handlers_, image_services_);
@@ -103,10 +106,25 @@ class Daemon {
   void leave_rack() { node_.leave(); }
 
  private:
+  Status start_snapshotter() {
+    snapshotter::Options options = settings_.snapshotter;
+    options.containerd_socket =
+        boost::replace_all_copy(options.containerd_socket.string(), "{node}",
+                                std::to_string(fmt::underlying(node_.get_id())));
+    RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
+    snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
+      return image_services_.open_services().map([](ImageServices* services) {
+        return snapshotter::Backend{services->store.get(), services->mounts.get()};
+      });
+    });
+    return {};
+  }
+
   Status start_metrics() {
     metrics_ = std::make_shared<Metrics>(std::vector<Metrics::Source>{
         std::bind_front(write_core_metrics, std::cref(node_), location_),
-        std::bind_front(write_image_metrics, std::cref(image_services_))});
+        std::bind_front(write_image_metrics, std::cref(image_services_)),
+        std::bind_front(write_snapshotter_metrics, std::cref(snapshotter_->get_counters()))});
     handlers_["metrics"] = [this](const Message&, Connection&) {
       return Message{{"text", metrics_->format_text()}};
     };
@@ -121,6 +139,7 @@ class Daemon {
   ProcessLayout layout_;
   Settings settings_;
   LazyImageServices image_services_;
+  std::optional<snapshotter::Server> snapshotter_;
   std::shared_ptr<Metrics> metrics_;
   HandlerTable handlers_;
 };

@@ -109,4 +109,19 @@ void write_image_metrics(const LazyImageServices& lazy_services, MetricWriter& w
                        writer);
 }
 
+void write_snapshotter_metrics(const snapshotter::Counters& counters, MetricWriter& writer) {
+  writer.add_counter("snapshotter_pool_layers_total", "Layers served to containerd from the pool.",
+                     counters.pool_layer_count);
+  for (std::size_t index = 0; index < snapshotter::kFallbackReasonNames.size(); ++index) {
+    writer.add_counter("snapshotter_fallback_layers_total",
+                       "Layers that containerd had to unpack itself.",
+                       counters.fallback_layer_counts[index],
+                       {{"reason", std::string(snapshotter::kFallbackReasonNames[index])}});
+  }
+  writer.add_counter("snapshotter_proxied_pulls_total", "Pulls through the CRI proxy.",
+                     counters.proxied_pull_count);
+  writer.add_counter("snapshotter_refused_pulls_total", "Pulls that the CRI proxy refused.",
+                     counters.refused_pull_count);
+}
+
 }  // namespace rackpool::daemon

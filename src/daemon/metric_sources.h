@@ -4,6 +4,7 @@
 #include "daemon/image_services.h"
 #include "daemon/metrics.h"
 #include "rackpool/node.h"
+#include "snapshotter/counters.h"
 
 namespace rackpool::daemon {
 
@@ -11,5 +12,6 @@ namespace rackpool::daemon {
 void write_core_metrics(const Node& node, const PoolLocation& location, MetricWriter& writer);
 // All zero until the services are open.
 void write_image_metrics(const LazyImageServices& services, MetricWriter& writer);
+void write_snapshotter_metrics(const snapshotter::Counters& counters, MetricWriter& writer);
 
 }  // namespace rackpool::daemon

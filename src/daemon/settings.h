@@ -9,6 +9,7 @@
 #include "rackpool/pool.h"
 #include "rackpool/result.h"
 #include "registry/client_options.h"
+#include "snapshotter/options.h"
 
 namespace rackpool::daemon {
 
@@ -36,6 +37,7 @@ struct Settings {
   Duration image_retry_timeout = std::chrono::seconds(120);
   Duration mount_idle_timeout = std::chrono::minutes(5);
   registry::ClientOptions registry;
+  snapshotter::Options snapshotter;
 };
 
 // Which commands have a flag for a field.

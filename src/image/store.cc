@@ -67,6 +67,8 @@ Result<Image> pull_image(StoreState& state, const PullRequest& request) {
     RACKPOOL_TRY(context.tables.publish_table(make_tree_table_name(record.layers), tree.file));
   }
   RACKPOOL_TRY(context.catalog.add_record(record));
+  // The holder of a pin stores a durable reference to the image next.
+  if (!record.pin.empty()) context.catalog.sync_records();
   return Image{.reference = request.reference,
                .manifest_digest = record.manifest_digest,
                .config_digest = resolved->config_digest,
@@ -181,6 +183,15 @@ Status Store::unpin_image(std::string_view tenant, std::string_view pin,
                         [&](const ImageRecord& record) {
                           return record.pin == pin && record.manifest_digest == manifest_digest;
                         });
+}
+
+std::vector<std::pair<std::string, Digest>> Store::list_pinned_images(std::string_view pin) const {
+  std::vector<std::pair<std::string, Digest>> images;
+  for (const RecordPointer& record : state_->context.catalog.list_records()) {
+    if (!record->is_removed && record->pin == pin)
+      images.emplace_back(record->tenant, record->manifest_digest);
+  }
+  return images;
 }
 
 void Store::request_stop() { state_->context.stop_source.request_stop(); }

@@ -174,6 +174,10 @@ class Store {
   [[nodiscard]] Status unpin_image(std::string_view tenant, std::string_view pin,
                                    const Digest& manifest_digest);
 
+  // Returns the tenant and the manifest digest of each image that has `pin`.
+  [[nodiscard]] std::vector<std::pair<std::string, Digest>> list_pinned_images(
+      std::string_view pin) const;
+
   // Makes calls in progress and later calls fail soon with `unavailable`.
   void request_stop();
 

@@ -75,7 +75,8 @@ std::size_t handle_body(char* data, std::size_t, std::size_t size, void* context
   auto& exchange = *static_cast<Exchange*>(context);
   exchange.is_ended_by_receiver = !deliver_body(exchange, {data, size});
   // Read after the delivery, so that time in a blocked reader is not taken for a stall.
-  if ((exchange.bytes_since_progress += size) >= kMinProgressBytes) {
+  exchange.bytes_since_progress += size;
+  if (exchange.bytes_since_progress >= kMinProgressBytes) {
     exchange.bytes_since_progress = 0;
     exchange.progress_time = Clock::now();
   }
@@ -85,7 +86,8 @@ std::size_t handle_body(char* data, std::size_t, std::size_t size, void* context
 // libcurl 7.88 stores headers without limit.
 std::size_t handle_header(char*, std::size_t, std::size_t size, void* context) {
   auto& exchange = *static_cast<Exchange*>(context);
-  return (exchange.header_bytes += size) > kMaxHeaderBytes ? CURL_WRITEFUNC_ERROR : size;
+  exchange.header_bytes += size;
+  return exchange.header_bytes > kMaxHeaderBytes ? CURL_WRITEFUNC_ERROR : size;
 }
 
 // libcurl calls this at least once a second.

@@ -9,13 +9,13 @@
 
 namespace rackpool::registry::testing {
 
-MATCHER_P2(FailsWith, code, message_part, "") {
+MATCHER_P2(fails_with, code, message_part, "") {
   if (arg.has_value()) return false;
   *result_listener << to_string(arg.error().code) << ": " << arg.error().message;
   return arg.error().code == code && arg.error().message.find(message_part) != std::string::npos;
 }
 
-MATCHER(Succeeds, "") {
+MATCHER(succeeds, "") {
   if (!arg) *result_listener << arg.error().describe();
   return arg.has_value();
 }

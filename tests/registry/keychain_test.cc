@@ -71,13 +71,13 @@ TEST_F(KeychainTest, NamesFileButNoSecretInErrors) {
         R"({"auths":{"h.example":"secret"}})", R"({"auths":{"h.example":{"auth":"secret!"}}})",
         R"({"auths":{"h.example":{"auth":"c2VjcmV0"}}})"}) {
     const auto credentials = load_credentials(text);
-    ASSERT_THAT(credentials, FailsWith(ErrorCode::invalid_argument, "config.json")) << text;
+    ASSERT_THAT(credentials, fails_with(ErrorCode::invalid_argument, "config.json")) << text;
     EXPECT_THAT(credentials.error().message, ::testing::Not(::testing::HasSubstr("secret")));
   }
   EXPECT_THAT(Keychain::load(directory_ + "/absent", "h"),
-              FailsWith(ErrorCode::invalid_argument, "absent"));
+              fails_with(ErrorCode::invalid_argument, "absent"));
   EXPECT_THAT(load_credentials(std::string(5 << 20, ' ')),
-              FailsWith(ErrorCode::invalid_argument, "4 MiB"));
+              fails_with(ErrorCode::invalid_argument, "4 MiB"));
 }
 
 TEST_F(KeychainTest, PrefersHostHelperThenStoreThenFile) {
@@ -102,16 +102,16 @@ TEST_F(KeychainTest, ReportsEachHelperFailure) {
   write_helper("stalled", "exec sleep 600");
   write_helper("closed", "exec sleep 600 >&-");
   EXPECT_THAT(run_credential_helper("absent", "h"),
-              FailsWith(ErrorCode::io_error, "docker-credential-absent"));
+              fails_with(ErrorCode::io_error, "docker-credential-absent"));
   EXPECT_THAT(run_credential_helper("x/y", "h"),
-              FailsWith(ErrorCode::invalid_argument, "helper name"));
+              fails_with(ErrorCode::invalid_argument, "helper name"));
   EXPECT_THAT(run_credential_helper("failing", "h"),
-              FailsWith(ErrorCode::io_error, "failed for h"));
-  EXPECT_THAT(run_credential_helper("malformed", "h"), FailsWith(ErrorCode::io_error, "JSON"));
-  EXPECT_THAT(run_credential_helper("endless", "h"), FailsWith(ErrorCode::io_error, "limit"));
+              fails_with(ErrorCode::io_error, "failed for h"));
+  EXPECT_THAT(run_credential_helper("malformed", "h"), fails_with(ErrorCode::io_error, "JSON"));
+  EXPECT_THAT(run_credential_helper("endless", "h"), fails_with(ErrorCode::io_error, "limit"));
   for (const char* name : {"stalled", "closed"}) {
     EXPECT_THAT(run_credential_helper(name, "h", std::chrono::milliseconds(100)),
-                FailsWith(ErrorCode::io_error, "timeout"));
+                fails_with(ErrorCode::io_error, "timeout"));
   }
 }
 

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <string_view>
+
+namespace rackpool::snapshotter {
+
+// Why containerd downloads and unpacks a layer itself.
+enum class FallbackReason { no_labels, pool_full, pull_failed, wrong_labels };
+inline constexpr std::array<std::string_view, 4> kFallbackReasonNames = {
+    "no_labels", "pool_full", "pull_failed", "wrong_labels"};
+
+// Totals since the server was started. Any thread may read them.
+struct Counters {
+  // Layers that containerd was given from the pool.
+  std::atomic<std::uint64_t> pool_layer_count{0};
+  // Layers that were left to containerd, by FallbackReason.
+  std::array<std::atomic<std::uint64_t>, kFallbackReasonNames.size()> fallback_layer_counts{};
+  std::atomic<std::uint64_t> proxied_pull_count{0};
+  // The proxied pulls that were not forwarded to containerd.
+  std::atomic<std::uint64_t> refused_pull_count{0};
+};
+
+}  // namespace rackpool::snapshotter

@@ -1,0 +1,93 @@
+#include "snapshotter/image_proxy.h"
+
+#include <grpcpp/create_channel.h>
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+
+namespace rackpool::snapshotter {
+namespace {
+
+std::shared_ptr<grpc::Channel> create_channel(const std::filesystem::path& socket_path) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, "localhost");
+  // By default, calls could fail for two minutes after containerd has restarted.
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1000);
+  return grpc::CreateCustomChannel("unix:" + socket_path.string(),
+                                   grpc::InsecureChannelCredentials(), arguments);
+}
+
+// Follows containerd's order of precedence.
+Result<registry::Credentials> parse_credentials(const cri::PullImageRequest::AuthConfig& auth,
+                                                const std::string& registry_name) {
+  if (!auth.server_address().empty() &&
+      registry::normalize_registry(auth.server_address()) != registry_name) {
+    return {};
+  }
+  if (!auth.username().empty()) return registry::Credentials{auth.username(), auth.password()};
+  if (!auth.identity_token().empty())
+    return registry::Credentials{.identity_token = auth.identity_token()};
+  if (!auth.auth().empty()) return registry::decode_auth_field(auth.auth());
+  return registry::Credentials{.registry_token = auth.registry_token()};
+}
+
+// Returns the gRPC code of an error that must not fall back to containerd. containerd reuses the
+// node's snapshots by the diffIDs that an image claims, without asking the registry, so it would
+// give an image that names another tenant's layers those layers.
+std::optional<grpc::StatusCode> get_refusal_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::access_denied:
+      return grpc::PERMISSION_DENIED;
+    case ErrorCode::not_found:
+      return grpc::NOT_FOUND;
+    case ErrorCode::corrupt:
+      return grpc::DATA_LOSS;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+ImageProxy::ImageProxy(ImagePuller& puller, const Options& options, Counters& counters)
+    : puller_(puller),
+      options_(options),
+      counters_(counters),
+      containerd_(cri::ImageService::NewStub(create_channel(options.containerd_socket))) {}
+
+grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest* request,
+                                   Message* response) {
+  ++counters_.proxied_pull_count;
+  auto pull = pull_into_pool(*context, *request);
+  grpc::Status status;
+  if (!pull) {
+    status = {grpc::INVALID_ARGUMENT, pull.error().describe()};
+  } else if (const Result<image::Image>& image = (*pull)->image; !image) {
+    if (const auto code = get_refusal_code(image.error().code))
+      status = {*code, image.error().describe()};
+  }
+  if (status.ok()) {
+    // containerd's calls of Prepare find `pull` while this call waits.
+    status = forward_request(&Stub::PullImage, *context, *request, response);
+  } else {
+    ++counters_.refused_pull_count;
+    spdlog::warn("refused a CRI pull: {}", status.error_message());
+  }
+  if (pull) pull->reset();
+  puller_.unpin_unused_images();
+  return status;
+}
+
+Result<std::shared_ptr<const Pull>> ImageProxy::pull_into_pool(
+    const Context& context, const cri::PullImageRequest& request) {
+  RACKPOOL_ASSIGN(reference, registry::Reference::parse(request.image().image()));
+  RACKPOOL_ASSIGN(credentials, parse_credentials(request.auth(), reference.repository.registry));
+  const std::string& pod_namespace = request.sandbox_config().metadata().pod_namespace();
+  const bool uses_namespace = options_.tenant_from_namespace && !pod_namespace.empty();
+  return puller_.pull_image(uses_namespace ? pod_namespace : options_.tenant, reference,
+                            credentials, context);
+}
+
+}  // namespace rackpool::snapshotter

@@ -1,0 +1,55 @@
+// A proxy of CRI's image service. containerd tells a snapshotter neither the credentials nor the
+// pod of a pull, so the proxy loads the image into the pool first and then forwards the request.
+#pragma once
+
+#include "snapshotter/counters.h"
+#include "snapshotter/cri_images.grpc.pb.h"
+#include "snapshotter/image_puller.h"
+
+namespace rackpool::snapshotter {
+
+namespace cri = runtime::v1;
+
+class ImageProxy final : public cri::ImageService::Service {
+ public:
+  ImageProxy(ImagePuller& puller, const Options& options, Counters& counters);
+
+ private:
+  using Context = grpc::ServerContext;
+  using Message = cri::OpaqueMessage;
+  using Stub = cri::ImageService::Stub;
+
+  grpc::Status PullImage(Context* context, const cri::PullImageRequest* request,
+                         Message* response) override;
+  grpc::Status ListImages(Context* context, const Message* request, Message* response) override {
+    return forward_request(&Stub::ListImages, *context, *request, response);
+  }
+  grpc::Status ImageStatus(Context* context, const Message* request, Message* response) override {
+    return forward_request(&Stub::ImageStatus, *context, *request, response);
+  }
+  grpc::Status RemoveImage(Context* context, const Message* request, Message* response) override {
+    return forward_request(&Stub::RemoveImage, *context, *request, response);
+  }
+  grpc::Status ImageFsInfo(Context* context, const Message* request, Message* response) override {
+    return forward_request(&Stub::ImageFsInfo, *context, *request, response);
+  }
+
+  // The forwarded call inherits the deadline and the cancellation of `context`.
+  template <typename Request>
+  grpc::Status forward_request(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                            Message*),
+                               const Context& context, const Request& request, Message* response) {
+    return (*containerd_.*method)(grpc::ClientContext::FromServerContext(context).get(), request,
+                                  response);
+  }
+
+  Result<std::shared_ptr<const Pull>> pull_into_pool(const Context& context,
+                                                     const cri::PullImageRequest& request);
+
+  ImagePuller& puller_;
+  const Options& options_;
+  Counters& counters_;
+  const std::unique_ptr<Stub> containerd_;
+};
+
+}  // namespace rackpool::snapshotter

@@ -1,0 +1,139 @@
+#include "snapshotter/image_puller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace rackpool::snapshotter {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr const char* kPinName = "containerd";
+constexpr Duration kRetentionTime = std::chrono::minutes(1);
+
+Result<registry::Keychain> build_keychain(const Options& options, const std::string& registry_name,
+                                          const registry::Credentials& credentials) {
+  if (credentials.is_anonymous() && !options.auth_file.empty()) {
+    return registry::Keychain::load(options.auth_file, registry_name);
+  }
+  registry::Keychain keychain;
+  keychain.set_credentials(registry_name, credentials);
+  return keychain;
+}
+
+}  // namespace
+
+std::optional<PinnedChain> Pull::find_chain(const registry::Digest& chain_id) const {
+  if (!image || std::ranges::count(image->layers, chain_id, &image::ImageLayer::chain_id) == 0) {
+    return std::nullopt;
+  }
+  return PinnedChain{tenant, chain_id, image->manifest_digest};
+}
+
+std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
+                                                    const registry::Reference& reference,
+                                                    const registry::Credentials& credentials,
+                                                    const grpc::ServerContext& context) {
+  std::unique_lock lock(mutex_);
+  ++running_pull_count_;
+  lock.unlock();
+  const auto pull = std::make_shared<Pull>(Pull{tenant, reference});
+  pull->image = pull_into_store(*pull, credentials, context);
+  lock.lock();
+  --running_pull_count_;
+  finished_pulls_.push_front(pull);
+  return pull;
+}
+
+Result<image::Image> ImagePuller::pull_into_store(const Pull& pull,
+                                                  const registry::Credentials& credentials,
+                                                  const grpc::ServerContext& context) {
+  RACKPOOL_ASSIGN(keychain,
+                  build_keychain(options_, pull.reference.repository.registry, credentials));
+  std::stop_source stop_source;
+  // gRPC's synchronous interface reports a cancellation only when it is polled.
+  const auto poll_cancellation = [&](std::span<const image::LayerProgress>) {
+    if (context.IsCancelled()) stop_source.request_stop();
+  };
+  image::PullRequest request{pull.tenant, pull.reference, std::move(keychain)};
+  request.on_progress = poll_cancellation;
+  request.stop_token = stop_source.get_token();
+  request.pin = kPinName;
+  RACKPOOL_ASSIGN(image, store_.pull(request));
+  if (image.uncached_page_count == 0) return std::move(image);
+  // Each read of these pages would go to the registry; a copy on the node's disk is faster.
+  return make_error(ErrorCode::full,
+                    concatenate(image.uncached_page_count, " pages of ", pull.reference.to_string(),
+                                " did not fit in the pool"));
+}
+
+std::shared_ptr<const Pull> ImagePuller::obtain_pull(
+    const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
+    const grpc::ServerContext& context) {
+  std::shared_ptr<const Pull> pull = find_pull(chain_id, reference);
+  const bool is_new = !pull && reference;
+  if (is_new) pull = pull_image(options_.tenant, *reference, {}, context);
+  const std::lock_guard lock(mutex_);
+  if (is_new && !context.IsCancelled()) {
+    retained_pulls_.push_back({pull, Clock::now() + kRetentionTime});
+  }
+  // containerd asks for the top layer last.
+  std::erase_if(retained_pulls_, [&](const RetainedPull& retained) {
+    return retained.pull->image && retained.pull->image->chain_id == chain_id;
+  });
+  return pull;
+}
+
+std::shared_ptr<const Pull> ImagePuller::find_pull(
+    const registry::Digest& chain_id, const std::optional<registry::Reference>& reference) {
+  const std::lock_guard lock(mutex_);
+  const auto pulls = list_existing_pulls();
+  for (const auto& pull : pulls) {
+    if (pull->find_chain(chain_id)) return pull;
+  }
+  if (!reference) return nullptr;
+  for (const auto& pull : pulls) {
+    // A proxied pull need not name the manifest's digest. If one succeeded without this chain, its
+    // tag has moved since, and the labelled manifest needs a pull of its own.
+    const bool has_same_name = pull->reference.repository == reference->repository &&
+                               pull->reference.tag == reference->tag;
+    if (pull->reference == *reference || (has_same_name && !pull->image)) return pull;
+  }
+  return nullptr;
+}
+
+void ImagePuller::unpin_unused_images() {
+  const std::lock_guard lock(mutex_);
+  // A running pull may have pinned an image that nothing refers to yet.
+  if (running_pull_count_ != 0) return;
+  // Pulls first: a snapshot is stored before the last pointer to its pull goes.
+  std::set<std::pair<std::string, registry::Digest>> used_images;
+  for (const auto& pull : list_existing_pulls()) {
+    if (pull->image) used_images.emplace(pull->tenant, pull->image->manifest_digest);
+  }
+  for (const PinnedChain& chain : snapshots_.list_pinned_chains()) {
+    used_images.emplace(chain.tenant, chain.manifest_digest);
+  }
+  for (const auto& [tenant, manifest_digest] : store_.list_pinned_images(kPinName)) {
+    if (used_images.contains({tenant, manifest_digest})) continue;
+    if (const Status status = store_.unpin_image(tenant, kPinName, manifest_digest); !status) {
+      spdlog::warn("cannot unpin {}: {}", manifest_digest.to_string(), status.error().describe());
+    }
+  }
+}
+
+std::vector<std::shared_ptr<const Pull>> ImagePuller::list_existing_pulls() {
+  std::erase_if(retained_pulls_,
+                [](const RetainedPull& retained) { return retained.expiry_time < Clock::now(); });
+  std::erase_if(finished_pulls_, [](const auto& pointer) { return pointer.expired(); });
+  std::vector<std::shared_ptr<const Pull>> pulls;
+  for (const auto& pointer : finished_pulls_) {
+    if (auto pull = pointer.lock()) pulls.push_back(std::move(pull));
+  }
+  return pulls;
+}
+
+}  // namespace rackpool::snapshotter

@@ -1,0 +1,346 @@
+#include "snapshotter/snapshot_store.h"
+
+#include <google/protobuf/util/time_util.h>
+
+#include <algorithm>
+#include <cstring>
+#include <ranges>
+
+#include "base/errors.h"
+
+namespace rackpool::snapshotter {
+namespace {
+
+namespace fs = std::filesystem;
+
+google::protobuf::Timestamp get_current_time() {
+  return google::protobuf::util::TimeUtil::NanosecondsToTimestamp(
+      Duration(std::chrono::system_clock::now().time_since_epoch()).count());
+}
+
+std::string encode_digest(const registry::Digest& digest) {
+  return {digest.bytes.begin(), digest.bytes.end()};
+}
+
+registry::Digest decode_digest(const std::string& bytes) {
+  registry::Digest digest;
+  std::memcpy(digest.bytes.data(), bytes.data(), std::min(bytes.size(), digest.bytes.size()));
+  return digest;
+}
+
+PinnedChain decode_chain(const PoolChain& chain) {
+  return {chain.tenant(), decode_digest(chain.chain_id()), decode_digest(chain.manifest_digest())};
+}
+
+// Restores invariant 2 after a client has set the labels of `record`.
+void reset_target_label(Record& record) {
+  auto& labels = *record.mutable_info()->mutable_labels();
+  labels.erase(kTargetLabel);
+  if (record.has_pool_chain()) {
+    labels[kTargetLabel] = decode_digest(record.pool_chain().chain_id()).to_string();
+  }
+}
+
+api::MountList build_mount(const char* type, const std::string& source,
+                           const std::vector<std::string>& options) {
+  api::MountList mounts;
+  api::Mount& mount = *mounts.add_mounts();
+  mount.set_type(type);
+  mount.set_source(source);
+  mount.mutable_options()->Assign(options.begin(), options.end());
+  return mounts;
+}
+
+// `lower_paths` has the topmost layer first.
+api::MountList build_mounts(api::Kind kind, const fs::path& files_path, const fs::path& work_path,
+                            const std::vector<fs::path>& lower_paths, bool has_chain) {
+  const bool is_active = kind == api::ACTIVE;
+  if (lower_paths.empty())
+    return build_mount("bind", files_path, {is_active ? "rw" : "ro", "rbind"});
+  if (!is_active && lower_paths.size() == 1)
+    return build_mount("bind", lower_paths[0], {"ro", "rbind"});
+  std::vector<std::string> options = {"index=off"};
+  // Gives files and directories one device number, as they have with all layers on one filesystem.
+  if (has_chain) options.emplace_back("xino=on");
+  if (is_active) {
+    options.push_back("workdir=" + work_path.string());
+    options.push_back("upperdir=" + files_path.string());
+  }
+  std::string lower_option;
+  for (const fs::path& path : lower_paths) {
+    lower_option += (lower_option.empty() ? "lowerdir=" : ":") + path.string();
+  }
+  options.push_back(std::move(lower_option));
+  return build_mount("overlay", "overlay", options);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open(const fs::path& directory,
+                                                           mount::MountServer& mount_server) {
+  // containerd splits the overlay options at these characters, and knows no escape for them.
+  if (directory.string().find_first_of(",:\\") != std::string::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("containerd cannot mount layers from ", directory,
+                                  ": the path contains a comma, a colon or a backslash"));
+  }
+  RACKPOOL_ASSIGN(state_directory, StateDirectory::open(directory));
+  RACKPOOL_ASSIGN(records, state_directory.load_records());
+  RACKPOOL_ASSIGN(data_ids, state_directory.list_data_ids());
+  std::unique_ptr<SnapshotStore> store(new SnapshotStore(state_directory, mount_server));
+  for (const std::uint64_t id : data_ids) store->next_id_ = std::max(store->next_id_, id + 1);
+  std::ranges::sort(records, {}, &Record::id);
+  for (Record& record : records) {
+    // A parent has a lower id than its children, which also rules out a cycle.
+    const std::string& parent = record.info().parent();
+    if (!parent.empty() && !store->records_.contains(parent)) {
+      return make_error(ErrorCode::corrupt,
+                        concatenate("the parent of snapshot record ", record.id(), " in ",
+                                    directory, " is missing"));
+    }
+    store->next_id_ = std::max(store->next_id_, record.id() + 1);
+    store->records_.emplace(record.info().name(), record);
+  }
+  return store;
+}
+
+RpcResult<api::MountList> SnapshotStore::create_snapshot(api::Kind kind,
+                                                         const api::CreateRequest& request) {
+  {
+    const std::lock_guard lock(mutex_);
+    RACKPOOL_ASSIGN(record, build_record(kind, request));
+    const std::vector<fs::path> lower_paths = find_lower_layers(record).local_paths;
+    RACKPOOL_TRY(to_rpc_result(directory_.create_data(
+        record.id(), lower_paths.empty() ? fs::path() : lower_paths.front())));
+    RACKPOOL_TRY(store_record(std::move(record)));
+  }
+  auto mounts = get_mounts(request.key());
+  // If the removal fails too, containerd's garbage collection repeats it.
+  if (!mounts) static_cast<void>(remove_snapshot(request.key()));
+  return mounts;
+}
+
+RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& request,
+                                                    const PinnedChain& chain) {
+  const std::lock_guard lock(mutex_);
+  const std::string chain_id = encode_digest(chain.chain_id);
+  for (const Record& record : std::views::values(records_)) {
+    if (record.pool_chain().chain_id() == chain_id && record.info().parent() == request.parent())
+      return {};
+  }
+  RACKPOOL_ASSIGN(record, build_record(api::COMMITTED, request));
+  PoolChain& pool_chain = *record.mutable_pool_chain();
+  pool_chain.set_tenant(chain.tenant);
+  pool_chain.set_chain_id(chain_id);
+  pool_chain.set_manifest_digest(encode_digest(chain.manifest_digest));
+  return store_record(std::move(record));
+}
+
+RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request) {
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(active, find_record(request.key()));
+  if (active->info().kind() != api::ACTIVE) {
+    return make_rpc_error(grpc::FAILED_PRECONDITION,
+                          "snapshot " + request.key() + " is not active");
+  }
+  if (request.name().empty() ||
+      (!request.parent().empty() && request.parent() != active->info().parent())) {
+    return make_rpc_error(grpc::INVALID_ARGUMENT,
+                          "a commit needs a name and cannot change the parent");
+  }
+  if (records_.contains(request.name())) {
+    return make_rpc_error(grpc::ALREADY_EXISTS, "snapshot " + request.name() + " already exists");
+  }
+  RACKPOOL_TRY(detach_unless_shared(*active));
+  Record record = *active;
+  api::Info& info = *record.mutable_info();
+  info.set_name(request.name());
+  info.set_kind(api::COMMITTED);
+  *info.mutable_labels() = request.labels();
+  *info.mutable_created_at() = *info.mutable_updated_at() = get_current_time();
+  RACKPOOL_TRY(store_record(std::move(record)));
+  records_.erase(request.key());
+  return {};
+}
+
+RpcResult<api::Info> SnapshotStore::update_labels(const api::UpdateRequest& request) {
+  constexpr std::string_view kLabelPrefix = "labels.";
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(current, find_record(request.info().name()));
+  Record record = *current;
+  auto& labels = *record.mutable_info()->mutable_labels();
+  const auto& new_labels = request.info().labels();
+  if (request.update_mask().paths().empty()) labels = new_labels;
+  for (const std::string& path : request.update_mask().paths()) {
+    if (path == "labels") {
+      labels = new_labels;
+    } else if (path.starts_with(kLabelPrefix)) {
+      const std::string label = path.substr(kLabelPrefix.size());
+      labels.erase(label);
+      if (new_labels.contains(label) && !new_labels.at(label).empty())
+        labels[label] = new_labels.at(label);
+    } else {
+      return make_rpc_error(grpc::INVALID_ARGUMENT,
+                            "the snapshot field " + path + " cannot be updated");
+    }
+  }
+  *record.mutable_info()->mutable_updated_at() = get_current_time();
+  RACKPOOL_TRY(store_record(std::move(record)));
+  return current->info();
+}
+
+RpcResult<void> SnapshotStore::remove_snapshot(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  if (std::ranges::any_of(std::views::values(records_),
+                          [&](const Record& other) { return other.info().parent() == name; })) {
+    return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + name + " has a child");
+  }
+  // Before the record goes, so that a crash in between leaves no chain attached for ever.
+  RACKPOOL_TRY(detach_unless_shared(*record));
+  RACKPOOL_TRY(to_rpc_result(directory_.remove_record(record->id())));
+  records_.erase(name);
+  return {};
+}
+
+RpcResult<void> SnapshotStore::remove_unused_data() {
+  const std::lock_guard removal_lock(removal_mutex_);
+  std::unique_lock lock(mutex_);
+  RACKPOOL_ASSIGN(data_ids, to_rpc_result(directory_.list_data_ids()));
+  std::set<std::uint64_t> unused_ids(data_ids.begin(), data_ids.end());
+  for (const Record& record : std::views::values(records_)) unused_ids.erase(record.id());
+  lock.unlock();
+  Status result;
+  for (const std::uint64_t id : unused_ids) {
+    if (Status status = directory_.remove_data(id); !status) result = std::move(status);
+  }
+  return to_rpc_result(result);
+}
+
+RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  const std::uint64_t id = record->id();
+  const api::Kind kind = record->info().kind();
+  if (kind == api::COMMITTED) {
+    return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + name + " is committed");
+  }
+  auto [lower_paths, chain] = find_lower_layers(*record);
+  // An attach may wait for the pool. The record keeps other snapshots from detaching the chain.
+  lock.unlock();
+  if (chain) {
+    // The container hold keeps the kernel's cache of the tree between short-lived containers.
+    RACKPOOL_TRY(to_rpc_result(
+        mount_server_.attach(chain->tenant, chain->chain_id, mount::Holder::container)));
+    RACKPOOL_ASSIGN(path, to_rpc_result(mount_server_.attach(chain->tenant, chain->chain_id,
+                                                             mount::Holder::snapshotter)));
+    lower_paths.push_back(std::move(path));
+  }
+  return build_mounts(kind, directory_.get_files_path(id), directory_.get_work_path(id),
+                      lower_paths, chain.has_value());
+}
+
+RpcResult<api::Info> SnapshotStore::get_info(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  return record->info();
+}
+
+RpcResult<api::DiskUsage> SnapshotStore::measure_usage(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  if (record->has_pool_chain()) return {};
+  const std::uint64_t id = record->id();
+  lock.unlock();
+  return directory_.measure_data(id);
+}
+
+std::vector<api::Info> SnapshotStore::list_snapshots(const std::optional<std::string>& target) {
+  const std::lock_guard lock(mutex_);
+  std::vector<api::Info> infos;
+  for (const Record& record : std::views::values(records_)) {
+    if (!target ||
+        (record.has_pool_chain() && record.info().labels().at(kTargetLabel) == *target)) {
+      infos.push_back(record.info());
+    }
+  }
+  return infos;
+}
+
+std::vector<PinnedChain> SnapshotStore::list_pinned_chains() {
+  const std::lock_guard lock(mutex_);
+  std::vector<PinnedChain> chains;
+  for (const Record& record : std::views::values(records_)) {
+    if (record.has_pool_chain()) chains.push_back(decode_chain(record.pool_chain()));
+  }
+  return chains;
+}
+
+RpcResult<Record*> SnapshotStore::find_record(const std::string& name) {
+  const auto entry = records_.find(name);
+  if (entry == records_.end())
+    return make_rpc_error(grpc::NOT_FOUND, "snapshot " + name + " does not exist");
+  return &entry->second;
+}
+
+RpcResult<Record> SnapshotStore::build_record(api::Kind kind, const api::CreateRequest& request) {
+  if (request.key().empty())
+    return make_rpc_error(grpc::INVALID_ARGUMENT, "the snapshot key is empty");
+  if (records_.contains(request.key())) {
+    return make_rpc_error(grpc::ALREADY_EXISTS, "snapshot " + request.key() + " already exists");
+  }
+  if (!request.parent().empty()) {
+    RACKPOOL_ASSIGN(parent, find_record(request.parent()));
+    if (parent->info().kind() != api::COMMITTED) {
+      return make_rpc_error(grpc::INVALID_ARGUMENT,
+                            "the parent " + request.parent() + " is not committed");
+    }
+  }
+  Record record;
+  record.set_id(next_id_++);
+  api::Info& info = *record.mutable_info();
+  info.set_name(request.key());
+  info.set_parent(request.parent());
+  info.set_kind(kind);
+  *info.mutable_labels() = request.labels();
+  *info.mutable_created_at() = *info.mutable_updated_at() = get_current_time();
+  return record;
+}
+
+RpcResult<void> SnapshotStore::store_record(Record record) {
+  reset_target_label(record);
+  RACKPOOL_TRY(to_rpc_result(directory_.save_record(record)));
+  Record& stored = records_[record.info().name()];
+  stored = std::move(record);
+  return {};
+}
+
+SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record) const {
+  LowerLayers layers;
+  for (const Record* layer = &record; !layers.chain && !layer->info().parent().empty();) {
+    layer = &records_.at(layer->info().parent());
+    if (layer->has_pool_chain()) {
+      layers.chain = decode_chain(layer->pool_chain());
+    } else {
+      layers.local_paths.push_back(directory_.get_files_path(layer->id()));
+    }
+  }
+  return layers;
+}
+
+RpcResult<void> SnapshotStore::detach_unless_shared(const Record& record) {
+  const std::optional<PinnedChain> chain =
+      record.has_pool_chain() ? decode_chain(record.pool_chain()) : find_lower_layers(record).chain;
+  if (!chain) return {};
+  for (const Record& other : std::views::values(records_)) {
+    if (other.id() == record.id() || other.info().kind() == api::COMMITTED) continue;
+    const std::optional<PinnedChain> other_chain = find_lower_layers(other).chain;
+    if (other_chain && other_chain->chain_id == chain->chain_id &&
+        other_chain->tenant == chain->tenant)
+      return {};
+  }
+  return to_rpc_result(
+      mount_server_.detach(chain->tenant, chain->chain_id, mount::Holder::snapshotter));
+}
+
+}  // namespace rackpool::snapshotter

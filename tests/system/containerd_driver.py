@@ -1,0 +1,199 @@
+"""Runs a private instance of containerd and drives it through CRI, as the kubelet does."""
+
+import functools
+import subprocess
+import time
+import uuid
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import grpc  # type: ignore
+from google.protobuf import descriptor_pb2, message_factory  # type: ignore
+
+CALL_TIMEOUT_S = 120
+CONTAINER_EXITED = 2
+NODE_NAMESPACE = 2
+
+CONFIG_TEMPLATE = """
+version = 2
+root = "{directory}/root"
+state = "{directory}/state"
+grpc.address = "{directory}/containerd.sock"
+plugins."io.containerd.internal.v1.opt".path = "{directory}/opt"
+
+[plugins."io.containerd.grpc.v1.cri"]
+  sandbox_image = "{sandbox_image}"
+  disable_apparmor = true
+  restrict_oom_score_adj = true
+  disable_hugetlb_controller = true
+  cni.conf_dir = "{directory}/cni"
+[plugins."io.containerd.grpc.v1.cri".containerd]
+  snapshotter = "{snapshotter}"
+  disable_snapshot_annotations = {disable_annotations}
+[plugins."io.containerd.grpc.v1.cri".containerd.runtimes.runc]
+  runtime_type = "io.containerd.runc.v2"
+  options.Root = "{directory}/runc"
+"""
+PROXY_PLUGIN_TEMPLATE = """
+[proxy_plugins.rackpool]
+  type = "snapshot"
+  address = "{address}"
+"""
+
+
+@functools.cache
+def load_message_classes() -> dict[str, Any]:
+    descriptors = subprocess.run(
+        ["protoc", "--descriptor_set_out=/dev/stdout", "containerd_api.proto"],
+        cwd=Path(__file__).parent, capture_output=True, check=True).stdout
+    return dict(message_factory.GetMessages(
+        descriptor_pb2.FileDescriptorSet.FromString(descriptors).file))
+
+
+class Service:
+    """A client of one gRPC service. Message types are those of containerd_api.proto."""
+
+    def __init__(self, socket_path: Path | str, name: str) -> None:
+        options = [("grpc.initial_reconnect_backoff_ms", 100),
+                   ("grpc.max_reconnect_backoff_ms", 200), ("grpc.default_authority", "localhost")]
+        self.channel = grpc.insecure_channel(f"unix:{socket_path}", options)
+        self.name, self.classes = name, load_message_classes()
+
+    def call_method(self, method: str, request_type: str, response_type: str = "Empty",
+                    timeout_s: float = CALL_TIMEOUT_S, **fields: Any) -> Any:
+        response = self.channel.unary_unary(f"/{self.name}/{method}")(
+            self.classes[request_type](**fields).SerializeToString(), timeout=timeout_s,
+            wait_for_ready=True)
+        return self.classes[response_type].FromString(response)
+
+    def call_streaming_method(self, method: str, response_type: str) -> list[Any]:
+        responses = self.channel.unary_stream(f"/{self.name}/{method}")(
+            b"", timeout=CALL_TIMEOUT_S, wait_for_ready=True)
+        return [self.classes[response_type].FromString(response) for response in responses]
+
+
+@dataclass
+class Pod:
+    id: str
+    config: dict[str, Any]
+
+
+class Containerd:
+    """A containerd whose root, state and sockets are all in `directory`.
+
+    It uses the RackPool snapshotter at `snapshotter_socket`, or else overlayfs. `sandbox_image`
+    must have a command that does not end.
+    """
+
+    def __init__(self, directory: Path, sandbox_image: str, snapshotter_socket: str | None = None,
+                 sends_labels: bool = True) -> None:
+        self.directory, self.socket_path = directory, directory / "containerd.sock"
+        self.snapshotter = "rackpool" if snapshotter_socket else "overlayfs"
+        config = CONFIG_TEMPLATE.format(
+            directory=directory, sandbox_image=sandbox_image, snapshotter=self.snapshotter,
+            disable_annotations=str(not sends_labels).lower())
+        if snapshotter_socket:
+            config += PROXY_PLUGIN_TEMPLATE.format(address=snapshotter_socket)
+        directory.mkdir(parents=True)
+        (directory / "config.toml").write_text(config)
+        self.runtime = Service(self.socket_path, "runtime.v1.RuntimeService")
+        self.images = Service(self.socket_path, "runtime.v1.ImageService")
+        self.proxy = Service(snapshotter_socket or self.socket_path, "runtime.v1.ImageService")
+        self.start_process()
+
+    def start_process(self) -> None:
+        with open(self.directory / "containerd.log", "ab") as log:
+            self.process = subprocess.Popen(
+                ["containerd", "--config", self.directory / "config.toml"], stdout=log, stderr=log)
+        deadline = time.monotonic() + CALL_TIMEOUT_S
+        while True:
+            try:
+                self.images.call_method("ListImages", "Empty", timeout_s=1)
+                return
+            except grpc.RpcError:
+                if self.process.poll() is not None or time.monotonic() > deadline:
+                    self.stop_process()
+                    raise RuntimeError(f"containerd did not start: {self.read_log()}") from None
+                time.sleep(0.02)
+
+    def stop_process(self) -> None:
+        """Containers keep running."""
+        self.process.terminate()
+        self.process.wait()
+
+    def close(self) -> None:
+        try:
+            self.remove_pods()
+        finally:
+            self.stop_process()
+            for service in (self.runtime, self.images, self.proxy):
+                service.channel.close()
+
+    def read_log(self) -> str:
+        return (self.directory / "containerd.log").read_text(errors="replace")
+
+    def run_ctr(self, *arguments: str) -> str:
+        command = ["ctr", "--address", str(self.socket_path), "--namespace", "k8s.io", *arguments]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True,
+                              timeout=CALL_TIMEOUT_S).stdout
+
+    def pull_image(self, reference: str, uses_proxy: bool = False, namespace: str = "",
+                   timeout_s: float = CALL_TIMEOUT_S, **auth: str) -> str:
+        """Returns the image's id. `auth` has the fields of AuthConfig."""
+        return str((self.proxy if uses_proxy else self.images).call_method(
+            "PullImage", "PullImageRequest", "Id", timeout_s, image={"image": reference}, auth=auth,
+            sandbox_config={"metadata": {"namespace": namespace}}).id)
+
+    def remove_image(self, reference: str) -> None:
+        self.proxy.call_method("RemoveImage", "ImageRequest", image={"image": reference})
+
+    def run_pod(self) -> Pod:
+        """The pod uses the node's network namespace, which needs no CNI plugin."""
+        name = uuid.uuid4().hex
+        config = {"metadata": {"name": name, "uid": name, "namespace": "default"},
+                  "log_directory": str(self.directory),
+                  "linux": {"security_context": {"namespace_options": {"network": NODE_NAMESPACE}}}}
+        reply = self.runtime.call_method("RunPodSandbox", "RunPodSandboxRequest", "Id",
+                                         config=config)
+        return Pod(reply.id, config)
+
+    def remove_pods(self) -> None:
+        for pod in self.runtime.call_method("ListPodSandbox", "Empty", "IdList").items:
+            self.runtime.call_method("StopPodSandbox", "Id", id=pod.id)
+            self.runtime.call_method("RemovePodSandbox", "Id", id=pod.id)
+
+    def create_container(self, pod: Pod, reference: str, command: list[str], **config: Any) -> str:
+        config = {"metadata": {"name": uuid.uuid4().hex}, "image": {"image": reference},
+                  "command": command, **config}
+        return str(self.runtime.call_method(
+            "CreateContainer", "CreateContainerRequest", "Id", pod_sandbox_id=pod.id, config=config,
+            sandbox_config=pod.config).id)
+
+    def start_container(self, pod: Pod, reference: str, command: list[str], **config: Any) -> str:
+        container_id = self.create_container(pod, reference, command, **config)
+        self.runtime.call_method("StartContainer", "Id", id=container_id)
+        return container_id
+
+    def run_container(self, pod: Pod, reference: str, command: list[str], **config: Any) -> str:
+        """Returns the container's output, and fails unless its exit code is 0."""
+        log_path = self.directory / f"{uuid.uuid4().hex}.log"
+        container_id = self.start_container(pod, reference, command, log_path=log_path.name,
+                                            **config)
+        deadline = time.monotonic() + CALL_TIMEOUT_S
+        while (status := self.runtime.call_method(
+                "ContainerStatus", "Id", "ContainerStatusResponse", id=container_id
+        ).status).state != CONTAINER_EXITED:
+            assert time.monotonic() < deadline, f"container {container_id} did not exit"
+            time.sleep(0.002)
+        # Each line is "TIME STREAM TAG TEXT".
+        output = "".join(line.split(" ", 3)[3] for line in log_path.read_text().splitlines(True))
+        assert status.exit_code == 0, (status.exit_code, output)
+        return output
+
+    def execute_script(self, container_id: str, script: str) -> str:
+        """Runs `script` with sh in a running container, and returns its standard output."""
+        reply = self.runtime.call_method("ExecSync", "ExecSyncRequest", "ExecSyncResponse",
+                                         container_id=container_id, cmd=["sh", "-ec", script])
+        assert reply.exit_code == 0, reply.stderr
+        return str(reply.stdout.decode())
