@@ -1,0 +1,269 @@
+#include <fstream>
+#include <future>
+
+#include "base/errors.h"
+#include "image/store_fixture.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ChainTest : public StoreFixture {
+ protected:
+  std::size_t count_files(std::size_t index, const char* name) const {
+    const std::filesystem::directory_iterator files(directory_ / std::to_string(index) / name);
+    return std::distance(begin(files), end(files));
+  }
+
+  static Result<std::string> read_bytes(const Chain& chain, std::string_view path,
+                                        std::uint64_t offset, std::size_t size) {
+    RACKPOOL_ASSIGN(file, chain.get_tree().resolve_path(path));
+    std::string bytes(size, '\0');
+    RACKPOOL_ASSIGN(count, chain.read(file, offset, std::as_writable_bytes(std::span(bytes))));
+    return bytes.substr(0, count);
+  }
+
+  static bool is_cached(const Chain& chain, std::string_view path) {
+    std::array<std::byte, 10> bytes{};
+    return chain.read_cached(chain.get_tree().resolve_path(path).value(), 0, bytes) == bytes.size();
+  }
+
+  std::uint64_t sum_protected_bytes() {
+    std::uint64_t size = 0;
+    for (const auto& store : stores_) size += store->get_counters().protected_bytes;
+    return size;
+  }
+
+  const TestLayer layer_ = make_layer("d", 8);
+  const TarEntry& file_ = layer_.entries[12];
+  const registry::Reference reference_ = registry_.push_image("app", {layer_});
+};
+
+TEST_F(ChainTest, ReadsAnyRangeAndIsShortOnlyAtTheEnd) {
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  for (const std::uint64_t offset : {0, 1, 65535, 65536, (1 << 20) - 1, 1 << 20}) {
+    EXPECT_TRUE(read_bytes(chain, file_.path, offset, 200'000) ==
+                file_.contents.substr(offset, 200'000));
+  }
+  EXPECT_EQ(read_bytes(chain, file_.path, UINT64_MAX, 10), "");
+  EXPECT_THAT(read_bytes(chain, "d", 0, 10),
+              FailsWith(ErrorCode::invalid_argument, "regular file"));
+}
+
+TEST_F(ChainTest, EvictedPageIsRefetchedByRangeOnceInTheRack) {
+  start_rack(2);
+  const std::array chains{mount_image(0, reference_).value(), mount_image(1, reference_).value()};
+  ASSERT_TRUE(wait_until([&] { return count_files(1, "tables") == 2; }));
+  EXPECT_TRUE(is_cached(chains[1], file_.path));
+  evict_all_pages();
+  EXPECT_FALSE(is_cached(chains[1], file_.path));
+  registry_.take_layer_bytes();
+  std::vector<std::future<Result<std::string>>> reads(8);
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    reads[index] =
+        std::async(std::launch::async, read_bytes, chains[index % 2], file_.path, 0, 100);
+  }
+  for (auto& read : reads) EXPECT_EQ(read.get(), file_.contents.substr(0, 100));
+  EXPECT_LT(registry_.take_layer_bytes(), 2 << 20);
+  EXPECT_TRUE(is_cached(chains[0], file_.path));
+  EXPECT_THAT(verify_files(chains[1], layer_), Succeeds());
+}
+
+TEST_F(ChainTest, LayerWithoutCheckpointsIsStreamedOnceForAllMissingPages) {
+  start_rack(1);
+  TestLayer layer = layer_;
+  layer.set_blob(compress_zstd(build_tar(layer.entries)));
+  const Chain chain = mount_image(0, registry_.push_image("zstd", {layer})).value();
+  evict_all_pages();
+  registry_.take_layer_bytes();
+  EXPECT_THAT(verify_files(chain, layer), Succeeds());
+  EXPECT_EQ(registry_.take_layer_bytes(), layer.blob.size());
+}
+
+TEST_F(ChainTest, DamagedPageIsRefetched) {
+  start_rack(2);
+  ASSERT_THAT(mount_image(0, reference_), Succeeds());
+  std::fstream pool(directory_ / "pool");
+  const std::size_t offset = concatenate(pool.rdbuf()).find(file_.contents.substr(5000, 32));
+  ASSERT_NE(offset, std::string::npos);
+  ASSERT_TRUE(pool.seekp(offset) << "damage" << std::flush);
+  EXPECT_THAT(verify_files(mount_image(1, reference_).value(), layer_), Succeeds());
+  EXPECT_EQ(get_store(1).get_counters().refetch_count, 1);
+}
+
+TEST_F(ChainTest, RefetchNeverServesOtherBytes) {
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  registry_.set_layer_hook(
+      [](const MockRequest&, MockResponse& response) { response.body[5000] ^= 1; });
+  EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::corrupt, "digest mismatch"));
+  registry_.set_layer_hook({});
+  EXPECT_THAT(verify_files(chain, layer_), Succeeds());
+}
+
+TEST_F(ChainTest, RefetchUsesTheTenantsCurrentCredentials) {
+  start_rack(1);
+  const auto old_keychain = registry_.set_password("app", "old");
+  const Chain chain = mount_image(0, reference_, "a", old_keychain).value();
+  const auto new_keychain = registry_.set_password("app", "new");
+  ASSERT_THAT(mount_image(0, reference_, "b", new_keychain), Succeeds());
+  evict_all_pages();
+  EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::access_denied, ""));
+  ASSERT_THAT(mount_image(0, registry_.push_image("app", {}), "a", new_keychain), Succeeds());
+  EXPECT_THAT(verify_files(chain, layer_), Succeeds());
+}
+
+TEST_F(ChainTest, ReadWaitsForAFailingRegistry) {
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  registry_.set_available(false);
+  const std::uint64_t request_count = client_.get_counters().request_count;
+  auto result = std::async(std::launch::async, verify_files, chain, layer_);
+  EXPECT_TRUE(wait_until([&] { return client_.get_counters().request_count > request_count + 2; }));
+  registry_.set_available(true);
+  EXPECT_THAT(result.get(), Succeeds());
+}
+
+TEST_F(ChainTest, ImageLargerThanThePoolReadsCorrectlyWithBoundedRefetches) {
+  start_rack(2, 16 << 20);
+  TestLayer layer = make_layer("large", 40);
+  for (const bool is_zstd : {false, true}) {
+    if (is_zstd) layer.set_blob(compress_zstd(build_tar(layer.entries)));
+    const auto reference = registry_.push_image("large", {layer});
+    const Chain chain = mount_image(0, reference).value();
+    registry_.take_layer_bytes();
+    for (int round = 0; round < 4; ++round) ASSERT_THAT(verify_files(chain, layer), Succeeds());
+    EXPECT_LT(registry_.take_layer_bytes(), layer.blob.size() * 2.5);
+    EXPECT_THAT(verify_files(mount_image(1, reference).value(), layer), Succeeds());
+  }
+}
+
+TEST_F(ChainTest, ReadWaitsForTheRejoinAndFailsAfterTheTimeout) {
+  options_.retry_timeout = 1h;
+  start_rack(2);
+  const Image image = get_store().pull({"a", reference_}).value();
+  inject_fault(0, LinkFault::cut);
+  {
+    const Chain chain = get_store().open_chain("a", image.chain_id).value();
+    EXPECT_FALSE(is_cached(chain, file_.path));
+    auto result = std::async(std::launch::async, verify_files, chain, layer_);
+    EXPECT_EQ(result.wait_for(300ms), std::future_status::timeout);
+    inject_fault(0, LinkFault::heal);
+    EXPECT_THAT(result.get(), Succeeds());
+  }
+  options_.retry_timeout = 100ms;
+  restart_store(0);
+  inject_fault(0, LinkFault::cut);
+  EXPECT_THAT(verify_files(get_store().open_chain("a", image.chain_id).value(), layer_),
+              FailsWith(ErrorCode::unavailable, "100 ms"));
+}
+
+TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {
+  start_rack(2);
+  const auto keychain = registry_.set_password("app", "secret");
+  ASSERT_THAT(mount_image(0, reference_, "a", keychain), Succeeds());
+  const auto inode = mount_image(1, reference_, "a", keychain)->get_tree().resolve_path(file_.path);
+  registry_.set_available(false);
+  restart_store(1);
+  const Chain chain = get_store(1).open_chain("a", layer_.diff_id).value();
+  EXPECT_EQ(chain.get_tree().resolve_path(file_.path).value(), inode.value());
+  EXPECT_THAT(verify_files(chain, layer_), Succeeds());
+  evict_all_pages();
+  registry_.set_available(true);
+  EXPECT_THAT(verify_files(chain, layer_), Succeeds());
+}
+
+TEST_F(ChainTest, TablesLostOnDiskAndInThePoolAreRebuiltIdentically) {
+  start_rack(1);
+  const auto inode = mount_image(0, reference_)->get_tree().resolve_path(file_.path);
+  restart_store(0);
+  evict_all_pages();
+  for (const auto& file : std::filesystem::directory_iterator(directory_ / "0/tables")) {
+    std::filesystem::resize_file(file, file.file_size() / 2);
+  }
+  const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
+  EXPECT_EQ(chain.get_tree().resolve_path(file_.path).value(), inode.value());
+  EXPECT_THAT(verify_files(chain, layer_), Succeeds());
+}
+
+TEST_F(ChainTest, ListsSizesAndPrefetches) {
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  ASSERT_THAT(get_store().pull({"a", registry_.push_image("more", {layer_, make_layer("e", 1)})}),
+              Succeeds());
+  constexpr std::uint64_t kUnitBytes = (1 << 20) + 5100;
+  const auto images = get_store().list_images("a").value();
+  ASSERT_EQ(images.size(), 2);
+  EXPECT_EQ(images[0].compressed_bytes, layer_.blob.size());
+  EXPECT_EQ(images[0].shared_bytes, 0);
+  EXPECT_EQ(images[1].size_bytes, 9 * kUnitBytes);
+  EXPECT_EQ(images[1].resident_bytes, 9 * kUnitBytes);
+  EXPECT_EQ(images[1].shared_bytes, 8 * kUnitBytes);
+  EXPECT_TRUE(get_store().list_images("b").value().empty());
+  evict_all_pages();
+  EXPECT_EQ(get_store().list_images("a").value()[0].resident_bytes, 0);
+  ASSERT_THAT(chain.prefetch(), Succeeds());
+  EXPECT_EQ(get_store().list_images("a").value()[0].resident_bytes, 8 * kUnitBytes);
+}
+
+TEST_F(ChainTest, RemovalAffectsNeitherOpenChainsNorImagesThatShareLayers) {
+  start_rack(1);
+  const TestLayer top = make_layer("top", 1);
+  const auto derived = registry_.push_image("derived", {layer_, top});
+  ASSERT_THAT(mount_image(0, reference_), Succeeds());
+  std::optional<Chain> chain = mount_image(0, derived).value();
+  EXPECT_THAT(get_store().remove_image("b", derived), FailsWith(ErrorCode::not_found, "derived"));
+  ASSERT_THAT(get_store().remove_image("a", reference_), Succeeds());
+  ASSERT_THAT(get_store().remove_image("a", derived), Succeeds());
+  EXPECT_TRUE(get_store().list_images(std::nullopt).value().empty());
+  evict_all_pages();
+  EXPECT_THAT(verify_files(*chain, layer_), Succeeds());
+  EXPECT_THAT(verify_files(*chain, top), Succeeds());
+  chain.reset();
+  EXPECT_TRUE(
+      wait_until([&] { return count_files(0, "tables") + count_files(0, "records") == 0; }));
+}
+
+TEST_F(ChainTest, PinnedImageOutlivesRemoval) {
+  start_rack(1);
+  const Image image =
+      get_store().pull({.tenant = "a", .reference = reference_, .pin = "user"}).value();
+  EXPECT_THAT(get_store().remove_image("a", reference_), FailsWith(ErrorCode::not_found, ""));
+  restart_store(0);
+  ASSERT_THAT(get_store().open_chain("a", image.chain_id), Succeeds());
+  ASSERT_THAT(get_store().unpin_image("a", "user", image.manifest_digest), Succeeds());
+  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 0; }));
+}
+
+TEST_F(ChainTest, PagesOfAnOpenChainSurviveAScan) {
+  start_rack(1, 48 << 20);
+  const Chain chain = mount_image(0, reference_).value();
+  ASSERT_TRUE(wait_until([&] { return sum_protected_bytes() > 8 << 20; }));
+  ASSERT_THAT(get_store().pull({"b", registry_.push_image("scan", {make_layer("scan", 80)})}),
+              Succeeds());
+  EXPECT_THAT(verify_files(chain, layer_), Succeeds());
+  EXPECT_EQ(get_store().get_counters().refetch_count, 0);
+}
+
+TEST_F(ChainTest, QuotaBoundsATenantsProtectedBytesInTheWholeRack) {
+  options_.protected_quota_bytes = 12 << 20;
+  options_.protection_interval = 50ms;
+  start_rack(3);
+  const auto other_reference = registry_.push_image("other", {make_layer("other", 8)});
+  std::vector chains{mount_image(0, reference_).value(), mount_image(1, reference_).value(),
+                     mount_image(2, other_reference).value()};
+  ASSERT_TRUE(wait_until([&] { return sum_protected_bytes() > 11 << 20; }));
+  std::this_thread::sleep_for(4 * options_.protection_interval);
+  EXPECT_LE(sum_protected_bytes(), options_.protected_quota_bytes);
+  chains.push_back(mount_image(2, other_reference, "b").value());
+  EXPECT_TRUE(wait_until([&] { return sum_protected_bytes() > 19 << 20; }));
+  chains.clear();
+  EXPECT_TRUE(wait_until([&] { return sum_protected_bytes() == 0; }));
+}
+
+}  // namespace
+}  // namespace rackpool::image::testing

@@ -1,0 +1,108 @@
+// Loads and merges layers without a pool or a registry.
+#pragma once
+
+#include <sys/mman.h>
+
+#include <deque>
+#include <map>
+#include <mutex>
+
+#include "base/errors.h"
+#include "image/file_tree.h"
+#include "image/layer_loader.h"
+#include "image/span_reader.h"
+#include "image/tree_builder.h"
+
+namespace rackpool::image::testing {
+
+inline std::string_view to_text(Bytes bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+struct OfflineImage {
+  // Loads `blob` as the top layer. The blob must have `expected_digest`, by default its own.
+  Status add_layer(std::string_view blob, std::optional<Digest> expected_digest = {}) {
+    const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
+    const auto store_page = [&](const Digest& digest, Bytes page) {
+      const std::lock_guard lock(mutex);
+      pages.try_emplace(digest, to_text(page));
+      return Status{};
+    };
+    RACKPOOL_TRY(load_layer(
+        {.blob = {expected_digest.value_or(registry::compute_digest(to_bytes(blob))), blob.size()},
+         .stream_blob = [&](const auto& sink, const auto&) { return sink(to_bytes(blob)); },
+         .store_page = store_page,
+         .table_descriptor = file.get(),
+         .checkpoint_interval_bytes = checkpoint_interval_bytes,
+         .inflate_in_parallel = inflate_in_parallel,
+         .limits = limits},
+        workers));
+    RACKPOOL_ASSIGN(mapped, MappedTable::map(file.get()));
+    RACKPOOL_ASSIGN(table, LayerTable::parse(mapped.get_bytes()));
+    layer_files.push_back(mapped);
+    layers.push_back(table);
+    return {};
+  }
+
+  Status merge_layers() {
+    const FileDescriptor file(::memfd_create("tree", MFD_CLOEXEC));
+    RACKPOOL_TRY(build_tree(layers, limits, file.get()));
+    RACKPOOL_ASSIGN(mapped, MappedTable::map(file.get()));
+    tree_file = mapped;
+    return FileTree::parse(tree_file.get_bytes()).map([&](const FileTree& parsed) {
+      tree = parsed;
+    });
+  }
+
+  std::string read_file(InodeNumber file, std::uint64_t offset = 0,
+                        std::uint64_t max_size = UINT32_MAX) const {
+    const std::uint64_t size = std::min(max_size, tree.get_attributes(file).size - offset);
+    std::string bytes;
+    while (bytes.size() < size) {
+      const PageSlice slice = tree.locate_bytes(file, offset + bytes.size());
+      bytes.append(pages.at(tree.get_pages()[slice.page_index].digest), slice.offset, slice.length);
+    }
+    bytes.resize(size);
+    return bytes;
+  }
+
+  // Refetches every span of the top layer from `blob`, and returns how many bytes it requested.
+  // Fails unless that recovers each page with a location exactly once.
+  Result<std::uint64_t> refetch_spans(std::string_view blob) const {
+    const SpanReader reader(layers.back());
+    std::uint64_t requested_bytes = 0;
+    const auto read_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
+      requested_bytes += range.length;
+      return sink(to_bytes(blob.substr(range.offset, range.length)));
+    };
+    std::vector<std::vector<std::size_t>> spans_by_page(layers.back().shared.pages.size());
+    for (std::size_t span = 0; span < reader.get_span_count(); ++span) {
+      RACKPOOL_TRY(reader.read_span(span, read_range, [&](std::uint32_t index, Bytes) {
+        spans_by_page[index].push_back(span);
+        return Status{};
+      }));
+    }
+    for (std::uint32_t index = 0; index < spans_by_page.size(); ++index) {
+      const auto span = reader.find_span(index);
+      if (spans_by_page[index] != (span ? std::vector{*span} : std::vector<std::size_t>{})) {
+        return make_error(ErrorCode::not_found,
+                          concatenate("page ", index, " is in the wrong span"));
+      }
+    }
+    return requested_bytes;
+  }
+
+  ImageLimits limits;
+  std::uint64_t checkpoint_interval_bytes = 1 << 20;
+  bool inflate_in_parallel = true;
+  WorkerPool workers{4};
+
+  std::mutex mutex;
+  std::map<Digest, std::string> pages;
+  std::vector<MappedTable> layer_files;
+  std::vector<LayerTable> layers;
+  MappedTable tree_file;
+  FileTree tree;
+};
+
+}  // namespace rackpool::image::testing

@@ -1,0 +1,174 @@
+#include "image/store_fixture.h"
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "rackpool/page_cache.h"
+#include "registry/base64.h"
+
+namespace rackpool::image::testing {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+TestLayer::TestLayer(std::vector<TarEntry> layer_entries) : entries(std::move(layer_entries)) {
+  const std::string tar = build_tar(entries);
+  diff_id = registry::compute_digest(to_bytes(tar));
+  set_blob(compress_gzip(tar));
+}
+
+void TestLayer::set_blob(std::string bytes) {
+  blob = std::move(bytes);
+  digest = registry::compute_digest(to_bytes(blob));
+}
+
+TestLayer make_layer(const std::string& directory, std::size_t mebibyte_count) {
+  std::vector<TarEntry> entries;
+  for (std::size_t index = 0; index < mebibyte_count; ++index) {
+    for (const std::size_t size : {1 << 20, 5000, 100}) {
+      const std::string path = concatenate(directory, "/", index, "-", size);
+      entries.push_back(make_file(path, make_random_bytes(size, std::hash<std::string>()(path))));
+    }
+  }
+  return TestLayer(entries);
+}
+
+registry::Reference TestRegistry::push_image(const std::string& repository,
+                                             const std::vector<TestLayer>& layers, bool has_blobs) {
+  const std::lock_guard lock(mutex_);
+  const std::string prefix = "/v2/" + repository;
+  json diff_ids = json::array();
+  json descriptors = json::array();
+  for (const TestLayer& layer : layers) {
+    diff_ids.push_back(layer.diff_id.to_string());
+    // The media type is the same whatever the compression is.
+    descriptors.push_back({{"mediaType", "application/vnd.oci.image.layer.v1.tar+gzip"},
+                           {"digest", layer.digest.to_string()},
+                           {"size", layer.blob.size()}});
+    if (has_blobs) layers_[prefix + "/blobs/" + layer.digest.to_string()] = layer.blob;
+  }
+  const std::string config = json{{"os", "linux"},
+                                  {"architecture", "amd64"},
+                                  {"rootfs", {{"type", "layers"}, {"diff_ids", diff_ids}}}}
+                                 .dump();
+  const std::string config_digest = registry::compute_digest(to_bytes(config)).to_string();
+  documents_[prefix + "/blobs/" + config_digest] = config;
+  documents_[prefix + "/manifests/latest"] = json{
+      {"schemaVersion", 2},
+      {"mediaType", "application/vnd.oci.image.manifest.v1+json"},
+      {"config",
+       {{"mediaType", "application/vnd.oci.image.config.v1+json"},
+        {"digest", config_digest},
+        {"size", config.size()}}},
+      {"layers", descriptors}}.dump();
+  return registry::Reference::parse(server_.get_host() + "/" + repository).value();
+}
+
+registry::Keychain TestRegistry::set_password(const std::string& repository,
+                                              const std::string& password) {
+  const std::lock_guard lock(mutex_);
+  authorization_by_repository_[repository] = "Basic " + registry::encode_base64("user:" + password);
+  registry::Keychain keychain;
+  keychain.set_credentials(server_.get_host(), {"user", password});
+  return keychain;
+}
+
+void TestRegistry::set_layer_hook(std::function<void(const MockRequest&, MockResponse&)> hook) {
+  const std::lock_guard lock(mutex_);
+  layer_hook_ = std::move(hook);
+}
+
+MockResponse TestRegistry::handle_request(const MockRequest& request) {
+  const std::lock_guard lock(mutex_);
+  if (!is_available_) return {.status = 503};
+  for (const auto& [repository, authorization] : authorization_by_repository_) {
+    if (request.target.starts_with("/v2/" + repository + "/") &&
+        request.get_header("authorization") != authorization) {
+      return {.status = 401, .headers = {"WWW-Authenticate: Basic realm=\"test\""}};
+    }
+  }
+  if (documents_.contains(request.target)) return serve_blob(request, documents_[request.target]);
+  if (!layers_.contains(request.target)) return {.status = 404};
+  MockResponse response = serve_blob(request, layers_[request.target]);
+  if (layer_hook_) layer_hook_(request, response);
+  layer_bytes_ += std::min(response.body.size(), response.sent_byte_count);
+  return response;
+}
+
+StoreFixture::StoreFixture() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::string name = std::filesystem::temp_directory_path() / "rackpool-image-XXXXXX";
+  RACKPOOL_ASSERT(::mkdtemp(name.data()) != nullptr);
+  directory_ = name;
+}
+
+StoreFixture::~StoreFixture() {
+  stores_.clear();
+  nodes_.clear();
+  std::filesystem::remove_all(directory_);
+}
+
+void StoreFixture::start_rack(std::uint32_t node_count, std::uint64_t pool_bytes) {
+  // These tests count fetched bytes, so a loaded machine must not get a node fenced.
+  ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = pool_bytes,
+                                                .node_count = node_count,
+                                                .application_count = 1,
+                                                .renew_deadline = 20s,
+                                                .tick_interval = 2ms,
+                                                .cache_mode = CacheMode::adversarial}),
+              Succeeds());
+  inspector_.emplace(Inspector::open({.rack_directory = directory_}).value());
+  for (std::uint32_t index = 0; index < node_count; ++index) {
+    nodes_.push_back(Node::join({.location = {directory_}, .node_id = NodeId{index}}).value());
+    stores_.emplace_back();
+    restart_store(index);
+  }
+}
+
+void StoreFixture::restart_store(std::size_t index) {
+  stores_[index].reset();
+  options_.directory = directory_ / std::to_string(index);
+  stores_[index] = Store::open(nodes_[index], client_, options_).value();
+}
+
+Result<Chain> StoreFixture::mount_image(std::size_t index, const registry::Reference& reference,
+                                        const std::string& tenant,
+                                        const registry::Keychain& keychain) {
+  RACKPOOL_ASSIGN(image, get_store(index).pull({tenant, reference, keychain}));
+  return get_store(index).open_chain(tenant, image.chain_id);
+}
+
+Status StoreFixture::verify_files(const Chain& chain, const TestLayer& layer) {
+  for (const TarEntry& entry : layer.entries) {
+    RACKPOOL_ASSIGN(file, chain.get_tree().resolve_path(entry.path));
+    std::string bytes(entry.contents.size() + 1, '\0');
+    RACKPOOL_ASSIGN(size, chain.read(file, 0, std::as_writable_bytes(std::span(bytes))));
+    if (bytes.substr(0, size) != entry.contents) {
+      return make_error(ErrorCode::conflict, "wrong bytes in " + entry.path);
+    }
+  }
+  return {};
+}
+
+void StoreFixture::evict_all_pages() {
+  Session session = nodes_[0].open_session().value();
+  ASSERT_TRUE(wait_until([&] {
+    return page_cache::evict_all_pages(session) && inspector_->check().value().page_count == 0;
+  }));
+}
+
+void StoreFixture::inject_fault(std::size_t index, LinkFault fault) {
+  ASSERT_THAT(inspector_->inject_fault(nodes_[index].get_id(), fault), Succeeds());
+}
+
+bool StoreFixture::wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(5ms);
+  }
+  return true;
+}
+
+}  // namespace rackpool::image::testing

@@ -1,0 +1,93 @@
+// A rack of nodes in this process, and a loopback registry with per-repository access control.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "image/layer_builder.h"
+#include "image/store.h"
+#include "rackpool/pool.h"
+#include "registry/client_fixture.h"
+
+namespace rackpool::image::testing {
+
+using registry::testing::FailsWith;
+using registry::testing::MockRequest;
+using registry::testing::MockResponse;
+using registry::testing::Succeeds;
+
+struct TestLayer {
+  // Compresses the archive of `entries` with gzip.
+  explicit TestLayer(std::vector<TarEntry> entries);
+  void set_blob(std::string bytes);
+
+  std::vector<TarEntry> entries;
+  std::string blob;
+  // What the image claims.
+  Digest digest;
+  Digest diff_id;
+};
+
+// Returns a layer of incompressible files of 1 MiB, and a few small ones, under `directory`.
+[[nodiscard]] TestLayer make_layer(const std::string& directory, std::size_t mebibyte_count);
+
+// Thread-safe.
+class TestRegistry {
+ public:
+  // Adds `repository`:latest. Without `has_blobs`, the repository lacks the layers that it names.
+  registry::Reference push_image(const std::string& repository,
+                                 const std::vector<TestLayer>& layers, bool has_blobs = true);
+  // Makes the repository accept only this password, and returns a keychain with it.
+  registry::Keychain set_password(const std::string& repository, const std::string& password);
+  // `hook` may change each response to a request for a layer.
+  void set_layer_hook(std::function<void(const MockRequest&, MockResponse&)> hook);
+  void set_available(bool is_available) { is_available_ = is_available; }
+  // Returns the bytes of layers that were sent since the last call.
+  std::uint64_t take_layer_bytes() { return layer_bytes_.exchange(0); }
+
+ private:
+  MockResponse handle_request(const MockRequest& request);
+
+  std::mutex mutex_;
+  // By request target.
+  std::map<std::string, std::string> documents_;
+  std::map<std::string, std::string> layers_;
+  std::map<std::string, std::string> authorization_by_repository_;
+  std::function<void(const MockRequest&, MockResponse&)> layer_hook_;
+  std::atomic<bool> is_available_{true};
+  std::atomic<std::uint64_t> layer_bytes_{0};
+  registry::testing::MockServer server_{
+      [this](const auto& request) { return handle_request(request); }};
+};
+
+class StoreFixture : public ::testing::Test {
+ protected:
+  StoreFixture();
+  ~StoreFixture() override;
+
+  void start_rack(std::uint32_t node_count, std::uint64_t pool_bytes = 256 << 20);
+  void restart_store(std::size_t index);
+  Store& get_store(std::size_t index = 0) { return *stores_[index]; }
+
+  Result<Chain> mount_image(std::size_t index, const registry::Reference& reference,
+                            const std::string& tenant = "a",
+                            const registry::Keychain& keychain = {});
+  // Reads every regular file of `layer`, and fails if one differs from it.
+  static Status verify_files(const Chain& chain, const TestLayer& layer);
+  // Returns once the pool holds no page.
+  void evict_all_pages();
+  void inject_fault(std::size_t index, LinkFault fault);
+  [[nodiscard]] static bool wait_until(const std::function<bool()>& condition);
+
+  std::filesystem::path directory_;
+  StoreOptions options_{.checkpoint_interval_bytes = 1 << 20};
+  TestRegistry registry_;
+  registry::Client client_{{.certificates_directory = {},
+                            .max_attempt_count = 2,
+                            .retry_delay = std::chrono::milliseconds(1)}};
+  std::optional<Inspector> inspector_;
+  std::deque<Node> nodes_;
+  std::deque<std::unique_ptr<Store>> stores_;
+};
+
+}  // namespace rackpool::image::testing
