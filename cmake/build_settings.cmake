@@ -23,6 +23,8 @@ endif()
 if(RACKPOOL_SANITIZER)
   add_compile_options(-fsanitize=${RACKPOOL_SANITIZER} -fno-sanitize-recover=all -g1
                       -fno-omit-frame-pointer)
+  # Boost.Asio has fences that the thread sanitizer does not model, and does not depend on them.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${RACKPOOL_SANITIZER})
 endif()
 

@@ -38,8 +38,7 @@ Result<std::vector<Endpoint>> resolve_address(const std::string& address, bool h
                                                           "': ", error.message()));
   }
   std::vector<Endpoint> endpoints(results.begin(), results.end());
-  std::ranges::stable_partition(
-      endpoints, [](const Endpoint& endpoint) { return endpoint.address().is_v4(); });
+  std::sort(endpoints.begin(), endpoints.end());  // Asio orders IPv4 before IPv6.
   const auto is_loopback = [](const Endpoint& endpoint) {
     return endpoint.address().is_loopback();
   };

@@ -1,0 +1,70 @@
+// What the systems under test share: their cores, their data and the timing loop. The benchmark
+// throws std::runtime_error on any failure or wrong answer.
+#pragma once
+
+#include <sched.h>
+#include <sys/types.h>
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <random>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool::tcp_benchmark {
+
+inline constexpr std::size_t kKeyBytes = 12;
+inline constexpr std::size_t kValueBytes = 64;
+inline constexpr std::size_t kReadBytes = std::size_t{1} << 20;
+
+struct Settings {
+  // Every server runs on `server_cores`, and every client on `client_cores`.
+  cpu_set_t server_cores;
+  cpu_set_t client_cores;
+  int cores_per_side;
+  std::uint64_t key_count;
+  // The size of the content that page reads and the stream deliver.
+  std::uint64_t content_bytes;
+  Duration run_duration;
+};
+
+template <typename T>
+T get_or_throw(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().describe());
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+// One client thread's request. Returns how many keys or bytes it received and checked.
+using Step = std::function<std::uint64_t(std::mt19937_64& generator)>;
+
+// Runs each step in a loop on a thread of its own, and returns the total per second.
+[[nodiscard]] double measure_rate(const Settings& settings, const std::vector<Step>& steps);
+
+[[nodiscard]] std::array<char, kKeyBytes> make_key(std::uint64_t key_index);
+// The content is one sequence of words, and a key's value is the range at key_index * kValueBytes.
+void fill_content(std::uint64_t offset, MutableBytes output);
+void check_content(std::uint64_t offset, Bytes bytes);
+
+void pin_thread(const cpu_set_t& cores);
+[[nodiscard]] std::uint16_t find_free_port();
+// Calls `is_ready` until it returns true, for at most 10 s.
+void wait_until(const std::string& description, const std::function<bool()>& is_ready);
+
+// A child process on the server cores, which ends with this object or this process.
+class ServerProcess {
+ public:
+  ServerProcess(const Settings& settings, const std::vector<std::string>& arguments);
+  ServerProcess(const ServerProcess&) = delete;
+  ServerProcess& operator=(const ServerProcess&) = delete;
+  ~ServerProcess();
+
+ private:
+  pid_t process_id_;
+};
+
+}  // namespace rackpool::tcp_benchmark

@@ -1,0 +1,184 @@
+// Compares the TCP back end with memcached and with a plain TCP stream, on loopback.
+#include <sys/mount.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "systems.h"
+
+namespace rackpool::tcp_benchmark {
+namespace {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::ordered_json;
+using StepFactory = std::function<Step(std::size_t client_index)>;
+
+constexpr std::size_t kRepeatCount = 3;
+constexpr std::size_t kTargetBatchSize = 16;
+
+// Servers get the first quarter of the cores, and clients the third.
+Settings make_settings(bool is_quick) {
+  Settings settings{.key_count = is_quick ? 50'000U : 500'000U,
+                    .content_bytes = std::uint64_t{is_quick ? 128U : 1024U} << 20,
+                    .run_duration = is_quick ? 150ms : 600ms};
+  cpu_set_t usable;
+  sched_getaffinity(0, sizeof usable, &usable);
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &usable)) cores.push_back(core);
+  }
+  settings.cores_per_side = std::max<int>(cores.size() / 4, 1);
+  for (int index = 0; index < settings.cores_per_side; ++index) {
+    CPU_SET(cores[index], &settings.server_cores);
+    CPU_SET(cores[cores.size() / 2 + index], &settings.client_cores);
+  }
+  return settings;
+}
+
+double round_to_hundredths(double value) { return std::round(value * 100) / 100; }
+
+// One system's rates in ascending order.
+struct Rates {
+  std::array<double, kRepeatCount> values{};
+
+  [[nodiscard]] double get_median() const { return values[kRepeatCount / 2]; }
+  [[nodiscard]] std::string describe() const {
+    return concatenate(round_to_hundredths(get_median()), " (", round_to_hundredths(values.front()),
+                       " to ", round_to_hundredths(values.back()), ")");
+  }
+};
+
+struct Comparison {
+  Rates peer;
+  Rates plain;
+  Rates tls;
+
+  [[nodiscard]] double get_ratio() const {
+    return round_to_hundredths(plain.get_median() / peer.get_median());
+  }
+  [[nodiscard]] Json make_row(std::size_t first_column) const {
+    return {first_column,     peer.describe(),
+            plain.describe(), get_ratio(),
+            tls.describe(),   round_to_hundredths(tls.get_median() / plain.get_median())};
+  }
+  [[nodiscard]] Json make_target(const std::string& name, const char* target, double minimum_ratio,
+                                 const char* unit) const {
+    return {{"name", name},
+            {"target", target},
+            {"measured", concatenate(get_ratio(), "x: ", plain.describe(), " against ",
+                                     peer.describe(), " ", unit)},
+            {"is_met", get_ratio() >= minimum_ratio},
+            {"value", plain.get_median()},
+            {"unit", unit}};
+  }
+};
+
+// Times the peer, RackPool and RackPool with TLS alternately. Rates are divided by `unit`.
+Comparison compare_systems(const Settings& settings, std::size_t client_count, double unit,
+                           const std::array<StepFactory, 3>& factories) {
+  std::array<Rates, 3> rates;
+  for (std::size_t repeat = 0; repeat < kRepeatCount; ++repeat) {
+    for (std::size_t system = 0; system < factories.size(); ++system) {
+      std::vector<Step> steps(client_count);
+      for (std::size_t index = 0; index < client_count; ++index)
+        steps[index] = factories[system](index);
+      rates[system].values[repeat] = measure_rate(settings, steps) / unit;
+    }
+  }
+  for (Rates& system_rates : rates) std::ranges::sort(system_rates.values);
+  return {rates[0], rates[1], rates[2]};
+}
+
+class Benchmark {
+ public:
+  explicit Benchmark(bool is_quick) : settings_(make_settings(is_quick)) {}
+
+  void compare_lookups(Json& report) {
+    const Memcached memcached(settings_);
+    Json rows;
+    for (const std::size_t batch_size : {1, 16, 64, 256}) {
+      const Comparison comparison = compare_systems(
+          settings_, client_count_, 1e6,
+          {[&](std::size_t) { return memcached.make_lookup_step(batch_size); },
+           [&](std::size_t index) { return plain_.make_lookup_step(index, batch_size); },
+           [&](std::size_t index) { return tls_.make_lookup_step(index, batch_size); }});
+      rows.push_back(comparison.make_row(batch_size));
+      std::cout << "lookups " << rows.back() << '\n';
+      if (batch_size < kTargetBatchSize) continue;
+      report["targets"].push_back(comparison.make_target(
+          concatenate("Lookups over TCP, batches of ", batch_size), "1x memcached", 1, "M/s"));
+    }
+    add_table(report, "Lookups over TCP, M/s", "Batch size", "memcached", rows,
+              concatenate(settings_.key_count, " uniform keys, 64-byte values, ", client_count_,
+                          " client threads."));
+  }
+
+  void compare_reads(Json& report) {
+    PlainStream stream(settings_);
+    Json rows;
+    for (const std::size_t client_count : {std::size_t{1}, client_count_}) {
+      const Comparison comparison =
+          compare_systems(settings_, client_count, 1e9,
+                          {[&](std::size_t) { return stream.make_read_step(); },
+                           [&](std::size_t index) { return plain_.make_read_step(index); },
+                           [&](std::size_t index) { return tls_.make_read_step(index); }});
+      rows.push_back(comparison.make_row(client_count));
+      std::cout << "reads " << rows.back() << '\n';
+      report["targets"].push_back(
+          comparison.make_target(concatenate("Page reads over TCP, ", client_count,
+                                             client_count == 1 ? " thread" : " threads"),
+                                 "0.7x plain TCP streams", 0.7, "GB/s"));
+    }
+    add_table(report, "Page reads over TCP, GB/s", "Client threads", "Plain streams", rows,
+              "Reads of 1 MiB at random offsets, against one stream per thread.");
+  }
+
+ private:
+  void add_table(Json& report, const char* title, const char* first_column, const char* peer,
+                 const Json& rows, const std::string& note) const {
+    report["tables"].push_back(
+        {{"title", title},
+         {"note", concatenate(note, " Loopback, ", settings_.cores_per_side,
+                              " cores on each side, every byte checked. Median and range of ",
+                              kRepeatCount, " alternating runs.")},
+         {"columns", {first_column, peer, "RackPool", "Ratio", "With TLS", "TLS ratio"}},
+         {"rows", rows}});
+  }
+
+  const Settings settings_;
+  // Enough to keep the cores of both sides busy.
+  const std::size_t client_count_ = 3 * static_cast<std::size_t>(settings_.cores_per_side);
+  TcpRack plain_{settings_, client_count_, false};
+  TcpRack tls_{settings_, client_count_, true};
+};
+
+}  // namespace
+}  // namespace rackpool::tcp_benchmark
+
+int main(int argc, char** argv) {
+  using namespace rackpool::tcp_benchmark;
+  std::filesystem::path output;
+  bool is_quick = false;
+  CLI::App parser("Compares the TCP back end with memcached and a plain TCP stream.");
+  parser.add_option("--output", output, "The JSON file to write")->required();
+  parser.add_flag("--quick", is_quick, "Use less data and shorter runs");
+  CLI11_PARSE(parser, argc, argv);
+  // With a private mount namespace, the pools' tmpfs mounts end with this process however it ends.
+  if (unshare(CLONE_NEWNS) == 0) mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr);
+  try {
+    Benchmark benchmark(is_quick);
+    Json report;
+    benchmark.compare_lookups(report);
+    std::ofstream(output) << report.dump(2) << '\n';
+    benchmark.compare_reads(report);
+    std::ofstream(output) << report.dump(2) << '\n';
+  } catch (const std::exception& error) {
+    std::cerr << "tcp_benchmark: " << error.what() << '\n';
+    return 1;
+  }
+}

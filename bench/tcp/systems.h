@@ -1,0 +1,69 @@
+// The systems under test. Each starts its server and loads its data when it is constructed, and
+// must outlive the steps that it makes.
+#pragma once
+
+#include <filesystem>
+#include <list>
+#include <optional>
+#include <thread>
+
+#include "harness.h"
+#include "rackpool/node.h"
+
+namespace rackpool::tcp_benchmark {
+
+class Memcached {
+ public:
+  explicit Memcached(const Settings& settings);
+
+  // One `get` of `batch_size` random keys on a connection of its own.
+  [[nodiscard]] Step make_lookup_step(std::size_t batch_size) const;
+
+ private:
+  const Settings& settings_;
+  std::uint16_t port_;
+  ServerProcess process_;
+};
+
+// A thread per connection that sends the content from memory, again and again.
+class PlainStream {
+ public:
+  explicit PlainStream(const Settings& settings);
+
+  // Receives the next kReadBytes.
+  [[nodiscard]] Step make_read_step();
+
+ private:
+  const Settings& settings_;
+  std::vector<std::byte> content_;
+  std::list<std::jthread> senders_;
+};
+
+// A pool process, and one node for each client thread.
+class TcpRack {
+ public:
+  TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls);
+
+  // One get_batch of `batch_size` random keys.
+  [[nodiscard]] Step make_lookup_step(std::size_t node_index, std::size_t batch_size);
+  // One page_cache::read of kReadBytes at a random aligned offset.
+  [[nodiscard]] Step make_read_step(std::size_t node_index);
+
+ private:
+  struct RackDirectory {
+    RackDirectory();
+    RackDirectory(const RackDirectory&) = delete;
+    RackDirectory& operator=(const RackDirectory&) = delete;
+    ~RackDirectory();
+    std::filesystem::path path;
+  };
+
+  void load_data(std::size_t node_index);
+
+  const Settings& settings_;
+  RackDirectory directory_;
+  std::optional<ServerProcess> process_;
+  std::vector<Node> nodes_;
+};
+
+}  // namespace rackpool::tcp_benchmark

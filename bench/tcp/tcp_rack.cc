@@ -1,0 +1,118 @@
+#include <future>
+
+#include "base/errors.h"
+#include "fabric/tcp/credentials.h"
+#include "rack/memory_pool.h"
+#include "rack/process.h"
+#include "rackpool/page_cache.h"
+#include "rackpool/pool.h"
+#include "systems.h"
+
+namespace rackpool::tcp_benchmark {
+namespace {
+
+constexpr std::string_view kTenant = "tenant";
+
+PageSource make_page_source(const Settings& settings) {
+  return {
+      {kTenant, "content"}, settings.content_bytes, [](std::uint64_t offset, MutableBytes output) {
+        fill_content(offset, output);
+        return Status{};
+      }};
+}
+
+}  // namespace
+
+TcpRack::RackDirectory::RackDirectory() {
+  std::string name = std::filesystem::temp_directory_path() / "rackpool-tcp-benchmark-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) get_or_throw<void>(make_system_error("mkdtemp " + name));
+  path = name;
+}
+
+TcpRack::RackDirectory::~RackDirectory() {
+  std::error_code ignored;
+  if (rack::remove_memory_pool(path)) std::filesystem::remove_all(path, ignored);
+}
+
+TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls)
+    : settings_(settings) {
+  get_or_throw(rack::create_memory_pool(
+      directory_.path, {.pool_bytes = 2 * settings.content_bytes + (std::uint64_t{1} << 30),
+                        .node_count = static_cast<std::uint32_t>(node_count),
+                        .index_capacity = 2 * settings.key_count}));
+  PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port())};
+  std::vector<std::string> arguments{rack::get_sibling_program("rackpool-pool"), "--pool-file",
+                                     directory_.path / "pool", "--listen", location.address};
+  if (uses_tls) {
+    location.credentials_directory = directory_.path / "credentials";
+    get_or_throw(create_credentials(location.credentials_directory));
+    arguments.insert(arguments.end(), {"--credentials", location.credentials_directory});
+  }
+  process_.emplace(settings, arguments);
+  wait_until("rackpool-pool", [&] { return Inspector::open(location).has_value(); });
+  for (std::uint32_t id = 0; id < node_count; ++id) {
+    nodes_.push_back(get_or_throw(Node::join({.location = location, .node_id = NodeId{id}})));
+  }
+  std::vector<std::future<void>> loads;
+  loads.reserve(node_count);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    loads.push_back(std::async(std::launch::async, &TcpRack::load_data, this, index));
+  }
+  for (auto& load : loads) load.get();
+}
+
+void TcpRack::load_data(std::size_t node_index) {
+  Session session = get_or_throw(nodes_[node_index].open_session());
+  std::vector<std::byte> buffer(kValueBytes);
+  for (std::uint64_t index = node_index; index < settings_.key_count; index += nodes_.size()) {
+    fill_content(index * kValueBytes, buffer);
+    get_or_throw(session.put({kTenant, {make_key(index).data(), kKeyBytes}}, buffer));
+  }
+  buffer.resize(kReadBytes);
+  const std::uint64_t read_count = settings_.content_bytes / kReadBytes;
+  for (std::uint64_t index = read_count * node_index / nodes_.size();
+       index < read_count * (node_index + 1) / nodes_.size(); ++index) {
+    get_or_throw(
+        page_cache::read(session, make_page_source(settings_), index * kReadBytes, buffer));
+  }
+}
+
+Step TcpRack::make_lookup_step(std::size_t node_index, std::size_t batch_size) {
+  struct Request {
+    std::uint64_t key_index;
+    std::array<char, kKeyBytes> key;
+    std::array<std::byte, kValueBytes> value;
+  };
+  return [session = std::make_shared<Session>(get_or_throw(nodes_[node_index].open_session())),
+          key_count = settings_.key_count, requests = std::vector<Request>(batch_size),
+          lookups = std::vector<Lookup>(batch_size)](std::mt19937_64& generator) mutable {
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      Request& request = requests[index];
+      request.key_index = generator() % key_count;
+      request.key = make_key(request.key_index);
+      lookups[index].key = {kTenant, {request.key.data(), kKeyBytes}};
+      lookups[index].output = request.value;
+    }
+    get_or_throw(session->get_batch(lookups));
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      if (!lookups[index].result) get_or_throw(lookups[index].result);
+      check_content(requests[index].key_index * kValueBytes, requests[index].value);
+    }
+    return requests.size();
+  };
+}
+
+Step TcpRack::make_read_step(std::size_t node_index) {
+  return [session = std::make_shared<Session>(get_or_throw(nodes_[node_index].open_session())),
+          source = make_page_source(settings_),
+          output = std::vector<std::byte>(kReadBytes)](std::mt19937_64& generator) mutable {
+    const std::uint64_t offset = generator() % (source.size / kReadBytes) * kReadBytes;
+    if (get_or_throw(page_cache::read(*session, source, offset, output)).waited_for_load) {
+      throw std::runtime_error(concatenate("the page at offset ", offset, " was not in the pool"));
+    }
+    check_content(offset, output);
+    return kReadBytes;
+  };
+}
+
+}  // namespace rackpool::tcp_benchmark
