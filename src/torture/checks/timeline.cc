@@ -1,0 +1,96 @@
+#include "torture/checks/timeline.h"
+
+#include <algorithm>
+
+namespace rackpool::torture {
+
+void Timeline::add_record(const Record& record) {
+  switch (record.kind) {
+    case RecordKind::joined:
+      add_join(record);
+      break;
+    case RecordKind::revoked: {
+      IncarnationFacts& facts = get_facts(record);
+      facts.revoked_after = std::max(facts.revoked_after, record.start);
+      facts.revoked_by = std::min(facts.revoked_by, record.end);
+      break;
+    }
+    case RecordKind::fault_began:
+    case RecordKind::fault_ended:
+      add_fault_record(record);
+      break;
+    case RecordKind::pool_sample:
+      if (record.variant != 0) pool_samples_.push_back(record);
+      break;
+    default:
+      if (record.kind <= RecordKind::attachment_check) add_call(record);
+  }
+}
+
+void Timeline::add_fault(const Fault& fault) { faults_.push_back(fault); }
+
+Timestamp Timeline::get_revocation_time(Incarnation incarnation) const {
+  const auto found = incarnations_.find(incarnation);
+  return found == incarnations_.end() ? kMaxTimestamp : found->second.revoked_by;
+}
+
+bool Timeline::is_damage_possible(Incarnation writer, Timestamp time) const {
+  const auto found = incarnations_.find(writer);
+  if (found == incarnations_.end()) return false;
+  if (found->second.first_scribble <= time) return true;
+  const auto next = scribble_index_by_start_.upper_bound(time);
+  return next != scribble_index_by_start_.begin() && found->second.revoked_by <= time &&
+         found->second.last_answer.start < faults_[std::prev(next)->second].heal_end;
+}
+
+void Timeline::add_call(const Record& record) {
+  IncarnationFacts& facts = get_facts(record);
+  if (is_answer(record.outcome)) {
+    if (record.start > facts.last_answer.start) facts.last_answer = record;
+  } else if (record.is_invocation == 0 && record.kind != RecordKind::page_load &&
+             (record.outcome == Outcome::fenced || record.outcome == Outcome::unknown)) {
+    facts.fenced_by = std::min(facts.fenced_by, record.end);
+    ++facts.fenced_call_count;
+  }
+}
+
+// A node id has one unrevoked incarnation at a time, so a join proves the earlier one revoked.
+void Timeline::add_join(const Record& record) {
+  get_facts(record).has_joined = true;
+  Record& last_join = last_joins_.try_emplace(record.node, record).first->second;
+  if (last_join.end >= record.start) return;
+  IncarnationFacts& predecessor = get_facts(last_join);
+  predecessor.revoked_by = std::min(predecessor.revoked_by, record.end);
+  last_join = record;
+}
+
+void Timeline::add_fault_record(const Record& record) {
+  const auto [entry, is_new] = fault_index_by_id_.try_emplace(record.subject, faults_.size());
+  if (is_new) faults_.push_back({static_cast<FaultKind>(record.variant), record.node});
+  Fault& fault = faults_[entry->second];
+  if (record.kind == RecordKind::fault_ended) {
+    fault.heal_start = record.start;
+    fault.heal_end = record.end;
+    return;
+  }
+  fault.incarnation = record.incarnation;
+  fault.injection_start = record.start;
+  fault.injection_end = record.end;
+  if (fault.kind == FaultKind::scribble) {
+    scribble_index_by_start_.emplace(record.start, entry->second);
+  }
+  // A fenced node may rejoin while it issues wild stores, so each incarnation has its own record.
+  if (fault.kind == FaultKind::scribble && record.incarnation != Incarnation::none) {
+    IncarnationFacts& facts = get_facts(record);
+    facts.first_scribble = std::min(facts.first_scribble, record.start);
+  }
+}
+
+IncarnationFacts& Timeline::get_facts(const Record& record) {
+  IncarnationFacts& facts = incarnations_[record.incarnation];
+  facts.node = record.node;
+  facts.attached_by = std::min(facts.attached_by, record.end);
+  return facts;
+}
+
+}  // namespace rackpool::torture

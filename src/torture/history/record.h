@@ -1,0 +1,148 @@
+// The unit of a history: one call that a client made, or one event that was observed.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <string_view>
+
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool::torture {
+
+// Nanoseconds on one machine's monotonic clock.
+using Timestamp = std::int64_t;
+inline constexpr Timestamp kMinTimestamp = std::numeric_limits<Timestamp>::min();
+inline constexpr Timestamp kMaxTimestamp = std::numeric_limits<Timestamp>::max();
+
+// Reads CLOCK_MONOTONIC_RAW, which clock adjustments do not affect.
+[[nodiscard]] Timestamp get_timestamp();
+
+// Each comment says what the kind stores in the generic fields of Record.
+enum class RecordKind : std::uint8_t {
+  // Calls on values. subject: key index. value: value id. version: digest of the Version.
+  read,
+  // Loads from an ObjectView that stayed open while other nodes wrote. expected: the
+  // incarnation that published the value.
+  view_load,
+  put,
+  // Publishes on the condition kAbsent.
+  insert,
+  // Publishes on the condition that the value with the id `expected` is current.
+  replace,
+  erase,
+
+  // Calls on locks. variant: LockKind. subject: lock index or incarnation. value: fencing token.
+  lock_acquire,
+  lock_check,
+  lock_release,
+
+  // Page cache. subject: source index. value: offset. expected: byte count.
+  page_read,
+  // One call of the loader. outcome: that of the page_read that made it.
+  page_load,
+
+  // variant: 1 once the client has ended its load.
+  attachment_check,
+  // A client is running. value, expected: lookups and updates that are not in the history.
+  // subject: how many of those lookups returned a value, which the client verified.
+  progress,
+  client_finished,
+
+  // Events, which belong to no client.
+  joined,
+  // `incarnation` was unrevoked at `start`, if that is set, and revoked at `end`.
+  revoked,
+  // variant: FaultKind. subject: fault id. The change took place between `start` and `end`.
+  fault_began,
+  fault_ended,
+  // value: wait status. outcome: `ok` if the supervisor requested the exit.
+  process_exited,
+  // value: the pool's epoch. expected: its count of unrecovered segments.
+  pool_sample,
+  // The first record of a machine. subject: node count of the pool. value: lease duration in ns.
+  // expected: wall clock in ns. version: pool id. variant: 1 on the reference machine.
+  header,
+  // A check that ran on the pool itself. variant: Check. value: its number of cases.
+  audit,
+};
+
+enum class Outcome : std::uint8_t {
+  ok,
+  not_found,
+  conflict,
+  corrupt,
+  fenced,
+  // The call reported outcome_unknown, or its process died during it.
+  unknown,
+  full,
+  timeout,
+  // The caller's own loader failed.
+  loader_failed,
+  undocumented_error,
+  // The call succeeded with bytes that no client wrote to this key, or that another tenant wrote.
+  wrong_bytes,
+  wrong_tenant,
+  // The call failed and left bytes in its output.
+  output_not_zeroed,
+};
+
+enum class LockKind : std::uint8_t {
+  contended,
+  // Held by one incarnation for its whole life, and acquired by others once it is revoked.
+  sentinel,
+};
+
+enum class FaultKind : std::uint8_t {
+  kill,
+  pause,
+  stall,
+  cut,
+  delay,
+  scribble,
+  // One thread stays in a read section while the rest of its node runs.
+  stuck_reader,
+  leave,
+  // Markers around the single faults that make up a correlated failure.
+  quarter_rack,
+  whole_rack,
+  // Injected by another program. It may cause a fence; an outage must cause one.
+  external,
+  external_outage,
+};
+inline constexpr std::size_t kInjectedFaultKindCount = 10;
+
+struct Record {
+  Timestamp start = 0;
+  Timestamp end = 0;
+  Incarnation incarnation = Incarnation::none;
+  std::uint64_t subject = 0;
+  std::uint64_t value = 0;
+  std::uint64_t expected = 0;
+  std::uint64_t version = 0;
+  std::uint16_t node = 0;
+  std::uint8_t client = 0;
+  RecordKind kind = RecordKind::progress;
+  Outcome outcome = Outcome::ok;
+  std::uint8_t variant = 0;
+  // Set in the record that is written before a call that changes the pool.
+  std::uint8_t is_invocation = 0;
+  std::uint8_t reserved = 0;
+};
+// A record never crosses a page of its file, so SIGKILL cannot tear it.
+static_assert(sizeof(Record) == 64);
+
+[[nodiscard]] constexpr bool is_client_record(RecordKind kind) {
+  return kind <= RecordKind::client_finished;
+}
+
+// Whether the call returned information about the pool, which a fenced incarnation must not.
+[[nodiscard]] constexpr bool is_answer(Outcome outcome) { return outcome <= Outcome::corrupt; }
+
+[[nodiscard]] Outcome to_outcome(ErrorCode code);
+[[nodiscard]] std::string_view to_string(FaultKind kind);
+[[nodiscard]] std::string format_timestamp(Timestamp time);
+[[nodiscard]] std::string describe_record(const Record& record);
+
+}  // namespace rackpool::torture
