@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "fabric/pool_process/client_session.h"
 #include "fabric/pool_process/peer_user.h"
+#include "fabric/tcp/spin_policy.h"
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -130,7 +131,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection<St
 
 class EventLoop {
  public:
-  EventLoop() : thread_([this] { context_.run(); }) {
+  EventLoop() : thread_([this] { run(); }) {
     pthread_setname_np(thread_.native_handle(), "pool-server");
   }
   ~EventLoop() { stop(); }
@@ -142,6 +143,14 @@ class EventLoop {
   }
 
  private:
+  void run() {
+    SpinPolicy spin_policy;
+    while (!context_.stopped()) {
+      spin_policy.wait([&] { return context_.poll_one() != 0; }, [&] { context_.run_one(); });
+      context_.poll();
+    }
+  }
+
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
   std::thread thread_;

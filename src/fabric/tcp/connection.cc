@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "fabric/tcp/endpoint.h"
+#include "fabric/tcp/spin_policy.h"
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ssl/stream.hpp>
@@ -49,19 +50,22 @@ class DeadlineSocket : public Socket {
 
   bool wait_until_ready(short events, SystemError& error) {
     pollfd request{.fd = native_handle(), .events = events};
+    spin_policy_.wait([&] { return poll(&request, 1, 0) > 0; },
+                      [&] { block_until_ready(request); });
+    if (request.revents == 0) error = asio::error::timed_out;
+    return request.revents != 0;
+  }
+
+ private:
+  void block_until_ready(pollfd& request) const {
     while (true) {
       const Duration remaining = std::max(deadline_ - get_system_runtime().get_time(), Duration{});
       const timespec timeout{.tv_sec = remaining.count() / std::nano::den,
                              .tv_nsec = remaining.count() % std::nano::den};
-      if (ppoll(&request, 1, &timeout, nullptr) > 0) return true;
-      if (remaining == Duration::zero()) {
-        error = asio::error::timed_out;
-        return false;
-      }
+      if (ppoll(&request, 1, &timeout, nullptr) > 0 || remaining == Duration::zero()) return;
     }
   }
 
- private:
   template <typename Operation>
   std::size_t retry(short events, SystemError& error, Operation operation) {
     while (true) {
@@ -71,6 +75,7 @@ class DeadlineSocket : public Socket {
   }
 
   TimePoint deadline_;
+  SpinPolicy spin_policy_;
   bool has_written_ = false;
 };
 
