@@ -47,7 +47,7 @@ install(FILES ${packaging}/alerts.yml ${packaging}/rackpool.toml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/rackpool)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples/python DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples
-        FILES_MATCHING PATTERN *.py)
+        USE_SOURCE_PERMISSIONS FILES_MATCHING PATTERN *.py)
 
 # These lie outside the install prefix, so only the Debian package has them.
 install(DIRECTORY ${packaging}/systemd/ DESTINATION /lib/systemd/system COMPONENT system

@@ -54,10 +54,12 @@ void add_global_options(CLI::App& parser, GlobalOptions& options) {
                                      [&](const std::string& name) { options.tenant = name; });
 }
 
-void add_commands(CLI::App& parser, GlobalOptions& options) {
+// Adds only `selected_command` unless that is null, because each one adds to the start-up time.
+void add_commands(CLI::App& parser, GlobalOptions& options, const Command* selected_command) {
   std::ranges::sort(get_command_entries(), {},
                     [](const CommandEntry& entry) { return std::tie(entry.group, entry.name); });
   for (CommandEntry& entry : get_command_entries()) {
+    if (selected_command != nullptr && entry.command.get() != selected_command) continue;
     CLI::App& subcommand = *parser.add_subcommand(entry.name, entry.description);
     subcommand.group(kGroupTitles.at(static_cast<std::size_t>(entry.group)));
     entry.command->add_options(subcommand);
@@ -96,8 +98,6 @@ Result<int> run_command_line(std::vector<std::string> arguments) {
   parser.set_version_flag("--version", "rackpool " RACKPOOL_VERSION);
   parser.require_subcommand(0, 1);
   add_global_options(parser, options);
-  add_commands(parser, options);
-  parser.footer(kExitCodeHelp);
 
   Command* command = nullptr;
   std::string help_command = "rackpool";
@@ -109,6 +109,8 @@ Result<int> run_command_line(std::vector<std::string> arguments) {
       options.trailing_arguments = extract_trailing_arguments(arguments);
     }
   }
+  add_commands(parser, options, command);
+  parser.footer(kExitCodeHelp);
   try {
     parser.parse(std::vector(arguments.rbegin(), arguments.rend()));
   } catch (const CLI::Success& request) {

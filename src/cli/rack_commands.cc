@@ -37,12 +37,15 @@ class DownCommand : public Command {
   void add_options(CLI::App& parser) override {
     parser.add_flag("--purge", removes_snapshots_,
                     "Also delete containerd's snapshots, with its containers' writable layers");
+    add_duration_option(parser, "--reap-timeout", reap_timeout_,
+                        "How long to wait for init to reap the ended processes (default: 3s)");
   }
 
   Result<int> execute(const GlobalOptions& options) override {
     const daemon::RackLayout rack{options.rack_directory};
-    RACKPOOL_ASSIGN(was_up, rack::stop_rack(rack, removes_snapshots_ ? rack::SnapshotPolicy::remove
-                                                                     : rack::SnapshotPolicy::keep));
+    const auto policy =
+        removes_snapshots_ ? rack::SnapshotPolicy::remove : rack::SnapshotPolicy::keep;
+    RACKPOOL_ASSIGN(was_up, rack::stop_rack(rack, {policy, reap_timeout_}));
     std::cout << (was_up ? "Removed the rack in " : "No rack is up in ") << rack.directory.native()
               << '\n';
     if (rack::has_kept_snapshots(rack)) {
@@ -53,6 +56,7 @@ class DownCommand : public Command {
 
  private:
   bool removes_snapshots_ = false;
+  Duration reap_timeout_ = std::chrono::seconds(3);
 };
 
 // Starts one process of a rack that spans several machines.

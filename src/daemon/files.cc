@@ -12,8 +12,7 @@
 namespace rackpool::daemon {
 namespace {
 
-// This also bounds the depth of a settings file's tables, over which toml++ recurses.
-constexpr std::size_t kMaxFileBytes = 64 << 10;
+constexpr std::size_t kMaxFileBytes = 1 << 20;
 
 }  // namespace
 

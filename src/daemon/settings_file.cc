@@ -15,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kHostsKey = "registry.hosts";
+// toml++ recurses once for each dot of a key, and does not limit that depth.
+constexpr std::ptrdiff_t kMaxDotCount = 8192;
 
 class SettingsReader {
  public:
@@ -106,6 +108,10 @@ void write_field(toml::table& table, std::string_view name, const SettingField& 
 Result<Settings> load_settings(const fs::path& path) {
   const Result<std::string> text = read_file(path);
   if (!text) return make_error(ErrorCode::invalid_argument, text.error().message);
+  if (std::ranges::count(*text, '.') > kMaxDotCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate(path.native(), " exceeds the limit of ", kMaxDotCount, " dots"));
+  }
   try {
     return SettingsReader(path).read_settings(toml::parse(*text));
   } catch (const toml::parse_error& error) {

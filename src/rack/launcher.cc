@@ -202,7 +202,7 @@ Status start_rack(const RackLayout& rack, const Settings& settings) {
   }
   RACKPOOL_ASSIGN(lock, create_rack_files(rack, /*may_exist=*/false));
   Status status = start_all_processes(rack, settings);
-  if (!status) std::ignore = stop_locked_rack(rack, lock, SnapshotPolicy::keep);
+  if (!status) std::ignore = stop_locked_rack(rack, lock);
   return status;
 }
 
@@ -237,7 +237,7 @@ Status start_pool_process(const RackLayout& rack, Settings settings, StartMode m
   RACKPOOL_ASSIGN(lock, create_rack_files(rack, /*may_exist=*/true));
   const bool is_new_rack = !fs::exists(rack.directory / "pool") && list_local_nodes(rack).empty();
   Status status = launch_pool_process(rack, settings, mode);
-  if (!status && is_new_rack) std::ignore = stop_locked_rack(rack, lock, SnapshotPolicy::keep);
+  if (!status && is_new_rack) std::ignore = stop_locked_rack(rack, lock);
   return status;
 }
 

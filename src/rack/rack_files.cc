@@ -85,15 +85,6 @@ void detach_mount(const std::string& mount_point) {
   }
 }
 
-// A recursive removal must never descend into a mounted file system.
-Status detach_mounts(const fs::path& directory) {
-  const std::vector<std::string> mount_points = list_mount_points(directory);
-  std::ranges::for_each(mount_points.rbegin(), mount_points.rend(), detach_mount);
-  const std::vector<std::string> remaining = list_mount_points(directory);
-  if (remaining.empty()) return {};
-  return make_error(ErrorCode::io_error, concatenate("cannot unmount ", remaining.front()));
-}
-
 bool has_snapshots(const daemon::ProcessLayout& process) {
   std::error_code error;
   return !fs::is_empty(process.get_snapshots_directory() / "records", error) && !error;
@@ -215,9 +206,17 @@ bool has_kept_snapshots(const RackLayout& rack) {
   return ::access(rack.get_stopped_marker_file().c_str(), F_OK) == 0;
 }
 
+Status detach_rack_mounts(const RackLayout& rack) {
+  const std::vector<std::string> mount_points = list_mount_points(rack.get_nodes_directory());
+  if (mount_points.empty()) return {};
+  std::for_each(mount_points.rbegin(), mount_points.rend(), detach_mount);
+  const std::vector<std::string> remaining = list_mount_points(rack.get_nodes_directory());
+  if (remaining.empty()) return {};
+  return make_error(ErrorCode::io_error, concatenate("cannot unmount ", remaining.front()));
+}
+
 Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy) {
   const fs::path nodes_directory = rack.get_nodes_directory();
-  RACKPOOL_TRY(detach_mounts(nodes_directory));
   RACKPOOL_TRY(remove_memory_pool(rack.directory));
   bool keeps_any_snapshots = false;
   for (const NodeId node_id : list_node_directories(rack)) {

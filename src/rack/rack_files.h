@@ -33,7 +33,9 @@ namespace rackpool::rack {
 // containerd's snapshots hold containers' writable layers, which nothing can recreate.
 enum class SnapshotPolicy { keep, remove };
 
-// Detaches the rack's mounts and removes its files. No process of the rack may be running.
+// Must precede any removal, which would otherwise descend into the mounted file systems.
+[[nodiscard]] Status detach_rack_mounts(const daemon::RackLayout& rack);
+// No process of the rack may be running.
 [[nodiscard]] Status remove_rack_files(const daemon::RackLayout& rack, SnapshotPolicy policy);
 // Whether remove_rack_files has kept snapshots, which the next rack in this directory takes over.
 [[nodiscard]] bool has_kept_snapshots(const daemon::RackLayout& rack);

@@ -20,19 +20,22 @@ using daemon::ProcessLayout;
 
 constexpr Duration kLeaveTimeout = std::chrono::seconds(5);
 constexpr Duration kSignalTimeout = std::chrono::seconds(30);
-// Only a process's parent can reap it, and not every init process does.
-constexpr Duration kReapTimeout = std::chrono::milliseconds(200);
 
-Result<std::vector<Process>> signal_processes(std::span<const ProcessLayout> layouts,
-                                              int signal_number) {
+Result<std::vector<Process>> find_processes(std::span<const ProcessLayout> layouts) {
   daemon::raise_descriptor_limit();
   std::vector<Process> processes;
   for (const ProcessLayout& layout : layouts) {
     RACKPOOL_ASSIGN(process, Process::find(layout));
     if (process) processes.push_back(std::move(*process));
   }
-  for (const Process& process : processes) RACKPOOL_TRY(process.send_signal(signal_number));
   return processes;
+}
+
+Result<std::vector<Process>> signal_processes(std::span<const ProcessLayout> layouts,
+                                              int signal_number) {
+  RACKPOOL_ASSIGN(processes, find_processes(layouts));
+  for (const Process& process : processes) RACKPOOL_TRY(process.send_signal(signal_number));
+  return std::move(processes);
 }
 
 template <typename Predicate>
@@ -49,12 +52,8 @@ bool wait_until_all(const std::vector<Process>& processes, Duration timeout, Pre
 
 bool wait_for_exits(const std::vector<Process>& processes, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
-  if (!std::ranges::all_of(processes,
-                           [&](auto& process) { return process.wait_for_exit(deadline); })) {
-    return false;
-  }
-  wait_until_all(processes, kReapTimeout, std::not_fn(&Process::has_pid));
-  return true;
+  return std::ranges::all_of(
+      processes, [&](const Process& process) { return process.wait_for_exit(deadline); });
 }
 
 tl::unexpected<Error> make_signal_timeout_error(std::string_view signal_name) {
@@ -90,29 +89,38 @@ Status resume_processes(std::span<const ProcessLayout> layouts) {
 }
 
 Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*rack_lock*/,
-                        SnapshotPolicy policy) {
-  std::vector<ProcessLayout> nodes;
-  for (const NodeId node_id : list_local_nodes(rack)) nodes.push_back(rack.get_node(node_id));
+                        const StopOptions& options) {
+  std::vector<ProcessLayout> layouts;
+  for (const NodeId node_id : list_local_nodes(rack)) layouts.push_back(rack.get_node(node_id));
+  layouts.push_back(rack.get_pool_process());
+  const std::span nodes = std::span(layouts).first(layouts.size() - 1);
+  RACKPOOL_ASSIGN(processes, find_processes(layouts));
+  // Nodes need the pool process in order to leave.
+  RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
   RACKPOOL_TRY(terminate_processes(nodes));
+  RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
   for (const ProcessLayout& node : nodes) {
     RACKPOOL_TRY(mount::remove_mount(node.get_mount_directory()));
+  }
+  RACKPOOL_TRY(detach_rack_mounts(rack));
+  for (const ProcessLayout& node : nodes) {
     RACKPOOL_TRY(mount::remove_containers(node.get_containers_directory()));
   }
-  const ProcessLayout pool_process = rack.get_pool_process();
-  RACKPOOL_TRY(terminate_processes({&pool_process, 1}));
-  return remove_rack_files(rack, policy);
+  RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy));
+  wait_until_all(processes, options.reap_timeout, std::not_fn(&Process::has_pid));
+  return {};
 }
 
-Result<bool> stop_rack(const daemon::RackLayout& rack, SnapshotPolicy policy) {
-  const Result<FileDescriptor> lock = lock_rack(rack);
+Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& options) {
+  Result<FileDescriptor> lock = lock_rack(rack);
   if (has_error(lock, ErrorCode::not_found)) return false;
-  if (!lock) return tl::unexpected(lock.error());
+  RACKPOOL_TRY(lock);
   if (!has_rack_files(rack) && !has_kept_snapshots(rack)) {
     if (errno == EACCES) return make_system_error(rack.get_nodes_directory().native());
     // A program that uses only create_memory_pool may have crashed.
     return remove_memory_pool(rack.directory).map([] { return false; });
   }
-  return stop_locked_rack(rack, *lock, policy).map([] { return true; });
+  return stop_locked_rack(rack, *lock, options).map([] { return true; });
 }
 
 }  // namespace rackpool::rack

@@ -17,12 +17,19 @@ namespace rackpool::rack {
 [[nodiscard]] Status pause_processes(std::span<const daemon::ProcessLayout> layouts);
 [[nodiscard]] Status resume_processes(std::span<const daemon::ProcessLayout> layouts);
 
+struct StopOptions {
+  SnapshotPolicy snapshot_policy = SnapshotPolicy::keep;
+  // How long to wait for the init process to reap the zombies. Some do so only every few seconds.
+  Duration reap_timeout{};
+};
+
 // Ends the rack's containers and processes, and removes its mounts, its files and a pool in
 // memory, after crashes too. Returns false if there was no rack.
 [[nodiscard]] Result<bool> stop_rack(const daemon::RackLayout& rack,
-                                     SnapshotPolicy policy = SnapshotPolicy::keep);
+                                     const StopOptions& options = {});
 // As stop_rack, for a caller that holds `rack_lock` on an existing rack.
 [[nodiscard]] Status stop_locked_rack(const daemon::RackLayout& rack,
-                                      const FileDescriptor& rack_lock, SnapshotPolicy policy);
+                                      const FileDescriptor& rack_lock,
+                                      const StopOptions& options = {});
 
 }  // namespace rackpool::rack

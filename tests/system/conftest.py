@@ -23,7 +23,7 @@ def create_rack():
     yield create
     for rack in racks:
         rack.print_logs()
-    results = [rack.run("down", "--purge", check=False) for rack in reversed(racks)]
+    results = [rack.run("down", "--purge", reap_timeout=0, check=False) for rack in reversed(racks)]
     assert [result.stderr for result in results if result.returncode != 0] == []
     shutil.rmtree(root)
 

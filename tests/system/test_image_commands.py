@@ -1,0 +1,144 @@
+"""rackpool pull, prefetch, mount, images and remove."""
+
+import json
+import random
+import socket
+
+import pytest
+
+from image_builder import build_image, build_layer
+from rack_driver import (EXIT_ACCESS_DENIED, EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER,
+                         EXIT_UNAVAILABLE, EXIT_USAGE, needs_root)
+from registry_fixtures import Registry
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def registry(tmp_path):
+    with Registry(tmp_path / "registry") as server:
+        yield server
+
+
+def make_contents(seed, size=2 * MIB):
+    return random.Random(seed).randbytes(size)
+
+
+def list_images(rack, *flags, **options):
+    return json.loads(rack.run("images", "--json", *flags, **options).stdout)
+
+
+def test_pull_shows_progress_and_fetches_once_per_rack(rack, registry):
+    image = build_image([{"a": make_contents(1)}, {"b": make_contents(2)}])
+    reference = registry.push_image("app", image)
+    result = rack.run("pull", reference)
+    assert result.stdout.decode() == f"{reference} {image.digest}\n"
+    assert "2 of 2 layers" in result.stderr
+    assert "0 B downloaded" in rack.run("pull", reference, node=1).stderr
+    assert rack.run("pull", reference, "--quiet", node=2).stderr == ""
+    assert registry.count_blob_bytes() < 1.05 * image.layer_bytes
+    assert rack.get_metrics(1)["rackpool_image_layer_hits_total"] == 2
+
+
+def test_images_reports_sizes_sharing_and_nodes(rack, registry):
+    assert list_images(rack) == []
+    base = build_layer({"base": make_contents(1)})
+    first = registry.push_image("first", build_image([base]))
+    second = registry.push_image("second", build_image([base, {"top": make_contents(2, MIB)}]))
+    for reference, node in ((first, 0), (second, 0), (second, 1)):
+        rack.run("pull", reference, node=node)
+    rack.run("pull", first, node=2, tenant="other")
+    images = list_images(rack)
+    assert [(image["image"], image["size_bytes"], image["resident_bytes"], image["nodes"])
+            for image in images] == [(first, 2 * MIB, 2 * MIB, [0]),
+                                     (second, 3 * MIB, 3 * MIB, [0, 1])]
+    assert sum(image["shared_bytes"] for image in images) == 2 * MIB
+    assert [image["image"] for image in list_images(rack, node=1)] == [second]
+    assert len(list_images(rack, "--all-tenants")) == 3
+    assert b"2 MiB of identical pages, 3 MiB of copies" in rack.run("images").stdout
+    rack.inject_fault("kill", 1)
+    assert "node 1 is unavailable" in rack.run("images").stderr
+    rack.expect_error(EXIT_UNAVAILABLE, "node 1 is unavailable", "images", node=1)
+
+
+@needs_root
+def test_remove_unmounts_one_image_and_keeps_the_other(rack, registry):
+    base = build_layer({"base": make_contents(1)})
+    first = registry.push_image("first", build_image([base, {"top": b"1"}]))
+    second = registry.push_image("second", build_image([base, {"top": b"2"}]))
+    first_root, second_root = rack.mount_image(first), rack.mount_image(second)
+    rack.run("pull", first, node=1)
+    assert (first_root / "top").read_bytes() == b"1"
+    rack.expect_error(EXIT_NOT_FOUND, "not found", "remove", first, tenant="other")
+    rack.run("remove", first)
+    assert not first_root.exists()
+    assert [(image["image"], image["is_mounted"]) for image in list_images(rack)] == [(second, True)]
+    assert (second_root / "base").read_bytes() == make_contents(1)
+    rack.expect_error(EXIT_NOT_FOUND, "not found", "remove", first)
+
+
+@needs_root
+@pytest.mark.parametrize("fault", ["kill", "pause", "restart"])
+def test_down_removes_mounts_after_a_fault(create_rack, registry, fault):
+    rack = create_rack("a b," + "d" * 150).up()
+    root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents"}])))
+    with open(root / "file", "rb") as file:
+        assert file.read() == b"contents"
+        rack.inject_fault(fault, 0)
+        rack.run("down")
+        rack.assert_removed()
+
+
+def test_prefetch_reloads_evicted_pages(make_rack, registry):
+    rack = make_rack(nodes=1, pool_size="48MiB")
+    reference = registry.push_image("app", build_image([{"file": make_contents(1, 8 * MIB)}]))
+    rack.run("pull", reference)
+    keys = []
+    while list_images(rack)[0]["resident_bytes"] == 8 * MIB:
+        keys.append(f"key-{len(keys)}")
+        rack.put_value(keys[-1], bytes(MIB // 2))
+    for key in keys:
+        rack.run("erase", key)
+    rack.run("prefetch", reference)
+    assert list_images(rack)[0]["resident_bytes"] == 8 * MIB
+
+
+def test_bad_images_are_refused_and_never_listed(rack, registry):
+    layer = build_layer({"file": b"true contents"}, compression="none")
+    layer.blob = layer.blob.replace(b"true", b"fake")
+    damaged = registry.push_image("damaged", build_image([layer]))
+    for command in ("pull", "prefetch", "mount"):
+        rack.expect_error(EXIT_NOT_FOUND, "missing", command, f"{registry.host}/missing")
+        rack.expect_error(EXIT_CORRUPT, layer.digest, command, damaged)
+        rack.expect_error(EXIT_USAGE, "reference", command, f"{registry.host}/a b")
+        rack.expect_error(EXIT_USAGE, "/missing.json", command, damaged, auth_file="/missing.json")
+        rack.expect_error(EXIT_USAGE, "unknown node 7", command, damaged, node=7)
+    assert list_images(rack) == []
+    rack.run("check")
+
+
+def test_unreachable_registry_is_named(rack):
+    with socket.socket() as reserved_port:
+        reserved_port.bind(("127.0.0.1", 0))
+        host = "127.0.0.1:%d" % reserved_port.getsockname()[1]
+        rack.expect_error(EXIT_OTHER, host, "pull", f"{host}/app")
+
+
+def test_credentials_are_required_and_never_logged(make_rack, tmp_path):
+    rack = make_rack(log_level="debug")
+    with Registry(tmp_path, users={"user": "the-password"}) as registry:
+        reference = registry.push_image("app", build_image([{"file": b"contents"}]))
+        rack.run("pull", reference, auth_file=registry.write_auth_file("user"), tenant="a")
+        rack.expect_error(EXIT_ACCESS_DENIED, registry.host, "pull", reference, tenant="b")
+        rack.expect_error(EXIT_ACCESS_DENIED, registry.host, "pull", reference, tenant="b",
+                          auth_file=registry.write_auth_file("user", "wrong-password"))
+    assert reference in rack.read_log(0) and "-password" not in rack.read_log(0)
+
+
+def test_settings_file_configures_a_private_authority(make_rack, tmp_path):
+    with Registry(tmp_path, use_tls=True) as registry:
+        reference = registry.push_image("app", build_image([{"file": b"contents"}]))
+        settings = tmp_path / "settings.toml"
+        settings.write_text(f'[registry.hosts."{registry.host}"]\n'
+                            f'ca_file = "{registry.ca_file.name}"\n')
+        make_rack(nodes=1, config=settings).run("pull", reference)

@@ -1,0 +1,75 @@
+"""rackpool lock."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from rack_driver import EXIT_OTHER, EXIT_UNAVAILABLE, EXIT_USAGE, is_running, wait_until
+
+
+def start_holder(rack, *flags, **options):
+    """Returns the command and its child's pid. The child ends with its standard input."""
+    holder = rack.spawn("lock", "name", *flags, "--", "sh", "-c", "echo $$; exec cat", **options)
+    return holder, int(holder.stdout.readline())
+
+
+def test_lock_passes_on_arguments_streams_and_exit_code(rack):
+    result = rack.run("lock", "name", "--", "sh", "-c", 'cat; printf "%s|" "$@"; exit 9', "sh",
+                      "[a,b]", "--node", "--", "", input=b"input|", check=False)
+    assert (result.returncode, result.stdout) == (9, b"input|[a,b]|--node|--||")
+    rack.expect_error(127, "cannot run /missing", "lock", "name", "--", "/missing")
+    rack.expect_error(128 + signal.SIGKILL, "", "lock", "name", "--", "sh", "-c", "kill -9 $$")
+    rack.expect_error(EXIT_USAGE, "COMMAND is required", "lock", "name")
+    rack.expect_error(EXIT_USAGE, "1024", "lock", "n" * 1025, "--", "true")
+    rack.run("lock", "name", "--", "true", timeout="0")
+
+
+def test_lock_excludes_other_holders_and_tokens_rise(rack, tmp_path):
+    script = (f"mkdir {tmp_path}/held && echo $RACKPOOL_FENCING_TOKEN >> {tmp_path}/tokens"
+              f" && sleep 0.01 && rmdir {tmp_path}/held")
+    with ThreadPoolExecutor(12) as executor:
+        list(executor.map(lambda index: rack.run("lock", "name", "--", "sh", "-c", script,
+                                                 node=index % 3), range(36)))
+    tokens = [int(token) for token in (tmp_path / "tokens").read_text().split()]
+    assert len(tokens) == 36 and tokens == sorted(set(tokens))
+
+
+def test_waiter_outlasts_the_silence_timeout(rack):
+    holder, _ = start_holder(rack)
+    rack.run("lock", "name", "--", "true", tenant="other", timeout="0")
+    rack.expect_error(EXIT_OTHER, "still held after 6 s", "lock", "name", "--", "true", node=1,
+                      timeout="6s")
+    holder.communicate()
+    assert holder.returncode == 0
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_death_of_the_client_ends_its_command_and_releases_the_lock(rack, signal_number):
+    holder, child_pid = start_holder(rack)
+    holder.send_signal(signal_number)
+    rack.run("lock", "name", "--", "true", node=1, timeout="30s")
+    wait_until(lambda: not is_running(child_pid))
+    holder.communicate()
+
+
+@pytest.mark.parametrize("fault, repair", [("kill", "restart"), ("pause", "resume"),
+                                           ("cut", "heal")])
+def test_lost_lock_is_free_and_fails_its_command(rack, fault, repair):
+    holder, _ = start_holder(rack, node=1)
+    rack.inject_fault(fault, 1)
+    successor, _ = start_holder(rack, node=2)
+    rack.inject_fault(repair, 1)
+    _, errors = holder.communicate()
+    assert (holder.returncode, b"was lost" in errors) == (EXIT_UNAVAILABLE, True)
+    rack.expect_error(EXIT_OTHER, "still held", "lock", "name", "--", "true", timeout="0")
+    successor.communicate()
+    assert successor.returncode == 0
+
+
+def test_terminate_on_loss_ends_the_command(rack):
+    holder, child_pid = start_holder(rack, "--terminate-on-loss", node=1)
+    rack.inject_fault("cut", 1)
+    assert holder.wait(timeout=30) == EXIT_UNAVAILABLE
+    assert not is_running(child_pid)
+    holder.communicate()

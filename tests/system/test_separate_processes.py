@@ -1,0 +1,90 @@
+"""rackpool pool, node and credentials. Each rack directory stands for one machine."""
+
+import json
+
+import pytest
+
+from rack_driver import EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, wait_until
+
+
+def start_pool_process(machine, listen="127.0.0.1:0", **options):
+    """Returns the address on which it listens."""
+    machine.run("pool", "--detach", listen=listen, nodes=2, pool_size="64MiB",
+                cache_mode="adversarial", **options)
+    return (machine.directory / "pool.address").read_text().strip()
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_nodes_on_separate_machines_share_one_pool(create_rack, tmp_path, uses_tls):
+    pool, first, second, operator = (create_rack() for _ in range(4))
+    credentials = tmp_path / "credentials" if uses_tls else None
+    if uses_tls:
+        pool.run("credentials", credentials)
+    address = start_pool_process(pool, credentials=credentials)
+    first.run("node", "--detach", node=0, pool_address=address, credentials=credentials)
+    settings = tmp_path / "node.toml"
+    settings.write_text(f'node.id = 1\npool.address = "{address}"\n'
+                        + ('pool.credentials = "credentials"' if uses_tls else ""))
+    foreground_node = second.spawn("node", config=settings)
+    pool.wait_for_state(1, "live")
+    first.put_value("key", b"value")
+    # A machine's only node is its default node.
+    wait_until(lambda: second.run("get", "key", check=False).stdout == b"value")
+    assert second.get_node_status(1)["pid"] == foreground_node.pid
+    second.expect_error(EXIT_OTHER, "already running", "node", config=settings)
+
+    operator.inject_fault("cut", 1, config=settings)
+    first.wait_for_state(1, "fenced")
+    operator.inject_fault("heal", 1, pool_address=address, credentials=credentials)
+    first.wait_for_state(1, "live")
+    assert len(json.loads(operator.run("status", "--json", config=settings).stdout)["nodes"]) == 2
+    assert b"Values: 1" in operator.run("check", config=settings).stdout
+
+    foreground_node.terminate()
+    foreground_node.communicate()
+    assert (foreground_node.returncode, pool.get_node_status(1)["state"]) == (0, "absent")
+    for machine in (first, second, pool):
+        machine.run("down")
+        machine.assert_removed()
+    assert not uses_tls or any(credentials.iterdir())
+
+
+def test_values_survive_a_restart_of_the_pool_process(make_rack):
+    rack = make_rack(transport="tcp")
+    rack.put_value("key", b"value")
+    pid = rack.get_status()["pool"]["pid"]
+    rack.run("fault", "kill", "--pool")
+    rack.run("fault", "restart", "--pool")
+    assert rack.get_status()["pool"]["pid"] not in (pid, None)
+    for node in range(3):
+        wait_until(lambda: rack.run("get", "key", node=node, check=False).stdout == b"value")
+    rack.run("check")
+
+
+def test_node_waits_for_the_pool_and_joins_its_replacement(create_rack):
+    pool, machine = create_rack(), create_rack()
+    address = start_pool_process(pool)
+    machine.run("node", "--detach", pool_address=address)
+    machine.put_value("key", b"of the first pool")
+    pool.run("down")
+    second_node = machine.spawn("node", node=1, pool_address=address)
+    assert b"cannot join yet" in second_node.stderr.readline()
+    start_pool_process(pool, listen=address)
+    for node in range(2):
+        wait_until(lambda: machine.run("get", "key", node=node, check=False).returncode
+                   == EXIT_NOT_FOUND)
+    assert "the pool was replaced" in machine.read_log(0)
+    machine.run("down")
+    second_node.communicate()
+
+
+def test_bad_process_arguments_are_refused(create_rack, tmp_path):
+    pool, machine = create_rack(), create_rack()
+    pool.expect_error(EXIT_USAGE, "credentials", "pool", "--detach", listen="0.0.0.0:0")
+    pool.expect_error(EXIT_USAGE, "requires --detach", "pool", listen="127.0.0.1:0")
+    pool.assert_removed()
+    address = start_pool_process(pool)
+    pool.expect_error(EXIT_OTHER, "already running", "pool", "--detach", listen="127.0.0.1:0")
+    machine.expect_error(EXIT_USAGE, "unknown node 2", "node", node=2, pool_address=address)
+    machine.expect_error(EXIT_USAGE, "HOST:PORT", "node", pool_address="127.0.0.1")
+    machine.assert_removed()
