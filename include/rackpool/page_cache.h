@@ -14,7 +14,8 @@ namespace rackpool {
 
 namespace detail {
 struct LoadLockState;
-}
+struct PageReaderState;
+}  // namespace detail
 
 // Pages whose key has this tenant belong to the shared namespace. Any other tenant's pages are
 // visible to that tenant only. Whoever uses the shared namespace does its own authorisation.
@@ -25,14 +26,36 @@ struct PageSource {
   // `key.name` has at most kMaxKeyBytes - 16 bytes.
   Key key;
   std::uint64_t size = 0;
-  // Fills `output` with the bytes at `offset`. Called outside any read section. Its error goes to
-  // its own caller only.
+  // Fills `output` with the bytes at `offset`. Called outside any read section, for up to 1 MiB.
+  // Its error goes to its own caller only.
   std::function<Status(std::uint64_t offset, MutableBytes output)> load;
 };
 
 struct ReadOutcome {
   // Whether the read called the loader or waited for another reader's load.
   bool waited_for_load = false;
+};
+
+// Reads one source as page_cache::read does, and loads ahead of its caller: the rest of a long or
+// announced range, and up to an eighth of the sequential run so far. `source.load` must be
+// thread-safe, because threads of the reader call it, up to 12 at a time, until the destructor has
+// returned. One thread uses a reader at a time, with any session of one pool.
+class PageReader {
+ public:
+  // Copies the key.
+  explicit PageReader(PageSource source);
+  PageReader(PageReader&&) noexcept;
+  PageReader& operator=(PageReader&&) noexcept;
+  // Waits for the loads in flight.
+  ~PageReader();
+
+  // Tells the reader that the next calls of `read` are the parts of this range, in order.
+  void announce_range(std::uint64_t offset, std::uint64_t size);
+  [[nodiscard]] Result<ReadOutcome> read(Session& session, std::uint64_t offset,
+                                         MutableBytes output);
+
+ private:
+  std::unique_ptr<detail::PageReaderState> state_;
 };
 
 // The right to load one thing, held by one thread in the rack. It only prevents duplicate work:
@@ -64,7 +87,8 @@ struct LoadLockOptions {
 namespace page_cache {
 
 // Fills `output` from `offset` of `source`. Each missing page is loaded once in the rack. A full
-// pool never fails a read: the loaded bytes are then returned uncached.
+// pool never fails a read: the loaded bytes are then returned uncached. It calls the loader
+// on the calling thread and does not read ahead.
 [[nodiscard]] Result<ReadOutcome> read(Session& session, const PageSource& source,
                                        std::uint64_t offset, MutableBytes output);
 

@@ -111,6 +111,10 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.signals = reserve(to_integer(Signal::count) * kWordBytes);
   layout.lock_tokens = reserve(kTokenStripeCount * kLineBytes);
   layout.segment_usage = reserve(geometry.segment_count * 2 * kWordBytes);
+  layout.load_history_entry_count =
+      2 * geometry.segment_count *
+      std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
+  layout.load_history = reserve(kLineBytes + layout.load_history_entry_count * kWordBytes);
   layout.locks = reserve_buckets(parameters.lock_capacity);
   layout.load_locks = reserve_buckets(parameters.lock_capacity);
   layout.load_progress = reserve(layout.load_locks.bucket_count * kLineBytes);

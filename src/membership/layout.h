@@ -105,6 +105,9 @@ struct Layout {
   PoolOffset lock_tokens;
   // Two words for each segment, which belong to the eviction policy.
   PoolOffset segment_usage;
+  // The eviction policy's record of recent loads: a line for its clock, and then its entries.
+  PoolOffset load_history;
+  std::uint64_t load_history_entry_count;
   BucketArray locks;
   BucketArray load_locks;
   // One progress counter for each word of `load_locks`.

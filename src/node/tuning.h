@@ -4,14 +4,25 @@
 
 namespace rackpool {
 
+// The first two exist for the comparison in journal/eviction.md, and gain nothing over the third.
+enum class EvictionPolicy { lru, segmented_lru, segmented_lru_with_history };
+
 // Switches for tests and for the comparisons in bench/. Users get the defaults.
 struct Tuning {
   // Off: every read invalidates its object. See journal/bounded-incoherence.md.
   bool uses_stamps = true;
   // Off: an unconditional publish that loses a race retries. See journal/hot-keys.md.
   bool absorbs_writes = true;
-  // The page size of page_cache::read.
-  std::size_t page_bytes = std::size_t{256} << 10;
+
+  // How a PageSource is cut into pages, and how many of them one load fetches, at most 16. Every
+  // node of a rack needs the same values. See journal/page-size-and-read-ahead.md.
+  std::size_t page_bytes = std::size_t{128} << 10;
+  std::size_t extent_page_count = 8;
+  // How many loads a PageReader has in flight besides its caller's.
+  std::size_t read_ahead_extent_count = 11;
+  // A PageReader speculates on at most this fraction of the sequential run so far.
+  std::size_t read_ahead_divisor = 8;
+  EvictionPolicy eviction_policy = EvictionPolicy::segmented_lru_with_history;
 };
 
 }  // namespace rackpool

@@ -1,6 +1,9 @@
 #include "page_cache/evictor.h"
 
 #include <algorithm>
+#include <tuple>
+
+#include "base/hash.h"
 
 namespace rackpool {
 namespace {
@@ -17,8 +20,9 @@ std::unique_ptr<PageService> make_page_service(Member& member) {
 
 Evictor::Evictor(Member& member)
     : member_(member),
-      report_interval_epochs_(member.layout.parameters.renew_deadline /
-                              member.layout.parameters.tick_interval) {}
+      refresh_interval_epochs_(member.layout.parameters.renew_deadline /
+                               member.layout.parameters.tick_interval),
+      correlation_epochs_(std::max<std::uint64_t>(refresh_interval_epochs_ / 10, 2)) {}
 
 template <typename Update>
 void Evictor::update_word(PoolOffset offset, Update update) {
@@ -31,18 +35,52 @@ void Evictor::update_word(PoolOffset offset, Update update) {
 
 void Evictor::initialize_segment(SegmentId segment) {
   const std::uint64_t epoch = get_epoch();
+  member_.port.fetch_add(member_.layout.load_history, 1);
   update_word(get_usage_offset(segment), [epoch](std::uint64_t) { return epoch; });
   update_word(get_usage_offset(segment) + kWordBytes, [](std::uint64_t) { return 0ULL; });
 }
 
+void Evictor::report_insert(SegmentId segment, std::uint64_t key_hash, std::size_t page_bytes) {
+  const std::uint64_t epoch = get_epoch();
+  const std::uint64_t reused_bit = record_load(key_hash, page_bytes) ? kReusedBit : 0;
+  update_word(get_usage_offset(segment), [=](std::uint64_t word) {
+    return (word & (kMarkedBit | kReusedBit)) | reused_bit | std::max(epoch, word & kEpochMask);
+  });
+}
+
+// The history is lossy and direct-mapped. An entry is a fingerprint under the clock, which counts
+// the page segments that the rack has claimed. Pages are sampled in proportion to their size, so
+// that the entries span twice the pool's size.
+bool Evictor::record_load(std::uint64_t key_hash, std::size_t page_bytes) {
+  const Layout& layout = member_.layout;
+  const std::uint64_t sample_bytes =
+      2 * (layout.data_end - layout.data_begin) / layout.load_history_entry_count;
+  if (member_.tuning.eviction_policy != EvictionPolicy::segmented_lru_with_history ||
+      reduce_to_range(mix_bits(key_hash), sample_bytes) >= page_bytes) {
+    return false;
+  }
+  const std::uint64_t entry_index = reduce_to_range(key_hash, layout.load_history_entry_count);
+  const PoolOffset entry_offset = layout.load_history + kLineBytes + entry_index * kWordBytes;
+  std::array<WordOperation, 2> loads{{{.offset = layout.load_history}, {.offset = entry_offset}}};
+  member_.port.execute(loads);
+  const std::uint64_t previous_entry = loads[1].result;
+  const std::uint64_t entry = loads[0].result << 32 | static_cast<std::uint32_t>(key_hash);
+  static_cast<void>(member_.port.compare_exchange(entry_offset, previous_entry, entry));
+  const std::uint64_t difference = entry - previous_entry;
+  return static_cast<std::uint32_t>(difference) == 0 &&
+         difference >> 32 < page_segment_count_.load(std::memory_order_relaxed);
+}
+
 void Evictor::report_hit(SegmentId segment) {
   const std::uint64_t epoch = get_epoch();
-  const std::uint64_t report = (epoch / report_interval_epochs_ + 1) << 24 | to_integer(segment);
+  const std::uint64_t report = (epoch / correlation_epochs_ + 1) << 24 | to_integer(segment);
   std::atomic<std::uint64_t>& last_report = reports_[to_integer(segment) % reports_.size()];
   if (last_report.load(std::memory_order_relaxed) == report) return;
   last_report.store(report, std::memory_order_relaxed);
-  update_word(get_usage_offset(segment), [epoch](std::uint64_t word) {
-    return (word & kMarkedBit) | kReusedBit | std::max(epoch, word & kEpochMask);
+  update_word(get_usage_offset(segment), [&](std::uint64_t word) {
+    const std::uint64_t interval =
+        (word & kReusedBit) != 0 ? refresh_interval_epochs_ : correlation_epochs_;
+    return epoch < (word & kEpochMask) + interval ? word : (word & kMarkedBit) | kReusedBit | epoch;
   });
 }
 
@@ -59,21 +97,26 @@ void Evictor::request_eviction() {
   if (member_.segments.has_segments_without(kValueLabel | kPageLabel, target_count)) return;
   std::uint64_t free_count = 0;
   std::vector<Candidate> candidates = list_candidates(free_count);
+  page_segment_count_.store(candidates.size(), std::memory_order_relaxed);
   free_count += std::erase_if(
       candidates, [](const Candidate& candidate) { return (candidate.usage & kMarkedBit) != 0; });
   if (free_count >= target_count) return;
-
-  // Segmented LRU: segments without a hit go first, so a scan evicts only itself. At most three
-  // quarters count as reused, so that a new working set can displace an old one.
-  const auto get_rank = [](const Candidate& candidate) {
-    return std::pair(candidate.is_protected, candidate.usage);
-  };
-  std::ranges::sort(candidates, {}, get_rank);
-  for (Candidate& candidate : std::span(candidates).first(candidates.size() / 4)) {
-    candidate.usage &= ~kReusedBit;
-  }
-  std::ranges::stable_sort(candidates, {}, get_rank);
+  rank_candidates(candidates);
   mark(std::span(candidates).first(std::min(candidates.size(), target_count - free_count)));
+}
+
+void Evictor::rank_candidates(std::span<Candidate> candidates) const {
+  const auto get_rank = [](const Candidate& candidate) {
+    return std::tuple(candidate.is_protected, candidate.usage, candidate.segment);
+  };
+  // At least a quarter of the segments compete by age alone, so that new pages last long enough to
+  // be reused.
+  const std::span coldest = candidates.first(member_.tuning.eviction_policy == EvictionPolicy::lru
+                                                 ? candidates.size()
+                                                 : candidates.size() / 4);
+  std::ranges::sort(candidates, {}, get_rank);
+  for (Candidate& candidate : coldest) candidate.usage &= ~kReusedBit;
+  std::ranges::sort(coldest, {}, get_rank);
 }
 
 void Evictor::mark_all_segments() {

@@ -3,6 +3,10 @@
 // Each segment has a usage word and a protection word in the control region. A node that is short
 // of segments ranks them all and marks the coldest; their owners unlink the pages. The words are
 // advisory: no value in them can make a read wrong.
+//
+// The ranking is a segmented LRU: segments that were never reused go first, so a scan evicts only
+// itself. A page that is loaded again soon after its eviction counts as reused, which lets a new
+// working set displace an old one. See journal/eviction.md.
 #pragma once
 
 #include <atomic>
@@ -20,7 +24,9 @@ class Evictor final : public PageService {
   void request_eviction() override;
   bool evict_marked_segments(Reclaimer& reclaimer) override;
 
-  // Notes a hit. It reaches the pool at most once per `renew_deadline` and segment.
+  // A page with this key hash and size is about to be published in `segment`.
+  void report_insert(SegmentId segment, std::uint64_t key_hash, std::size_t page_bytes);
+  // Loads the usage word at most once per correlation period, and changes it less often.
   void report_hit(SegmentId segment);
   void protect(SegmentId segment, Duration duration);
   void mark_all_segments();
@@ -36,13 +42,22 @@ class Evictor final : public PageService {
   [[nodiscard]] std::uint64_t get_epoch() const;
   // Returns the page segments, and adds the number of free segments to `free_count`.
   std::vector<Candidate> list_candidates(std::uint64_t& free_count);
+  void rank_candidates(std::span<Candidate> candidates) const;
+  // Returns whether the page was last loaded so recently that a cache which evicted its oldest
+  // reused segments too would still hold it.
+  [[nodiscard]] bool record_load(std::uint64_t key_hash, std::size_t page_bytes);
   void mark(std::span<const Candidate> victims);
   // Replaces the word at `offset` with `update(word)`, atomically.
   template <typename Update>
   void update_word(PoolOffset offset, Update update);
 
   Member& member_;
-  std::uint64_t report_interval_epochs_;
+  // The rack refreshes a reused segment's epoch at most this often.
+  const std::uint64_t refresh_interval_epochs_;
+  // Hits this soon after an insert into the same segment belong to the read that loaded it.
+  const std::uint64_t correlation_epochs_;
+  // From this node's latest ranking.
+  std::atomic<std::uint64_t> page_segment_count_{0};
   // Lossy: a segment id under the epoch of its last report.
   std::array<std::atomic<std::uint64_t>, 1024> reports_{};
 };

@@ -1,4 +1,6 @@
 // The single-page operations.
+#include "page_cache/pages.h"
+
 #include <algorithm>
 #include <set>
 
@@ -11,31 +13,54 @@ namespace rackpool::page_cache {
 
 using detail::Access;
 
-Result<std::size_t> read_page(Session& session, Key key, std::size_t offset, MutableBytes output) {
+Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess access) {
+  RACKPOOL_ASSERT(lookups.size() <= kMaxPageBatchSize);
   detail::SessionState& state = Access::get_state(session);
   Member& member = state.get_member();
+  std::array<FoundObject, kMaxPageBatchSize> found;
+  RACKPOOL_TRY(state.look_up(ObjectKind::page, lookups, found));
+  std::size_t hit_count = 0;
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    Lookup& lookup = lookups[index];
+    if (lookup.result) {
+      ++hit_count;
+      if (access == PageAccess::read) {
+        get_evictor(member).report_hit(
+            member.layout.get_segment_id(found[index].slot.get_offset()));
+      }
+    } else if (has_error(lookup.result, ErrorCode::corrupt)) {
+      RACKPOOL_EVENT(damaged_page_erased);
+      static_cast<void>(state.erase(ObjectKind::page, lookup.key));
+      lookup.result = make_error(ErrorCode::not_found);
+    } else if (!has_error(lookup.result, ErrorCode::not_found)) {
+      return tl::unexpected(lookup.result.error());
+    }
+  }
+  if (access == PageAccess::read) {
+    member.counters->page_hit_count.fetch_add(hit_count, std::memory_order_relaxed);
+    if (hit_count != lookups.size()) member.counters->page_miss_count += lookups.size() - hit_count;
+  }
+  return {};
+}
+
+Result<std::size_t> read_page(Session& session, Key key, std::size_t offset, MutableBytes output) {
   Lookup lookup{key, output, offset};
-  FoundObject found{};
-  RACKPOOL_TRY(state.look_up(ObjectKind::page, {&lookup, 1}, {&found, 1}));
-  if (lookup.result) {
-    member.counters->page_hit_count.fetch_add(1, std::memory_order_relaxed);
-    get_evictor(member).report_hit(member.layout.get_segment_id(found.slot.get_offset()));
-    return lookup.result->size;
-  }
-  if (has_error(lookup.result, ErrorCode::corrupt)) {
-    RACKPOOL_EVENT(damaged_page_erased);
-    static_cast<void>(state.erase(ObjectKind::page, key));
-    lookup.result = make_error(ErrorCode::not_found);
-  }
-  member.counters->page_miss_count.fetch_add(1, std::memory_order_relaxed);
-  return tl::unexpected(std::move(lookup.result.error()));
+  RACKPOOL_TRY(look_up_pages(session, {&lookup, 1}, PageAccess::read));
+  RACKPOOL_TRY(lookup.result);
+  return lookup.result->size;
 }
 
 Result<bool> insert_page(Session& session, Key key, Bytes page) {
   // Page space returns only with its whole segment, so a duplicate is not even allocated.
   RACKPOOL_ASSIGN(is_present, contains_page(session, key));
   if (is_present) return false;
-  Result<Version> version = Access::get_state(session).put(ObjectKind::page, key, page, kAbsent);
+  detail::SessionState& state = Access::get_state(session);
+  Member& member = state.get_member();
+  const Probe probe(member.layout, ObjectKind::page, key);
+  RACKPOOL_ASSIGN(block, state.allocate(probe, page.size()));
+  get_evictor(member).report_insert(member.layout.get_segment_id(block.offset), probe.hash,
+                                    page.size());
+  Result<Version> version = state.publish(probe, block, page, kAbsent);
   if (has_error(version, ErrorCode::conflict)) return false;
   // A second insert of the same bytes is harmless, so the caller need not know the outcome.
   if (has_error(version, ErrorCode::outcome_unknown)) version.error().code = ErrorCode::fenced;
@@ -45,9 +70,7 @@ Result<bool> insert_page(Session& session, Key key, Bytes page) {
 
 Result<bool> contains_page(Session& session, Key key) {
   Lookup lookup{key};
-  RACKPOOL_TRY(Access::get_state(session).look_up(ObjectKind::page, {&lookup, 1}));
-  if (has_error(lookup.result, ErrorCode::invalid_argument)) RACKPOOL_TRY(lookup.result);
-  if (has_error(lookup.result, ErrorCode::corrupt)) static_cast<void>(erase_page(session, key));
+  RACKPOOL_TRY(look_up_pages(session, {&lookup, 1}, PageAccess::probe));
   return lookup.result.has_value();
 }
 

@@ -1,62 +1,217 @@
-// page_cache::read: cuts a source into pages and loads the missing ones.
+// page_cache::read and PageReader.
+//
+// Invariants:
+// 1. Extent `e` is loaded into `slots_[e % slots_.size()]`, by the reading thread or by a thread
+//    that the slot owns. The reading thread touches a slot only after joining that thread.
+// 2. The reading thread takes an extent's load lock before it starts a thread for it. A rack thus
+//    has one thread for each extent in flight, however many nodes read the same bytes.
+// 3. A read-ahead that fails is forgotten: the read that needs its bytes calls the loader itself.
 #include <algorithm>
 
 #include "base/errors.h"
 #include "node/access.h"
 #include "node/session_state.h"
+#include "page_cache/source_pages.h"
 
-namespace rackpool::page_cache {
+namespace rackpool {
 namespace {
 
-// Fills `output` from `offset` of the page that starts at `page_offset` of `source`.
-Status read_source_page(Session& session, const PageSource& source, std::uint64_t page_offset,
-                        std::uint64_t page_size, std::size_t offset, MutableBytes output,
-                        ReadOutcome& outcome) {
-  std::string name(source.key.name);
-  const std::array<std::uint64_t, 2> range{page_offset, page_size};
-  name.append(reinterpret_cast<const char*>(range.data()), sizeof range);
-  const Key key{source.key.tenant, name};
-  while (true) {
-    Result<std::size_t> size = read_page(session, key, offset, output);
-    if (!has_error(size, ErrorCode::not_found)) return size.map([](std::size_t) {});
-    outcome.waited_for_load = true;
-    const auto is_loaded = [&] { return contains_page(session, key).value_or(false); };
-    RACKPOOL_ASSIGN(lock, acquire_load_lock(session, key, {.is_loaded = is_loaded}));
-    if (!lock) continue;
+using detail::Access;
+using page_cache::LoadedRange;
+using page_cache::SourcePages;
 
-    std::vector<std::byte> page(page_size);
-    RACKPOOL_TRY(source.load(page_offset, page));
-    Result<bool> is_stored = insert_page(session, key, page);
-    if (!has_error(is_stored, ErrorCode::full)) RACKPOOL_TRY(is_stored);
-    std::memcpy(output.data(), &page[offset], output.size());
-    return {};
+class SourceReader {
+ public:
+  SourceReader(Session& session, const PageSource& source, bool reads_ahead)
+      : source_(source),
+        pages_(session, source),
+        extent_bytes_(pages_.get_extent_bytes()),
+        tuning_(Access::get_state(session).get_member().tuning),
+        slots_(1 + (reads_ahead ? tuning_.read_ahead_extent_count : 0)) {}
+
+  // The bytes before `announced_end` are certain to be read next.
+  Result<ReadOutcome> read(Session& session, std::uint64_t offset, MutableBytes output,
+                           std::uint64_t announced_begin, std::uint64_t announced_end) {
+    if (offset > source_.size || output.size() > source_.size - offset) {
+      return make_error(ErrorCode::invalid_argument,
+                        concatenate(output.size(), " bytes at offset ", offset,
+                                    " lie outside a source of ", source_.size, " bytes"));
+    }
+    ReadOutcome outcome;
+    if (output.empty()) return session.check_attached().map([&] { return outcome; });
+    update_window(offset, offset + output.size(), announced_begin, announced_end);
+    for (MutableBytes rest = output; !rest.empty();) {
+      const std::size_t size = std::min(rest.size(), extent_bytes_ - offset % extent_bytes_);
+      Status status = read_from_extent(session, offset, rest.first(size), outcome);
+      if (!status) std::ranges::fill(output, std::byte{0});
+      RACKPOOL_TRY(status);
+      rest = rest.subspan(size);
+      offset += size;
+    }
+    return outcome;
   }
-}
+
+ private:
+  struct Slot {
+    std::uint64_t extent_index = 0;
+    std::unique_ptr<std::byte[]> buffer;
+    LoadedRange range;
+    std::atomic<bool> is_loading{false};
+    // Last, so that its destructor joins before the buffer is freed.
+    std::unique_ptr<Thread> thread;
+  };
+
+  // Speculation is a fixed share of the sequential run before this read, which bounds the bytes
+  // that are fetched in vain by that share. One large read alone causes none.
+  void update_window(std::uint64_t begin, std::uint64_t end, std::uint64_t announced_begin,
+                     std::uint64_t announced_end) {
+    // Unsigned: a step backwards is a long jump.
+    if (begin / extent_bytes_ - last_extent_ > 1) {
+      run_begin_ = begin;
+      next_ahead_extent_ = 0;
+    }
+    last_extent_ = (end - 1) / extent_bytes_;
+    if (announced_begin <= begin && end <= announced_end) {
+      begin = announced_begin;
+      end = std::min(announced_end, source_.size);
+    }
+    const std::uint64_t run_bytes = begin - std::min(begin, run_begin_);
+    const std::uint64_t speculative_count = run_bytes / tuning_.read_ahead_divisor / extent_bytes_;
+    last_window_extent_ =
+        std::min((end - 1) / extent_bytes_ + speculative_count, (source_.size - 1) / extent_bytes_);
+  }
+
+  Status read_from_extent(Session& session, std::uint64_t offset, MutableBytes output,
+                          ReadOutcome& outcome) {
+    const std::uint64_t extent_index = offset / extent_bytes_;
+    Slot& slot = slots_[extent_index % slots_.size()];
+    // A warm stream has no recent miss, and so probes nothing.
+    if (extent_index < cold_end_extent_) read_ahead(session, extent_index);
+    while (true) {
+      if (slot.extent_index == extent_index) {
+        outcome.waited_for_load |= slot.is_loading.load();
+        slot.thread.reset();
+        const std::uint64_t position = offset - slot.range.offset;
+        if (position < slot.range.bytes.size() &&
+            output.size() <= slot.range.bytes.size() - position) {
+          std::memcpy(output.data(), &slot.range.bytes[position], output.size());
+          return session.check_attached();
+        }
+      }
+      RACKPOOL_ASSIGN(is_present, pages_.read_range(session, offset, output));
+      if (is_present) return {};
+
+      outcome.waited_for_load = true;
+      note_missing_extent(extent_index);
+      read_ahead(session, extent_index);
+      RACKPOOL_ASSIGN(lock, pages_.lock_extent(session, extent_index, Duration::max()));
+      if (!lock) continue;
+      const MutableBytes buffer = prepare_slot(slot, extent_index);
+      RACKPOOL_ASSIGN(range,
+                      pages_.load_extent(session, extent_index, buffer, offset, output.size()));
+      slot.range = range;
+    }
+  }
+
+  void note_missing_extent(std::uint64_t extent_index) {
+    cold_end_extent_ = extent_index + slots_.size();
+  }
+
+  MutableBytes prepare_slot(Slot& slot, std::uint64_t extent_index) {
+    slot.thread.reset();
+    slot.extent_index = extent_index;
+    slot.range = {};
+    if (!slot.buffer) slot.buffer = std::make_unique_for_overwrite<std::byte[]>(extent_bytes_);
+    return {slot.buffer.get(), extent_bytes_};
+  }
+
+  // Starts a load of each extent of the window that is absent and that nobody else is loading.
+  void read_ahead(Session& session, std::uint64_t extent_index) {
+    const std::uint64_t last_extent =
+        std::min(last_window_extent_, extent_index + slots_.size() - 1);
+    std::uint64_t& next = next_ahead_extent_;
+    for (next = std::max(next, extent_index + 1); next <= last_extent; ++next) {
+      Slot& slot = slots_[next % slots_.size()];
+      if (slot.is_loading.load()) return;
+      if (pages_.contains_extent(session, next).value_or(true)) continue;
+      note_missing_extent(next);
+      Result<std::optional<LoadLock>> lock = pages_.lock_extent(session, next, Duration::zero());
+      if (lock && *lock) start_load(session, slot, next, std::move(**lock));
+    }
+  }
+
+  void start_load(Session& reading_session, Slot& slot, std::uint64_t extent_index, LoadLock lock) {
+    const std::shared_ptr<Member>& member = Access::get_state(reading_session).share_member();
+    SectionTable::Slot* const section_slot = member->membership.get_sections().claim_slot();
+    if (section_slot == nullptr) return;
+    RACKPOOL_EVENT(read_ahead_started);
+    const MutableBytes buffer = prepare_slot(slot, extent_index);
+    slot.is_loading.store(true);
+    // A std::function must be copyable, and a lock is not.
+    const auto shared_lock = std::make_shared<std::optional<LoadLock>>(std::move(lock));
+    slot.thread = member->runtime.start_thread(
+        "pool-read-ahead", ThreadPriority::normal,
+        [this, &slot, buffer, shared_lock, member, section_slot] {
+          Session session =
+              Access::make_session(std::make_unique<detail::SessionState>(member, *section_slot));
+          slot.range = SourcePages(session, source_)
+                           .load_extent(session, slot.extent_index, buffer, 0, 0)
+                           .value_or(LoadedRange{});
+          shared_lock->reset();
+          slot.is_loading.store(false);
+        });
+  }
+
+  const PageSource& source_;
+  SourcePages pages_;
+  const std::uint64_t extent_bytes_;
+  const Tuning tuning_;
+  // The current sequential run: its first byte and its last extent so far.
+  std::uint64_t run_begin_ = UINT64_MAX;
+  std::uint64_t last_extent_ = UINT64_MAX / 2;
+  // Read-ahead has dealt with the extents before the first, and may go up to the second.
+  std::uint64_t next_ahead_extent_ = 0;
+  std::uint64_t last_window_extent_ = 0;
+  // Reads before this extent continue the read-ahead even if they hit.
+  std::uint64_t cold_end_extent_ = 0;
+  std::vector<Slot> slots_;
+};
 
 }  // namespace
 
-Result<ReadOutcome> read(Session& session, const PageSource& source, std::uint64_t offset,
-                         MutableBytes output) {
-  if (offset > source.size || output.size() > source.size - offset) {
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate(output.size(), " bytes at offset ", offset,
-                                  " lie outside a source of ", source.size, " bytes"));
-  }
-  const std::uint64_t page_bytes =
-      detail::Access::get_state(session).get_member().tuning.page_bytes;
-  ReadOutcome outcome;
-  for (MutableBytes rest = output; !rest.empty();) {
-    const std::uint64_t page_offset = offset / page_bytes * page_bytes;
-    const std::uint64_t page_size = std::min(page_bytes, source.size - page_offset);
-    const std::size_t count = std::min(rest.size(), page_offset + page_size - offset);
-    Status status = read_source_page(session, source, page_offset, page_size, offset - page_offset,
-                                     rest.first(count), outcome);
-    if (!status) std::ranges::fill(output, std::byte{0});
-    RACKPOOL_TRY(status);
-    rest = rest.subspan(count);
-    offset += count;
-  }
-  return outcome;
+Result<ReadOutcome> page_cache::read(Session& session, const PageSource& source,
+                                     std::uint64_t offset, MutableBytes output) {
+  return SourceReader(session, source, /*reads_ahead=*/false).read(session, offset, output, 0, 0);
 }
 
-}  // namespace rackpool::page_cache
+struct detail::PageReaderState {
+  std::string tenant;
+  std::string name;
+  PageSource source;
+  std::uint64_t announced_begin = 0;
+  std::uint64_t announced_end = 0;
+  // Made by the first read, whose session tells the page size.
+  std::optional<SourceReader> reader;
+};
+
+PageReader::PageReader(PageSource source) : state_(std::make_unique<detail::PageReaderState>()) {
+  source.key = {state_->tenant = source.key.tenant, state_->name = source.key.name};
+  state_->source = std::move(source);
+}
+
+PageReader::PageReader(PageReader&&) noexcept = default;
+PageReader& PageReader::operator=(PageReader&&) noexcept = default;
+PageReader::~PageReader() = default;
+
+void PageReader::announce_range(std::uint64_t offset, std::uint64_t size) {
+  state_->announced_begin = offset;
+  state_->announced_end = offset + std::min(size, UINT64_MAX - offset);
+}
+
+Result<ReadOutcome> PageReader::read(Session& session, std::uint64_t offset, MutableBytes output) {
+  if (!state_->reader) state_->reader.emplace(session, state_->source, /*reads_ahead=*/true);
+  return state_->reader->read(session, offset, output, state_->announced_begin,
+                              state_->announced_end);
+}
+
+}  // namespace rackpool

@@ -3,7 +3,6 @@
 #include <sys/prctl.h>
 
 #include "base/errors.h"
-#include "rackpool/page_cache.h"
 
 namespace rackpool::replay {
 namespace {
@@ -92,9 +91,11 @@ void StartRunner::run_tasks() {
   while (const Task* task = wait_for_task()) {
     const Start& start = context_.workload.starts[task->start_index];
     StartRecord& record = (task->is_peer ? state_.peer_starts : state_.starts)[task->start_index];
-    const Result<bool> waited_for_load = task->is_peer
-                                             ? run_peer_start(start, record, buffer->bytes)
-                                             : run_start(start, record, session, buffer->bytes);
+    // Destroyed after the start has ended, since a reader waits for its unused read-ahead.
+    Readers readers;
+    const Result<bool> waited_for_load =
+        task->is_peer ? run_peer_start(start, record, buffer->bytes)
+                      : run_start(start, record, session, readers, buffer->bytes);
     record.end_time = Clock::now();
     record.waited_for_load = waited_for_load.value_or(false);
     record.outcome = waited_for_load ? StartOutcome::completed : StartOutcome::failed;
@@ -107,16 +108,22 @@ void StartRunner::run_tasks() {
 }
 
 Result<bool> StartRunner::run_start(const Start& start, StartRecord& record,
-                                    CheckedSession& checked_session, MutableBytes buffer) {
+                                    CheckedSession& checked_session, Readers& readers,
+                                    MutableBytes buffer) {
   bool waited_for_load = false;
   for (const LayerRead& read : start.reads) {
-    const PageSource source = make_page_source(context_.workload.layers[read.layer_index], state_);
+    PageReader& reader =
+        readers
+            .try_emplace(read.layer_index,
+                         make_page_source(context_.workload.layers[read.layer_index], state_))
+            .first->second;
+    reader.announce_range(read.offset, read.length);
     RACKPOOL_TRY(
         read_in_parts(read, buffer, [&](std::uint64_t offset, MutableBytes output) -> Status {
           while (state_.get_phase() < Phase::stop) {
             Session* const session = checked_session.begin_operation();
             if (session == nullptr) continue;
-            const Result<ReadOutcome> outcome = page_cache::read(*session, source, offset, output);
+            const Result<ReadOutcome> outcome = reader.read(*session, offset, output);
             if (!checked_session.end_operation(outcome)) continue;
             if (!outcome) return tl::unexpected(outcome.error());
             waited_for_load |= outcome->waited_for_load;

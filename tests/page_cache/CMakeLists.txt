@@ -1,0 +1,1 @@
+rackpool_add_test_program(page_cache_test rackpool_core)

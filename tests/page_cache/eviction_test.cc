@@ -1,0 +1,80 @@
+#include "page_cache/page_fixture.h"
+
+namespace rackpool::test {
+namespace {
+
+constexpr std::uint64_t kPoolBytes = 64 * kMebibyte;
+
+class EvictionTest : public RackFixture {
+ protected:
+  void SetUp() override {
+    create({.pool_bytes = kPoolBytes, .segment_bytes = 2 * kMebibyte});
+    for (std::uint32_t id = 0; id < 2; ++id) {
+      nodes_.push_back(join(id));
+      sessions_.push_back(unwrap(nodes_.back().open_session()));
+    }
+  }
+
+  // Reads `source` twice, too far apart for the second read to count as part of the first.
+  void make_hot(CountingSource& source) {
+    source.read_all(sessions_[0]);
+    const std::uint64_t epoch = get_status().epoch;
+    ASSERT_TRUE(wait_until([&] { return get_status().safe_epoch > epoch + 60; }));
+    source.read_all(sessions_[0]);
+  }
+
+  std::vector<Node> nodes_;
+  std::vector<Session> sessions_;
+};
+
+TEST_F(EvictionTest, ScanOfThreePoolsLeavesTheHotSet) {
+  CountingSource hot_source("hot", kPoolBytes / 2);
+  make_hot(hot_source);
+  EXPECT_EQ(CountingSource("scan", 3 * kPoolBytes).read_all(sessions_[1]), 3 * kPoolBytes);
+  EXPECT_LE(hot_source.read_all(sessions_[1]), kPoolBytes / 2 / 10);
+  expect_consistent();
+}
+
+TEST_F(EvictionTest, NewWorkingSetDisplacesAnOldOne) {
+  CountingSource old_source("old", kPoolBytes * 5 / 8);
+  make_hot(old_source);
+  CountingSource new_source("new", kPoolBytes / 2);
+  for (int pass = 0; pass < 4; ++pass) new_source.read_all(sessions_[1]);
+  EXPECT_LE(new_source.read_all(sessions_[1]), kPoolBytes / 2 / 10);
+}
+
+TEST_F(EvictionTest, ProtectedPageOutlastsAScan) {
+  const std::string page = make_value(1, 5000);
+  const std::array<Key, 2> keys{Key{"t", "protected"}, Key{"t", "absent"}};
+  EXPECT_TRUE(unwrap(page_cache::insert_page(sessions_[0], keys[0], to_bytes(page))));
+  EXPECT_FALSE(unwrap(page_cache::insert_page(sessions_[1], keys[0], to_bytes(page))));
+  EXPECT_EQ(unwrap(page_cache::protect_pages(sessions_[1], keys, 1h)), 1);
+  CountingSource("scan", 2 * kPoolBytes).read_all(sessions_[1]);
+  std::string output(5000, '\0');
+  EXPECT_EQ(unwrap(page_cache::read_page(sessions_[1], keys[0], 0, to_mutable_bytes(output))),
+            5000);
+  EXPECT_EQ(output, page);
+}
+
+TEST_F(EvictionTest, ValuesEvictPagesAndAPoolFullOfValuesStillServesReads) {
+  CountingSource source("s", kPoolBytes);
+  source.read_all(sessions_[0]);
+  const std::string value = make_value(1, 60000);
+  std::uint64_t count = 0;
+  while (sessions_[1].put({"t", std::to_string(count)}, to_bytes(value))) ++count;
+  EXPECT_GT(count * value.size(), kPoolBytes * 3 / 4);
+  PageReader reader(source.get_source());
+  EXPECT_LE(source.read_in_parts(sessions_[0], 0, 12 * kMebibyte, &reader), 16 * kMebibyte);
+  EXPECT_EQ(unwrap(open_inspector().check()).value_count, count);
+}
+
+TEST_F(EvictionTest, PagesCostAtMostTenPercentAndAllOfItReturns) {
+  constexpr std::uint64_t kSourceBytes = 45 * kMebibyte;
+  CountingSource("s", kSourceBytes).read_all(sessions_[0]);
+  EXPECT_LE(kPoolBytes - get_status().free_segment_bytes, kSourceBytes * 11 / 10);
+  ASSERT_THAT(page_cache::evict_all_pages(sessions_[1]), IsOk());
+  expect_all_free();
+}
+
+}  // namespace
+}  // namespace rackpool::test

@@ -1,0 +1,183 @@
+#include <future>
+#include <random>
+
+#include "page_cache/page_fixture.h"
+
+namespace rackpool::test {
+namespace {
+
+using PageReadTest = RackFixture;
+
+TEST_F(PageReadTest, UnalignedRangesAreLoadedOnceForAllNodes) {
+  create();
+  CountingSource source("s", 5 * kMebibyte + 17);
+  std::vector<std::jthread> threads;
+  for (std::uint32_t id = 0; id < 4; ++id) {
+    threads.emplace_back([&, id] {
+      Node node = join(id);
+      Session session = unwrap(node.open_session());
+      PageReader reader(source.get_source());
+      std::mt19937 random(id);
+      for (int index = 0; index < 30; ++index) {
+        const std::uint64_t size = random() % (3 * kMebibyte) >> random() % 16;
+        const std::uint64_t offset = random() % (5 * kMebibyte + 18 - size);
+        EXPECT_THAT(source.read_range(session, offset, size, id < 2 ? &reader : nullptr), IsOk());
+      }
+      source.read_all(session);
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(source.loaded_bytes, 5 * kMebibyte + 17);
+  expect_consistent();
+}
+
+TEST_F(PageReadTest, OutcomeTellsWhetherTheReadWaited) {
+  create();
+  Node node = join(0);
+  Session session = unwrap(node.open_session());
+  CountingSource source("s", std::uint64_t{1} << 40);
+  EXPECT_FALSE(unwrap(source.read_range(session, 5, 0)).waited_for_load);
+  EXPECT_TRUE(unwrap(source.read_range(session, (std::uint64_t{1} << 40) - 9, 9)).waited_for_load);
+  EXPECT_FALSE(unwrap(source.read_range(session, (std::uint64_t{1} << 40) - 9, 9)).waited_for_load);
+}
+
+TEST_F(PageReadTest, TenantsDoNotSharePages) {
+  create();
+  Node node = join(0);
+  Session session = unwrap(node.open_session());
+  for (const char* tenant : {"a", "b", ""}) {
+    EXPECT_EQ(CountingSource("s", 1000, tenant).read_all(session), 1000);
+  }
+}
+
+TEST_F(PageReadTest, RejectsBadRangesAndKeys) {
+  create();
+  Node node = join(0);
+  Session session = unwrap(node.open_session());
+  std::string output(10, 'x');
+  CountingSource source("s", 100);
+  for (const std::uint64_t offset : {std::uint64_t{91}, UINT64_MAX - 3}) {
+    EXPECT_THAT(page_cache::read(session, source.get_source(), offset, to_mutable_bytes(output)),
+                FailsWith(ErrorCode::invalid_argument, "outside a source of 100 bytes"));
+  }
+  EXPECT_THAT(CountingSource(std::string(kMaxKeyBytes - 16, 'k'), 9).read_range(session, 0, 9),
+              IsOk());
+  EXPECT_THAT(CountingSource(std::string(kMaxKeyBytes - 15, 'k'), 9).read_range(session, 0, 9),
+              FailsWith(ErrorCode::invalid_argument));
+}
+
+TEST_F(PageReadTest, WaiterDoesNotInheritTheLoadersError) {
+  create();
+  Node first_node = join(0);
+  Node second_node = join(1);
+  CountingSource failing_source("s", 1000);
+  std::future<std::uint64_t> waiter;
+  failing_source.before_load = [&](std::uint64_t) -> Status {
+    waiter = std::async(std::launch::async, [&] {
+      Session session = unwrap(second_node.open_session());
+      return CountingSource("s", 1000).read_all(session);
+    });
+    EXPECT_EQ(waiter.wait_for(100ms), std::future_status::timeout);
+    return make_error(ErrorCode::access_denied);
+  };
+  Session session = unwrap(first_node.open_session());
+  EXPECT_THAT(failing_source.read_range(session, 0, 1000), FailsWith(ErrorCode::access_denied));
+  EXPECT_EQ(waiter.get(), 1000);
+}
+
+TEST_F(PageReadTest, WaiterTakesOverFromAStalledOrFencedLoader) {
+  create();
+  Node first_node = join(0);
+  Node second_node = join(1);
+  Session first = unwrap(first_node.open_session());
+  Session second = unwrap(second_node.open_session());
+  const auto stalled_lock = unwrap(page_cache::acquire_load_lock(first, {"t", "a"}, {}));
+  const auto fenced_lock = unwrap(page_cache::acquire_load_lock(first, {"t", "b"}, {}));
+  EXPECT_THAT(page_cache::acquire_load_lock(second, {"t", "a"}, {.timeout = 10ms}),
+              FailsWith(ErrorCode::timeout));
+  EXPECT_TRUE(unwrap(page_cache::acquire_load_lock(second, {"t", "a"}, {.stall_timeout = 50ms})));
+  ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::cut), IsOk());
+  EXPECT_TRUE(unwrap(
+      page_cache::acquire_load_lock(second, {"t", "b"}, {.timeout = 20s, .stall_timeout = 1h})));
+}
+
+TEST_F(PageReadTest, SmallSegmentsHoldSmallerPages) {
+  create({.pool_bytes = 16 * kMebibyte, .segment_bytes = 64 << 10});
+  Node node = join(0);
+  Session session = unwrap(node.open_session());
+  CountingSource source("s", 2 * kMebibyte);
+  EXPECT_EQ(source.read_all(session), 2 * kMebibyte);
+  EXPECT_EQ(source.read_all(session), 0);
+}
+
+class ReadAheadTest : public RackFixture {
+ protected:
+  void SetUp() override {
+    create({.pool_bytes = 128 * kMebibyte});
+    node_.emplace(join(0));
+    session_.emplace(unwrap(node_->open_session()));
+    reader_.emplace(source_.get_source());
+  }
+
+  std::optional<Node> node_;
+  std::optional<Session> session_;
+  CountingSource source_{"s", 64 * kMebibyte};
+  std::optional<PageReader> reader_;
+};
+
+TEST_F(ReadAheadTest, AnnouncedRangeIsLoadedInParallelAndNothingBeyondIt) {
+  std::atomic<int> started_count{0};
+  source_.before_load = [&](std::uint64_t) {
+    ++started_count;
+    EXPECT_TRUE(wait_until([&] { return started_count >= 8; }));
+    return Status();
+  };
+  reader_->announce_range(kMebibyte + 5, 30 * kMebibyte - 10);
+  source_.read_in_parts(*session_, kMebibyte + 5, 31 * kMebibyte - 5, &*reader_);
+  reader_.reset();
+  EXPECT_EQ(source_.loaded_bytes, 30 * kMebibyte);
+}
+
+TEST_F(ReadAheadTest, SpeculationIsAtMostAnEighthOfTheRun) {
+  source_.read_in_parts(*session_, 0, 32 * kMebibyte, &*reader_);
+  reader_.reset();
+  EXPECT_GT(source_.loaded_bytes, 32 * kMebibyte);
+  EXPECT_LE(source_.loaded_bytes, 36 * kMebibyte);
+}
+
+TEST_F(ReadAheadTest, ScatteredAndBackwardReadsCauseNoSpeculation) {
+  for (std::uint64_t index = 0; index < 64; index += 4) {
+    unwrap(source_.read_range(*session_, index * kMebibyte, 10, &*reader_));
+  }
+  for (std::uint64_t index = 0; index < 64; index += 4) {
+    unwrap(source_.read_range(*session_, (62 - index) * kMebibyte, 10, &*reader_));
+  }
+  reader_.reset();
+  EXPECT_EQ(source_.loaded_bytes, 32 * kMebibyte);
+}
+
+TEST_F(ReadAheadTest, FailedReadAheadFailsOnlyTheReadThatNeedsIt) {
+  source_.before_load = [](std::uint64_t offset) -> Status {
+    if (offset == 3 * kMebibyte) return make_error(ErrorCode::io_error);
+    return {};
+  };
+  reader_->announce_range(0, 8 * kMebibyte);
+  source_.read_in_parts(*session_, 0, 3 * kMebibyte, &*reader_);
+  EXPECT_THAT(source_.read_range(*session_, 3 * kMebibyte - 5, 10, &*reader_),
+              FailsWith(ErrorCode::io_error));
+  source_.read_in_parts(*session_, 4 * kMebibyte, 8 * kMebibyte, &*reader_);
+}
+
+TEST_F(ReadAheadTest, FencedSessionGetsNoBufferedBytesAndTheReaderContinuesAfterTheRejoin) {
+  reader_->announce_range(0, 20 * kMebibyte);
+  unwrap(source_.read_range(*session_, 0, 10, &*reader_));
+  ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::cut), IsOk());
+  EXPECT_THAT(source_.read_range(*session_, 10, 10, &*reader_), FailsWith(ErrorCode::fenced));
+  ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::heal), IsOk());
+  Session session = unwrap(node_->open_session());
+  source_.read_in_parts(session, 10, 20 * kMebibyte, &*reader_);
+  expect_consistent();
+}
+
+}  // namespace
+}  // namespace rackpool::test
