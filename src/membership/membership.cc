@@ -20,7 +20,7 @@ Result<std::unique_ptr<Link>> attach_node(Fabric& fabric, const Layout& layout, 
 
 // The first node epoch is read after the attach. A scan that missed this port has therefore read
 // an epoch that is no later, and cannot raise `safe_epoch` above it.
-Membership::Membership(Port& port, const Layout& layout, Runtime& runtime)
+Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimePoint attach_time)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
@@ -29,7 +29,7 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime)
       history_(layout.parameters.renew_deadline),
       scanner_(port, layout),
       quiescent_epoch_(sections_.get_node_epoch()),
-      renewal_time_(runtime.get_time()),
+      renewal_time_(attach_time),
       takeover_delay_(3 * layout.parameters.tick_interval +
                       runtime.get_random_duration(3 * layout.parameters.tick_interval)),
       fencer_(runtime),

@@ -33,7 +33,8 @@ class Membership {
     std::function<void(const char* reason)> on_detached;
   };
 
-  Membership(Port& port, const Layout& layout, Runtime& runtime);
+  // The first lease counts from `attach_time`, which was read before the attach.
+  Membership(Port& port, const Layout& layout, Runtime& runtime, TimePoint attach_time);
 
   void start(Callbacks callbacks);
   void stop();

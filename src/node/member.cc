@@ -14,7 +14,7 @@ Port& register_thread(Port& port) {
 }  // namespace
 
 Member::Member(std::unique_ptr<Link> link, const Layout& pool_layout, Runtime& runtime,
-               const MemberSettings& settings)
+               const MemberSettings& settings, TimePoint attach_time)
     : layout(pool_layout),
       tuning(settings.tuning),
       on_event(settings.options.on_event),
@@ -23,7 +23,7 @@ Member::Member(std::unique_ptr<Link> link, const Layout& pool_layout, Runtime& r
       port(std::move(link), layout.geometry, runtime,
            settings.options.cache_mode.value_or(layout.get_options().cache_mode),
            settings.options.cache_bytes),
-      membership(register_thread(port), layout, runtime),
+      membership(register_thread(port), layout, runtime, attach_time),
       signals(port, layout, membership.get_sections()),
       segments(port, layout, runtime),
       heap(port, layout, segments),

@@ -72,9 +72,10 @@ Status NodeCore::join() {
     predecessor_ = Incarnation::none;
   }
   pool_id_ = layout.geometry.pool_id;
+  const TimePoint attach_time = runtime_.get_time();
   RACKPOOL_ASSIGN(link, attach(*fabric, layout));
 
-  auto member = std::make_shared<Member>(std::move(link), layout, runtime_, settings_);
+  auto member = std::make_shared<Member>(std::move(link), layout, runtime_, settings_, attach_time);
   predecessor_ = member->port.get_incarnation();
   node_id_ = member->get_id();
   rejoin_backoff_.emplace(
