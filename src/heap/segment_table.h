@@ -57,7 +57,9 @@ class SegmentTable {
 // `ports` is the result of SegmentTable::load_ports.
 [[nodiscard]] inline bool is_revoked(Incarnation incarnation, std::span<const PortWord> ports) {
   const std::size_t id = to_integer(get_node_id(incarnation));
-  return id < ports.size() && ports[id].has_revoked(incarnation);
+  return id < ports.size() &&
+         (ports[id].has_revoked(incarnation) || (RACKPOOL_MUTANT(adopt_before_revocation_ends) &&
+                                                 ports[id].state == PortState::revoking));
 }
 
 // Whether the segment is in use but has no owner that can still act.

@@ -42,6 +42,10 @@ void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoc
 
 void IndexReader::look_up_batch(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
                                 std::span<FoundObject> found) {
+  if (RACKPOOL_MUTANT(invalidate_before_slot_load)) {
+    port_.invalidate(layout_.data_begin, layout_.data_end - layout_.data_begin);
+    port_.barrier();
+  }
   load_buckets(kind, lookups);
   const std::size_t candidate_count = load_candidates(lookups, epoch);
 
@@ -156,7 +160,8 @@ std::size_t IndexReader::load_candidates(std::span<Lookup> lookups, Epoch epoch)
     }
     loads_[index] = {candidate.slot.get_offset(),
                      {position, size},
-                     !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate)};
+                     !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate) &&
+                         !RACKPOOL_MUTANT(invalidate_before_slot_load)};
     position += size;
   }
   if (count != 0) port_.load_batch({loads_.data(), count});

@@ -49,7 +49,7 @@ class StampTable {
   // jump of the node's epoch, and the lag of a section that stores a stamp after the erasure.
   void expire(Epoch epoch) {
     const std::uint64_t period = to_integer(epoch) / kClearInterval;
-    if (std::exchange(period_, period) == period) return;
+    if (std::exchange(period_, period) == period || RACKPOOL_MUTANT(keep_wrapped_stamps)) return;
     for (std::size_t index = 0; index <= index_mask_; ++index) {
       entries_[index].store(0, std::memory_order_relaxed);
     }

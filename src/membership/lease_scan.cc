@@ -40,7 +40,7 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, Epoch deadline_epoch) {
   if (to_integer(final_epoch) == kAllOnes) return std::nullopt;
 
   LeaseScan result;
-  Epoch minimum = epoch;
+  Epoch minimum = RACKPOOL_MUTANT(scan_records_before_epoch_load) ? final_epoch : epoch;
   bool is_minimum_known = true;
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
     const PortWord port = PortWord::decode(operations_[2 * id].result);
@@ -55,7 +55,7 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, Epoch deadline_epoch) {
     } else if (!is_valid) {
       reason = lease ? "its record names a future epoch" : "its record is malformed";
       RACKPOOL_EVENT(damaged_record_found);
-    } else if (*lease < deadline_epoch &&
+    } else if (*lease < deadline_epoch && !RACKPOOL_MUTANT(skip_lease_expiry) &&
                (count_lag(*lease, epoch) >= minimum_lag_ || RACKPOOL_MUTANT(skip_minimum_lag))) {
       reason = "it missed renew_deadline and lags by " + std::to_string(count_lag(*lease, epoch)) +
                " epochs";

@@ -29,7 +29,7 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       history_(layout.parameters.renew_deadline),
       scanner_(port, layout),
       quiescent_epoch_(sections_.get_node_epoch()),
-      renewal_time_(attach_time),
+      renewal_time_(RACKPOOL_MUTANT(start_lease_after_attach) ? runtime.get_time() : attach_time),
       takeover_delay_(3 * layout.parameters.tick_interval +
                       runtime.get_random_duration(3 * layout.parameters.tick_interval)),
       fencer_(runtime),
@@ -74,7 +74,8 @@ Duration Membership::run_agent() {
     return report_detachment("its port was revoked or its link was lost");
   }
   Epoch epoch{loads[1].result};
-  if (now - renewal_time_ >= layout_.parameters.lease_duration ||
+  if ((now - renewal_time_ >= layout_.parameters.lease_duration &&
+       !RACKPOOL_MUTANT(skip_self_detachment)) ||
       count_lag(quiescent_epoch_, epoch) + 1 >= kMaxLagEpochs) {
     RACKPOOL_EVENT(self_detached);
     return report_detachment("it did not renew its lease for lease_duration");
@@ -95,7 +96,8 @@ Duration Membership::run_agent() {
   port_.store_word(record_offset_, encode_lease(node_id, quiescent_epoch_));
   renewal_time_ = now;
 
-  if (ticked_epoch_ || is_fencing_overdue(now)) scan_leases(epoch);
+  if (ticked_epoch_ || (!RACKPOOL_MUTANT(skip_backup_scan) && is_fencing_overdue(now)))
+    scan_leases(epoch);
   callbacks_.on_renewal();
   // Round trips count towards the interval, so that a slow link does not also slow the ticks.
   const Duration interval = layout_.parameters.tick_interval;

@@ -88,6 +88,9 @@ Result<Version> SessionState::publish(const Probe& probe, const Block& block, By
   write_object(port, block.offset, probe, header, value, object_buffer_);
 
   const Slot object(probe.tag, block.offset, block.size_class);
+  if (RACKPOOL_MUTANT(mark_published_before_commit)) {
+    static_cast<void>(block.record->mark_published(probe.buckets.get_slot_offset(0)));
+  }
   const Commit commit =
       commit_with_retries([&] { return writer_.try_publish(probe, object, expected); });
   if (commit.outcome != Outcome::committed) {

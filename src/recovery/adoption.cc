@@ -70,6 +70,10 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
         return true;
       });
   if (!is_complete) return {};
+  if (RACKPOOL_MUTANT(claim_segments_after_scan)) {
+    std::ranges::move(claim_orphans(port, layout, table, table.load_ports()),
+                      std::back_inserter(segments));
+  }
 
   std::vector<WordOperation> changes;
   changes.reserve(segments.size());

@@ -56,9 +56,10 @@ bool Evacuator::move_object(const PublishedBlock& source) {
   if (!destination) return false;
 
   copy_object(port_, current, destination->offset, buffer_);
+  const std::uint64_t expected =
+      RACKPOOL_MUTANT(evacuate_replaced_object) ? port_.load_word(source.slot) : current.get_word();
   const Slot moved(current.get_tag(), destination->offset, destination->size_class);
-  if (port_.compare_exchange(source.slot, current.get_word(), moved.get_word()) !=
-      current.get_word()) {
+  if (port_.compare_exchange(source.slot, expected, moved.get_word()) != expected) {
     heap_.release({&*destination, 1});
     return true;
   }

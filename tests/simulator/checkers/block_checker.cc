@@ -24,6 +24,7 @@ BlockChecker::BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& 
       fences_(fences),
       values_(values),
       index_(layout.index),
+      safe_epoch_(layout.safe_epoch),
       first_offset_(to_integer(pool.get_geometry().get_segment_offset({}))),
       lines_((to_integer(pool.get_geometry().get_end_offset()) - first_offset_) / kLineBytes) {
   pool.add_observer(*this);
@@ -89,6 +90,7 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
   TaskState& task = get_task_state(scheduler_.get_current_task());
   if (name == "section_opened") {
     task.is_in_section = true;
+    task.section_epoch = arguments[0];
   } else if (name == "section_closed") {
     end_section(task);
   } else if (name == "block_allocated" || name == "block_freed") {
@@ -104,6 +106,17 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
     check_unreferenced(range, "freed");
     for (Line& line : get_lines(range)) line.is_allocated = false;
   }
+}
+
+// A section's epoch decides which cached lines it trusts, so the grace period must not pass it.
+void BlockChecker::check_section_epoch(const TaskState& task) {
+  const std::uint64_t safe_epoch = pool_.get_device().get_word(safe_epoch_);
+  if (task.held_slots.empty() || task.section_epoch >= safe_epoch ||
+      fences_.is_revoked(task.incarnation))
+    return;
+  recorder_.report_violation("grace_period", "safe_epoch is ", safe_epoch, ", but the unrevoked ",
+                             format_incarnation(task.incarnation),
+                             " has an open section with epoch ", task.section_epoch);
 }
 
 void BlockChecker::allocate_block(LineRange range) {
@@ -133,6 +146,7 @@ void BlockChecker::on_word_load(Incarnation issuer, PoolOffset offset, std::uint
   if (!task.is_in_section || std::ranges::count(task.held_slots, word) != 0) return;
   task.incarnation = issuer;
   task.held_slots.push_back(word);
+  check_section_epoch(task);
   for (Line& line : get_lines(decode_slot(word))) ++line.hold_count;
 }
 
@@ -140,6 +154,9 @@ void BlockChecker::on_word_change(Incarnation issuer, const WordOperation& opera
                                   std::uint64_t previous, std::uint64_t current) {
   if (is_index_word(operation.offset))
     return change_slot(issuer, operation.offset, previous, current);
+  if (operation.offset == safe_epoch_) {
+    for (const TaskState& task : tasks_) check_section_epoch(task);
+  }
   const Geometry& geometry = pool_.get_geometry();
   const std::uint64_t segment =
       (operation.offset - geometry.get_permission_offset({})) / kWordBytes;

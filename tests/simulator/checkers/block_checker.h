@@ -18,7 +18,7 @@ class BlockChecker final : public PoolObserver {
     std::uint64_t end;
   };
 
-  // Takes only the position of the index from `layout`.
+  // Takes only the positions of the index and of `safe_epoch` from `layout`.
   BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder, const Layout& layout,
                FenceChecker& fences, ValueChecker& values);
 
@@ -47,6 +47,8 @@ class BlockChecker final : public PoolObserver {
   struct TaskState {
     bool is_wild = false;
     bool is_in_section = false;
+    std::uint64_t section_epoch = 0;
+    // Known once the section has loaded a slot.
     Incarnation incarnation = Incarnation::none;
     // The distinct committed slots that the open section has loaded.
     std::vector<std::uint64_t> held_slots;
@@ -60,6 +62,7 @@ class BlockChecker final : public PoolObserver {
   [[nodiscard]] Incarnation get_owner(std::uint64_t line) const;
   // `action` completes the sentence "the line was ...".
   void check_unreferenced(LineRange range, const char* action);
+  void check_section_epoch(const TaskState& task);
   void allocate_block(LineRange range);
   void end_section(TaskState& task);
   void change_slot(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
@@ -71,6 +74,7 @@ class BlockChecker final : public PoolObserver {
   FenceChecker& fences_;
   ValueChecker& values_;
   BucketArray index_;
+  PoolOffset safe_epoch_;
   std::uint64_t first_offset_;
   std::vector<Line> lines_;
   std::vector<TaskState> tasks_;

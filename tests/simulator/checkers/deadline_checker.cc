@@ -66,7 +66,7 @@ void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_ti
 
 bool DeadlineChecker::is_fence_justified(const NodeHealth& victim, Incarnation actor) const {
   const Duration window_start = scheduler_.get_time() - lease_duration_;
-  if (!victim.is_healthy_since(std::max(window_start, victim.attach_time))) return true;
+  if (!victim.is_healthy_since(window_start)) return true;
   if (actor == Incarnation::none) return false;
   const NodeHealth& revoker = nodes_[to_integer(get_node_id(actor))];
   if (revoker.has_clock_fault || revoker.last_clock_fault_end > revoker.attach_time) return true;

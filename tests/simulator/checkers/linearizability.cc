@@ -21,6 +21,8 @@ class Search {
         pending_observer_counts_(is_damaged.size()) {
     std::ranges::stable_sort(operations_, {}, &RegisterOperation::invoked);
     for (std::size_t index = 0; index < operations_.size(); ++index) count_observer(index, 1);
+    original_operations_ = operations_;
+    merge_unobserved_values();
   }
 
   // Returns whether the operations that are not done can follow, with `state` in the register.
@@ -34,8 +36,13 @@ class Search {
     }
     if (visited_.size() < kMaxVisitedStates &&
         visited_.insert(done_hash_ ^ mix_bits(~state)).second) {
-      for (const std::size_t index : candidates) {
-        if (try_write(index, state)) return true;
+      for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
+        // Of two operations with the same effect, the one that returned first may as well go first.
+        const bool is_redundant =
+            std::any_of(candidates.begin(), candidate, [&](std::size_t other) {
+              return have_same_effect(operations_[other], operations_[*candidate]);
+            });
+        if (!is_redundant && try_write(*candidate, state)) return true;
       }
       // An optional operation that blocks the others may have had no effect.
       if (operations_[candidates.front()].is_optional) {
@@ -49,10 +56,10 @@ class Search {
 
   [[nodiscard]] std::string describe_failure() const {
     if (visited_.size() >= kMaxVisitedStates) return "the search exceeded kMaxVisitedStates";
-    const RegisterOperation& blocked = operations_[blocked_operation_];
+    const RegisterOperation& blocked = original_operations_[blocked_operation_];
     std::string text = "no order gets past " + describe_operation(blocked) + "; nearby operations:";
     for (std::size_t index = 0; index < operations_.size(); ++index) {
-      const RegisterOperation& operation = operations_[index];
+      const RegisterOperation& operation = original_operations_[index];
       const bool is_before = operation.returned < blocked.invoked && index + 8 < blocked_operation_;
       if (!is_before && (operation.invoked < blocked.returned || index < blocked_operation_ + 4)) {
         text += "\n    " + describe_operation(operation);
@@ -62,6 +69,24 @@ class Search {
   }
 
  private:
+  // No operation can tell apart two undamaged values that no precondition names.
+  void merge_unobserved_values() {
+    std::vector<bool> is_named = is_damaged_;
+    is_named[kNoValue] = true;
+    for (const RegisterOperation& operation : operations_)
+      is_named[operation.precondition.value] = true;
+    std::optional<ValueId> merged;
+    for (RegisterOperation& operation : operations_) {
+      if (!operation.written || is_named[*operation.written]) continue;
+      operation.written = merged = merged.value_or(*operation.written);
+    }
+  }
+
+  static bool have_same_effect(const RegisterOperation& first, const RegisterOperation& second) {
+    return first.written == second.written && first.precondition == second.precondition &&
+           first.is_optional == second.is_optional;
+  }
+
   [[nodiscard]] bool is_satisfied(const Precondition& precondition, ValueId state) const {
     switch (precondition.kind) {
       case Precondition::Kind::any:
@@ -144,6 +169,7 @@ class Search {
   }
 
   std::vector<RegisterOperation> operations_;
+  std::vector<RegisterOperation> original_operations_;
   const std::vector<bool>& is_damaged_;
   std::vector<bool> is_done_;
   std::vector<int> pending_observer_counts_;

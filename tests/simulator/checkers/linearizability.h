@@ -24,6 +24,8 @@ struct Precondition {
   enum class Kind { any, equals, differs, is_damaged };
   Kind kind = Kind::any;
   ValueId value = kNoValue;
+
+  friend bool operator==(const Precondition&, const Precondition&) = default;
 };
 
 // Every operation is a precondition and an optional write. A read of 7 is {equals 7}; an erase

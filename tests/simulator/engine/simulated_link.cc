@@ -143,6 +143,7 @@ void SimulatedLink::revoke(std::span<const Incarnation> incarnations) {
   begin_round_trip(site);
   if (!is_attached() || incarnation_ == Incarnation::none) return;
   for (const Incarnation target : incarnations) pool_.begin_revocation(target, incarnation_);
+  pool_.scheduler_.sleep_for(pool_.random_.draw_duration(pool_.options_.max_revocation_time));
   for (const Incarnation target : incarnations) {
     take_step(site | kInsideBatchSite | kRoundTripSite);
     pool_.finish_revocation(target, incarnation_);
@@ -154,7 +155,7 @@ void SimulatedLink::detach() {
   if (incarnation_ == Incarnation::none) return;
   const bool was_attached = is_attached();
   is_latched_ = true;
-  if (!pool_.is_detachment_silent_) pool_.device_.detach(incarnation_);
+  if (!pool_.options_.is_detachment_silent) pool_.device_.detach(incarnation_);
   if (was_attached) pool_.notify_port_change(incarnation_, PortState::detached, incarnation_);
 }
 

@@ -32,13 +32,13 @@ class SimulatedFabric final : public Fabric {
 };
 
 SimulatedPool::SimulatedPool(Scheduler& scheduler, Recorder& recorder, const Geometry& geometry,
-                             std::uint64_t seed, bool is_detachment_silent)
+                             std::uint64_t seed, const LinkOptions& options)
     : scheduler_(scheduler),
       recorder_(recorder),
       random_(seed),
       memory_(to_integer(geometry.get_end_offset()) / kWordBytes),
       device_(reinterpret_cast<std::byte*>(memory_.data()), geometry),
-      is_detachment_silent_(is_detachment_silent),
+      options_(options),
       ports_(geometry.port_count) {}
 
 std::shared_ptr<Fabric> SimulatedPool::open_fabric() {

@@ -30,14 +30,20 @@ class PoolObserver {
   virtual void on_line_change(Incarnation /*issuer*/, PoolOffset /*offset*/, Bytes /*line*/) {}
 };
 
+struct LinkOptions {
+  // As over a network, the pool does not learn that a link was cut or has detached itself: its port
+  // reads as attached until it is revoked.
+  bool is_detachment_silent = false;
+  // For how long a port may stay in the state `revoking` while its revoker runs.
+  Duration max_revocation_time{};
+};
+
 class SimulatedLink;
 
 class SimulatedPool {
  public:
-  // With `is_detachment_silent`, as over a network, the pool does not learn that a link was cut or
-  // has detached itself: its port reads as attached until it is revoked.
   SimulatedPool(Scheduler& scheduler, Recorder& recorder, const Geometry& geometry,
-                std::uint64_t seed, bool is_detachment_silent);
+                std::uint64_t seed, const LinkOptions& options);
 
   // Returns the view of the pool that the current task's process uses. Its links are subject to
   // the faults of the node id that they attach as.
@@ -84,7 +90,7 @@ class SimulatedPool {
   Random random_;
   std::vector<std::uint64_t> memory_;
   Device device_;
-  bool is_detachment_silent_;
+  LinkOptions options_;
   std::vector<PortConditions> ports_;
   std::vector<PoolObserver*> observers_;
   std::uint64_t history_hash_ = 0;

@@ -45,7 +45,8 @@ Duration StepPolicy::draw_step_duration(std::uint32_t site) {
   if (scheduler_.get_step_count() > options_.max_step_count) {
     recorder_.report_violation("liveness", "the run exceeded ", options_.max_step_count, " steps");
   }
-  const Duration mean = options_.round_trip / ((site & kRoundTripSite) != 0 ? 1 : 16);
+  Duration mean = options_.round_trip / ((site & kRoundTripSite) != 0 ? 1 : 16);
+  if (random_.draw_percent(options_.slow_step_percent)) mean = 4 * options_.round_trip;
   const Duration duration = Duration(1) + random_.draw_duration(2 * mean);
   const Task& task = scheduler_.get_current_task();
   if (task.process->node_index < 0) return duration;

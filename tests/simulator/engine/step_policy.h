@@ -13,6 +13,8 @@ namespace rackpool::simulation {
 struct ScheduleOptions {
   // The mean duration of a round trip. Any other step takes a sixteenth of that.
   Duration round_trip{};
+  // The share of steps that take several round trips, which reorders concurrent operations.
+  std::uint64_t slow_step_percent = 0;
   // About how many steps pass between preemptions. 0 turns them off.
   std::uint64_t preemption_period = 0;
   Duration max_preemption{};

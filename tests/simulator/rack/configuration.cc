@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kOperationsPerRun = 700;
+constexpr std::uint64_t kOperationsPerRun = 1100;
 
 void draw_pool(Random& random, Configuration& configuration) {
   PoolOptions& pool = configuration.pool;
@@ -23,6 +23,8 @@ void draw_pool(Random& random, Configuration& configuration) {
   pool.renew_deadline = random.draw_from<Duration>({1s, 1s, 250ms, 100ms});
   pool.lease_duration = 2 * pool.renew_deadline;
   pool.tick_interval = pool.renew_deadline / (is_large ? 24 : random.draw_from({24, 24, 32, 64}));
+  // The default, whose many ticks make a run slow.
+  if (!is_large && random.draw_percent(1)) pool.tick_interval = pool.renew_deadline / 250;
   pool.incoherence_bound = random.draw_from({0, 1, 1, 2, 4});
   pool.cache_mode = random.draw_percent(80) ? CacheMode::adversarial : CacheMode::fast;
   configuration.format.inbox_word_count = random.draw_from({1, 4, 64});
@@ -35,7 +37,8 @@ void draw_pool(Random& random, Configuration& configuration) {
   const std::uint64_t boundary = std::uint64_t{1} << random.draw_between(8, 43);
   configuration.initial_epoch = random.draw_percent(25) ? 0 : boundary - random.draw_below(200);
   configuration.initial_attach_count = random.draw_from({0, 0, 254, 65534, (1 << 25) - 5000});
-  configuration.is_detachment_silent = random.draw_percent(30);
+  configuration.links.is_detachment_silent = random.draw_percent(30);
+  configuration.links.max_revocation_time = pool.tick_interval * random.draw_below(3);
 }
 
 void draw_schedule(Random& random, Configuration& configuration) {
@@ -43,8 +46,10 @@ void draw_schedule(Random& random, Configuration& configuration) {
   ScheduleOptions& schedule = configuration.schedule;
   schedule.round_trip =
       pool.tick_interval / random.draw_logarithmic(pool.node_count > 8 ? 200 : 60, 4000);
+  if (schedule.round_trip * 200 <= pool.tick_interval)
+    schedule.slow_step_percent = random.draw_from({0, 3, 10, 20});
   schedule.preemption_period = random.draw_percent(5) ? 0 : random.draw_logarithmic(40, 4000);
-  schedule.site_selectivity = random.draw_from({1, 1, 4, 16});
+  schedule.site_selectivity = random.draw_from({1, 1, 4, 16, 48});
   const Duration grace_period = (pool.incoherence_bound + 6) * pool.tick_interval;
   if (random.draw_percent(50)) {
     schedule.preemption_budget = pool.renew_deadline / 6;
@@ -89,6 +94,15 @@ void draw_workload(Random& random, Configuration& configuration) {
   workload.operations[OperationKind::put] += random.draw_from({1, 4, 16});
   workload.operations[OperationKind::erase] *= random.draw_from({1, 3});
   workload.operations[OperationKind::reopen_session] /= 4;
+  // Races among three threads need a workload that does little else.
+  if (random.draw_percent(40)) {
+    const auto dominant =
+        random.draw_from({OperationKind::lock, OperationKind::erase, OperationKind::conditional_put,
+                          OperationKind::read_pages, OperationKind::read_views});
+    workload.operations[dominant] += workload.operations.get_total();
+  }
+  workload.max_lock_hold =
+      random.draw_from({4 * configuration.schedule.round_trip, 4 * pool.tick_interval});
   workload.clients_per_node = pool.node_count > 8 ? 1 : random.draw_from({1, 2, 2, 3, 4});
   const std::uint64_t client_count = pool.node_count * workload.clients_per_node;
   workload.key_count = random.draw_logarithmic(1 + client_count / 8, 24);

@@ -8,6 +8,7 @@
 
 #include "membership/layout.h"
 #include "node/tuning.h"
+#include "simulator/engine/simulated_pool.h"
 #include "simulator/engine/step_policy.h"
 
 namespace rackpool::simulation {
@@ -37,6 +38,7 @@ enum class FaultKind {
   skewed_clock,
   leave,
   stuck_reader,
+  epoch_jumps,
   wild_stores,
   plausible_damage,
   count,
@@ -66,6 +68,7 @@ struct WorkloadOptions {
   std::uint32_t clients_per_node = 1;
   std::uint32_t key_count = 1;
   std::uint32_t lock_count = 1;
+  Duration max_lock_hold{};
   std::uint32_t page_source_count = 1;
   std::size_t max_name_bytes = 8;
   // Values are larger than half of `max_value_bytes` if `has_uniform_sizes`.
@@ -86,7 +89,7 @@ struct Configuration {
   std::size_t cache_bytes = 0;
   std::uint64_t initial_epoch = 0;
   std::uint64_t initial_attach_count = 0;
-  bool is_detachment_silent = false;
+  LinkOptions links;
   bool has_checksums = true;
   ScheduleOptions schedule;
   WorkloadOptions workload;

@@ -7,9 +7,9 @@ namespace rackpool::simulation {
 namespace {
 
 constexpr std::array<const char*, to_integer(FaultKind::count)> kFaultCases{
-    "fault.crash",        "fault.pause",         "fault.stall",           "fault.cut",
-    "fault.delay",        "fault.stopped_clock", "fault.skewed_clock",    "fault.leave",
-    "fault.stuck_reader", "fault.wild_stores",   "fault.plausible_damage"};
+    "fault.crash",        "fault.pause",         "fault.stall",        "fault.cut",
+    "fault.delay",        "fault.stopped_clock", "fault.skewed_clock", "fault.leave",
+    "fault.stuck_reader", "fault.epoch_jumps",   "fault.wild_stores",  "fault.plausible_damage"};
 
 }  // namespace
 
@@ -148,6 +148,9 @@ void FaultInjector::inject_fault(FaultKind kind, NodeId id, Duration duration) {
     case FaultKind::stuck_reader:
       block_reader(id, duration);
       break;
+    case FaultKind::epoch_jumps:
+      advance_epoch();
+      break;
     default:
       damage_node(kind, id, duration);
   }
@@ -211,6 +214,20 @@ void FaultInjector::change_clock(bool is_stopped, NodeId id, Duration duration) 
   }
   world_.scheduler.sleep_for(duration);
   runtime.set_clock_rate(100);
+}
+
+// What a ticker with a very fast clock does, in few steps. It wraps every truncated epoch around.
+void FaultInjector::advance_epoch() {
+  for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id)
+    world_.deadlines.begin_impairment(NodeId{id});
+  const std::uint64_t max_jump = random_.draw_from({30'000, 60'000, 140'000});
+  for (std::uint64_t count = random_.draw_between(1, 8); count > 0; --count) {
+    world_.pool.get_device().get_word(world_.layout.epoch) +=
+        random_.draw_between(max_jump / 2, max_jump);
+    world_.scheduler.sleep_for(2 * options_.tick_interval);
+  }
+  for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id)
+    world_.deadlines.end_impairment(NodeId{id});
 }
 
 // The node's agent keeps running while one of its threads stays inside a read section.

@@ -35,6 +35,7 @@ class FaultInjector final : public PoolObserver {
   void pause_node(NodeId id, Duration duration);
   void break_link(LinkFault fault, NodeId id, Duration duration);
   void change_clock(bool is_stopped, NodeId id, Duration duration);
+  void advance_epoch();
   void block_reader(NodeId id, Duration duration);
   void damage_node(FaultKind kind, NodeId id, Duration duration);
 

@@ -13,6 +13,7 @@ class HealthyPhase {
 
   void run() {
     wait_for_renewals();
+    if (world_.random.draw_percent(20)) stall_machine();
     for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id) {
       run_client(NodeId{id}, [&](Client& client) { read_everything(client, id); });
     }
@@ -77,6 +78,22 @@ class HealthyPhase {
       return load_word(world_.layout.safe_epoch) > stable_epoch + 2;
     };
     world_.wait_until(is_stable, "liveness", [] { return "the grace period does not advance"; });
+  }
+
+  // Nodes that share a machine stop and resume together. That is no fault of any of them, so the
+  // deadline checker accepts no fence.
+  void stall_machine() {
+    RACKPOOL_COUNT_CASE("false_fence.machine_stall");
+    const PoolOptions& pool = world_.configuration.pool;
+    const std::uint32_t node_count = rack_.get_node_count();
+    for (std::uint32_t id = 0; id < node_count; ++id)
+      rack_.get_process(NodeId{id}).process.is_paused = true;
+    world_.scheduler.sleep_for(pool.renew_deadline * 5 / 4);
+    for (std::uint32_t id = 0; id < node_count; ++id) {
+      world_.scheduler.resume_process(rack_.get_process(NodeId{id}).process);
+      world_.scheduler.sleep_for(world_.random.draw_duration(3 * pool.tick_interval / node_count));
+    }
+    wait_for_renewals();
   }
 
   // In a large rack, the nodes share out the keys and locks.

@@ -58,7 +58,7 @@ class Workload {
         random_.draw_percent(40) ? Duration::zero() : draw_duration(pool_.renew_deadline);
     client_.run_under_lock(lock_index, timeout, [&] {
       if (random_.draw_percent(30)) run_operation(OperationKind::conditional_put);
-      world_.scheduler.sleep_for(draw_duration(4 * pool_.tick_interval));
+      world_.scheduler.sleep_for(draw_duration(options_.max_lock_hold));
     });
   }
 
@@ -74,7 +74,11 @@ class Workload {
       case OperationKind::read_views: {
         const Duration hold_duration =
             draw_duration(pool_.renew_deadline / (world_.configuration.has_deadlines() ? 4 : 2));
+        const ReadSection section = client_.get_session().begin_read();
         client_.read_views(draw_keys(3), hold_duration);
+        // Neither a full pool nor a held lock may make a call wait inside a section.
+        if (random_.draw_percent(20)) client_.put_value(key, draw_size());
+        if (random_.draw_percent(5)) client_.run_under_lock(0, Duration::max(), [] {});
         break;
       }
       case OperationKind::put:

@@ -11,7 +11,7 @@ void run_in_simulator(const Geometry& geometry, const ContractBackend::Body& bod
   Scheduler scheduler;
   Recorder recorder(scheduler, nullptr);
   const StepPolicy policy(scheduler, recorder, {.round_trip = std::chrono::microseconds(2)}, 1);
-  SimulatedPool pool(scheduler, recorder, geometry, 2, false);
+  SimulatedPool pool(scheduler, recorder, geometry, 2, {});
   Process& process = scheduler.create_process("contract");
   SimulatedRuntime runtime(scheduler, process, 3);
   const Task& task =
