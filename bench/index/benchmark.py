@@ -34,7 +34,7 @@ class Benchmark:
 
     def run_scenario(self, phases: list[Json], **settings: Any) -> Json:
         seconds = 0.1 if self.is_quick else 0.7
-        scenario = {"node_count": CORE_COUNT, "key_count": self.key_count, **settings}
+        scenario: Json = {"node_count": CORE_COUNT, "key_count": self.key_count, **settings}
         scenario["phases"] = [{"seconds": seconds, **phase} for phase in phases]
         # The tunable gives the peer's heap the huge pages that the pool has.
         environment = {**os.environ, "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
@@ -136,7 +136,7 @@ def measure_switch_latency(benchmark: Benchmark) -> None:
         "title": f"Lookups with the latency profile at {SWITCH_LATENCY_NS} ns",
         "columns": ["Load", "Lookups, M/s", "Updates, M/s"],
         "rows": [
-            [name, round(phase["operations_per_s"] / 1e6, 1), round(phase["updates_per_s"] / 1e6, 2)]
+            [name, *(round(phase[key] / 1e6, 2) for key in ("operations_per_s", "updates_per_s"))]
             for name, phase in zip(phases, result["phases"])
         ],
     })
@@ -188,8 +188,9 @@ def measure_hot_metadata(benchmark: Benchmark) -> None:
 def compare_designs(benchmark: Benchmark) -> None:
     """The alternatives of journal/bounded-incoherence.md and journal/hot-keys.md."""
     designs: dict[str, Json] = {"Invalidate on every read": {"uses_stamps": False}}
-    designs.update({f"Stamps, K = {bound}": {"incoherence_bound": bound} for bound in (0, 4, 64)})
-    load = {"zipf": 0.99, "updates_per_s": UPDATES_PER_S / 4, "seconds": 0.3}
+    for bound in (0, 4, 64):
+        designs[f"Stamps, K = {bound}"] = {"incoherence_bound": bound}
+    load: Json = {"zipf": 0.99, "updates_per_s": UPDATES_PER_S / 4, "seconds": 0.3}
     phases = [load, {**load, "batch_size": BATCH_SIZE}]
     environments: list[Json] = [{}, {"latency_ns": SWITCH_LATENCY_NS}, {"is_adversarial": True}]
     key_count = benchmark.key_count // 16
