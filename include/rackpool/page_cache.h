@@ -37,7 +37,7 @@ struct ReadOutcome {
 };
 
 // Reads one source as page_cache::read does, and loads ahead of its caller: the rest of a long or
-// announced range, and up to an eighth of the sequential run so far. `source.load` must be
+// announced range, and up to 1/16 of the sequential run so far. `source.load` must be
 // thread-safe, because threads of the reader call it, up to 12 at a time, until the destructor has
 // returned. One thread uses a reader at a time, with any session of one pool.
 class PageReader {

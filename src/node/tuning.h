@@ -21,7 +21,7 @@ struct Tuning {
   // How many loads a PageReader has in flight besides its caller's.
   std::size_t read_ahead_extent_count = 11;
   // A PageReader speculates on at most this fraction of the sequential run so far.
-  std::size_t read_ahead_divisor = 8;
+  std::size_t read_ahead_divisor = 16;
   EvictionPolicy eviction_policy = EvictionPolicy::segmented_lru_with_history;
 };
 

@@ -138,11 +138,11 @@ TEST_F(ReadAheadTest, AnnouncedRangeIsLoadedInParallelAndNothingBeyondIt) {
   EXPECT_EQ(source_.loaded_bytes, 30 * kMebibyte);
 }
 
-TEST_F(ReadAheadTest, SpeculationIsAtMostAnEighthOfTheRun) {
+TEST_F(ReadAheadTest, SpeculationIsAtMostASixteenthOfTheRun) {
   source_.read_in_parts(*session_, 0, 32 * kMebibyte, &*reader_);
   reader_.reset();
   EXPECT_GT(source_.loaded_bytes, 32 * kMebibyte);
-  EXPECT_LE(source_.loaded_bytes, 36 * kMebibyte);
+  EXPECT_LE(source_.loaded_bytes, 34 * kMebibyte);
 }
 
 TEST_F(ReadAheadTest, ScatteredAndBackwardReadsCauseNoSpeculation) {

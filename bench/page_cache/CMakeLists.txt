@@ -1,0 +1,6 @@
+if(TARGET rackpool_replay)
+  find_package(CLI11 REQUIRED)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(page_cache_benchmark ${sources})
+  target_link_libraries(page_cache_benchmark PRIVATE rackpool_replay CLI11::CLI11)
+endif()
