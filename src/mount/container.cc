@@ -210,6 +210,14 @@ Result<int> run_container(const fs::path& containers_directory, const ContainerO
   return exit_code;
 }
 
+void kill_containers(const fs::path& containers_directory) {
+  for (const fs::path& path : list_bundles(containers_directory)) {
+    auto command = Bundle(path).get_runc_command({"kill"});
+    command.emplace_back("KILL");
+    std::ignore = run_process(command);  // It fails for a container that is not running.
+  }
+}
+
 Status remove_containers(const fs::path& containers_directory) {
   const auto deadline = std::chrono::steady_clock::now() + kRemovalTimeout;
   for (const fs::path& path : list_bundles(containers_directory)) {

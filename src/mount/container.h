@@ -18,6 +18,10 @@ namespace rackpool::mount {
 [[nodiscard]] Result<int> run_container(const std::filesystem::path& containers_directory,
                                         const ContainerOptions& options);
 
+// Sends SIGKILL to every container in `containers_directory`, without waiting. Call it before
+// `remove_mount`, so that no container acts on the errors of an aborted mount.
+void kill_containers(const std::filesystem::path& containers_directory);
+
 // Kills every container in `containers_directory`, and removes its processes, cgroups and files.
 // Call `remove_mount` first: a process that waits for a FUSE reply cannot be killed.
 [[nodiscard]] Status remove_containers(const std::filesystem::path& containers_directory);

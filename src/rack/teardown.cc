@@ -100,6 +100,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   RACKPOOL_TRY(terminate_processes(nodes));
   RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
   for (const ProcessLayout& node : nodes) {
+    mount::kill_containers(node.get_containers_directory());
     RACKPOOL_TRY(mount::remove_mount(node.get_mount_directory()));
   }
   RACKPOOL_TRY(detach_rack_mounts(rack));

@@ -1,0 +1,73 @@
+"""What the tests of mounts and containers share."""
+
+import functools
+import hashlib
+import os
+import random
+import re
+from pathlib import Path
+
+import pytest
+
+from image_builder import Entry, build_image, build_layer, list_program_entries, make_directory
+from registry_fixtures import Registry
+
+requires_containers = pytest.mark.skipif(
+    os.geteuid() != 0 or not os.access("/dev/fuse", os.R_OK | os.W_OK),
+    reason="mounts and containers need root and /dev/fuse")
+
+PASSWD = b"root:x:0:0::/root:/bin/sh\napp:x:1000:2000::/home/app:/bin/sh\n"
+GROUP = b"root:x:0:\napps:x:2000:\nstaff:x:50:other,app\nguests:x:60:apple\n"
+
+
+@functools.cache
+def build_shell_layer():
+    programs = list_program_entries("sh", "cat", "dd", "id", "ls", "sha256sum", "sleep", "stat")
+    return build_layer([*programs, make_directory("tmp", mode=0o1777), Entry("etc/passwd", PASSWD),
+                        Entry("etc/group", GROUP)])
+
+
+def push_shell_image(registry, *layers, name="app", **config):
+    """Pushes an image with a shell under `layers`, and returns its reference."""
+    return registry.push_image(name, build_image([build_shell_layer(), *layers], config))
+
+
+def generate_bytes(size, seed=0):
+    return random.Random(seed).randbytes(size)
+
+
+def compute_sha256(data):
+    return hashlib.sha256(data).hexdigest()
+
+
+def run_shell(rack, image, script, **options):
+    """Returns the standard output of `script` in a container, as text."""
+    return rack.run("run", image, "--", "sh", "-c", script, **options).stdout.decode()
+
+
+def start_shell(rack, image, script, **options):
+    """Starts a container that runs `script`, and returns once it is running."""
+    process = rack.spawn("run", image, "--", "sh", "-c", f"echo ready; {script}", **options)
+    assert process.stdout.raw.read(6) == b"ready\n", process.communicate()
+    return process
+
+
+def list_processes(text):
+    """Returns the ids of the processes whose command line contains `text`."""
+    def read_command_line(path):
+        try:
+            return path.read_bytes()
+        except OSError:
+            return b""
+    return [int(path.parent.name) for path in Path("/proc").glob("[0-9]*/cmdline")
+            if os.fsencode(text) in read_command_line(path)]
+
+
+def get_memory_bytes(pid, field):
+    return int(re.search(rf"{field}:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())[1]) << 10
+
+
+@pytest.fixture(name="registry")
+def create_registry(tmp_path):
+    with Registry(tmp_path / "registry") as registry:
+        yield registry

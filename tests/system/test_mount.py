@@ -1,0 +1,261 @@
+"""The FUSE mount: what it shows, to whom, and how it survives its node's failures."""
+
+import errno
+import itertools
+import mmap
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from container_fixtures import (  # noqa: F401
+    compute_sha256, create_registry, generate_bytes, list_processes, push_shell_image,
+    requires_containers, run_shell, start_shell)
+from image_builder import Entry, build_image, build_layer
+from rack_driver import EXIT_ACCESS_DENIED, EXIT_FULL, wait_until
+from registry_fixtures import Registry
+
+pytestmark = requires_containers
+
+DATA = generate_bytes(24 << 20)
+
+
+def push_data_image(registry, name="data", **files):
+    return registry.push_image(name, build_image([build_layer(files or {"data": DATA}, "none")]))
+
+
+def read_uncached(path, offset, size):
+    """Reads past the kernel's cache, so that the node must answer."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
+    try:
+        return os.pread(descriptor, size, offset)
+    finally:
+        os.close(descriptor)
+
+
+def find_keeper(rack, node=0):
+    return next(iter(list_processes(f"keeper\0{rack.directory}/nodes/{node}/mount\0")), None)
+
+
+def evict_pages(rack):
+    """Values displace pages, those of mounted images too."""
+    for index in itertools.count():
+        result = rack.run("put", f"key{index}", input=bytes(1 << 20), check=False, node=1,
+                          tenant=f"tenant{index}")
+        if result.returncode != 0:
+            assert result.returncode == EXIT_FULL, result.stderr
+            return
+
+
+def test_idle_node_has_no_mount_and_no_keeper(rack, registry):
+    rack.mount_image(push_data_image(registry, file=b"x"), node=1)
+    assert find_keeper(rack, 1) and not find_keeper(rack, 0)
+    assert f"{rack.directory}/nodes/0/" not in Path("/proc/self/mountinfo").read_text()
+
+
+def test_reads_at_any_offset_and_through_mmap(rack, registry):
+    path = rack.mount_image(push_data_image(registry)) / "data"
+    generator = random.Random(1)
+    for _ in range(200):
+        offset, size = generator.randrange(len(DATA) + 9000), generator.randrange(3 << 20)
+        assert read_uncached(path, offset, size) == DATA[offset:offset + size]
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        assert mapping[:] == DATA
+
+
+def test_system_calls_fail_as_on_a_read_only_directory(rack, registry):
+    root = rack.mount_image(registry.push_image("app", build_image([
+        [Entry("file", b"x", xattrs={"user.a": b"1" * 3000})]])))
+    for action, expected in [(lambda: open(root / "file", "w"), errno.EROFS),
+                             (lambda: os.mkdir(root / "new"), errno.EROFS),
+                             (lambda: os.stat(root / "missing"), errno.ENOENT),
+                             (lambda: os.stat(root / ("n" * 256)), errno.ENAMETOOLONG),
+                             (lambda: os.stat(root / "file/x"), errno.ENOTDIR),
+                             (lambda: os.getxattr(root / "file", "user.b"), errno.ENODATA)]:
+        with pytest.raises(OSError) as error:
+            action()
+        assert error.value.errno == expected
+    assert os.getxattr(root / "file", "user.a") == b"1" * 3000
+    assert os.listxattr(root / "file") == ["user.a"]
+
+
+def test_tenants_have_separate_trees_that_only_the_owner_reaches(rack, tmp_path):
+    with Registry(tmp_path / "private", users={"a": "1", "b": "2"}) as registry:
+        image = push_shell_image(registry, {"file": b"x"})
+        first, second = (
+            rack.mount_image(image, tenant=name, auth_file=registry.write_auth_file(name))
+            for name in "ab")
+        assert (first / "file").stat().st_ino != (second / "file").stat().st_ino
+        rack.expect_error(EXIT_ACCESS_DENIED, "", "mount", image, tenant="c")
+        rack.expect_error(EXIT_ACCESS_DENIED, "", "run", image, "--", "ls", tenant="c")
+        listing = run_shell(rack, image, "ls /; echo; ls /../..", tenant="a",
+                            auth_file=registry.write_auth_file("a")).split("\n\n")
+        assert listing[0] + "\n" == listing[1]
+    assert os.listdir(first.parent) == []
+    other_user = subprocess.run(["cat", f"{first.name}/file"], cwd=first.parent, user=65534,
+                                capture_output=True)
+    assert b"Permission denied" in other_user.stderr
+
+
+def test_inode_numbers_are_never_reused(rack, registry):
+    inode_numbers = []
+    for round_index in range(4):
+        image = push_data_image(registry, file=b"version %d" % round_index)
+        root = rack.mount_image(image)
+        assert (root / "file").read_bytes() == b"version %d" % round_index
+        inode_numbers += [root.stat().st_ino, (root / "file").stat().st_ino]
+        rack.run("remove", image)
+        assert not root.exists()
+        if round_index % 2:
+            rack.inject_fault("restart", 0)
+    assert len(set(inode_numbers)) == len(inode_numbers)
+
+
+def test_removed_image_stays_readable_in_its_container(make_rack, registry, tmp_path):
+    (tmp_path / "settings.toml").write_text('[images]\nidle_timeout = "1ms"\n')
+    rack = make_rack(config=tmp_path / "settings.toml")
+    image = push_shell_image(registry, {"data": DATA})
+    sibling = push_shell_image(registry, {"data": DATA}, {"more": b"x"}, name="sibling")
+    container = start_shell(rack, image, "read line; sha256sum < /data")
+    assert run_shell(rack, sibling, "cat /more") == "x"
+    for removed in (image, sibling):
+        rack.run("remove", removed)
+    records = rack.directory / "nodes/0/mount/trees"
+    wait_until(lambda: len(os.listdir(records)) == 1)
+    assert container.communicate(b"\n")[0].decode().split()[0] == compute_sha256(DATA)
+    wait_until(lambda: os.listdir(records) == [])
+
+
+@pytest.mark.parametrize("fault, repair", [("pause", "resume"), ("cut", "heal"), ("stall", "heal"),
+                                           ("kill", "restart")])
+def test_container_keeps_running_through_a_fence(rack, registry, fault, repair):
+    image = push_shell_image(registry, {"data": DATA})
+    container = start_shell(rack, image, "exec 3< /data; read line; sha256sum <&3; exit 5")
+    incarnation = rack.get_node_status(0)["incarnation"]
+    rack.inject_fault(fault, 0)
+    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+    container.stdin.write(b"\n")
+    container.stdin.flush()
+    with pytest.raises(subprocess.TimeoutExpired):
+        container.wait(0.5)
+    rack.inject_fault(repair, 0)
+    output, errors = container.communicate(timeout=120)
+    assert (output.decode().split()[0], errors, container.returncode) == (
+        compute_sha256(DATA), b"", 5)
+    assert rack.get_node_status(0)["incarnation"] != incarnation
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+def test_requests_in_flight_survive_restarts(rack, registry, number):
+    path = rack.mount_image(push_data_image(registry)) / "data"
+    stop, read_counts = threading.Event(), [0] * 8
+
+    def read_until_stopped(index):
+        generator = random.Random(index)
+        while not stop.is_set():
+            offset, size = generator.randrange(len(DATA)), generator.choice([1, 4096, 1 << 20])
+            assert read_uncached(path, offset, size) == DATA[offset:offset + size]
+            assert not path.with_name(f"missing-{index}-{offset}").exists()
+            read_counts[index] += 1
+
+    with ThreadPoolExecutor(len(read_counts)) as executor:
+        readers = [executor.submit(read_until_stopped, index) for index in range(len(read_counts))]
+        try:
+            for _ in range(15):
+                os.kill(rack.get_node_status(0)["pid"], number)
+                wait_until(lambda: rack.get_node_status(0)["pid"] is None)
+                rack.inject_fault("restart", 0)
+                before = list(read_counts)
+                wait_until(lambda: any(reader.done() for reader in readers) or all(
+                    new > old + 1 for new, old in zip(read_counts, before)), timeout_s=120)
+        except BaseException:
+            rack.run("down")  # Ends the reads that wait.
+            raise
+        finally:
+            stop.set()
+        for reader in readers:
+            reader.result()
+
+
+def test_deferred_reads_block_no_other_request_and_survive_a_restart(rack, registry):
+    root = rack.mount_image(push_data_image(registry, data=DATA, other=b"x"))
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+    offsets = range(0, len(DATA), len(DATA) // 64)
+    with ThreadPoolExecutor(len(offsets)) as executor:
+        try:
+            reads = [executor.submit(read_uncached, root / "data", at, 4096) for at in offsets]
+            wait_until(lambda: rack.get_metrics()["rackpool_mount_deferred_reads_total"] >= 64)
+            assert sorted(os.listdir(root)) == ["data", "other"]
+            rack.inject_fault("kill", 0)
+            assert not any(read.done() for read in reads)
+            rack.inject_fault("heal", 0)
+            rack.inject_fault("restart", 0)
+            assert [read.result(120) for read in reads] == [DATA[at:at + 4096] for at in offsets]
+        finally:
+            rack.run("down")
+
+
+def test_directory_listing_continues_across_a_restart_without_the_registry(rack, registry):
+    names = [f"file-{index:05}" for index in range(5000)]
+    root = rack.mount_image(push_data_image(registry, **{name: name.encode() for name in names}))
+    with os.scandir(root) as entries:
+        listed = [next(entries).name for _ in range(100)]
+        registry.stop_server()
+        rack.inject_fault("restart", 0)
+        listed += [entry.name for entry in entries]
+    assert listed == names
+    assert (root / names[-1]).read_text() == names[-1]
+
+
+def test_killed_keeper_is_replaced(rack, registry):
+    root = rack.mount_image(push_data_image(registry))
+    keeper = find_keeper(rack)
+    os.kill(keeper, signal.SIGKILL)
+    wait_until(lambda: find_keeper(rack) not in (None, keeper))
+    rack.inject_fault("restart", 0)
+    assert (root / "data").read_bytes() == DATA
+
+
+def test_lost_mount_is_made_again_at_the_same_path(rack, registry):
+    image = push_data_image(registry)
+    root = rack.mount_image(image)
+    rack.inject_fault("kill", 0)
+    os.kill(find_keeper(rack), signal.SIGKILL)
+    wait_until(lambda: not find_keeper(rack))
+    rack.inject_fault("restart", 0)
+    assert (root / "data").read_bytes() == DATA
+    subprocess.run(["umount", "--force", "--lazy", root.parent], check=True)
+    assert rack.mount_image(image) == root
+    assert (root / "data").read_bytes() == DATA
+
+
+def test_eviction_under_a_running_container(make_rack, registry):
+    rack = make_rack(pool_size="64MiB")
+    container = start_shell(rack, push_shell_image(registry, {"data": DATA}),
+                            "read line; sha256sum < /data")
+    evict_pages(rack)
+    registry.reset_counters()
+    assert container.communicate(b"\n")[0].decode().split()[0] == compute_sha256(DATA)
+    assert registry.count_blob_bytes() > 0
+
+
+def test_read_fails_with_eio_only_after_the_timeout(make_rack, registry, tmp_path):
+    (tmp_path / "settings.toml").write_text('[images]\nretry_timeout = "2s"\n')
+    rack = make_rack(config=tmp_path / "settings.toml")
+    path = rack.mount_image(push_data_image(registry)) / "data"
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+    start_time = time.monotonic()
+    with pytest.raises(OSError) as error:
+        read_uncached(path, 0, 4096)
+    assert error.value.errno == errno.EIO and time.monotonic() - start_time >= 2
+    rack.inject_fault("heal", 0)
+    rack.wait_for_state(0, "live")
+    assert path.read_bytes() == DATA
