@@ -100,8 +100,11 @@ TEST_F(RegisterTest, RejectsReplacementOfSupersededVersion) {
 
 TEST_F(RegisterTest, RejectsConflictWithCurrentVersion) {
   add_put(1, 2, 1);
-  add_read(5, 6, 1);
   add_replace(3, 4, 1, 2, Outcome::conflict);
+  expect_rejected();
+  add_put(1, 9, 3);
+  expect_no_violation();
+  add_read(5, 6, 1);
   expect_rejected();
 }
 
@@ -110,6 +113,14 @@ TEST_F(RegisterTest, RejectsTwoInsertsIntoOneAbsence) {
   add_record(RecordKind::insert, 1, 4, 0, Outcome::conflict, 2);
   expect_no_violation();
   add_record(RecordKind::insert, 1, 4, 0, Outcome::ok, 3);
+  expect_rejected();
+}
+
+TEST_F(RegisterTest, RejectsInsertThatOverwritesConcurrentPut) {
+  add_put(1, 4, 1);
+  add_record(RecordKind::insert, 2, 5, 0, Outcome::ok, 2);
+  expect_no_violation();
+  add_read(6, 7, 2);
   expect_rejected();
 }
 

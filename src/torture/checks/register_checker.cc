@@ -22,23 +22,41 @@ bool is_absence(const Record& observation) { return observation.outcome == Outco
 // Answers "the greatest value among the entries whose time is below a limit".
 class PrefixMaximum {
  public:
-  void add_entry(Timestamp time, Timestamp value) { entries_.emplace_back(time, value); }
+  void add_entry(Timestamp time, Timestamp value, const void* owner = nullptr) {
+    entries_.push_back({time, value, owner});
+  }
 
   void build() {
-    std::ranges::sort(entries_);
+    std::ranges::sort(entries_, {}, &Entry::time);
     for (std::size_t i = 1; i < entries_.size(); ++i) {
-      entries_[i].second = std::max(entries_[i].second, entries_[i - 1].second);
+      const Entry& previous = entries_[i - 1];
+      Entry& entry = entries_[i];
+      entry.second_value = std::max(previous.second_value, std::min(previous.value, entry.value));
+      if (previous.value > entry.value) {
+        entry.value = previous.value;
+        entry.owner = previous.owner;
+      }
     }
   }
 
-  [[nodiscard]] std::optional<Timestamp> find_before(Timestamp limit) const {
-    const auto next = std::ranges::lower_bound(entries_, limit, {}, &Entry::first);
+  // Ignores the entry of `excluded_owner`, if that is set.
+  [[nodiscard]] std::optional<Timestamp> find_before(Timestamp limit,
+                                                     const void* excluded_owner = nullptr) const {
+    const auto next = std::ranges::lower_bound(entries_, limit, {}, &Entry::time);
     if (next == entries_.begin()) return std::nullopt;
-    return std::prev(next)->second;
+    const Entry& entry = *std::prev(next);
+    return excluded_owner != nullptr && entry.owner == excluded_owner ? entry.second_value
+                                                                      : entry.value;
   }
 
  private:
-  using Entry = std::pair<Timestamp, Timestamp>;
+  // After `build`, the values are the two greatest up to this entry.
+  struct Entry {
+    Timestamp time;
+    Timestamp value;
+    const void* owner;
+    Timestamp second_value = kMinTimestamp;
+  };
   std::vector<Entry> entries_;
 };
 
@@ -49,7 +67,7 @@ class RegisterChecker::Precedence {
  public:
   explicit Precedence(const RegisterChecker& checker) {
     for (const auto& [id, period] : checker.periods_) {
-      if (period.is_certain) writes_.add_entry(period.earliest_end, period.latest_start);
+      if (period.is_certain) writes_.add_entry(period.earliest_end, period.latest_start, &period);
     }
     for (const Record& observation : checker.observations_) {
       (is_absence(observation) ? absences_ : presences_)
@@ -64,6 +82,13 @@ class RegisterChecker::Precedence {
   [[nodiscard]] Timestamp get_threshold(bool is_value, Timestamp time) const {
     return std::max(writes_.find_before(time).value_or(kMinTimestamp),
                     (is_value ? absences_ : presences_).find_before(time).value_or(kMinTimestamp));
+  }
+
+  // The same for the state that `period` directly follows. Every other write that had ended when
+  // `period` was last seen precedes it.
+  [[nodiscard]] Timestamp get_predecessor_threshold(bool is_value, const Period& period) const {
+    return std::max(get_threshold(is_value, period.write.start),
+                    writes_.find_before(period.latest_start, &period).value_or(kMinTimestamp));
   }
 
  private:
@@ -123,9 +148,8 @@ RegisterChecker::Finding RegisterChecker::admit_reads(Timestamp watermark) {
       if (Finding finding = admit_value_read(call)) return finding;
     } else if (call.kind != RecordKind::replace || call.outcome != Outcome::conflict) {
       observations_.push_back(call);
-    } else if (const auto found = periods_.find(call.expected);
-               found != periods_.end() && found->second.earliest_end < call.start) {
-      found->second.ended_by = std::min(found->second.ended_by, call.end);
+    } else if (Finding finding = admit_conflict(call)) {
+      return finding;
     }
   }
   pending_calls_.erase(decided.begin(), decided.end());
@@ -148,6 +172,24 @@ RegisterChecker::Finding RegisterChecker::admit_value_read(const Record& read) {
   period.latest_start = std::max(period.latest_start, read.start);
   period.earliest_end = std::min(period.earliest_end, read.end);
   return std::nullopt;
+}
+
+RegisterChecker::Finding RegisterChecker::admit_conflict(const Record& replace) {
+  const auto found = periods_.find(replace.expected);
+  if (found == periods_.end() || !found->second.is_certain ||
+      found->second.earliest_end >= replace.start) {
+    return std::nullopt;
+  }
+  Period& expected = found->second;
+  expected.ended_by = std::min(expected.ended_by, replace.end);
+  const bool has_cause = std::ranges::any_of(periods_, [&](const auto& entry) {
+    const Period& other = entry.second;
+    return &other != &expected && other.write.start <= replace.end &&
+           other.earliest_end >= expected.latest_start;
+  });
+  if (has_cause) return std::nullopt;
+  return fmt::format("a conditional publish was refused although its version was current: {}{}",
+                     describe_record(replace), describe_periods(replace.start, replace.end));
 }
 
 RegisterChecker::Finding RegisterChecker::link_chains() {
@@ -300,7 +342,7 @@ RegisterChecker::Finding RegisterChecker::check_consumers(RecordKind kind,
       available.insert((*candidate)->get_last_time());
     }
     const auto match =
-        available.lower_bound(precedence.get_threshold(needs_value, consumer->write.start));
+        available.lower_bound(precedence.get_predecessor_threshold(needs_value, *consumer));
     if (match == available.end()) {
       return fmt::format("a call succeeded although the key cannot have been {}: {}{}",
                          needs_value ? "present" : "absent", describe_record(consumer->write),

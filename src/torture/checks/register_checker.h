@@ -8,11 +8,12 @@
 // 2. A value has at most one conditional successor, and no call on it starts after a call on that
 //    successor ended. Such a chain counts as one period.
 // 3. No period lies inside, or overlaps, the time during which another must have been current.
-// 4. Each call that saw "absent" or "present" has a possible cause that nothing had superseded.
+// 4. Each call that saw "absent", "present" or a conflict has a possible cause that nothing had
+//    superseded.
 // 5. Each insert consumes an absence of its own, and each erase a value of its own.
 //
 // Each rule is necessary, so there is no false violation. Rules 1 to 3 are also sufficient for
-// histories without erases; journal/torture-checker.md measures the rest.
+// histories of reads and puts; journal/torture-checker.md measures the rest.
 #pragma once
 
 #include <optional>
@@ -70,6 +71,7 @@ class RegisterChecker {
   void admit_writes(Timestamp watermark, const Timeline& timeline);
   [[nodiscard]] Finding admit_reads(Timestamp watermark);
   [[nodiscard]] Finding admit_value_read(const Record& read);
+  [[nodiscard]] Finding admit_conflict(const Record& replace);
   [[nodiscard]] Finding link_chains();
   [[nodiscard]] Finding check_zones() const;
   [[nodiscard]] std::optional<Violation> check_causes(const Timeline& timeline) const;

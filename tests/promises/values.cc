@@ -1,0 +1,60 @@
+#include "promises/values.h"
+
+#include "base/errors.h"
+
+namespace rackpool::promises {
+namespace {
+
+std::uint64_t verify_bytes(std::uint32_t key, Bytes bytes) {
+  torture::ValueHeader header;
+  if (torture::verify_value(key, bytes.size(), bytes, header) != torture::Outcome::ok) {
+    throw std::runtime_error(concatenate("key ", key, " returned wrong bytes"));
+  }
+  return header.id;
+}
+
+}  // namespace
+
+Result<Version> put_value(Session& session, std::uint32_t key, std::uint64_t id, std::size_t size) {
+  std::vector<std::byte> value(size);
+  const auto value_bytes = static_cast<std::uint32_t>(size);
+  torture::fill_value({id, Incarnation::none, key, value_bytes, value_bytes}, value);
+  return session.put(torture::KeyName(key).get_key(), value);
+}
+
+Result<std::uint64_t> get_value_id(Session& session, std::uint32_t key) {
+  RACKPOOL_ASSIGN(value, session.get_string(torture::KeyName(key).get_key()));
+  return verify_bytes(key, to_bytes(value));
+}
+
+Status erase_value(Session& session, std::uint32_t key) {
+  return session.erase(torture::KeyName(key).get_key());
+}
+
+Result<std::uint64_t> load_value_id(const ObjectView& view, std::uint32_t key) {
+  std::vector<std::byte> value(view.get_size(), std::byte{1});
+  const Status status = view.load(0, value);
+  if (status) return verify_bytes(key, value);
+  EXPECT_TRUE(torture::is_filled_with(value, std::byte{0}));
+  return tl::unexpected(status.error());
+}
+
+std::uint32_t fill_pool(Session& session, std::uint32_t first_key, std::size_t size,
+                        std::uint32_t stride) {
+  for (std::uint32_t count = 0;; ++count) {
+    const std::uint32_t key = first_key + (count * stride);
+    Result<Version> version = put_value(session, key, key + 1, size);
+    if (has_error(version, ErrorCode::full)) return count;
+    unwrap(std::move(version));
+  }
+}
+
+void churn_value(Session& session, std::uint32_t key, std::size_t size, std::uint64_t total_bytes) {
+  for (std::uint64_t count = 0; count * size < total_bytes; ++count) {
+    Result<Version> version = put_value(session, key, 1'000'000 + count, size);
+    if (has_error(version, ErrorCode::full)) return;
+    unwrap(std::move(version));
+  }
+}
+
+}  // namespace rackpool::promises
