@@ -15,8 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration kProgressInterval = 100ms;
 constexpr unsigned kMaxWorkerCount = 16;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
-// With fewer, the doubled work of a parallel inflate takes more than it gains.
-constexpr unsigned kMinCoreCountForParallelInflate = 8;
 
 // The contents of an origin page.
 struct Origin {
@@ -278,8 +276,7 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job,
                        .store_page = store_page,
                        .table_descriptor = descriptor,
                        .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
-                       .inflate_in_parallel =
-                           std::thread::hardware_concurrency() >= kMinCoreCountForParallelInflate,
+                       .inflate_in_parallel = context_.options.inflate_in_parallel,
                        .limits = context_.options.limits},
                       workers_);
   };

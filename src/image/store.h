@@ -10,6 +10,7 @@
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "image/file_tree.h"
@@ -38,6 +39,9 @@ struct StoreOptions {
   std::uint64_t protected_quota_bytes = 0;
   // Uncompressed bytes between checkpoints, which is the unit of a refetch.
   std::uint64_t checkpoint_interval_bytes = 8 << 20;
+  // Whether idle cores inflate a gzip layer ahead of its stream. With fewer than 8 cores the
+  // doubled work gains nothing. See journal/parallel-inflate.md.
+  bool inflate_in_parallel = std::thread::hardware_concurrency() >= 8;
   ImageLimits limits;
 };
 

@@ -38,8 +38,8 @@ struct OfflineImage {
          .limits = limits},
         workers));
     RACKPOOL_ASSIGN(mapped, MappedTable::map(file.get()));
-    RACKPOOL_ASSIGN(table, LayerTable::parse(mapped.get_bytes()));
     layer_files.push_back(mapped);
+    RACKPOOL_ASSIGN(table, LayerTable::parse(mapped.get_bytes()));
     layers.push_back(table);
     return {};
   }

@@ -1,0 +1,38 @@
+// Parses arbitrary bytes as a tree table and as a layer table, without the checksum that would
+// normally reject them first. No use of a table that parses may leave its bounds.
+#include "fuzz/tree_walk.h"
+#include "image/offline_image.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+void use_layer_table(const LayerTable& table, Bytes blob) {
+  OfflineImage image{.layers = {table, table}};
+  if (image.merge_layers()) walk_tree(image.tree);
+
+  const SpanReader reader(table);
+  for (std::uint32_t index = 0; index < table.shared.pages.size(); ++index) {
+    RACKPOOL_ASSERT(reader.find_span(index).value_or(0) < reader.get_span_count());
+  }
+  const auto read_range = [&](registry::ByteRange range, const registry::BlobSink& sink) -> Status {
+    RACKPOOL_ASSERT(is_range_inside(range.offset, range.length, table.summary.blob_bytes));
+    if (range.offset >= blob.size()) return make_error(ErrorCode::io_error);
+    return sink(blob.subspan(range.offset, std::min(range.length, blob.size() - range.offset)));
+  };
+  for (std::size_t span = 0; span < reader.get_span_count(); ++span) {
+    static_cast<void>(reader.read_span(span, read_range, [](auto, auto) { return Status{}; }));
+  }
+}
+
+}  // namespace
+}  // namespace rackpool::image::testing
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace rackpool::image;
+  // The copy is aligned, and the table also serves as the blob that it describes.
+  const std::vector<std::uint8_t> copy(data, data + size);
+  const rackpool::Bytes bytes = std::as_bytes(std::span(copy));
+  if (const auto tree = FileTree::parse(bytes)) testing::walk_tree(*tree);
+  if (const auto table = LayerTable::parse(bytes)) testing::use_layer_table(*table, bytes);
+  return 0;
+}

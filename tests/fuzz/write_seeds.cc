@@ -1,0 +1,54 @@
+// Writes the initial inputs of the fuzzers. Usage: write_fuzz_seeds DIRECTORY
+#include <filesystem>
+#include <fstream>
+
+#include "image/layer_builder.h"
+#include "image/offline_image.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+std::vector<std::vector<TarEntry>> list_archives() {
+  TarEntry long_name = make_symlink(std::string(120, 'n'), std::string(130, 't'));
+  long_name.is_gnu = true;
+  return {
+      {make_directory("d", 02755), make_file("d/a", "text"), make_hard_link("d/b", "d/a")},
+      {make_symlink("s", "../d"), make_file("s/a"), make_file("d/.wh.b"),
+       make_file("d/.wh..wh..opq")},
+      {{.path = "x", .pax_records = {{"SCHILY.xattr.user.a", "b"}, {"mtime", "1.5"}}}, long_name},
+      {{.path = "null", .type = '3', .device_major = 1}, {.path = "pipe", .type = '6'}},
+      {make_sparse_file("sparse", 200'000, {{10, "a"}, {150'000, "b"}}), make_file("c", "d")},
+      {make_file("large", make_text(90'000, 1)), make_file("small", "text")},
+  };
+}
+
+void write_seeds(const std::filesystem::path& directory) {
+  int seed_count = 0;
+  const auto write_seed = [&](const char* fuzzer, std::string_view bytes) {
+    std::filesystem::create_directories(directory / fuzzer);
+    std::ofstream(directory / fuzzer / std::to_string(seed_count++)) << bytes;
+  };
+  for (const auto& entries : list_archives()) {
+    const std::string tar = build_tar(entries);
+    for (const std::string& blob :
+         {tar, compress_zstd(tar), compress_gzip(tar, 6, 0, 10'000),
+          compress_gzip(tar.substr(0, 700)) + compress_gzip(tar.substr(700))}) {
+      write_seed("layer", blob);
+    }
+    OfflineImage image;
+    image.add_layer(tar).and_then([&] { return image.merge_layers(); }).value();
+    write_seed("table", to_text(image.layer_files[0].get_bytes()));
+    write_seed("table", to_text(image.tree_file.get_bytes()));
+  }
+  for (int index = 1; index <= 32; ++index) {
+    write_seed("pool", make_random_bytes(16 * (1 + index % 8), index));
+  }
+}
+
+}  // namespace
+}  // namespace rackpool::image::testing
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 2) return 2;
+  rackpool::image::testing::write_seeds(arguments[1]);
+}
