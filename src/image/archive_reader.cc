@@ -6,6 +6,7 @@
 
 #include <limits>
 #include <map>
+#include <optional>
 
 #include "base/errors.h"
 #include "registry/text.h"
@@ -48,8 +49,11 @@ class ArchiveReader {
       return report_archive_error();
     }
     while (true) {
-      // A name outside ASCII gives a warning in the "C" locale, and is then kept byte for byte.
+      header_bytes_ = 0;
       const int result = archive_read_next_header(archive_.get(), &entry_);
+      RACKPOOL_TRY(
+          check_limit("the size of an entry's headers", *header_bytes_, limits_.max_header_bytes));
+      header_bytes_.reset();
       if (result == ARCHIVE_EOF) break;
       if (result != ARCHIVE_OK && !(result == ARCHIVE_WARN && is_encoding_warning())) {
         return report_archive_error();
@@ -66,8 +70,13 @@ class ArchiveReader {
   }
 
  private:
-  static la_ssize_t read_source(archive* /*archive*/, void* reader, const void** buffer) {
-    const Bytes bytes = static_cast<ArchiveReader*>(reader)->source_();
+  static la_ssize_t read_source(archive* /*archive*/, void* context, const void** buffer) {
+    auto& reader = *static_cast<ArchiveReader*>(context);
+    const Bytes bytes = reader.source_();
+    if (reader.header_bytes_) {
+      *reader.header_bytes_ += bytes.size();
+      if (*reader.header_bytes_ > reader.limits_.max_header_bytes) return ARCHIVE_FATAL;
+    }
     *buffer = bytes.data();
     return bytes.size();
   }
@@ -78,6 +87,7 @@ class ArchiveReader {
                       concatenate(quantity, " (", value, ") exceeds the limit of ", limit));
   }
 
+  // A name outside ASCII gives a warning in the "C" locale, and is then kept byte for byte.
   bool is_encoding_warning() const {
     return to_text(archive_error_string(archive_.get())).find("can't be converted") !=
            std::string_view::npos;
@@ -180,6 +190,8 @@ class ArchiveReader {
       la_int64_t offset = 0;
       const int result = archive_read_data_block(archive_.get(), &data, &size, &offset);
       if (result == ARCHIVE_EOF) return cutter_.end_file();
+      RACKPOOL_TRY(check_limit("the layer's extent count", cutter_.get_extent_count(),
+                               limits_.max_page_count));
       if (result != ARCHIVE_OK) return report_archive_error();
       // libarchive consumes a block at the next call, so the stream offset is that of `data`.
       RACKPOOL_TRY(cutter_.add_data(offset, {static_cast<const std::byte*>(data), size},
@@ -205,6 +217,8 @@ class ArchiveReader {
   archive_entry* entry_ = nullptr;
   ArchiveListing listing_;
   std::uint64_t file_bytes_ = 0;
+  // While a header is being read: the bytes that the source has delivered for it.
+  std::optional<std::uint64_t> header_bytes_;
 };
 
 }  // namespace

@@ -141,6 +141,10 @@ Status Catalog::store_record(const std::string& name, ImageRecord record) {
   if (!file) return make_system_error(concatenate("cannot create ", temporary_path));
   const std::vector<std::uint8_t> bytes = encode_record(record);
   RACKPOOL_TRY(write_at_offset(file.get(), 0, std::as_bytes(std::span(bytes))));
+  // A pinned record is durable, and a power loss must not replace it with an empty file.
+  if (!record.pin.empty() && records_.contains(name) && ::fdatasync(file.get()) != 0) {
+    return make_system_error(concatenate("cannot synchronise ", temporary_path));
+  }
   if (std::rename(temporary_path.c_str(), (directory_ / name).c_str()) != 0) {
     return make_system_error(concatenate("cannot rename ", temporary_path));
   }
@@ -193,6 +197,7 @@ std::vector<RecordPointer> Catalog::list_records() const {
 }
 
 void Catalog::sync_records() {
+  const std::lock_guard sync_lock(sync_mutex_);
   std::set<std::string> names;
   {
     const std::lock_guard lock(mutex_);

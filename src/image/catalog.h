@@ -63,6 +63,8 @@ class Catalog {
   [[nodiscard]] Status store_record(const std::string& name, ImageRecord record);
 
   const std::filesystem::path directory_;
+  // Makes sync_records wait for a call that has taken over its records.
+  std::mutex sync_mutex_;
   mutable std::mutex mutex_;
   // By file name.
   std::map<std::string, RecordPointer> records_;

@@ -17,46 +17,13 @@ constexpr std::string_view kOpaqueMarker = ".wh..wh..opq";
 constexpr std::uint32_t kDefaultDirectoryMode = S_IFDIR | 0755;
 // The memory of one extended attribute, apart from its name and value.
 constexpr std::uint64_t kXattrOverheadBytes = 64;
+// The cost of an entry apart from its path, in lookups.
+constexpr std::uint64_t kLookupsPerEntry = 8;
 
 StackInode* find_child(const StackInode* directory, std::string_view name) {
   if (directory == nullptr) return nullptr;
   const auto found = directory->children.find(name);
   return found == directory->children.end() ? nullptr : found->second;
-}
-
-struct ResolvedPath {
-  // Without symbolic links and "..".
-  std::vector<std::string_view> names;
-  // Null if the path does not exist.
-  StackInode* inode = nullptr;
-};
-
-// Follows the symbolic links of the layer at `root`, without leaving it. Components that do not
-// exist are kept.
-Result<ResolvedPath> resolve_links(StackInode& root, std::span<const std::string_view> names) {
-  std::vector<std::string_view> pending(names.rbegin(), names.rend());
-  std::vector<StackInode*> ancestors{&root};
-  ResolvedPath path;
-  for (int link_count = 0; !pending.empty();) {
-    const std::string_view name = pending.back();
-    pending.pop_back();
-    StackInode* const child = find_child(ancestors.back(), name);
-    if (name == "..") {
-      if (!path.names.empty()) path.names.pop_back();
-    } else if (child == nullptr || !S_ISLNK(child->record.mode)) {
-      path.names.push_back(name);
-      ancestors.push_back(child);
-    } else if (++link_count > kMaxSymbolicLinkCount) {
-      return make_error(ErrorCode::corrupt, "the path has too many symbolic links");
-    } else {
-      if (child->link_target.starts_with('/')) path.names.clear();
-      const auto target_names = split_path(child->link_target);
-      pending.insert(pending.end(), target_names.rbegin(), target_names.rend());
-    }
-    ancestors.resize(path.names.size() + 1);
-  }
-  path.inode = ancestors.back();
-  return path;
 }
 
 // Removes the entry `name` and everything below it.
@@ -124,6 +91,7 @@ Status LayerStack::add_layer(const LayerTable& layer, std::uint32_t first_page_i
 Status LayerStack::apply_entry(const LayerTable& layer, const EntryRecord& entry,
                                std::uint32_t first_page_index) {
   Names names = normalize_path(layer.shared.get_string(entry.path));
+  RACKPOOL_TRY(charge_lookups(kLookupsPerEntry + entry.path.length / 8));
   if (names.empty()) return {};
   const std::string_view name = names.back();
   names.pop_back();
@@ -187,6 +155,7 @@ Result<StackInode*> LayerStack::find_link_target(std::string_view target) {
 
   MergedInode current{get_roots()};
   for (const std::string_view name : path.names) {
+    RACKPOOL_TRY(charge_lookups(current.inodes.size()));
     MergedInode child;
     for (const StackInode* directory : current.inodes) {
       if (StackInode* const inode = find_child(directory, name)) child.add_lower_inode(*inode);
@@ -206,6 +175,34 @@ Result<StackInode*> LayerStack::find_link_target(std::string_view target) {
   RACKPOOL_ASSIGN(parent, create_parents(path.names));
   RACKPOOL_TRY(link_inode(*parent, names.back(), copy));
   return &copy;
+}
+
+Result<LayerStack::ResolvedPath> LayerStack::resolve_links(
+    StackInode& root, std::span<const std::string_view> names) {
+  std::vector<std::string_view> pending(names.rbegin(), names.rend());
+  std::vector<StackInode*> ancestors{&root};
+  ResolvedPath path;
+  for (int link_count = 0; !pending.empty();) {
+    const std::string_view name = pending.back();
+    pending.pop_back();
+    RACKPOOL_TRY(charge_lookups(1));
+    StackInode* const child = find_child(ancestors.back(), name);
+    if (name == "..") {
+      if (!path.names.empty()) path.names.pop_back();
+    } else if (child == nullptr || !S_ISLNK(child->record.mode)) {
+      path.names.push_back(name);
+      ancestors.push_back(child);
+    } else if (++link_count > kMaxSymbolicLinkCount) {
+      return make_error(ErrorCode::corrupt, "the path has too many symbolic links");
+    } else {
+      if (child->link_target.starts_with('/')) path.names.clear();
+      const auto target_names = split_path(child->link_target);
+      pending.insert(pending.end(), target_names.rbegin(), target_names.rend());
+    }
+    ancestors.resize(path.names.size() + 1);
+  }
+  path.inode = ancestors.back();
+  return path;
 }
 
 Result<StackInode*> LayerStack::create_parents(const Names& names) {
@@ -242,6 +239,8 @@ Result<StackInode*> LayerStack::create_parents(const Names& names) {
 Status LayerStack::inherit_attributes(StackInode& directory,
                                       std::span<const std::string_view> names) {
   for (StackInode* root : roots_ | std::views::reverse | std::views::drop(1)) {
+    RACKPOOL_TRY(charge_lookups(1));
+    if (find_child(root, names.front()) == nullptr) continue;
     RACKPOOL_ASSIGN(path, resolve_links(*root, names));
     if (path.inode == nullptr) continue;
     if (!path.inode->is_directory()) break;
@@ -274,6 +273,14 @@ Status LayerStack::link_inode(StackInode& parent, std::string_view name, StackIn
   }
   ++inode.record.link_count;
   return charge_metadata(name.size());
+}
+
+Status LayerStack::charge_lookups(std::uint64_t count) {
+  lookup_count_ += count;
+  if (lookup_count_ <= limits_.max_lookup_count) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("resolving the image's paths exceeds the limit of ",
+                                limits_.max_lookup_count, " lookups"));
 }
 
 Status LayerStack::charge_metadata(std::uint64_t size) {

@@ -60,6 +60,18 @@ class LayerStack {
  private:
   using Names = std::vector<std::string_view>;
 
+  struct ResolvedPath {
+    // Without symbolic links and "..".
+    Names names;
+    // Null if the path does not exist.
+    StackInode* inode = nullptr;
+  };
+
+  // Follows the symbolic links of the layer at `root`, without leaving it. Components that do not
+  // exist are kept.
+  [[nodiscard]] Result<ResolvedPath> resolve_links(StackInode& root,
+                                                   std::span<const std::string_view> names);
+
   [[nodiscard]] Status apply_entry(const LayerTable& layer, const EntryRecord& entry,
                                    std::uint32_t first_page_index);
   [[nodiscard]] Status apply_whiteout(StackInode& parent, std::string_view name);
@@ -70,7 +82,8 @@ class LayerStack {
   [[nodiscard]] StackInode& create_inode(std::uint32_t mode);
   // Makes `inode` the entry `name` of `parent`, which has no such entry.
   [[nodiscard]] Status link_inode(StackInode& parent, std::string_view name, StackInode& inode);
-  // Counts metadata that the chain holds against the limit.
+  // Count the chain's work and memory against the limits.
+  [[nodiscard]] Status charge_lookups(std::uint64_t count);
   [[nodiscard]] Status charge_metadata(std::uint64_t size);
 
   const ImageLimits& limits_;
@@ -79,6 +92,7 @@ class LayerStack {
   // Bottom layer first.
   std::vector<StackInode*> roots_;
   std::uint64_t entry_count_ = 0;
+  std::uint64_t lookup_count_ = 0;
   std::uint64_t metadata_bytes_ = 0;
 };
 

@@ -19,7 +19,12 @@ struct ImageLimits {
   std::uint32_t max_metadata_bytes = 512 << 20;
   // For a layer's blob, its uncompressed stream, and the sum of its file sizes.
   std::uint64_t max_layer_bytes = std::uint64_t{256} << 30;
-  // For a whole chain: 1 TiB in full pages.
+  // Stream bytes of one entry's headers, which libarchive holds in memory.
+  std::uint64_t max_header_bytes = 16 << 20;
+  // Path components visited while merging a chain. Symbolic links and implied directories can
+  // otherwise make a small image take hours.
+  std::uint64_t max_lookup_count = 400'000'000;
+  // For a whole chain: 1 TiB in full pages. Also bounds the regions of one layer's sparse files.
   std::uint32_t max_page_count = 1 << 24;
   // Bytes of a layer's stream after the end of its archive.
   std::uint64_t max_trailing_bytes = 64 << 20;

@@ -22,6 +22,7 @@ Maintenance::Maintenance(Context& context)
   for (const RecordPointer& record : context.catalog.list_records()) {
     if (record->is_removed) inherited_sequences_.insert(record->sequence);
   }
+  chain_due_time_ = std::chrono::steady_clock::now() + context.options.protection_interval;
   thread_ = std::jthread([this] { run_rounds(context_.stop_source.get_token()); });
 }
 
@@ -37,6 +38,7 @@ Maintenance::ChainPointer Maintenance::find_chain(std::string_view tenant,
 Maintenance::ChainPointer Maintenance::add_chain(const ChainPointer& chain) {
   request_round();
   const std::lock_guard lock(mutex_);
+  chain_due_time_ = {};
   auto& entry = chains_[{chain->get_tenant(), chain->get_chain_id()}];
   if (ChainPointer existing = entry.lock()) return existing;
   entry = chain;
@@ -81,18 +83,23 @@ void Maintenance::run_rounds(const std::stop_token& stop_token) {
     bool is_requested = false;
     {
       std::unique_lock lock(mutex_);
-      is_requested = round_requested_.wait_for(lock, stop_token, interval,
-                                               [&] { return is_round_requested_; });
+      const auto due_time = chain_due_time_;
+      is_requested = round_requested_.wait_until(lock, stop_token, due_time,
+                                                 [&] { return is_round_requested_; });
     }
     if (is_requested) sleep_unless_stopped(std::min(kRoundDelay, interval), stop_token);
     if (stop_token.stop_requested()) return;
+    bool are_chains_due = false;
     {
       const std::lock_guard lock(mutex_);
+      const auto now = std::chrono::steady_clock::now();
+      are_chains_due = now >= chain_due_time_;
+      if (are_chains_due) chain_due_time_ = now + interval;
       is_round_requested_ = false;
       cached_trees_.clear();
       std::erase_if(chains_, [](const auto& entry) { return entry.second.expired(); });
     }
-    maintain_chains(list_chains());
+    if (are_chains_due) maintain_chains(list_chains());
     context_.catalog.sync_records();
     delete_unused_files();
     // A load or a merge leaves freed memory in the arenas of many threads.

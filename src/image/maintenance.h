@@ -54,6 +54,8 @@ class Maintenance {
   mutable std::mutex mutex_;
   std::condition_variable_any round_requested_;
   bool is_round_requested_ = false;
+  // When the open chains next need their maintenance. A new chain needs it at once.
+  std::chrono::steady_clock::time_point chain_due_time_;
   std::map<std::pair<std::string, Digest>, std::weak_ptr<detail::ChainState>> chains_;
   std::map<std::string, OpenTree> cached_trees_;
   std::jthread thread_;

@@ -27,6 +27,8 @@ class PageCutter {
   [[nodiscard]] Status add_data(std::uint64_t file_offset, Bytes data, std::uint64_t stream_offset);
   [[nodiscard]] Status end_file();
 
+  [[nodiscard]] std::size_t get_extent_count() const { return extents_.size(); }
+
   // Waits until every page is stored.
   [[nodiscard]] Status finish();
   // Appends the sections `pages` and `extents`.

@@ -32,14 +32,13 @@ std::string make_value(int index, char first_letter) {
 struct Template {
   Template() {
     std::filesystem::create_directory(directory);
-    create_pool(directory / "pool", {.pool_bytes = 256 << 10,
-                                     .node_count = 2,
-                                     .application_count = 1,
-                                     .index_capacity = 64,
-                                     .lock_capacity = 16,
-                                     .segment_bytes = 32 << 10,
-                                     .tick_interval = 200us})
-        .value();
+    RACKPOOL_ASSERT(create_pool(directory / "pool", {.pool_bytes = 256 << 10,
+                                                     .node_count = 2,
+                                                     .application_count = 1,
+                                                     .index_capacity = 64,
+                                                     .lock_capacity = 16,
+                                                     .segment_bytes = 32 << 10,
+                                                     .tick_interval = 200us}));
     write_objects();
     bytes = concatenate(std::ifstream(directory / "pool").rdbuf());
     const PoolFileLayout layout(PoolFile::open(directory / "pool")->get_geometry());

@@ -36,7 +36,7 @@ void write_seeds(const std::filesystem::path& directory) {
       write_seed("layer", blob);
     }
     OfflineImage image;
-    image.add_layer(tar).and_then([&] { return image.merge_layers(); }).value();
+    RACKPOOL_ASSERT(image.add_layer(tar) && image.merge_layers());
     write_seed("table", to_text(image.layer_files[0].get_bytes()));
     write_seed("table", to_text(image.tree_file.get_bytes()));
   }

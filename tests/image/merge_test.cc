@@ -290,6 +290,23 @@ TEST_F(MergeTest, RefusesInputBeyondEachLimit) {
   EXPECT_THAT(image_.add_layer(compress_zstd(std::string(80 << 20, '\0'))),
               exceeds("after the end"));
 
+  TarEntry sparse = make_sparse_file("a", 10, {});
+  sparse.contents = "10000000\n";
+  for (int index = 0; index < 2'000'000; ++index) sparse.contents += "0\n";
+  image_.limits.max_header_bytes = 2 << 20;
+  EXPECT_THAT(merge({{sparse}}), exceeds("size of an entry's headers"));
+
+  // Every entry's parent takes 20 links of 1,600 components to resolve.
+  std::string detour;
+  for (int index = 0; index < 800; ++index) detour += "x/../";
+  std::vector entries{make_symlink("0", ".")};
+  for (int index = 1; index < 20; ++index) {
+    entries.push_back(make_symlink(std::to_string(index), detour + std::to_string(index - 1)));
+  }
+  entries.resize(100, make_file("19/a"));
+  image_.limits.max_lookup_count = 1'000'000;
+  EXPECT_THAT(merge({entries}), exceeds("1000000 lookups"));
+
   image_.limits = {.max_entry_count = 3, .max_metadata_bytes = 200, .max_layer_bytes = 10'000};
   EXPECT_THAT(merge({std::vector(4, make_file("a"))}), exceeds("layer's entry count"));
   EXPECT_THAT(merge({{make_file("a/b/c/d")}}), exceeds("image's entry count"));
