@@ -10,8 +10,8 @@
 namespace rackpool::image::testing {
 namespace {
 
-using registry::testing::FailsWith;
-using registry::testing::Succeeds;
+using registry::testing::fails_with;
+using registry::testing::succeeds;
 
 // Text, incompressible bytes, zeros and a nested deflate stream, in parts of random size.
 std::string make_mixed_data(std::size_t size, std::uint64_t seed) {
@@ -89,11 +89,11 @@ TEST_P(EncodingTest, GivesTheSameTreeAndRefetchesEveryPage) {
   const std::string blob = GetParam().encode(tar);
   OfflineImage expected;
   ASSERT_THAT(expected.add_layer(tar).and_then([&] { return expected.merge_layers(); }),
-              Succeeds());
+              succeeds());
 
   for (const bool is_parallel : {false, true}) {
     OfflineImage image{.inflate_in_parallel = is_parallel};
-    ASSERT_THAT(image.add_layer(blob).and_then([&] { return image.merge_layers(); }), Succeeds());
+    ASSERT_THAT(image.add_layer(blob).and_then([&] { return image.merge_layers(); }), succeeds());
     EXPECT_EQ(image.layers[0].summary.diff_id, registry::compute_digest(to_bytes(tar)));
     EXPECT_TRUE(to_text(image.tree_file.get_bytes()) == to_text(expected.tree_file.get_bytes()));
     for (const TarEntry& entry : entries) {
@@ -102,7 +102,7 @@ TEST_P(EncodingTest, GivesTheSameTreeAndRefetchesEveryPage) {
     if (GetParam().has_checkpoints) {
       EXPECT_GE(image.layers[0].checkpoints.size(), 4);
     }
-    EXPECT_THAT(image.refetch_spans(blob), Succeeds());
+    EXPECT_THAT(image.refetch_spans(blob), succeeds());
   }
 }
 
@@ -122,7 +122,7 @@ TEST_P(EncodingTest, DecodesInputOfAnyGranularity) {
     for (std::size_t offset = 0; offset < blob.size(); offset += step) {
       ASSERT_TRUE(decoder->decode(to_bytes(std::string_view(blob).substr(offset, step))));
     }
-    ASSERT_THAT(decoder->finish(), Succeeds());
+    ASSERT_THAT(decoder->finish(), succeeds());
     EXPECT_TRUE(output == data) << "step " << step;
   }
 }
@@ -130,7 +130,7 @@ TEST_P(EncodingTest, DecodesInputOfAnyGranularity) {
 TEST_P(EncodingTest, RefusesATruncatedBlob) {
   const std::string blob = GetParam().encode(build_tar({make_file("a", make_text(300'000, 3))}));
   for (const std::size_t size : {std::size_t{5}, std::size_t{100}, blob.size() / 2}) {
-    EXPECT_THAT(OfflineImage().add_layer(blob.substr(0, size)), FailsWith(ErrorCode::corrupt, ""));
+    EXPECT_THAT(OfflineImage().add_layer(blob.substr(0, size)), fails_with(ErrorCode::corrupt, ""));
   }
 }
 
@@ -159,14 +159,14 @@ TEST(SpeculationTest, OutputEqualsTheOriginalAfterRightAndWrongGuesses) {
       const Bytes input = to_bytes(std::string_view(blob).substr(offset, step));
       auto speculation = inflate_speculatively(input, speculation_buffers);
       if (!speculation) {
-        ASSERT_THAT(decoder.decode(input), Succeeds());
+        ASSERT_THAT(decoder.decode(input), succeeds());
         continue;
       }
       speculated_output = speculation->output.data.get();
-      ASSERT_THAT(decoder.decode_with_speculation(input, std::move(*speculation)), Succeeds());
+      ASSERT_THAT(decoder.decode_with_speculation(input, std::move(*speculation)), succeeds());
       ++(speculated_output == nullptr ? used_count : discarded_count);
     }
-    ASSERT_THAT(decoder.finish(), Succeeds());
+    ASSERT_THAT(decoder.finish(), succeeds());
     ASSERT_TRUE(output == data) << "seed " << seed;
   }
   EXPECT_GT(used_count, 100);
@@ -176,23 +176,23 @@ TEST(SpeculationTest, OutputEqualsTheOriginalAfterRightAndWrongGuesses) {
 TEST(GzipTest, RefusesATruncatedTrailerAndTrailingGarbage) {
   const std::string blob = compress_gzip(build_tar({make_file("a", "text")}));
   EXPECT_THAT(OfflineImage().add_layer(blob.substr(0, blob.size() - 1)),
-              FailsWith(ErrorCode::corrupt, "truncated"));
+              fails_with(ErrorCode::corrupt, "truncated"));
   EXPECT_THAT(OfflineImage().add_layer(blob + "not a gzip member"),
-              FailsWith(ErrorCode::corrupt, "invalid gzip header"));
+              fails_with(ErrorCode::corrupt, "invalid gzip header"));
 }
 
 TEST(RefetchTest, RefusesBytesThatDifferFromTheLoadedOnes) {
   std::string blob = build_tar({make_file("a", make_random_bytes(3 << 20, 1))});
   OfflineImage image;
-  ASSERT_THAT(image.add_layer(blob), Succeeds());
+  ASSERT_THAT(image.add_layer(blob), succeeds());
   blob[2 << 20] ^= 1;
-  EXPECT_THAT(image.refetch_spans(blob), FailsWith(ErrorCode::corrupt, "digest mismatch"));
+  EXPECT_THAT(image.refetch_spans(blob), fails_with(ErrorCode::corrupt, "digest mismatch"));
 }
 
 TEST(RefetchTest, AllSpansTogetherRequestLittleMoreThanTheBlob) {
   const std::string blob = compress_gzip(build_tar({make_file("a", make_text(40 << 20, 1))}));
   OfflineImage image{.checkpoint_interval_bytes = 8 << 20};
-  ASSERT_THAT(image.add_layer(blob), Succeeds());
+  ASSERT_THAT(image.add_layer(blob), succeeds());
   EXPECT_EQ(image.layers[0].checkpoints.size(), 4);
   EXPECT_LT(image.refetch_spans(blob).value(), blob.size() * 1.05);
 }

@@ -10,8 +10,8 @@
 namespace rackpool::image::testing {
 namespace {
 
-using registry::testing::FailsWith;
-using registry::testing::Succeeds;
+using registry::testing::fails_with;
+using registry::testing::succeeds;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::Pair;
@@ -61,7 +61,7 @@ TEST_F(MergeTest, ImpliedDirectoryKeepsTheLowerAttributesOrGets0755) {
   tmp.gid = 8;
   tmp.pax_records["SCHILY.xattr.user.a"] = "b";
   ASSERT_THAT(merge({{tmp}, {make_file("other")}, {make_file("tmp/x"), make_file("new/deep/x")}}),
-              Succeeds());
+              succeeds());
   EXPECT_EQ(get_attributes("tmp").mode, S_IFDIR | 01777);
   EXPECT_EQ(get_attributes("tmp").uid, 7);
   EXPECT_EQ(get_attributes("tmp").gid, 8);
@@ -72,7 +72,7 @@ TEST_F(MergeTest, ImpliedDirectoryKeepsTheLowerAttributesOrGets0755) {
 TEST_F(MergeTest, ExplicitDirectoryReplacesTheLowerAttributesAndKeepsTheEntries) {
   ASSERT_THAT(merge({{make_directory("d", 0700), make_file("d/a"), make_directory("e/f")},
                      {make_file("d/b"), make_directory("d", 0711)}}),
-              Succeeds());
+              succeeds());
   EXPECT_EQ(get_attributes("d").mode, S_IFDIR | 0711);
   EXPECT_THAT(list_names("d"), ElementsAre("a", "b"));
   EXPECT_EQ(get_attributes("d").link_count, 1);
@@ -85,7 +85,7 @@ TEST_F(MergeTest, WhiteoutHidesFilesAndDirectoriesOfLowerLayers) {
                      {make_file(".wh.a"), make_file(".wh.d"), make_file(".wh.absent"),
                       TarEntry{.path = "z", .type = '3'}},
                      {make_file("d/y")}}),
-              Succeeds());
+              succeeds());
   EXPECT_THAT(list_names("/"), ElementsAre("d", "k"));
   EXPECT_THAT(list_names("d"), ElementsAre("y"));
 }
@@ -94,7 +94,7 @@ TEST_F(MergeTest, OpaqueMarkerHidesLowerEntriesWhereverItStands) {
   ASSERT_THAT(merge({{make_file("d/old"), make_file("d/sub/old"), make_file("e/old")},
                      {make_file("d/before"), make_file("d/sub/new"), make_file("d/.wh..wh..opq"),
                       make_file("d/after")}}),
-              Succeeds());
+              succeeds());
   EXPECT_THAT(list_names("d"), ElementsAre("after", "before", "sub"));
   EXPECT_THAT(list_names("d/sub"), ElementsAre("new"));
   EXPECT_THAT(list_names("e"), ElementsAre("old"));
@@ -104,7 +104,7 @@ TEST_F(MergeTest, FilesAndDirectoriesReplaceEachOther) {
   ASSERT_THAT(merge({{make_file("a/x"), make_file("b", "file"), make_file("c/x")},
                      {make_file("a", "file"), make_file("b/x"), make_file("c")},
                      {make_directory("c"), make_file("s/x"), make_file("s", "last")}}),
-              Succeeds());
+              succeeds());
   EXPECT_EQ(read_file("a"), "file");
   EXPECT_THAT(list_names("b"), ElementsAre("x"));
   EXPECT_THAT(list_names("c"), IsEmpty());
@@ -114,7 +114,7 @@ TEST_F(MergeTest, FilesAndDirectoriesReplaceEachOther) {
 TEST_F(MergeTest, HardLinkChainSharesOneInode) {
   ASSERT_THAT(merge({{make_file("a", "first"), make_hard_link("b", "a"),
                       make_hard_link("d/c", "/b"), make_file("a", "second")}}),
-              Succeeds());
+              succeeds());
   EXPECT_EQ(find("b"), find("d/c"));
   EXPECT_EQ(get_attributes("b").link_count, 2);
   EXPECT_EQ(read_file("d/c"), "first");
@@ -125,14 +125,14 @@ TEST_F(MergeTest, HardLinkChainSharesOneInode) {
 TEST_F(MergeTest, HardLinkToALowerLayerIsThatFile) {
   ASSERT_THAT(
       merge({{make_file("p", "other")}, {make_file("d/a", "lower")}, {make_hard_link("b", "d/a")}}),
-      Succeeds());
+      succeeds());
   EXPECT_EQ(find("b"), find("d/a"));
   EXPECT_EQ(get_attributes("b").link_count, 2);
   EXPECT_EQ(read_file("b"), "lower");
 }
 
 TEST_F(MergeTest, InvalidHardLinksAreRefused) {
-  const auto is_refused = FailsWith(ErrorCode::corrupt, "hard link");
+  const auto is_refused = fails_with(ErrorCode::corrupt, "hard link");
   EXPECT_THAT(merge({{make_hard_link("a", "a")}}), is_refused);
   EXPECT_THAT(merge({{make_file("a", "x"), make_hard_link("a", "a")}}), is_refused);
   EXPECT_THAT(merge({{make_file("a", "x")}, {make_hard_link("a", "a")}}), is_refused);
@@ -147,18 +147,18 @@ TEST_F(MergeTest, NamesCannotLeaveTheRoot) {
       merge({{make_directory("/", 0700), make_directory("./", 0700), make_directory(".."),
               make_file("../../a", "1"), make_file("/x/../b", "2"), make_symlink("up", "../../.."),
               make_file("up/c", "3"), make_symlink("root", "/"), make_file("root/d", "4")}}),
-      Succeeds());
+      succeeds());
   EXPECT_THAT(list_names("/"), ElementsAre("a", "b", "c", "d", "root", "up"));
   EXPECT_EQ(get_attributes("/").mode, S_IFDIR | 0755);
   EXPECT_EQ(image_.tree.resolve_path("/up/root/../c").value(), find("c"));
-  EXPECT_THAT(image_.tree.resolve_path("a/x"), FailsWith(ErrorCode::not_found, "a/x"));
+  EXPECT_THAT(image_.tree.resolve_path("a/x"), fails_with(ErrorCode::not_found, "a/x"));
 }
 
 TEST_F(MergeTest, ParentLinksAreFollowedInsideOneLayerOnly) {
   ASSERT_THAT(
       merge({{make_directory("usr/lib", 0750), make_symlink("lib", "usr/lib"), make_file("lib/a")},
              {make_file("lib/b")}}),
-      Succeeds());
+      succeeds());
   EXPECT_THAT(list_names("usr/lib"), ElementsAre("a"));
   EXPECT_THAT(list_names("lib"), ElementsAre("b"));
   EXPECT_EQ(get_attributes("lib").mode, S_IFDIR | 0750);
@@ -166,10 +166,10 @@ TEST_F(MergeTest, ParentLinksAreFollowedInsideOneLayerOnly) {
 
 TEST_F(MergeTest, InvalidParentsAndWhiteoutsAreRefused) {
   EXPECT_THAT(merge({{make_file("a"), make_file("a/b")}}),
-              FailsWith(ErrorCode::corrupt, "not a directory"));
+              fails_with(ErrorCode::corrupt, "not a directory"));
   EXPECT_THAT(merge({{make_symlink("a", "a"), make_file("a/b")}}),
-              FailsWith(ErrorCode::corrupt, "too many symbolic links"));
-  EXPECT_THAT(merge({{make_file("d/.wh...")}}), FailsWith(ErrorCode::corrupt, "whiteout"));
+              fails_with(ErrorCode::corrupt, "too many symbolic links"));
+  EXPECT_THAT(merge({{make_file("d/.wh...")}}), fails_with(ErrorCode::corrupt, "whiteout"));
 }
 
 TEST_F(MergeTest, KeepsCapabilitiesAndSpecialBitsAndDropsTrustedXattrs) {
@@ -186,7 +186,7 @@ TEST_F(MergeTest, KeepsCapabilitiesAndSpecialBitsAndDropsTrustedXattrs) {
                       link,
                       {.path = "null", .type = '3', .device_major = 1, .device_minor = 3},
                       {.path = "pipe", .type = '6'}}}),
-              Succeeds());
+              succeeds());
   EXPECT_EQ(get_attributes("ping").mode, S_IFREG | 06755);
   EXPECT_EQ(get_attributes("ping").uid, 3'000'000'000);
   EXPECT_EQ(get_attributes("ping").modification_time_ns, 1700000000123456789);
@@ -210,7 +210,7 @@ TEST_F(MergeTest, KeepsLongAndNonAsciiNamesByteForByte) {
       std::vector entries{make_file(path, "x"), make_symlink("s", path), make_hard_link("h", path),
                           make_file("short" + suffix)};
       for (TarEntry& entry : entries) entry.is_gnu = is_gnu;
-      ASSERT_THAT(merge({entries}), Succeeds());
+      ASSERT_THAT(merge({entries}), succeeds());
       EXPECT_EQ(find("h"), find(path));
       EXPECT_EQ(image_.tree.get_link_target(find("s")), path);
       EXPECT_EQ(read_file("short" + suffix), "");
@@ -221,12 +221,12 @@ TEST_F(MergeTest, KeepsLongAndNonAsciiNamesByteForByte) {
 TEST_F(MergeTest, IgnoresGlobalHeadersAndAcceptsEmptyLayers) {
   ASSERT_THAT(
       merge({{}, {{.path = "global", .type = 'g', .contents = "13 comment=a\n"}, make_file("a")}}),
-      Succeeds());
-  ASSERT_THAT(image_.add_layer(""), Succeeds());
-  ASSERT_THAT(image_.add_layer(compress_gzip("")), Succeeds());
+      succeeds());
+  ASSERT_THAT(image_.add_layer(""), succeeds());
+  ASSERT_THAT(image_.add_layer(compress_gzip("")), succeeds());
   // Some tools omit the end-of-archive records.
-  ASSERT_THAT(image_.add_layer(encode_entry(make_file("b", "text"))), Succeeds());
-  ASSERT_THAT(image_.merge_layers(), Succeeds());
+  ASSERT_THAT(image_.add_layer(encode_entry(make_file("b", "text"))), succeeds());
+  ASSERT_THAT(image_.merge_layers(), succeeds());
   EXPECT_THAT(list_names("/"), ElementsAre("a", "b"));
 }
 
@@ -235,12 +235,12 @@ TEST_F(MergeTest, SparseFilesReadAsZerosBetweenTheirRegions) {
   const std::string blob =
       build_tar({make_sparse_file("large", 1'000'000, {{70'000, region}, {800'000, "end"}}),
                  make_sparse_file("small", 3000, {{1000, "x"}})});
-  ASSERT_THAT(image_.add_layer(blob).and_then([&] { return image_.merge_layers(); }), Succeeds());
+  ASSERT_THAT(image_.add_layer(blob).and_then([&] { return image_.merge_layers(); }), succeeds());
   EXPECT_TRUE(read_file("large") == std::string(1'000'000, '\0')
                                         .replace(70'000, region.size(), region)
                                         .replace(800'000, 3, "end"));
   EXPECT_EQ(read_file("small"), std::string(3000, '\0').replace(1000, 1, "x"));
-  EXPECT_THAT(image_.refetch_spans(blob), Succeeds());
+  EXPECT_THAT(image_.refetch_spans(blob), succeeds());
 }
 
 TEST_F(MergeTest, FileOfMoreThan8GiB) {
@@ -252,7 +252,7 @@ TEST_F(MergeTest, FileOfMoreThan8GiB) {
   const std::string zeros = compress_zstd(std::string(kChunkBytes, '\0'));
   for (std::uint64_t size = 0; size < kZeroBytes; size += kChunkBytes) blob += zeros;
   blob += compress_zstd(std::string(512, 'e') + build_tar({make_file("next", "text")}));
-  ASSERT_THAT(image_.add_layer(blob).and_then([&] { return image_.merge_layers(); }), Succeeds());
+  ASSERT_THAT(image_.add_layer(blob).and_then([&] { return image_.merge_layers(); }), succeeds());
   EXPECT_EQ(get_attributes("large").size, kZeroBytes + 512);
   EXPECT_EQ(image_.read_file(find("large"), kZeroBytes - 1, 3), std::string("\0ee", 3));
   EXPECT_EQ(read_file("next"), "text");
@@ -264,17 +264,17 @@ TEST_F(MergeTest, SmallFilesSharePagesAndCommonRunsShareThemAcrossLayers) {
     entries.push_back(
         make_file(concatenate("f", index), make_random_bytes(1 + index % 500, index)));
   }
-  ASSERT_THAT(merge({entries}), Succeeds());
+  ASSERT_THAT(merge({entries}), succeeds());
   const std::size_t page_count = image_.pages.size();
   EXPECT_LT(page_count, 300);
   entries.erase(entries.begin() + 10, entries.begin() + 20);
-  ASSERT_THAT(merge({entries}), Succeeds());
+  ASSERT_THAT(merge({entries}), succeeds());
   EXPECT_LT(image_.pages.size(), page_count + 10);
 }
 
 TEST_F(MergeTest, RefusesInputBeyondEachLimit) {
   const auto exceeds = [](const char* text) {
-    return FailsWith(ErrorCode::invalid_argument, text);
+    return fails_with(ErrorCode::invalid_argument, text);
   };
   EXPECT_THAT(merge({{make_file(std::string(256, 'a'))}}), exceeds("file name length (256)"));
   EXPECT_THAT(merge({{make_file(std::string(4096, 'a'))}}), exceeds("path length (4096)"));
@@ -320,7 +320,7 @@ TEST_F(MergeTest, RefusesWhatIsNotAnArchive) {
   std::string damaged = build_tar({make_file("a", "x"), make_file("b", "y")});
   damaged[1024] ^= 1;
   for (const std::string& blob : {make_text(5000, 1), std::string("short"), damaged}) {
-    EXPECT_THAT(image_.add_layer(blob), FailsWith(ErrorCode::corrupt, "invalid tar archive"));
+    EXPECT_THAT(image_.add_layer(blob), fails_with(ErrorCode::corrupt, "invalid tar archive"));
   }
 }
 

@@ -117,7 +117,7 @@ void StoreFixture::start_rack(std::uint32_t node_count, std::uint64_t pool_bytes
                                                 .renew_deadline = 20s,
                                                 .tick_interval = 2ms,
                                                 .cache_mode = CacheMode::adversarial}),
-              Succeeds());
+              succeeds());
   inspector_.emplace(Inspector::open({.rack_directory = directory_}).value());
   for (std::uint32_t index = 0; index < node_count; ++index) {
     nodes_.push_back(Node::join({.location = {directory_}, .node_id = NodeId{index}}).value());
@@ -159,7 +159,7 @@ void StoreFixture::evict_all_pages() {
 }
 
 void StoreFixture::inject_fault(std::size_t index, LinkFault fault) {
-  ASSERT_THAT(inspector_->inject_fault(nodes_[index].get_id(), fault), Succeeds());
+  ASSERT_THAT(inspector_->inject_fault(nodes_[index].get_id(), fault), succeeds());
 }
 
 bool StoreFixture::wait_until(const std::function<bool()>& condition) {

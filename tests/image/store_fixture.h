@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "image/layer_builder.h"
 #include "image/store.h"
@@ -11,10 +10,10 @@
 
 namespace rackpool::image::testing {
 
-using registry::testing::FailsWith;
+using registry::testing::fails_with;
 using registry::testing::MockRequest;
 using registry::testing::MockResponse;
-using registry::testing::Succeeds;
+using registry::testing::succeeds;
 
 struct TestLayer {
   // Compresses the archive of `entries` with gzip.
