@@ -1,0 +1,338 @@
+"""The snapshotter and the CRI proxy, with one real containerd for each node."""
+
+import hashlib
+import itertools
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+
+from containerd_driver import Containerd
+from image_builder import (Entry, build_image, build_layer, list_program_entries, make_directory,
+                           make_opaque_marker, make_whiteout)
+from rack_driver import EXIT_FULL, wait_until
+from registry_fixtures import Registry, encode_auth
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="containerd needs root")
+
+SLEEP = ["sleep", "infinity"]
+BASE_LAYER = build_layer(list_program_entries("sh", "cat", "ls", "rm", "sha256sum", "sleep", "stat"))
+POOL_LAYERS = "rackpool_snapshotter_pool_layers_total"
+USERS = {"alice": "alice-password", "bob": "bob-password"}
+
+
+def build_data_image(seed, byte_count=2_000_000):
+    """Returns an image with the file /data, and the output of `sha256sum /data`."""
+    data = random.Random(seed).randbytes(byte_count)
+    return build_image([BASE_LAYER, {"data": data}]), f"{hashlib.sha256(data).hexdigest()}  /data\n"
+
+
+def hash_data(containerd, reference):
+    return containerd.run_container(containerd.run_pod(), reference, ["sha256sum", "/data"])
+
+
+def fill_pool(rack):
+    for index in itertools.count():
+        result = rack.run("put", f"key-{index}", input=bytes(500_000), check=False)
+        if result.returncode != 0:
+            assert result.returncode == EXIT_FULL, result.stderr
+            return
+
+
+def get_fallback_count(rack, reason, node=0):
+    return rack.get_metrics(node)[f'rackpool_snapshotter_fallback_layers_total{{reason="{reason}"}}']
+
+
+def expect_rpc_error(code, function, *arguments, **options):
+    with pytest.raises(grpc.RpcError) as error:
+        function(*arguments, **options)
+    assert code in (None, error.value.code()), error.value.details()
+    return error.value.details()
+
+
+class Cluster:
+    """A rack, a registry and the containerds of the nodes. Only `private` needs credentials."""
+
+    def __init__(self, rack, directory):
+        self.rack, self.containerds, self.directory = rack, [], rack.directory.parent
+        self.permissions = {"": ["pause", "app", "other"], "alice": ["private"],
+                            "bob": ["bob", "pause"]}
+        self.registry = Registry(directory, USERS, self.permissions)
+        self.sandbox_image = self.registry.push_image(
+            "pause", build_image([list_program_entries("sleep")], {"Cmd": SLEEP}))
+
+    def start_rack(self, settings="", **options):
+        config = self.directory / "rackpool.toml"
+        config.write_text("[snapshotter]\n"
+                          f'containerd_socket = "{self.directory}/c{{node}}/containerd.sock"\n'
+                          + settings)
+        self.rack.up(config=config, **options)
+        return self.rack
+
+    def start_containerd(self, node, **options):
+        socket_path = self.rack.get_node_status(node)["snapshotter_socket"]
+        containerd = Containerd(self.directory / f"c{node}", self.sandbox_image, socket_path,
+                                **options)
+        self.containerds.append(containerd)
+        return containerd
+
+    def count_layer_bytes(self, image, user_agent=""):
+        digests = {layer.digest for layer in image.layers}
+        return sum(request.body_bytes for request in self.registry.list_requests()
+                   if request.path.rpartition("/")[2] in digests and request.status < 300
+                   and request.user_agent.startswith(user_agent))
+
+    def close(self):
+        with ThreadPoolExecutor(8) as executor:
+            results = [executor.submit(containerd.close) for containerd in self.containerds]
+        self.registry.close()
+        for result in results:
+            result.result()
+
+
+@pytest.fixture
+def cluster(create_rack, tmp_path):
+    cluster = Cluster(create_rack(), tmp_path)
+    yield cluster
+    cluster.close()
+
+
+@pytest.mark.parametrize("uses_proxy, sends_labels", [(False, True), (True, True), (True, False)])
+def test_second_node_downloads_and_unpacks_no_layer(cluster, uses_proxy, sends_labels):
+    rack = cluster.start_rack()
+    image = build_image([
+        BASE_LAYER,
+        [Entry("etc/old", b"old"), Entry("opaque/old"), make_directory("tmp", mode=0o1777)],
+        [make_whiteout("etc/old"), Entry("etc/new", b"new\n", uid=7), make_opaque_marker("opaque"),
+         Entry("opaque/new")]])
+    reference = cluster.registry.push_image("app", image)
+    script = "cat /etc/new; ls /opaque /etc/old 2>&-; stat -c '%a %u' / /tmp /etc/new; : >/etc/new"
+    for node in range(2):
+        cluster.registry.reset_counters()
+        containerd = cluster.start_containerd(node, sends_labels=sends_labels)
+        containerd.pull_image(reference, uses_proxy)
+        assert cluster.count_layer_bytes(image, "containerd") == 0
+        assert cluster.count_layer_bytes(image) == (0 if node else image.layer_bytes)
+        assert rack.get_metrics(node)[POOL_LAYERS] == 3
+        assert list(rack.directory.glob(f"nodes/{node}/snapshots/data/*")) == []
+        pod = containerd.run_pod()
+        for _ in range(2):
+            assert containerd.run_container(pod, reference, ["sh", "-c", script]) == (
+                "new\n/opaque:\nnew\n755 0\n1777 0\n644 7\n")
+
+
+def test_simultaneous_pulls_fetch_image_once(cluster):
+    node_count = 32 if len(os.sched_getaffinity(0)) >= 16 else 4
+    cluster.start_rack(nodes=node_count, pool_size="1GiB")
+    image, expected = build_data_image(1, 20_000_000)
+    reference = cluster.registry.push_image("app", image)
+    with ThreadPoolExecutor(node_count) as executor:
+        containerds = list(executor.map(cluster.start_containerd, range(node_count)))
+        list(executor.map(lambda node: containerds[node].pull_image(reference, node % 2 == 0),
+                          range(node_count)))
+        assert cluster.registry.count_blob_bytes() <= 1.05 * image.layer_bytes
+        assert set(executor.map(lambda item: hash_data(item, reference), containerds)) == {expected}
+    assert cluster.count_layer_bytes(image) <= 1.05 * image.layer_bytes
+
+
+@pytest.mark.parametrize("sends_labels", [True, False])
+def test_runs_image_of_127_layers_with_repeats(cluster, sends_labels):
+    cluster.start_rack()
+    layers = [{f"files/{index % 100}": b"%d\n" % (index % 100)} for index in range(126)]
+    reference = cluster.registry.push_image("app", build_image([BASE_LAYER, *layers]))
+    containerd = cluster.start_containerd(0, sends_labels=sends_labels)
+    containerd.pull_image(reference)
+    output = containerd.run_container(containerd.run_pod(), reference, ["sh", "-c", "cat /files/*"])
+    assert sorted(map(int, output.split())) == list(range(100))
+
+
+def test_pull_without_labels_stacks_on_pool_layers_and_under_them(cluster):
+    rack = cluster.start_rack()
+    layers = [BASE_LAYER, {"a": b"a\n", "b": b"b\n"}, [make_whiteout("a"), Entry("c", b"c\n")],
+              {"d": b"d\n"}]
+    lower, middle, upper = (cluster.registry.push_image(f"app:{count}", build_image(layers[:count]))
+                            for count in (2, 3, 4))
+    containerd = cluster.start_containerd(0)
+    containerd.pull_image(lower)
+    containerd.run_ctr("images", "pull", "--plain-http", "--snapshotter", "rackpool", middle)
+    containerd.pull_image(upper)
+    assert (rack.get_metrics()[POOL_LAYERS], get_fallback_count(rack, "no_labels")) == (3, 1)
+    assert "itself (no_labels)" in rack.read_log(0)
+    pod = containerd.run_pod()
+    wait_until(lambda: any(middle in image.repo_tags for image in containerd.proxy.call_method(
+        "ListImages", "Empty", "ImageList").images))
+    for reference, expected in [(lower, "a\nb\n"), (middle, "b\nc\n"), (upper, "b\nc\nd\n")]:
+        assert containerd.run_container(pod, reference, ["sh", "-c", "cat /?"]) == expected
+
+
+@pytest.mark.parametrize("uses_proxy", [False, True])
+def test_full_pool_falls_back_to_containerd(cluster, uses_proxy):
+    rack = cluster.start_rack(nodes=1, pool_size="16MiB")
+    fill_pool(rack)
+    image, expected = build_data_image(2, 10_000_000)
+    reference = cluster.registry.push_image("app", image)
+    containerd = cluster.start_containerd(0)
+    containerd.pull_image(reference, uses_proxy)
+    assert get_fallback_count(rack, "pool_full") == 2
+    assert "itself (pool_full)" in rack.read_log(0)
+    assert cluster.count_layer_bytes(image, "containerd") == image.layer_bytes
+    assert hash_data(containerd, reference) == expected
+
+
+def test_proxy_learns_credentials_and_tenant(cluster):
+    rack = cluster.start_rack()
+    image, expected = build_data_image(3)
+    reference = cluster.registry.push_image("private", image)
+    first, second = cluster.start_containerd(0), cluster.start_containerd(1)
+    first.pull_image(reference, True, "team-a", username="alice", password=USERS["alice"])
+    alice_auth = encode_auth("alice", USERS["alice"])
+    for containerd in (first, second):
+        for auth in ({}, {"username": "bob", "password": USERS["bob"]},
+                     {"auth": alice_auth, "server_address": "https://registry.example"}):
+            expect_rpc_error(grpc.StatusCode.PERMISSION_DENIED, containerd.pull_image, reference,
+                             True, "team-b", **auth)
+    expect_rpc_error(None, second.pull_image, reference)
+    assert rack.get_metrics(1)["rackpool_snapshotter_refused_pulls_total"] == 3
+
+    second.pull_image(reference, True, "team-c", auth=alice_auth)
+    assert cluster.count_layer_bytes(image) == image.layer_bytes
+    assert hash_data(second, reference) == expected
+    assert b"team-c" in rack.run("images", "--json", node=1, tenant="team-c").stdout
+    secrets = [USERS["alice"].encode(), alice_auth.encode()]
+    for path in [rack.directory / "pool", *rack.directory.glob("nodes/*/process.log"),
+                 *rack.directory.glob("nodes/*/snapshots/records/*")]:
+        assert not any(secret in path.read_bytes() for secret in secrets), path
+
+
+def test_private_image_without_proxy_needs_auth_file_or_falls_back(cluster):
+    auth_file = cluster.registry.write_auth_file("bob")
+    rack = cluster.start_rack(f'auth_file = "{auth_file}"')
+    containerd = cluster.start_containerd(0)
+    for seed, (user, repository) in enumerate([("bob", "bob"), ("alice", "private")]):
+        image, expected = build_data_image(seed)
+        reference = cluster.registry.push_image(repository, image)
+        containerd.pull_image(reference, username=user, password=USERS[user])
+        assert get_fallback_count(rack, "pull_failed") == seed
+        assert hash_data(containerd, reference) == expected
+
+
+def test_proxy_forwards_calls_and_reports_errors(cluster):
+    cluster.start_rack()
+    containerd = cluster.start_containerd(0)
+    image_id = containerd.pull_image(cluster.sandbox_image, True)
+    containerd.stop_process()
+    expect_rpc_error(grpc.StatusCode.UNAVAILABLE, containerd.remove_image, image_id)
+    containerd.start_process()
+    for method, request_type, fields in [("ListImages", "Empty", {}),
+                                         ("ImageStatus", "ImageRequest", {"image": {"image": image_id}})]:
+        actual, expected = (service.call_method(method, request_type, "ImageList", **fields)
+                            for service in (containerd.proxy, containerd.images))
+        assert actual == expected and actual.images[0].id == image_id
+    assert containerd.proxy.call_method("ImageFsInfo", "Empty", "ImageFsInfoResponse").image_filesystems
+    assert "app:absent" in expect_rpc_error(grpc.StatusCode.NOT_FOUND, containerd.pull_image,
+                                            f"{cluster.registry.host}/app:absent", True)
+    expect_rpc_error(grpc.StatusCode.INVALID_ARGUMENT, containerd.pull_image,
+                     f"{cluster.registry.host}/App", True)
+
+
+def test_image_that_names_other_tenants_layers_gets_nothing(cluster):
+    cluster.start_rack()
+    private_image, _ = build_data_image(4)
+    private_reference = cluster.registry.push_image("private", private_image)
+    first = cluster.start_containerd(0)
+    first.pull_image(private_reference, True, "team-a", username="alice", password=USERS["alice"])
+    others = [cluster.start_containerd(1), cluster.start_containerd(2, sends_labels=False)]
+
+    own_layer = build_layer({"data": b"own"})
+    own_layer.diff_id = private_image.layers[1].diff_id
+    own_layer.annotations = {"containerd.io/snapshot/cri.image-ref": private_reference,
+                             "containerd.io/snapshot/cri.manifest-digest": private_image.digest}
+    without_blob, _ = build_data_image(4)
+    del without_blob.blobs[private_image.layers[1].digest]
+    for tag, image in [("diff-id", build_image([BASE_LAYER, own_layer])), ("digest", without_blob)]:
+        reference = cluster.registry.push_image(f"app:{tag}", image)
+        for containerd in [first, *others]:
+            expect_rpc_error(None, containerd.pull_image, reference, True, "team-b")
+        for containerd in others:
+            expect_rpc_error(None, containerd.pull_image, reference)
+
+
+def test_labels_from_annotations_replace_no_content(cluster):
+    rack = cluster.start_rack()
+    other_image, _ = build_data_image(5)
+    labels = {"containerd.io/snapshot/cri.image-ref": cluster.registry.push_image("other", other_image),
+              "containerd.io/snapshot/cri.manifest-digest": other_image.digest,
+              "containerd.io/snapshot.ref": BASE_LAYER.diff_id}
+    image, expected = build_data_image(6)
+    image.layers[1].annotations = labels
+    reference = cluster.registry.push_image("app", build_image(image.layers[1:] + [BASE_LAYER]))
+    containerd = cluster.start_containerd(0, sends_labels=False)
+    containerd.pull_image(reference)
+    assert (rack.get_metrics()[POOL_LAYERS], get_fallback_count(rack, "wrong_labels")) == (0, 1)
+    assert containerd.run_container(containerd.run_pod(), reference, ["sha256sum", "/data"],
+                                    annotations=labels) == expected
+
+
+def test_containers_survive_restarts_while_registry_is_down(cluster):
+    rack = cluster.start_rack()
+    image, expected = build_data_image(7)
+    reference = cluster.registry.push_image("app", image)
+    containerd = cluster.start_containerd(0)
+    containerd.pull_image(reference, True)
+    container_id = containerd.start_container(containerd.run_pod(), reference, SLEEP)
+    containerd.execute_script(container_id, "echo saved >/written")
+    cluster.registry.stop_server()
+    rack.inject_fault("kill", 0)
+    rack.inject_fault("restart", 0)
+    assert containerd.execute_script(container_id, "sha256sum /data") == expected
+    containerd.stop_process()
+    containerd.start_process()
+    assert containerd.execute_script(container_id, "cat /written") == "saved\n"
+    assert hash_data(containerd, reference) == expected
+
+
+def test_snapshots_and_writable_layers_survive_new_pool(cluster):
+    rack = cluster.start_rack()
+    image, expected = build_data_image(8)
+    image = build_image(image.layers, {"Cmd": ["sh", "-c", "sha256sum /data >>/log; cat /log"]})
+    reference = cluster.registry.push_image("private", image)
+    containerd = cluster.start_containerd(0)
+    containerd.pull_image(reference, True, "team-a", username="alice", password=USERS["alice"])
+    containerd.run_ctr("containers", "create", "--snapshotter", "rackpool", reference, "kept")
+    start_arguments = ["tasks", "start", "--fifo-dir", str(containerd.directory / "fifo"), "kept"]
+    assert containerd.run_ctr(*start_arguments) == expected
+
+    rack.run("down")
+    cluster.registry.push_image("private", build_data_image(9)[0])
+    cluster.registry.reset_counters()
+    cluster.start_rack()
+    containerd.stop_process()
+    containerd.start_process()
+    assert containerd.run_ctr(*start_arguments) == expected * 2
+    assert cluster.count_layer_bytes(image, "rackpool") >= 2_000_000
+
+
+def test_removal_keeps_shared_layers_and_finally_frees_everything(cluster):
+    rack = cluster.start_rack()
+    (first_image, _), (second_image, expected) = build_data_image(10), build_data_image(11)
+    containerd = cluster.start_containerd(0)
+    first = cluster.registry.push_image("app:1", first_image)
+    second = cluster.registry.push_image("other:2", second_image)
+    base = cluster.registry.push_image("other:base", build_image([BASE_LAYER]))
+    for reference in (first, second, base):
+        containerd.pull_image(reference, True)
+    records = rack.directory / "nodes/0/snapshots/records"
+    containerd.remove_image(first)
+    wait_until(lambda: len(list(records.iterdir())) == 2)
+    rack.run("pull", second)
+    rack.run("remove", second)
+    assert hash_data(containerd, second) == expected
+    assert containerd.run_container(containerd.run_pod(), base, ["ls", "/bin/sh"]) == "/bin/sh\n"
+
+    containerd.remove_pods()
+    for reference in (second, base, cluster.sandbox_image):
+        containerd.remove_image(reference)
+    wait_until(lambda: not list(records.parent.glob("*/*")))
+    wait_until(lambda: cluster.registry.host.encode() not in rack.run("images").stdout)
