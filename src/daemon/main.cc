@@ -17,6 +17,7 @@
 #include "daemon/files.h"
 #include "daemon/image_handlers.h"
 #include "daemon/metric_sources.h"
+#include "daemon/pool_totals.h"
 #include "daemon/value_handlers.h"
 #include "snapshotter/server.h"
 
@@ -78,6 +79,12 @@ Result<Node> join_rack(const JoinOptions& options, const FileDescriptor& stop_si
   }
 }
 
+Result<std::uint64_t> get_page_capacity(const PoolLocation& location) {
+  RACKPOOL_ASSIGN(inspector, Inspector::open(location));
+  RACKPOOL_ASSIGN(status, inspector.get_status());
+  return status.capacity_bytes - std::min(PoolTotals(status).value_bytes, status.capacity_bytes);
+}
+
 class Daemon {
  public:
   Daemon(Node node, PoolLocation location, ProcessLayout layout, Settings settings)
@@ -113,8 +120,9 @@ class Daemon {
                                 std::to_string(fmt::underlying(node_.get_id())));
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
     snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
-      return image_services_.open_services().map([](ImageServices* services) {
-        return snapshotter::Backend{services->store.get(), services->mounts.get()};
+      return image_services_.open_services().map([this](ImageServices* services) {
+        return snapshotter::Backend{services->store.get(), services->mounts.get(),
+                                    std::bind_front(get_page_capacity, location_)};
       });
     });
     return {};

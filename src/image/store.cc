@@ -69,12 +69,16 @@ Result<Image> pull_image(StoreState& state, const PullRequest& request) {
   RACKPOOL_TRY(context.catalog.add_record(record));
   // The holder of a pin stores a durable reference to the image next.
   if (!record.pin.empty()) context.catalog.sync_records();
+  std::uint64_t size_bytes = 0;
+  for (const PageRecord& page : tree.tree.get_pages()) size_bytes += page.size;
   return Image{.reference = request.reference,
                .manifest_digest = record.manifest_digest,
                .config_digest = resolved->config_digest,
                .layers = record.layers,
                .chain_id = get_chain_id(record.layers),
                .runtime_config = std::move(resolved->runtime_config),
+               .size_bytes = size_bytes,
+               .page_count = tree.tree.get_pages().size(),
                .uncached_page_count = provider.get_uncached_page_count()};
 }
 

@@ -89,6 +89,9 @@ struct Image {
   // Names the chain of all layers. For an image without layers, the digest of no bytes.
   Digest chain_id;
   registry::RuntimeConfig runtime_config;
+  // The file contents of all layers.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t page_count = 0;
   // Pages that this pull loaded but that did not fit in the pool.
   std::uint64_t uncached_page_count = 0;
 };

@@ -24,6 +24,18 @@ Result<registry::Keychain> build_keychain(const Options& options, const std::str
   return keychain;
 }
 
+// An image that does not fit would be read correctly, but from the registry again and again, so a
+// copy on the node's disk is better. A load that evicts its own pages reports none as uncached; a
+// full index does.
+Status check_image_fits(const image::Image& image, std::uint64_t capacity_bytes) {
+  if (image.size_bytes <= capacity_bytes && image.uncached_page_count <= image.page_count / 10)
+    return {};
+  return make_error(ErrorCode::full,
+                    concatenate(image.reference.to_string(), " has ", image.size_bytes,
+                                " bytes; the pool has room for ", capacity_bytes, " and refused ",
+                                image.uncached_page_count, " of its ", image.page_count, " pages"));
+}
+
 }  // namespace
 
 std::optional<PinnedChain> Pull::find_chain(const registry::Digest& chain_id) const {
@@ -62,12 +74,10 @@ Result<image::Image> ImagePuller::pull_into_store(const Pull& pull,
   request.on_progress = poll_cancellation;
   request.stop_token = stop_source.get_token();
   request.pin = kPinName;
-  RACKPOOL_ASSIGN(image, store_.pull(request));
-  if (image.uncached_page_count == 0) return std::move(image);
-  // Each read of these pages would go to the registry; a copy on the node's disk is faster.
-  return make_error(ErrorCode::full,
-                    concatenate(image.uncached_page_count, " pages of ", pull.reference.to_string(),
-                                " did not fit in the pool"));
+  RACKPOOL_ASSIGN(image, backend_.store->pull(request));
+  RACKPOOL_ASSIGN(capacity_bytes, backend_.get_page_capacity());
+  RACKPOOL_TRY(check_image_fits(image, capacity_bytes));
+  return std::move(image);
 }
 
 std::shared_ptr<const Pull> ImagePuller::obtain_pull(
@@ -117,9 +127,10 @@ void ImagePuller::unpin_unused_images() {
   for (const PinnedChain& chain : snapshots_.list_pinned_chains()) {
     used_images.emplace(chain.tenant, chain.manifest_digest);
   }
-  for (const auto& [tenant, manifest_digest] : store_.list_pinned_images(kPinName)) {
+  for (const auto& [tenant, manifest_digest] : backend_.store->list_pinned_images(kPinName)) {
     if (used_images.contains({tenant, manifest_digest})) continue;
-    if (const Status status = store_.unpin_image(tenant, kPinName, manifest_digest); !status) {
+    if (const Status status = backend_.store->unpin_image(tenant, kPinName, manifest_digest);
+        !status) {
       spdlog::warn("cannot unpin {}: {}", manifest_digest.to_string(), status.error().describe());
     }
   }

@@ -8,7 +8,7 @@
 #include <memory>
 #include <mutex>
 
-#include "image/store.h"
+#include "snapshotter/backend.h"
 #include "snapshotter/options.h"
 #include "snapshotter/snapshot_store.h"
 
@@ -28,8 +28,8 @@ struct Pull {
 // Thread-safe.
 class ImagePuller {
  public:
-  ImagePuller(image::Store& store, SnapshotStore& snapshots, const Options& options)
-      : store_(store), snapshots_(snapshots), options_(options) {}
+  ImagePuller(Backend backend, SnapshotStore& snapshots, const Options& options)
+      : backend_(std::move(backend)), snapshots_(snapshots), options_(options) {}
 
   // Anonymous `credentials` select those of Options::auth_file. Cancelling `context` ends the pull.
   [[nodiscard]] std::shared_ptr<const Pull> pull_image(const std::string& tenant,
@@ -59,7 +59,7 @@ class ImagePuller {
   // Newest first. The caller holds `mutex_`.
   std::vector<std::shared_ptr<const Pull>> list_existing_pulls();
 
-  image::Store& store_;
+  const Backend backend_;
   SnapshotStore& snapshots_;
   const Options& options_;
   // Guards the members below.

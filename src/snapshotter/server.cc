@@ -18,9 +18,9 @@ namespace {
 // The destructor stops `server` before the services that it calls.
 struct Services {
   Services(std::unique_ptr<SnapshotStore> snapshot_store, const Options& options,
-           image::Store& store, Counters& counters)
+           const Backend& backend, Counters& counters)
       : snapshots(std::move(snapshot_store)),
-        puller(store, *snapshots, options),
+        puller(backend, *snapshots, options),
         snapshot_service(*snapshots, puller, counters),
         image_proxy(puller, options, counters),
         server(grpc::ServerBuilder()
@@ -74,7 +74,7 @@ class Server::State {
     if (services_) return {};
     RACKPOOL_ASSIGN(backend, open_backend_());
     RACKPOOL_ASSIGN(snapshots, SnapshotStore::open(state_directory_, *backend.mount_server));
-    services_.emplace(std::move(snapshots), options_, *backend.store, counters_);
+    services_.emplace(std::move(snapshots), options_, backend, counters_);
     return {};
   }
 

@@ -6,18 +6,11 @@
 #include <memory>
 
 #include "base/file_descriptor.h"
-#include "image/store.h"
-#include "mount/mount_server.h"
+#include "snapshotter/backend.h"
 #include "snapshotter/counters.h"
 #include "snapshotter/options.h"
 
 namespace rackpool::snapshotter {
-
-// Both must outlive the server.
-struct Backend {
-  image::Store* store;
-  mount::MountServer* mount_server;
-};
 
 // Until the first connection it has one waiting thread, and has neither initialised gRPC nor
 // called `open_backend` nor touched `state_directory`. Thread-safe.

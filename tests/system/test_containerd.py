@@ -38,7 +38,8 @@ def fill_pool(rack):
         result = rack.run("put", f"key-{index}", input=bytes(500_000), check=False)
         if result.returncode != 0:
             assert result.returncode == EXIT_FULL, result.stderr
-            return
+            break
+    wait_until(lambda: rack.get_metrics()["rackpool_pool_value_bytes"] >= index * 500_000)
 
 
 def get_fallback_count(rack, reason, node=0):

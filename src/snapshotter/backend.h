@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+
+#include "image/store.h"
+#include "mount/mount_server.h"
+
+namespace rackpool::snapshotter {
+
+// The parts of the node that the snapshotter uses. They must outlive it.
+struct Backend {
+  image::Store* store;
+  mount::MountServer* mount_server;
+  // Returns the bytes of the pool that values do not occupy. Thread-safe.
+  std::function<Result<std::uint64_t>()> get_page_capacity;
+};
+
+}  // namespace rackpool::snapshotter
