@@ -83,11 +83,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--quick", action="store_true")
+    parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()
     images = build_images(*((200_000_000, 5_000) if options.quick else (1_700_000_000, 100_000)))
+    repeat_count = 1 if options.quick else options.repeat_count
     with (tempfile.TemporaryDirectory() as directory,
           start_registry(Path(directory) / "registry") as registry):
-        results = [measure_image(name, image, registry.host, 1 if options.quick else 3)
+        results = [measure_image(name, image, registry.host, repeat_count)
                    for name, image in images.items()]
     warm_ms = results[-1]["warm_ms"]
     options.output.write_text(json.dumps({
