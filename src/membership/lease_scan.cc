@@ -40,7 +40,7 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, Epoch deadline_epoch) {
   if (to_integer(final_epoch) == kAllOnes) return std::nullopt;
 
   LeaseScan result;
-  Epoch minimum = RACKPOOL_MUTANT(scan_records_before_epoch_load) ? final_epoch : epoch;
+  Epoch minimum = epoch;
   bool is_minimum_known = true;
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
     const PortWord port = PortWord::decode(operations_[2 * id].result);

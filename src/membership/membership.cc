@@ -25,7 +25,7 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       layout_(layout),
       runtime_(runtime),
       record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
-      sections_(load_epoch()),
+      sections_(RACKPOOL_MUTANT(load_first_epoch_before_attach) ? Epoch{port.load_word(record_offset_) & kEpochMask} : load_epoch()),
       history_(layout.parameters.renew_deadline),
       scanner_(port, layout),
       quiescent_epoch_(sections_.get_node_epoch()),

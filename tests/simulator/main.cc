@@ -16,6 +16,7 @@ struct Arguments {
   std::uint64_t first_seed = 0;
   std::uint64_t seed_count = 1000;
   std::string seed_file;
+  std::vector<std::string> features;
   std::string mutant;
   std::vector<std::string> expected_checkers;
   std::string scenario;
@@ -27,12 +28,20 @@ struct Arguments {
   bool prints_cases = false;
 };
 
+bool has_features(std::uint64_t seed, const std::vector<std::string>& required) {
+  if (required.empty()) return true;
+  const std::vector<std::string_view> features = list_features(draw_configuration(seed));
+  return std::ranges::all_of(required, [&](const std::string& name) { return std::ranges::count(features, name) != 0; });
+}
+
 // Each line is blank, a comment that starts with '#', or a seed and an optional comment.
 std::vector<std::uint64_t> list_seeds(const Arguments& arguments) {
   std::vector<std::uint64_t> seeds;
   if (arguments.seed_file.empty()) {
-    seeds.resize(arguments.seed_count);
-    std::iota(seeds.begin(), seeds.end(), arguments.first_seed);
+    // Bounded, since no seed may have all the features.
+    for (std::uint64_t seed = arguments.first_seed; seeds.size() < arguments.seed_count && (seed - arguments.first_seed) / 1000 < arguments.seed_count; ++seed) {
+      if (has_features(seed, arguments.features)) seeds.push_back(seed);
+    }
     return seeds;
   }
   std::ifstream file(arguments.seed_file);
@@ -92,7 +101,7 @@ int run_seeds(const Arguments& arguments) {
   for (const std::string_view name : missed) {
     if (arguments.requires_coverage) std::cout << "no run exercised the case " << name << '\n';
   }
-  return result.failures.empty() && (missed.empty() || !arguments.requires_coverage) ? 0 : 1;
+  return !seeds.empty() && result.failures.empty() && (missed.empty() || !arguments.requires_coverage) ? 0 : 1;
 }
 
 // A seed counts only if it fails with the mutant and passes without it.
@@ -137,9 +146,10 @@ int run_program(int argument_count, char** argument_values) {
   CLI::App app("Runs RackPool's core library in a deterministic simulator.");
   app.option_defaults()->always_capture_default();
   app.add_option("--first-seed", arguments.first_seed, "The first seed to run");
-  app.add_option("--seed-count", arguments.seed_count, "How many consecutive seeds to run");
+  app.add_option("--seed-count", arguments.seed_count, "How many seeds to run");
   app.add_option("--seed-file", arguments.seed_file, "Run the seeds in this file instead")
       ->check(CLI::ExistingFile);
+  app.add_option("--features", arguments.features, "Skip seeds without these frequent faults or operations");
   auto* mutant = app.add_option("--mutant", arguments.mutant, "Enable this deliberate defect");
   app.add_option("--expect", arguments.expected_checkers,
                  "Succeed only if one of these checkers detects the mutant")

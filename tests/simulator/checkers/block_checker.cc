@@ -104,7 +104,10 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
     }
     if (name == "block_allocated") return allocate_block(range);
     check_unreferenced(range, "freed");
-    for (Line& line : get_lines(range)) line.is_allocated = false;
+    for (Line& line : get_lines(range)) {
+      line.is_allocated = false;
+      line.free_time = scheduler_.get_time();
+    }
   }
 }
 
@@ -143,11 +146,21 @@ void BlockChecker::end_section(TaskState& task) {
 void BlockChecker::on_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) {
   if (!is_index_word(offset) || !is_committed(word)) return;
   TaskState& task = get_task_state(scheduler_.get_current_task());
+  if (!task.is_in_section) task.unprotected_load_times[word] = scheduler_.get_time();
   if (!task.is_in_section || std::ranges::count(task.held_slots, word) != 0) return;
   task.incarnation = issuer;
   task.held_slots.push_back(word);
   check_section_epoch(task);
   for (Line& line : get_lines(decode_slot(word))) ++line.hold_count;
+}
+
+// The precondition of ABA: the expected block has been freed since the task loaded the slot.
+void BlockChecker::on_compare_exchange(Incarnation issuer, const WordOperation& operation) {
+  if (!is_index_word(operation.offset) || !is_committed(operation.expected) || !fences_.is_attached(issuer)) return;
+  TaskState& task = get_task_state(scheduler_.get_current_task());
+  if (task.is_in_section || lines_[decode_slot(operation.expected).begin].free_time <= task.unprotected_load_times[operation.expected]) return;
+  recorder_.report_violation("reuse", format_incarnation(issuer), " expects the block at ",
+      format_hex(decode_offset(operation.expected)), " in a slot, but it was freed since the slot's load");
 }
 
 void BlockChecker::on_word_change(Incarnation issuer, const WordOperation& operation,

@@ -30,6 +30,7 @@ class BlockChecker final : public PoolObserver {
   [[nodiscard]] std::vector<PoolOffset> list_linked_blocks() const;
 
   void on_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) override;
+  void on_compare_exchange(Incarnation issuer, const WordOperation& operation) override;
   void on_word_change(Incarnation issuer, const WordOperation& operation, std::uint64_t previous,
                       std::uint64_t current) override;
   void on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
@@ -43,6 +44,7 @@ class BlockChecker final : public PoolObserver {
     // The value that the line belongs to while it is linked.
     ValueId value = kNoValue;
     std::uint32_t hold_count = 0;
+    Duration free_time{};
   };
   struct TaskState {
     bool is_wild = false;
@@ -52,6 +54,8 @@ class BlockChecker final : public PoolObserver {
     Incarnation incarnation = Incarnation::none;
     // The distinct committed slots that the open section has loaded.
     std::vector<std::uint64_t> held_slots;
+    // When the task last loaded each committed slot outside a section.
+    std::map<std::uint64_t, Duration> unprotected_load_times;
   };
 
   TaskState& get_task_state(const Task& task);

@@ -8,26 +8,21 @@ void PageChecker::add_source(std::string tenant, std::string name, std::size_t s
   sources_.push_back({std::move(tenant), std::move(name), size, values_.reserve_value_id()});
 }
 
-void PageChecker::begin_load(const Call& call, std::uint32_t source_index, std::uint64_t offset) {
-  RACKPOOL_TRACE(recorder_, "load source ", source_index, " at offset ", offset);
+std::list<PageChecker::Load>::iterator PageChecker::begin_load(const Load& load) {
+  RACKPOOL_TRACE(recorder_, "load ", load.size, " bytes of source ", load.source_index, " at offset ", load.offset);
   RACKPOOL_COUNT_CASE("single_flight.load");
-  ++sources_[source_index].load_count;
+  ++sources_[load.source_index].load_count;
   for (const Load& other : running_loads_) {
-    if (other.source_index != source_index || other.offset != offset) continue;
-    if (fences_.is_revoked(other.call.incarnation)) {
+    if (other.source_index != load.source_index || other.offset >= load.offset + load.size || load.offset >= other.offset + other.size) continue;
+    if (fences_.is_revoked(other.incarnation)) {
       RACKPOOL_COUNT_CASE("single_flight.takeover");
-    } else if (are_loads_exclusive_ && !fences_.is_revoked(call.incarnation)) {
-      recorder_.report_violation("single_flight", format_incarnation(call.incarnation), " and ",
-                                 format_incarnation(other.call.incarnation), " both load offset ",
-                                 offset, " of source ", source_index);
+    } else if (are_loads_exclusive_ && !fences_.is_revoked(load.incarnation)) {
+      recorder_.report_violation("single_flight", format_incarnation(load.incarnation), " and ",
+                                 format_incarnation(other.incarnation), " both load offset ",
+                                 load.offset, " of source ", load.source_index);
     }
   }
-  running_loads_.push_back({call, source_index, offset});
-}
-
-void PageChecker::finish_load(const Call& call) {
-  std::erase_if(running_loads_,
-                [&](const Load& load) { return load.call.invoked == call.invoked; });
+  return running_loads_.insert(running_loads_.end(), load);
 }
 
 void PageChecker::check_bytes(std::uint32_t source_index, std::uint64_t offset, Bytes output) {

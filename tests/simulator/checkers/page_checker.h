@@ -2,6 +2,8 @@
 // incarnations load one page at the same time.
 #pragma once
 
+#include <list>
+
 #include "rackpool/page_cache.h"
 #include "simulator/checkers/value_checker.h"
 
@@ -19,6 +21,13 @@ class PageChecker {
     [[nodiscard]] Key get_key() const { return {tenant, name}; }
   };
 
+  struct Load {
+ Incarnation incarnation;
+ std::uint32_t source_index;
+ std::uint64_t offset;
+ std::uint64_t size;
+};
+
   PageChecker(Recorder& recorder, FenceChecker& fences, ValueChecker& values)
       : recorder_(recorder), fences_(fences), values_(values) {}
 
@@ -27,23 +36,17 @@ class PageChecker {
   // Concurrent loads are allowed once a loader seems stalled or the table of load locks is full.
   void allow_concurrent_loads() { are_loads_exclusive_ = false; }
 
-  // Bracket one call of the loader by `call`.
-  void begin_load(const Call& call, std::uint32_t source_index, std::uint64_t offset);
-  void finish_load(const Call& call);
+  // Bracket one call of a loader.
+  [[nodiscard]] std::list<Load>::iterator begin_load(const Load& load);
+  void finish_load(std::list<Load>::iterator load) { running_loads_.erase(load); }
   void check_bytes(std::uint32_t source_index, std::uint64_t offset, Bytes output);
 
  private:
-  struct Load {
-    Call call;
-    std::uint32_t source_index;
-    std::uint64_t offset;
-  };
-
   Recorder& recorder_;
   FenceChecker& fences_;
   ValueChecker& values_;
   std::deque<Source> sources_;
-  std::vector<Load> running_loads_;
+  std::list<Load> running_loads_;
   bool are_loads_exclusive_ = true;
 };
 

@@ -45,6 +45,8 @@ struct Task {
   std::uint64_t ticket = 0;
   // The site of the task's previous step.
   std::uint32_t previous_site = 0;
+  // Distinguishes the same site in different calls of the public API.
+  std::uint32_t activity = 0;
   bool is_finished = false;
 };
 

@@ -25,6 +25,8 @@ class PoolObserver {
   virtual void on_denial(Incarnation /*issuer*/, PoolOffset /*offset*/) {}
   virtual void on_word_load(Incarnation /*issuer*/, PoolOffset /*offset*/, std::uint64_t /*word*/) {
   }
+  // Before the operation is applied.
+  virtual void on_compare_exchange(Incarnation /*issuer*/, const WordOperation& /*operation*/) {}
   virtual void on_word_change(Incarnation /*issuer*/, const WordOperation& /*operation*/,
                               std::uint64_t /*previous*/, std::uint64_t /*current*/) {}
   virtual void on_line_change(Incarnation /*issuer*/, PoolOffset /*offset*/, Bytes /*line*/) {}

@@ -6,7 +6,8 @@ namespace rackpool::simulation {
 namespace {
 
 // About how many distinct pairs of consecutive sites a run reaches.
-constexpr std::uint64_t kTypicalSiteCount = 200;
+constexpr std::uint64_t kTypicalSiteCount = 300;
+constexpr std::uint64_t kActivityMultiplier = 0x9e3779b97f4a7c15;
 constexpr std::uint64_t kTriggerSamplePeriod = 300;
 constexpr std::int64_t kBudgetRefillFactor = 10;
 
@@ -51,7 +52,7 @@ Duration StepPolicy::draw_step_duration(std::uint32_t site) {
   const Task& task = scheduler_.get_current_task();
   if (task.process->node_index < 0) return duration;
 
-  const std::uint64_t hash = mix_bits(site_salt_ ^ site ^ std::uint64_t{task.previous_site} << 32);
+  const std::uint64_t hash = mix_bits((site_salt_ + task.activity * kActivityMultiplier) ^ site ^ std::uint64_t{task.previous_site} << 32);
   const std::uint64_t visit_count = ++visit_counts_[hash % visit_counts_.size()];
   for (Waiter* waiter : waiters_) {
     if (waiter->accepted_task != nullptr ||

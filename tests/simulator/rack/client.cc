@@ -2,6 +2,12 @@
 
 namespace rackpool::simulation {
 
+Call Client::begin_call(const char* name) {
+  std::uint32_t& activity = world_.scheduler.get_current_task().activity = 0;
+  for (const char letter : std::string_view(name)) activity = 31 * activity + letter;
+  return world_.fences.begin_call(name, session_->get_incarnation());
+}
+
 bool Client::ensure_session(Duration timeout) {
   // A fenced session is sometimes used again, since it must fail for ever.
   if (session_ && (!is_fenced_ || random_.draw_percent(30))) return true;

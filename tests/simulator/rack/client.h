@@ -34,15 +34,15 @@ class Client {
                       const std::function<void()>& critical_section);
   // With `is_random`, reads a random range and the loader sometimes fails.
   bool read_pages(std::uint32_t source_index, bool is_random);
+  // Reads a random range in pieces through a PageReader, which loads ahead on other threads.
+  void stream_pages(std::uint32_t source_index);
   // Inserts, reads, erases or protects a single page, or evicts all pages.
   void change_pages(std::uint32_t source_index);
 
  private:
   static constexpr std::byte kUnwrittenByte{0x5c};
 
-  [[nodiscard]] Call begin_call(const char* name) {
-    return world_.fences.begin_call(name, session_->get_incarnation());
-  }
+  [[nodiscard]] Call begin_call(const char* name);
   template <typename T>
   bool note_result(const Result<T>& result) {
     is_fenced_ |= has_error(result, ErrorCode::fenced);
@@ -51,6 +51,10 @@ class Client {
   // Returns an output buffer, which is not zero, and an offset for a whole or partial read.
   std::pair<std::vector<std::byte>, std::size_t> draw_read_range();
   void find_view(ReadSection& section, std::span<const KeyIndex> keys, Duration hold_duration);
+  // `has_failed`, if not null, lets loads fail and records that one has.
+  PageSource make_page_source(std::uint32_t source_index, bool* has_failed);
+  template <typename Read>
+  bool check_page_read(std::uint32_t source_index, std::size_t offset, std::size_t size, const bool& has_loader_failed, const Read& read);
   bool store_range(Draft& draft, ValueId value, std::size_t begin, std::size_t end);
 
   World& world_;

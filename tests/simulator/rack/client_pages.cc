@@ -4,25 +4,29 @@
 
 namespace rackpool::simulation {
 
-bool Client::read_pages(std::uint32_t source_index, bool is_random) {
+PageSource Client::make_page_source(std::uint32_t source_index, bool* has_failed) {
   const PageChecker::Source& source = world_.pages.get_source(source_index);
-  const std::size_t offset = is_random ? random_.draw_below(source.size) : 0;
-  const std::size_t size = is_random ? random_.draw_between(1, source.size - offset) : source.size;
-  std::vector output(size, kUnwrittenByte);
-  const Call call = begin_call("read_pages");
-  bool has_loader_failed = false;
-  const auto load = [&](std::uint64_t load_offset, MutableBytes page) -> Status {
-    world_.pages.begin_load(call, source_index, load_offset);
+  const auto load = [=, this, &source, incarnation = session_->get_incarnation()](std::uint64_t offset, MutableBytes output) -> Status {
+    const auto running_load = world_.pages.begin_load({incarnation, source_index, offset, output.size()});
     world_.scheduler.sleep_for(random_.draw_logarithmic(world_.configuration.schedule.round_trip,
                                                         world_.configuration.pool.tick_interval));
-    world_.pages.finish_load(call);
-    has_loader_failed = is_random && random_.draw_percent(5);
-    if (has_loader_failed) return make_error(ErrorCode::io_error);
-    fill_pattern(source.pattern, load_offset, page);
+    world_.pages.finish_load(running_load);
+    if (has_failed != nullptr && random_.draw_percent(5)) {
+      *has_failed = true;
+      return make_error(ErrorCode::io_error);
+    }
+    fill_pattern(source.pattern, offset, output);
     return {};
   };
-  const auto result =
-      page_cache::read(*session_, {source.get_key(), source.size, load}, offset, output);
+  return {source.get_key(), source.size, load};
+}
+
+template <typename Read>
+bool Client::check_page_read(std::uint32_t source_index, std::size_t offset, std::size_t size,
+                             const bool& has_loader_failed, const Read& read) {
+  std::vector output(size, kUnwrittenByte);
+  const Call call = begin_call("read_pages");
+  const Result<ReadOutcome> result = read(output);
   if (has_loader_failed) {
     world_.fences.check_result(call, result, {ErrorCode::io_error}, output);
   } else {
@@ -30,6 +34,31 @@ bool Client::read_pages(std::uint32_t source_index, bool is_random) {
   }
   if (result) world_.pages.check_bytes(source_index, offset, output);
   return note_result(result);
+}
+
+bool Client::read_pages(std::uint32_t source_index, bool is_random) {
+  bool has_failed = false;
+  const PageSource source = make_page_source(source_index, is_random ? &has_failed : nullptr);
+  const std::size_t offset = is_random ? random_.draw_below(source.size) : 0;
+  const std::size_t size = is_random ? random_.draw_logarithmic(1, source.size - offset) : source.size;
+  return check_page_read(source_index, offset, size, has_failed, [&](MutableBytes output) {
+    return page_cache::read(*session_, source, offset, output);
+  });
+}
+
+void Client::stream_pages(std::uint32_t source_index) {
+  bool has_failed = false;
+  PageReader reader(make_page_source(source_index, &has_failed));
+  const std::size_t end = world_.pages.get_source(source_index).size;
+  std::size_t offset = random_.draw_percent(50) ? 0 : random_.draw_below(end);
+  if (random_.draw_percent(50)) reader.announce_range(offset, end - offset);
+  // The reader is sometimes destroyed with loads in flight.
+  while (offset < end && !random_.draw_percent(5)) {
+    const std::size_t size = std::min<std::size_t>(end - offset, random_.draw_between(1, 3 * world_.configuration.tuning.page_bytes));
+    const auto read = [&](MutableBytes output) { return reader.read(*session_, offset, output); };
+    if (!check_page_read(source_index, offset, size, has_failed, read)) return;
+    offset += size;
+  }
 }
 
 // The page is the start of the source, under the source's own key, which `read` never uses.

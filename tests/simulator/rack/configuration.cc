@@ -32,6 +32,9 @@ void draw_pool(Random& random, Configuration& configuration) {
   configuration.tuning.uses_stamps = random.draw_percent(90);
   configuration.tuning.absorbs_writes = random.draw_percent(85);
   configuration.tuning.page_bytes = pool.segment_bytes / random.draw_from({2, 4, 16});
+  configuration.tuning.extent_page_count = random.draw_from({1, 2, 8});
+  configuration.tuning.read_ahead_extent_count = random.draw_from({1, 3, 11});
+  configuration.tuning.read_ahead_divisor = random.draw_from({1, 16});
   configuration.cache_bytes = random.draw_from({1024, 4096, 16384, 65536});
   // Stamps and other compact fields hold truncated epochs.
   const std::uint64_t boundary = std::uint64_t{1} << random.draw_between(8, 43);
@@ -94,6 +97,7 @@ void draw_workload(Random& random, Configuration& configuration) {
   workload.operations[OperationKind::put] += random.draw_from({1, 4, 16});
   workload.operations[OperationKind::erase] *= random.draw_from({1, 3});
   workload.operations[OperationKind::reopen_session] /= 4;
+  workload.operations[OperationKind::stream_pages] /= 3;
   // Races among three threads need a workload that does little else.
   if (random.draw_percent(40)) {
     const auto dominant =
@@ -118,10 +122,19 @@ void draw_workload(Random& random, Configuration& configuration) {
 }
 
 template <typename Kind>
-std::string format_weights(const Weights<Kind>& weights) {
+std::string format_weights(const Weights<Kind>& weights, std::span<const std::string_view> names) {
   std::string text;
-  for (const std::uint32_t weight : weights.values) text += concatenate(" ", weight);
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (weights.values[index] != 0) text += concatenate(" ", names[index], "=", weights.values[index]);
+  }
   return text;
+}
+
+template <typename Kind>
+void append_frequent_kinds(const Weights<Kind>& weights, std::span<const std::string_view> names, std::vector<std::string_view>& features) {
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (4 * weights.values[index] >= weights.get_total()) features.push_back(names[index]);
+  }
 }
 
 }  // namespace
@@ -134,6 +147,14 @@ Configuration draw_configuration(std::uint64_t seed) {
   draw_faults(random, configuration);
   draw_workload(random, configuration);
   return configuration;
+}
+
+std::vector<std::string_view> list_features(const Configuration& configuration) {
+  std::vector<std::string_view> features{configuration.has_deadlines() ? "deadlines" : "no_deadlines"};
+  if (configuration.pool.node_count == 1) features.emplace_back("one_node");
+  append_frequent_kinds(configuration.workload.operations, kOperationNames, features);
+  if (configuration.fault_count != 0) append_frequent_kinds(configuration.faults, kFaultNames, features);
+  return features;
 }
 
 std::string describe_configuration(const Configuration& configuration) {
@@ -158,9 +179,9 @@ std::string describe_configuration(const Configuration& configuration) {
       ", deadlines ", configuration.has_deadlines() ? "checked" : "unchecked",                 //
       "\n  workload: ", workload.clients_per_node, " clients per node, ", workload.key_count,  //
       " keys, max_value_bytes ", workload.max_value_bytes,                                     //
-      ", operation weights", format_weights(workload.operations),                              //
+      ", operation weights", format_weights(workload.operations, kOperationNames),                              //
       "\n  faults: ", configuration.fault_count, " in ", format_duration(configuration.duration),
-      ", fault weights", format_weights(configuration.faults));
+      ", fault weights", format_weights(configuration.faults, kFaultNames));
 }
 
 }  // namespace rackpool::simulation

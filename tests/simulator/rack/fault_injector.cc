@@ -4,14 +4,6 @@
 #include "simulator/rack/plausible_damage.h"
 
 namespace rackpool::simulation {
-namespace {
-
-constexpr std::array<const char*, to_integer(FaultKind::count)> kFaultCases{
-    "fault.crash",        "fault.pause",         "fault.stall",        "fault.cut",
-    "fault.delay",        "fault.stopped_clock", "fault.skewed_clock", "fault.leave",
-    "fault.stuck_reader", "fault.epoch_jumps",   "fault.wild_stores",  "fault.plausible_damage"};
-
-}  // namespace
 
 FaultInjector::FaultInjector(World& world, Rack& rack)
     : world_(world),
@@ -115,8 +107,8 @@ void FaultInjector::run_random_fault() {
 void FaultInjector::inject_fault(FaultKind kind, NodeId id, Duration duration) {
   if (is_faulty_[to_integer(id)]) return;
   is_faulty_[to_integer(id)] = true;
-  ++get_case_counts()[kFaultCases[to_integer(kind)]];
-  RACKPOOL_TRACE(world_.recorder, kFaultCases[to_integer(kind)], " of node ", to_integer(id),
+  ++get_case_counts()[kFaultNames[to_integer(kind)]];
+  RACKPOOL_TRACE(world_.recorder, "fault: ", kFaultNames[to_integer(kind)], " of node ", to_integer(id),
                  " for ", format_duration(duration));
   world_.deadlines.begin_impairment(
       id, kind == FaultKind::stopped_clock || kind == FaultKind::skewed_clock);
@@ -154,7 +146,7 @@ void FaultInjector::inject_fault(FaultKind kind, NodeId id, Duration duration) {
     default:
       damage_node(kind, id, duration);
   }
-  RACKPOOL_TRACE(world_.recorder, "end of ", kFaultCases[to_integer(kind)], " of node ",
+  RACKPOOL_TRACE(world_.recorder, "end of fault: ", kFaultNames[to_integer(kind)], " of node ",
                  to_integer(id));
   world_.deadlines.end_impairment(id);
   is_faulty_[to_integer(id)] = false;

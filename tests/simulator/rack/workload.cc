@@ -99,6 +99,9 @@ class Workload {
       case OperationKind::read_pages:
         client_.read_pages(draw_index(options_.page_source_count), true);
         break;
+      case OperationKind::stream_pages:
+        client_.stream_pages(draw_index(options_.page_source_count));
+        break;
       case OperationKind::change_pages:
         client_.change_pages(draw_index(options_.page_source_count));
         break;
@@ -142,7 +145,7 @@ void create_keys(World& world) {
   for (std::uint32_t index = 0; index < options.page_source_count; ++index) {
     const std::array<std::string, 3> tenants{"", "a", "b"};
     const std::size_t size =
-        world.random.draw_logarithmic(64, 3 * world.configuration.tuning.page_bytes);
+        world.random.draw_logarithmic(64, 12 * world.configuration.tuning.page_bytes);
     world.pages.add_source(tenants[index % 3], "source-" + std::to_string(index / 3), size);
   }
 }
