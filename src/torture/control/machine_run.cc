@@ -31,6 +31,13 @@ Status check_node_ids(const RunOptions& options, const PoolStatus& status) {
                       fmt::format("the pool has {} node ids, too few for nodes {} to {}",
                                   status.options.node_count, options.first_node, end - 1));
   }
+  for (const NodeStatus& node : status.nodes) {
+    const auto id = static_cast<std::uint32_t>(node.id);
+    if (node.state != NodeState::live || id < options.first_node || id >= end) continue;
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("node {} is live; torture starts its own processes on unused ids", id));
+  }
   return {};
 }
 

@@ -92,7 +92,7 @@ void Client::run() {
     } else if (bulk_load_) {
       idle_time = bulk_load_->run_due_calls();
     } else {
-      idle_time = run_due_operations(get_timestamp() < state.burst_end);
+      idle_time = run_due_operations(state.burst_end);
     }
     if (session_.is_usable()) requests_.wait_for(std::min(idle_time, kMaxIdleTime));
   }
@@ -120,12 +120,17 @@ void Client::call_fenced_session() {
   session_.check_attached();
 }
 
-Duration Client::run_due_operations(bool is_bursting) {
+Duration Client::run_due_operations(Timestamp burst_end) {
   const Timestamp now = get_timestamp();
+  const bool is_bursting = now < burst_end;
   if (!is_bursting && now < next_due_time_) {
     session_.check_attached();
   } else {
-    for (int i = 0; i < kOperationsPerWake && session_.is_usable(); ++i) run_operation();
+    // A burst repeats one operation, so that the slow ones do not take all of its time.
+    for (int i = 0; i < kOperationsPerWake && session_.is_usable(); ++i) {
+      run_operation(is_bursting ? mix_bits(burst_end + is_first_) % 100
+                                : session_.get_random().draw_below(100));
+    }
     session_.record_progress();
     if (is_bursting) return 0s;
     const double interval_s = 1.0 * kOperationsPerWake * workload_.node_count *
@@ -141,29 +146,34 @@ Duration Client::run_due_operations(bool is_bursting) {
   return end >= next_due_time_ ? 0s : Duration(wake_time - end);
 }
 
-void Client::run_operation() {
+void Client::run_operation(std::uint64_t percentile) {
   struct WeightedOperation {
     std::uint64_t percent;
-    void (*run)(Client&);
+    void (ValueOperations::*run)();
   };
-  static constexpr std::array<WeightedOperation, 11> kOperations{{
-      {22, [](Client& client) { client.values_.run_get(); }},
-      {5, [](Client& client) { client.values_.run_batch(); }},
-      {10, [](Client& client) { client.values_.run_section(); }},
-      {18, [](Client& client) { client.values_.run_put(); }},
-      {8, [](Client& client) { client.values_.run_draft(); }},
-      {12, [](Client& client) { client.values_.run_conditional_publish(); }},
-      {2, [](Client& client) { client.values_.run_late_conditional_publish(); }},
-      {6, [](Client& client) { client.values_.run_insert(); }},
-      {10, [](Client& client) { client.values_.run_erase(); }},
-      {5,
-       [](Client& client) { client.locks_.run_contended_lock([&] { client.values_.run_put(); }); }},
-      {2, [](Client& client) { run_page_read(client.session_, client.workload_); }},
+  static constexpr std::array<WeightedOperation, 9> kValueOperations{{
+      {20, &ValueOperations::run_get},
+      {5, &ValueOperations::run_batch},
+      {10, &ValueOperations::run_section},
+      {18, &ValueOperations::run_put},
+      {8, &ValueOperations::run_draft},
+      {12, &ValueOperations::run_conditional_publish},
+      {2, &ValueOperations::run_late_conditional_publish},
+      {6, &ValueOperations::run_insert},
+      {10, &ValueOperations::run_erase},
   }};
-  std::uint64_t percentile = session_.get_random().draw_below(100);
-  for (const WeightedOperation& operation : kOperations) {
-    if (percentile < operation.percent) return operation.run(*this);
+  for (const WeightedOperation& operation : kValueOperations) {
+    if (percentile < operation.percent) {
+      (values_.*operation.run)();
+      return;
+    }
     percentile -= operation.percent;
+  }
+  // A page read can wait for a failed node, so the first client leaves those to the others.
+  if (percentile < 4 && (!is_first_ || workload_.load.threads_per_node == 1)) {
+    run_page_read(session_, workload_);
+  } else {
+    locks_.run_contended_lock([this] { values_.run_put(); });
   }
 }
 

@@ -49,8 +49,9 @@ class Client {
  private:
   [[nodiscard]] bool ensure_session();
   void call_fenced_session();
-  [[nodiscard]] Duration run_due_operations(bool is_bursting);
-  void run_operation();
+  [[nodiscard]] Duration run_due_operations(Timestamp burst_end);
+  // `percentile` selects the operation.
+  void run_operation(std::uint64_t percentile);
   void execute_command(NodeCommand command);
   void issue_wild_stores();
   void stick_in_section();

@@ -1,0 +1,236 @@
+// P6: damage to a node's fault box does not spread to the rest of the pool.
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/errors.h"
+#include "fabric/mapped/pool_file.h"
+#include "node/access.h"
+#include "promises/rack_test.h"
+#include "rackpool/page_cache.h"
+
+namespace rackpool::promises {
+namespace {
+
+// The victim writes the keys below this, and the healthy node as many after them.
+constexpr std::uint32_t kKeyCount = 64;
+constexpr std::size_t kValueBytes = 200;
+
+// The pool's memory, in which a test stores what a faulty node could have stored.
+class PoolMemory {
+ public:
+  explicit PoolMemory(const std::filesystem::path& path) {
+    const PoolFile file = unwrap(PoolFile::open(path));
+    geometry_ = file.get_geometry();
+    const PoolFileLayout layout(geometry_);
+    void* address = ::mmap(nullptr, layout.file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
+                           file.get_descriptor(), 0);
+    RACKPOOL_ASSERT(address != MAP_FAILED);
+    mapping_ = {static_cast<std::byte*>(address), layout.file_bytes};
+    memory_ = mapping_.subspan(layout.address_space, to_integer(geometry_.get_end_offset()));
+  }
+  PoolMemory(const PoolMemory&) = delete;
+  PoolMemory& operator=(const PoolMemory&) = delete;
+  ~PoolMemory() { ::munmap(mapping_.data(), mapping_.size()); }
+
+  [[nodiscard]] MutableBytes get_record(NodeId node) const {
+    return memory_.subspan(to_integer(geometry_.get_record_offset(node)), kRecordBytes);
+  }
+
+  // Returns the object that holds the value which put_value wrote, from its header to its end.
+  [[nodiscard]] MutableBytes find_object(std::uint32_t key, std::uint64_t id) const {
+    std::vector<std::byte> value(kValueBytes);
+    torture::fill_value({id, Incarnation::none, key, kValueBytes, kValueBytes}, value);
+    const auto* found = static_cast<const std::byte*>(
+        ::memmem(memory_.data(), memory_.size(), value.data(), value.size()));
+    if (found == nullptr)
+      throw std::runtime_error(concatenate("value ", id, " is not in the pool"));
+    // The header and a short key take at most two lines.
+    const std::size_t offset = found - memory_.data();
+    const std::size_t start = (offset - kLineBytes / 2) / kLineBytes * kLineBytes;
+    return memory_.subspan(start, offset + kValueBytes - start);
+  }
+
+ private:
+  Geometry geometry_;
+  MutableBytes mapping_;
+  MutableBytes memory_;
+};
+
+void fill_words(MutableBytes bytes, std::uint64_t word) {
+  for (std::size_t offset = 0; offset + kWordBytes <= bytes.size(); offset += kWordBytes) {
+    std::memcpy(&bytes[offset], &word, kWordBytes);
+  }
+}
+
+class FaultBoxTest : public RackTest {
+ protected:
+  FaultBoxTest() {
+    start_rack(3);
+    write_values(get_healthy_node(), kKeyCount);
+    get_healthy_node().run([](NodeContext& context) {
+      context.lock = unwrap(context.session->acquire_lock({"tenant", "lock"}));
+      unwrap(page_cache::insert_page(*context.session, {"tenant", "page"}, to_bytes("page")));
+    });
+  }
+
+  NodeProcess& get_victim() { return get_node(0); }
+  NodeProcess& get_healthy_node() { return get_node(1); }
+  NodeProcess& get_reader() { return get_node(2); }
+  [[nodiscard]] std::filesystem::path get_pool_path() const { return directory_ / "pool"; }
+
+  // The id of each value is its key plus `id_offset`.
+  static void write_values(NodeProcess& node, std::uint32_t first_key,
+                           std::uint64_t id_offset = 1) {
+    node.run([=](NodeContext& context) {
+      for (std::uint32_t key = first_key; key < first_key + kKeyCount;) {
+        if (put_value(*context.session, key, key + id_offset, kValueBytes)) {
+          ++key;
+        } else {
+          context.reopen_session();
+        }
+      }
+    });
+  }
+
+  // Each of the victim's values is right or reads as corrupt. Returns how many are corrupt.
+  std::uint64_t count_corrupt_values(std::uint64_t id_offset = 1) {
+    return get_reader().run([=](NodeContext& context) {
+      std::uint64_t corrupt_count = 0;
+      for (std::uint32_t key = 0; key < 2 * kKeyCount; ++key) {
+        const Result<std::uint64_t> id = get_value_id(*context.session, key);
+        if (key < kKeyCount && has_error(id, ErrorCode::corrupt)) {
+          ++corrupt_count;
+        } else {
+          EXPECT_EQ(get_outcome(id), "ok") << "key " << key;
+          EXPECT_EQ(id.value_or(0), key + (key < kKeyCount ? id_offset : 1)) << "key " << key;
+        }
+      }
+      return corrupt_count;
+    });
+  }
+
+  // The other nodes keep their incarnation, lock, page and values, and can reuse the whole pool.
+  void expect_no_other_damage() {
+    get_healthy_node().run([](NodeContext& context) {
+      Session& session = *context.session;
+      unwrap(context.lock->check_held());
+      std::array<std::byte, 4> page{};
+      EXPECT_EQ(unwrap(page_cache::read_page(session, {"tenant", "page"}, 0, page)), 4);
+      for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+        // Both an overwrite and an erase repair a damaged key.
+        if (key % 2 == 0) unwrap(put_value(session, key, 7));
+        if (key % 2 == 0) unwrap(get_value_id(session, key));
+        unwrap(erase_value(session, key));
+      }
+      for (std::uint64_t id = 1; id * kLargeValueBytes < 2 * kPoolBytes; ++id) {
+        unwrap(put_value(session, 0, id, kLargeValueBytes));
+      }
+      unwrap(erase_value(session, 0));
+      for (std::uint32_t key = kKeyCount; key < 2 * kKeyCount; ++key) {
+        EXPECT_EQ(unwrap(get_value_id(session, key)), key + 1);
+        unwrap(erase_value(session, key));
+      }
+      unwrap(page_cache::evict_all_pages(session));
+    });
+    wait_for_empty_pool();
+    EXPECT_FALSE(is_revoked(get_healthy_node()));
+    EXPECT_FALSE(is_revoked(get_reader()));
+  }
+};
+
+TEST_P(FaultBoxTest, RandomStoresDamageOnlyVictimsOwnValues) {
+  std::uint64_t corrupt_count = 0;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    write_values(get_victim(), 0, seed);
+    get_victim().run([seed](NodeContext& context) {
+      detail::Access::inject_wild_stores(*context.node, seed, 1U << (seed % 12));
+    });
+    corrupt_count += count_corrupt_values(seed);
+  }
+  EXPECT_GT(corrupt_count, 0);
+  expect_no_other_damage();
+}
+
+TEST_P(FaultBoxTest, SealedValuesAreOutsideFaultBox) {
+  write_values(get_victim(), 0);
+  // The byte counts of a node are up to 0.5 s old.
+  std::this_thread::sleep_for(600ms);
+  wait_until("the idle segments to be sealed",
+             [&] { return get_status().nodes[0].exposed_bytes == 0; });
+  get_victim().run(
+      [](NodeContext& context) { detail::Access::inject_wild_stores(*context.node, 1, 10'000); });
+  EXPECT_EQ(count_corrupt_values(), 0);
+  expect_no_other_damage();
+}
+
+// A forged record must neither keep a failed node in the rack nor get a healthy one fenced.
+TEST_P(FaultBoxTest, ForgedRecordOfPausedNodeIsFenced) {
+  const PoolMemory memory(get_pool_path());
+  write_values(get_victim(), 0);
+  std::vector<NodeProcess*> victims{&get_victim()};
+  const std::vector<std::function<void(MutableBytes)>> forgeries{
+      [](MutableBytes record) { fill_words(record, UINT64_MAX); },
+      [](MutableBytes record) { fill_words(record, INT64_MAX); },
+      [](MutableBytes record) { fill_words(record, 0); },
+      [&](MutableBytes record) {
+        std::ranges::copy(memory.get_record(get_healthy_node().get_id()), record.begin());
+      }};
+  for (const auto& forge_record : forgeries) {
+    if (victims.back() == nullptr) victims.back() = &join_node(0);
+    victims.back()->pause();
+    forge_record(memory.get_record(NodeId{0}));
+    wait_for_recovery(*victims.back());
+    victims.push_back(nullptr);
+  }
+  EXPECT_EQ(count_corrupt_values(), 0);
+  expect_no_other_damage();
+}
+
+TEST_P(FaultBoxTest, ForgedHeaderFieldsReadAsCorrupt) {
+  constexpr std::array<std::uint32_t, 4> kFields{0, UINT32_MAX, INT32_MAX, 1 << 20};
+  const PoolMemory memory(get_pool_path());
+  write_values(get_victim(), 0);
+  std::uint64_t changed_count = 0;
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    const MutableBytes field = memory.find_object(key, key + 1).subspan(key % 16 * 4, 4);
+    const Bytes forged = std::as_bytes(std::span(&kFields[key / 16], 1));
+    changed_count += std::ranges::equal(field, forged) ? 0 : 1;
+    std::ranges::copy(forged, field.begin());
+  }
+  EXPECT_GT(count_corrupt_values(), changed_count / 2);
+  get_victim().kill();
+  wait_for_recovery(get_victim());
+  expect_no_other_damage();
+}
+
+// A stray copy leaves an object whose checksum is valid.
+TEST_P(FaultBoxTest, CopyOfAnotherObjectReadsAsCorrupt) {
+  const PoolMemory memory(get_pool_path());
+  write_values(get_victim(), 0);
+  const MutableBytes other_tenants_object = memory.find_object(kKeyCount + 1, kKeyCount + 2);
+  const MutableBytes same_tenants_object = memory.find_object(kKeyCount + 4, kKeyCount + 5);
+  for (const auto& [key, source] : {std::pair(0, other_tenants_object), {4, same_tenants_object}}) {
+    std::memcpy(memory.find_object(key, key + 1).data(), source.data(), source.size());
+  }
+  EXPECT_EQ(count_corrupt_values(), 2);
+  expect_no_other_damage();
+}
+
+TEST_P(FaultBoxTest, CopyOfEarlierVersionReadsAsCorrupt) {
+  const PoolMemory memory(get_pool_path());
+  write_values(get_victim(), 0);
+  const MutableBytes object = memory.find_object(0, 1);
+  const std::vector<std::byte> earlier_version(object.begin(), object.end());
+  write_values(get_victim(), 0, 1000);
+  std::ranges::copy(earlier_version, memory.find_object(0, 1000).begin());
+  EXPECT_EQ(count_corrupt_values(1000), 1);
+  expect_no_other_damage();
+}
+
+RACKPOOL_TEST_ON_BOTH_TRANSPORTS(FaultBoxTest);
+
+}  // namespace
+}  // namespace rackpool::promises
