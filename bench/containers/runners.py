@@ -40,7 +40,7 @@ def time_start(command: Command) -> float:
     return time.monotonic() - start_time
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class PushedImage:
     name: str
     reference: str
