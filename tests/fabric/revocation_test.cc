@@ -130,6 +130,8 @@ TEST_F(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
   {
     const ChildProcess holder([&] {
       const TestPort port(*pool_.open().value(), runtime_, 1);
+      // The kernel releases the address space of a multi-threaded process later.
+      const std::jthread thread(pause);
       while (true) pause();
       return 0;
     });

@@ -207,7 +207,8 @@ class MappedFabric final : public Fabric {
   [[nodiscard]] bool revoke_previous(const AttachOptions& options) const {
     const PortWord port = device_.load_port(options.node_id);
     if (port.state == PortState::attached && port.incarnation != options.predecessor &&
-        pool_->file.is_incarnation_locked(port.incarnation)) {
+        pool_->file.is_incarnation_locked(port.incarnation) &&
+        !has_process_exited(pool_->mapping->get_thread_table(options.node_id))) {
       return false;
     }
     device_.begin_revocation(port.incarnation);

@@ -1,6 +1,7 @@
 #include "fabric/mapped/revocation.h"
 
 #include <linux/membarrier.h>
+#include <poll.h>
 #include <sys/syscall.h>
 
 #include <cerrno>
@@ -71,6 +72,14 @@ bool register_for_revocation(ThreadTable& table, Incarnation incarnation) {
     }
   }
   return false;
+}
+
+bool has_process_exited(const ThreadTable& table) {
+  const FileDescriptor process(
+      static_cast<int>(syscall(SYS_pidfd_open, table.process_id.load(), 0)));
+  if (!process) return errno == ESRCH;
+  pollfd request{.fd = process.get(), .events = POLLIN};
+  return poll(&request, 1, 0) > 0;
 }
 
 bool complete_revocations(const PoolFile& file, const PoolMapping& mapping,

@@ -25,6 +25,10 @@ namespace rackpool {
 // for one incarnation must not overlap.
 [[nodiscard]] bool register_for_revocation(ThreadTable& table, Incarnation incarnation);
 
+// Whether the table's process has exited. The kernel may release a dead process's mapping, and with
+// it the lock of its incarnation, tens of milliseconds after its parent has reaped it.
+[[nodiscard]] bool has_process_exited(const ThreadTable& table);
+
 // Performs steps 2 and 3 for those of `incarnations` that are `revoking`, and marks them revoked.
 // `mapping` is bound to no incarnation. Returns false if a live thread could not be signalled.
 [[nodiscard]] bool complete_revocations(const PoolFile& file, const PoolMapping& mapping,

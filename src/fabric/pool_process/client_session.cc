@@ -90,7 +90,8 @@ Result<Incarnation> ClientSession::admit_client(const OpenRequest& request) {
     case OpenRequest::Role::inspect:
       return Incarnation::none;
     case OpenRequest::Role::attach:
-      return service_.attach(request.node_id, request.first_record_word, request.incarnation);
+      return service_.attach(request.node_id, request.first_record_word, request.incarnation,
+                             socket_);
     case OpenRequest::Role::join:
       RACKPOOL_TRY(device.check_node_id(get_node_id(request.incarnation)));
       if (request.incarnation > Incarnation{kIncarnationMask} ||

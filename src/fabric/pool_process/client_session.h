@@ -24,10 +24,11 @@ class ClientSession {
     close,
   };
 
-  explicit ClientSession(PoolService& service) : service_(service) {}
+  explicit ClientSession(PoolService& service, int socket = -1)
+      : service_(service), socket_(socket) {}
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
-  ~ClientSession() { service_.get_device().detach(incarnation_); }
+  ~ClientSession() { service_.release(incarnation_); }
 
   // Returns space for received bytes, which `commit_input` then queues.
   [[nodiscard]] MutableBytes reserve_input();
@@ -55,6 +56,7 @@ class ClientSession {
   void append_failure(const Error& error);
 
   PoolService& service_;
+  int socket_;
   bool is_open_ = false;
   Incarnation incarnation_ = Incarnation::none;
   ByteQueue input_;

@@ -1,7 +1,5 @@
 #include "fabric/pool_process/pool_server.h"
 
-#include <poll.h>
-
 #include "base/errors.h"
 #include "fabric/pool_process/client_session.h"
 #include "fabric/pool_process/peer_user.h"
@@ -48,7 +46,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection<St
       : stream_(std::forward<StreamArguments>(arguments)...),
         timer_(stream_.get_executor()),
         open_timer_(stream_.get_executor(), kOpenTimeout),
-        session_(service) {}
+        session_(service, stream_.lowest_layer().native_handle()) {}
 
   void start() {
     open_timer_.async_wait([weak = this->weak_from_this()](const SystemError& /*error*/) {
@@ -101,7 +99,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection<St
       case Action::wait:
         timer_.expires_at(session_.get_resume_time());
         return timer_.async_wait([self = this->shared_from_this()](const SystemError& /*error*/) {
-          if (!self->has_peer_closed()) self->process();
+          if (!has_peer_closed(self->stream_.lowest_layer().native_handle())) self->process();
         });
       case Action::close:
         return;
@@ -115,11 +113,6 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection<St
     stream_.lowest_layer().shutdown(Socket::shutdown_send, ignored);
     timer_.expires_after(1s);
     timer_.async_wait([self = this->shared_from_this()](const SystemError& /*error*/) {});
-  }
-
-  [[nodiscard]] bool has_peer_closed() {
-    pollfd request{.fd = stream_.lowest_layer().native_handle(), .events = POLLRDHUP};
-    return poll(&request, 1, 0) > 0;
   }
 
   Stream stream_;

@@ -1,20 +1,34 @@
 #include "fabric/pool_process/pool_service.h"
 
+#include <poll.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
 
 namespace rackpool::tcp {
 
+bool has_peer_closed(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
 PoolService::PoolService(PoolFile file, std::unique_ptr<PoolMapping> mapping)
     : file_(std::move(file)),
       mapping_(std::move(mapping)),
-      port_locks_(file_.get_geometry().port_count) {}
+      port_locks_(file_.get_geometry().port_count),
+      holders_(port_locks_.size()) {}
 
 Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
   RACKPOOL_TRY(file.lock_for_pool_process());
-  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file));
+  // A mapping of `file` itself would hold the lock until the kernel releases a killed process's
+  // address space, which can be after a supervisor has started its successor.
+  RACKPOOL_ASSIGN(unlocked_file, PoolFile::open(path));
+  if (!unlocked_file.is_same_file(file)) {
+    return make_error(ErrorCode::conflict, concatenate("pool file ", path, " is being replaced"));
+  }
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(unlocked_file));
   const Device& device = mapping->get_device();
   for (std::uint32_t id = 0; id < device.get_geometry().port_count; ++id) {
     device.detach(device.load_port(NodeId{id}).incarnation);
@@ -35,7 +49,7 @@ Status PoolService::check_pool(std::uint64_t pool_id) const {
 }
 
 Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_record_word,
-                                        Incarnation predecessor) {
+                                        Incarnation predecessor, int socket) {
   const Device& device = get_device();
   RACKPOOL_TRY(device.check_node_id(node_id));
   FaultState& faults = mapping_->get_fault_state(node_id);
@@ -43,11 +57,22 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
   faults.set_latency_profile(device.get_geometry().round_trip_latency_ns != 0);
   const std::scoped_lock lock(attach_mutex_);
   const PortWord port = device.load_port(node_id);
-  if ((port.state != PortState::attached || port.incarnation == predecessor) &&
+  Holder& holder = holders_[to_integer(node_id)];
+  if ((port.state != PortState::attached || port.incarnation == predecessor ||
+       has_peer_closed(holder.socket)) &&
       device.begin_revocation(port.incarnation)) {
     finish_revocation(port.incarnation);
   }
-  return device.attach(node_id, first_record_word);
+  RACKPOOL_ASSIGN(incarnation, device.attach(node_id, first_record_word));
+  holder = {incarnation, socket};
+  return incarnation;
+}
+
+void PoolService::release(Incarnation incarnation) {
+  get_device().detach(incarnation);
+  const std::scoped_lock lock(attach_mutex_);
+  Holder& holder = holders_[to_integer(get_node_id(incarnation))];
+  if (holder.incarnation == incarnation) holder = {};
 }
 
 void PoolService::execute(Incarnation issuer, std::span<WordOperation> operations) {

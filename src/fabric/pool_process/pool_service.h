@@ -12,6 +12,9 @@
 
 namespace rackpool::tcp {
 
+// False for a negative descriptor.
+[[nodiscard]] bool has_peer_closed(int socket);
+
 // Thread-safe.
 class PoolService {
  public:
@@ -23,8 +26,11 @@ class PoolService {
   // Fails with `corrupt` if the memory was lost, or if `pool_id` is neither 0 nor this pool's.
   [[nodiscard]] Status check_pool(std::uint64_t pool_id) const;
 
+  // The port is free again once the peer closes `socket`, even before its event loop notices. The
+  // descriptor must stay open until `release`, which detaches the incarnation.
   [[nodiscard]] Result<Incarnation> attach(NodeId node_id, std::uint64_t first_record_word,
-                                           Incarnation predecessor);
+                                           Incarnation predecessor, int socket = -1);
+  void release(Incarnation incarnation);
   void execute(Incarnation issuer, std::span<WordOperation> operations);
   void write_lines(Incarnation issuer, const LineWrite& write);
   void revoke(Incarnation issuer, Incarnation victim);
@@ -41,6 +47,11 @@ class PoolService {
     std::shared_mutex mutex;
   };
 
+  struct Holder {
+    Incarnation incarnation = Incarnation::none;
+    int socket = -1;
+  };
+
   PoolService(PoolFile file, std::unique_ptr<PoolMapping> mapping);
 
   [[nodiscard]] std::shared_mutex& get_port_mutex(Incarnation incarnation) {
@@ -52,6 +63,8 @@ class PoolService {
   std::unique_ptr<PoolMapping> mapping_;
   std::vector<PortLock> port_locks_;
   std::mutex attach_mutex_;
+  // Guarded by `attach_mutex_`.
+  std::vector<Holder> holders_;
 };
 
 }  // namespace rackpool::tcp
