@@ -230,6 +230,23 @@ TEST_P(FaultBoxTest, CopyOfEarlierVersionReadsAsCorrupt) {
   expect_no_other_damage();
 }
 
+// `conflict` would tell the caller that another writer had replaced the value.
+TEST_P(FaultBoxTest, ConditionalPublishOnDamagedValueReportsCorruption) {
+  const PoolMemory memory(get_pool_path());
+  get_victim().run([](NodeContext& context) {
+    const Version version = unwrap(put_value(*context.session, 0, 1, kValueBytes));
+    context.shared.counters[0] = version.writer;
+    context.shared.counters[1] = version.sequence;
+  });
+  fill_words(memory.find_object(0, 1), UINT64_MAX);
+  get_reader().run([](NodeContext& context) {
+    const torture::KeyName name(0);
+    const Version version{context.shared.counters[0], context.shared.counters[1]};
+    EXPECT_EQ(get_outcome(context.session->put(name.get_key(), {}, version)), "corrupt");
+    EXPECT_EQ(get_outcome(context.session->put(name.get_key(), {}, kAbsent)), "conflict");
+  });
+}
+
 RACKPOOL_TEST_ON_BOTH_TRANSPORTS(FaultBoxTest);
 
 }  // namespace
