@@ -73,9 +73,9 @@ void Heap::release(std::span<const Block> blocks) {
     OwnedSegment& segment = *block.segment;
     const std::uint64_t bytes = get_block_bytes(block.size_class);
     const State state = block.record->load().state;
-    RACKPOOL_ASSERT(state != State::free && state != State::published);
     RACKPOOL_EVENT(block_freed, to_integer(block.offset), bytes,
                    to_integer(port_.get_incarnation()));
+    RACKPOOL_ASSERT(state != State::free && state != State::published);
     if (state == State::retired) {
       segment.retired_bytes -= bytes;
     } else {

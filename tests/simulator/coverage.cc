@@ -1,15 +1,66 @@
 #include "simulator/coverage.h"
 
-#include "required_cases.h"
+#include "simulator/rack/configuration.h"
 
 namespace rackpool::simulation {
+namespace {
+
+// The cases of the checkers and of the fault injector. The prefix names which.
+constexpr std::array kCheckerCases{"consistency.check",
+                                   "deadlines.detachment_after_pause",
+                                   "deadlines.fence",
+                                   "deadlines.justified_fence",
+                                   "deadlines.rollback",
+                                   "fabric.operation_landed_after_detachment",
+                                   "fabric.write_back_at_crash",
+                                   "false_fence.machine_stall",
+                                   "fault.correlated",
+                                   "fault.during_recovery",
+                                   "fault_box.damaged_line",
+                                   "fault_box.denied_store",
+                                   "fault_box.forged_header",
+                                   "fault_box.forged_hint",
+                                   "fault_box.forged_lease",
+                                   "fencing.call_after_fence",
+                                   "fencing.fence_during_call",
+                                   "leak.empty_pool",
+                                   "linearizability.checked_key",
+                                   "linearizability.conflict",
+                                   "linearizability.outcome_unknown",
+                                   "linearizability.refused_write",
+                                   "locks.acquisition",
+                                   "locks.timeout",
+                                   "overlap.checked_allocation",
+                                   "pages.checked_read",
+                                   "reuse.block_of_revoked_section",
+                                   "reuse.section_held_unlinked_block",
+                                   "schedule.preemption",
+                                   "single_flight.load",
+                                   "single_flight.takeover",
+                                   "tenant_isolation.checked_line",
+                                   "values.checked_read",
+                                   "values.corrupt_read"};
+
+// Rare branches of the core, which RACKPOOL_EVENT marks.
+constexpr std::array kCoreCases{
+    "adoption_started",     "allocation_refused",      "damage_detected",
+    "damaged_page_erased",  "damaged_record_found",    "eviction_started",
+    "expired_record_found", "fingerprint_collided",    "hint_lost",
+    "insert_withdrawn",     "object_evacuated",        "orphaned_tentative_slot_cleared",
+    "page_displaced",       "read_ahead_started",      "revoked_lock_erased",
+    "segment_abandoned",    "segment_sealed",          "self_detached",
+    "stamp_trusted",        "tentative_rival_cleared", "ticker_taken_over",
+    "write_absorbed"};
+
+}  // namespace
 
 std::vector<std::string_view> list_missed_cases(const CaseCounts& counts) {
-  std::vector<std::string_view> missed;
-  for (const std::string_view name : kRequiredCases) {
-    if (!counts.contains(name) || counts.at(name) == 0) missed.push_back(name);
-  }
-  return missed;
+  std::vector<std::string_view> names(kFaultNames.begin(), kFaultNames.end());
+  names.insert(names.end(), kCheckerCases.begin(), kCheckerCases.end());
+  names.insert(names.end(), kCoreCases.begin(), kCoreCases.end());
+  std::erase_if(
+      names, [&](std::string_view name) { return counts.contains(name) && counts.at(name) != 0; });
+  return names;
 }
 
 }  // namespace rackpool::simulation

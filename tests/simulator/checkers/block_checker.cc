@@ -105,7 +105,10 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
     if (name == "block_allocated") return allocate_block(range);
     check_unreferenced(range, "freed");
     for (Line& line : get_lines(range)) {
-      line.is_allocated = false;
+      if (!std::exchange(line.is_allocated, false)) {
+        recorder_.report_violation("overlap", "the block at ", format_hex(offset),
+                                   " was freed twice");
+      }
       line.free_time = scheduler_.get_time();
     }
   }
@@ -156,11 +159,16 @@ void BlockChecker::on_word_load(Incarnation issuer, PoolOffset offset, std::uint
 
 // The precondition of ABA: the expected block has been freed since the task loaded the slot.
 void BlockChecker::on_compare_exchange(Incarnation issuer, const WordOperation& operation) {
-  if (!is_index_word(operation.offset) || !is_committed(operation.expected) || !fences_.is_attached(issuer)) return;
+  if (!is_index_word(operation.offset) || !is_committed(operation.expected) ||
+      !fences_.is_attached(issuer))
+    return;
   TaskState& task = get_task_state(scheduler_.get_current_task());
-  if (task.is_in_section || lines_[decode_slot(operation.expected).begin].free_time <= task.unprotected_load_times[operation.expected]) return;
+  if (task.is_in_section || lines_[decode_slot(operation.expected).begin].free_time <=
+                                task.unprotected_load_times[operation.expected])
+    return;
   recorder_.report_violation("reuse", format_incarnation(issuer), " expects the block at ",
-      format_hex(decode_offset(operation.expected)), " in a slot, but it was freed since the slot's load");
+                             format_hex(decode_offset(operation.expected)),
+                             " in a slot, but it was freed since the slot's load");
 }
 
 void BlockChecker::on_word_change(Incarnation issuer, const WordOperation& operation,
@@ -178,7 +186,7 @@ void BlockChecker::on_word_change(Incarnation issuer, const WordOperation& opera
   const LineRange range{segment * line_count, (segment + 1) * line_count};
   if (current == 0) check_unreferenced(range, "returned to the pool");
   if (Permission::decode(previous).owner == Permission::decode(current).owner) return;
-  for (Line& line : get_lines(range)) line.is_allocated = false;
+  for (Line& line : get_lines(range)) line.is_allocated = line.is_linked;
 }
 
 void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
@@ -209,7 +217,7 @@ void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_
 void BlockChecker::on_line_change(Incarnation, PoolOffset offset, Bytes) {
   const LineRange range = get_range(to_integer(offset), kLineBytes);
   Line& line = lines_[range.begin];
-  line.is_damaged = get_task_state(scheduler_.get_current_task()).is_wild;
+  line.is_damaged = fences_.is_task_wild();
   if (!line.is_damaged) return check_unreferenced(range, "overwritten");
   RACKPOOL_COUNT_CASE("fault_box.damaged_line");
   // An unlinked version may still have readers.

@@ -23,8 +23,6 @@ class BlockChecker final : public PoolObserver {
                FenceChecker& fences, ValueChecker& values);
 
   void handle_event(std::string_view name, const EventArguments& arguments);
-  // Every line that `task` changes is damage.
-  void mark_wild_task(const Task& task) { get_task_state(task).is_wild = true; }
   // Reports a tentative slot that `incarnation` has left behind.
   void check_rolled_back(Incarnation incarnation);
   [[nodiscard]] std::vector<PoolOffset> list_linked_blocks() const;
@@ -38,7 +36,7 @@ class BlockChecker final : public PoolObserver {
  private:
   struct Line {
     bool is_linked = false;
-    // By the segment's present owner.
+    // By the segment's present owner, or linked when that adopted it.
     bool is_allocated = false;
     bool is_damaged = false;
     // The value that the line belongs to while it is linked.
@@ -47,7 +45,6 @@ class BlockChecker final : public PoolObserver {
     Duration free_time{};
   };
   struct TaskState {
-    bool is_wild = false;
     bool is_in_section = false;
     std::uint64_t section_epoch = 0;
     // Known once the section has loaded a slot.

@@ -2,8 +2,8 @@
 
 namespace rackpool::simulation {
 
-FenceChecker::FenceChecker(SimulatedPool& pool, Recorder& recorder)
-    : pool_(pool), recorder_(recorder) {
+FenceChecker::FenceChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder)
+    : scheduler_(scheduler), pool_(pool), recorder_(recorder) {
   pool.add_observer(*this);
 }
 
@@ -62,12 +62,14 @@ void FenceChecker::on_port_change(Incarnation incarnation, PortState state, Inca
 
 void FenceChecker::on_denial(Incarnation issuer, PoolOffset offset) {
   RACKPOOL_COUNT_CASE("fault_box.denied_store");
-  if (is_damaged(issuer) || !is_attached(issuer)) return;
+  lifetimes_[issuer].is_damaged |= is_task_wild();
+  if (is_task_wild() || !is_attached(issuer)) return;
   recorder_.report_violation("fault_box", "the fabric denied an access of the undamaged ",
                              format_incarnation(issuer), " at ", format_hex(to_integer(offset)));
 }
 
-void FenceChecker::check_not_revoked(Incarnation issuer, PoolOffset offset) {
+void FenceChecker::check_issuer(Incarnation issuer, PoolOffset offset) {
+  if (is_task_wild()) lifetimes_[issuer].is_damaged = true;
   if (!is_revoked(issuer)) return;
   recorder_.report_violation("fencing", "the revoked ", format_incarnation(issuer), " changed ",
                              format_hex(to_integer(offset)));
@@ -75,7 +77,7 @@ void FenceChecker::check_not_revoked(Incarnation issuer, PoolOffset offset) {
 
 void FenceChecker::on_word_change(Incarnation issuer, const WordOperation& operation,
                                   std::uint64_t previous, std::uint64_t) {
-  check_not_revoked(issuer, operation.offset);
+  check_issuer(issuer, operation.offset);
   const Geometry& geometry = pool_.get_geometry();
   const PoolOffset offset = operation.offset;
   bool is_allowed = false;
@@ -93,7 +95,7 @@ void FenceChecker::on_word_change(Incarnation issuer, const WordOperation& opera
 }
 
 void FenceChecker::on_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
-  check_not_revoked(issuer, offset);
+  check_issuer(issuer, offset);
   const Geometry& geometry = pool_.get_geometry();
   const std::uint64_t index =
       (offset - geometry.get_segment_offset({})) / geometry.get_segment_bytes();

@@ -19,7 +19,7 @@ struct Call {
 
 class FenceChecker final : public PoolObserver {
  public:
-  FenceChecker(SimulatedPool& pool, Recorder& recorder);
+  FenceChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder);
 
   [[nodiscard]] LogicalTime advance_time() { return ++time_; }
   // Both return kNever if that has not happened.
@@ -32,8 +32,11 @@ class FenceChecker final : public PoolObserver {
     return get_revocation_time(incarnation) != kNever;
   }
 
-  // From now on `incarnation` may issue stores that the fabric denies.
-  void mark_damaged(Incarnation incarnation) { lifetimes_[incarnation].is_damaged = true; }
+  // Every store of the current task is a wild store, and damages the incarnation that issues it.
+  void mark_task_wild() { wild_tasks_.push_back(&scheduler_.get_current_task()); }
+  [[nodiscard]] bool is_task_wild() const {
+    return std::ranges::count(wild_tasks_, &scheduler_.get_current_task()) != 0;
+  }
   [[nodiscard]] bool is_damaged(Incarnation incarnation) const;
 
   [[nodiscard]] Call begin_call(const char* name, Incarnation incarnation) {
@@ -62,11 +65,13 @@ class FenceChecker final : public PoolObserver {
 
   void check_error(const Call& call, const Error* error,
                    std::initializer_list<ErrorCode> allowed_errors, Bytes output);
-  void check_not_revoked(Incarnation issuer, PoolOffset offset);
+  void check_issuer(Incarnation issuer, PoolOffset offset);
 
+  Scheduler& scheduler_;
   SimulatedPool& pool_;
   Recorder& recorder_;
   std::unordered_map<Incarnation, Lifetime> lifetimes_;
+  std::vector<const Task*> wild_tasks_;
   LogicalTime time_ = 0;
 };
 

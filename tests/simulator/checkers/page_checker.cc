@@ -9,11 +9,14 @@ void PageChecker::add_source(std::string tenant, std::string name, std::size_t s
 }
 
 std::list<PageChecker::Load>::iterator PageChecker::begin_load(const Load& load) {
-  RACKPOOL_TRACE(recorder_, "load ", load.size, " bytes of source ", load.source_index, " at offset ", load.offset);
+  RACKPOOL_TRACE(recorder_, "load ", load.size, " bytes of source ", load.source_index,
+                 " at offset ", load.offset);
   RACKPOOL_COUNT_CASE("single_flight.load");
   ++sources_[load.source_index].load_count;
   for (const Load& other : running_loads_) {
-    if (other.source_index != load.source_index || other.offset >= load.offset + load.size || load.offset >= other.offset + other.size) continue;
+    if (other.source_index != load.source_index || other.offset >= load.offset + load.size ||
+        load.offset >= other.offset + other.size)
+      continue;
     if (fences_.is_revoked(other.incarnation)) {
       RACKPOOL_COUNT_CASE("single_flight.takeover");
     } else if (are_loads_exclusive_ && !fences_.is_revoked(load.incarnation)) {

@@ -22,11 +22,11 @@ class PageChecker {
   };
 
   struct Load {
- Incarnation incarnation;
- std::uint32_t source_index;
- std::uint64_t offset;
- std::uint64_t size;
-};
+    Incarnation incarnation;
+    std::uint32_t source_index;
+    std::uint64_t offset;
+    std::uint64_t size;
+  };
 
   PageChecker(Recorder& recorder, FenceChecker& fences, ValueChecker& values)
       : recorder_(recorder), fences_(fences), values_(values) {}

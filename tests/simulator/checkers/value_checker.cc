@@ -234,8 +234,8 @@ void ValueChecker::check_linearizability() {
 
 // A reader can fetch only whole lines, so a line with words of two values would hand one writer's
 // bytes to the other's readers, if only as padding.
-void ValueChecker::on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) {
-  if (fences_.is_damaged(issuer)) return;
+void ValueChecker::on_line_change(Incarnation, PoolOffset offset, Bytes line) {
+  if (fences_.is_task_wild()) return;
   ValueId first = kNoValue;
   visit_pattern_words(line, [&](ValueId value) {
     RACKPOOL_COUNT_CASE("tenant_isolation.checked_line");

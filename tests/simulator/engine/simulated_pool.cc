@@ -126,8 +126,8 @@ void SimulatedPool::apply_word_operation(Incarnation issuer, WordOperation& oper
                : 0;
   };
   if (operation.kind == WordOperation::Kind::compare_exchange) {
- for (PoolObserver* observer : observers_) observer->on_compare_exchange(issuer, operation);
-}
+    for (PoolObserver* observer : observers_) observer->on_compare_exchange(issuer, operation);
+  }
   const std::uint64_t previous = load_word();
   apply_in_flight(issuer, operation.offset, [&] { device_.execute(issuer, operation); });
   const std::uint64_t current = load_word();

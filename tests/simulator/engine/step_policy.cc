@@ -52,7 +52,8 @@ Duration StepPolicy::draw_step_duration(std::uint32_t site) {
   const Task& task = scheduler_.get_current_task();
   if (task.process->node_index < 0) return duration;
 
-  const std::uint64_t hash = mix_bits((site_salt_ + task.activity * kActivityMultiplier) ^ site ^ std::uint64_t{task.previous_site} << 32);
+  const std::uint64_t hash = mix_bits((site_salt_ + task.activity * kActivityMultiplier) ^ site ^
+                                      std::uint64_t{task.previous_site} << 32);
   const std::uint64_t visit_count = ++visit_counts_[hash % visit_counts_.size()];
   for (Waiter* waiter : waiters_) {
     if (waiter->accepted_task != nullptr ||

@@ -54,7 +54,8 @@ class Client {
   // `has_failed`, if not null, lets loads fail and records that one has.
   PageSource make_page_source(std::uint32_t source_index, bool* has_failed);
   template <typename Read>
-  bool check_page_read(std::uint32_t source_index, std::size_t offset, std::size_t size, const bool& has_loader_failed, const Read& read);
+  bool check_page_read(std::uint32_t source_index, std::size_t offset, std::size_t size,
+                       const bool& has_loader_failed, const Read& read);
   bool store_range(Draft& draft, ValueId value, std::size_t begin, std::size_t end);
 
   World& world_;

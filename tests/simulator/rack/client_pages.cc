@@ -6,8 +6,10 @@ namespace rackpool::simulation {
 
 PageSource Client::make_page_source(std::uint32_t source_index, bool* has_failed) {
   const PageChecker::Source& source = world_.pages.get_source(source_index);
-  const auto load = [=, this, &source, incarnation = session_->get_incarnation()](std::uint64_t offset, MutableBytes output) -> Status {
-    const auto running_load = world_.pages.begin_load({incarnation, source_index, offset, output.size()});
+  const auto load = [=, this, &source, incarnation = session_->get_incarnation()](
+                        std::uint64_t offset, MutableBytes output) -> Status {
+    const auto running_load =
+        world_.pages.begin_load({incarnation, source_index, offset, output.size()});
     world_.scheduler.sleep_for(random_.draw_logarithmic(world_.configuration.schedule.round_trip,
                                                         world_.configuration.pool.tick_interval));
     world_.pages.finish_load(running_load);
@@ -40,7 +42,8 @@ bool Client::read_pages(std::uint32_t source_index, bool is_random) {
   bool has_failed = false;
   const PageSource source = make_page_source(source_index, is_random ? &has_failed : nullptr);
   const std::size_t offset = is_random ? random_.draw_below(source.size) : 0;
-  const std::size_t size = is_random ? random_.draw_logarithmic(1, source.size - offset) : source.size;
+  const std::size_t size =
+      is_random ? random_.draw_logarithmic(1, source.size - offset) : source.size;
   return check_page_read(source_index, offset, size, has_failed, [&](MutableBytes output) {
     return page_cache::read(*session_, source, offset, output);
   });
@@ -54,7 +57,8 @@ void Client::stream_pages(std::uint32_t source_index) {
   if (random_.draw_percent(50)) reader.announce_range(offset, end - offset);
   // The reader is sometimes destroyed with loads in flight.
   while (offset < end && !random_.draw_percent(5)) {
-    const std::size_t size = std::min<std::size_t>(end - offset, random_.draw_between(1, 3 * world_.configuration.tuning.page_bytes));
+    const std::size_t size = std::min<std::size_t>(
+        end - offset, random_.draw_between(1, 3 * world_.configuration.tuning.page_bytes));
     const auto read = [&](MutableBytes output) { return reader.read(*session_, offset, output); };
     if (!check_page_read(source_index, offset, size, has_failed, read)) return;
     offset += size;

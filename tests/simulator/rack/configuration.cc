@@ -125,13 +125,15 @@ template <typename Kind>
 std::string format_weights(const Weights<Kind>& weights, std::span<const std::string_view> names) {
   std::string text;
   for (std::size_t index = 0; index < names.size(); ++index) {
-    if (weights.values[index] != 0) text += concatenate(" ", names[index], "=", weights.values[index]);
+    if (weights.values[index] != 0)
+      text += concatenate(" ", names[index], "=", weights.values[index]);
   }
   return text;
 }
 
 template <typename Kind>
-void append_frequent_kinds(const Weights<Kind>& weights, std::span<const std::string_view> names, std::vector<std::string_view>& features) {
+void append_frequent_kinds(const Weights<Kind>& weights, std::span<const std::string_view> names,
+                           std::vector<std::string_view>& features) {
   for (std::size_t index = 0; index < names.size(); ++index) {
     if (4 * weights.values[index] >= weights.get_total()) features.push_back(names[index]);
   }
@@ -150,10 +152,13 @@ Configuration draw_configuration(std::uint64_t seed) {
 }
 
 std::vector<std::string_view> list_features(const Configuration& configuration) {
-  std::vector<std::string_view> features{configuration.has_deadlines() ? "deadlines" : "no_deadlines"};
+  std::vector<std::string_view> features{configuration.has_deadlines() ? "deadlines"
+                                                                       : "no_deadlines"};
+  features.emplace_back(configuration.has_damage() ? "damage" : "no_damage");
   if (configuration.pool.node_count == 1) features.emplace_back("one_node");
   append_frequent_kinds(configuration.workload.operations, kOperationNames, features);
-  if (configuration.fault_count != 0) append_frequent_kinds(configuration.faults, kFaultNames, features);
+  if (configuration.fault_count != 0)
+    append_frequent_kinds(configuration.faults, kFaultNames, features);
   return features;
 }
 
@@ -179,7 +184,7 @@ std::string describe_configuration(const Configuration& configuration) {
       ", deadlines ", configuration.has_deadlines() ? "checked" : "unchecked",                 //
       "\n  workload: ", workload.clients_per_node, " clients per node, ", workload.key_count,  //
       " keys, max_value_bytes ", workload.max_value_bytes,                                     //
-      ", operation weights", format_weights(workload.operations, kOperationNames),                              //
+      ", operation weights", format_weights(workload.operations, kOperationNames),             //
       "\n  faults: ", configuration.fault_count, " in ", format_duration(configuration.duration),
       ", fault weights", format_weights(configuration.faults, kFaultNames));
 }

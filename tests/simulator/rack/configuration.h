@@ -46,9 +46,11 @@ enum class FaultKind {
 };
 
 inline constexpr std::array<std::string_view, to_integer(OperationKind::count)> kOperationNames{
-    "get", "get_batch", "read_views", "put", "conditional_put", "publish_draft", "erase", "lock", "read_pages", "stream_pages", "change_pages", "reopen_session"};
+    "get",   "get_batch", "read_views", "put",          "conditional_put", "publish_draft",
+    "erase", "lock",      "read_pages", "stream_pages", "change_pages",    "reopen_session"};
 inline constexpr std::array<std::string_view, to_integer(FaultKind::count)> kFaultNames{
-    "crash", "pause", "stall", "cut", "delay", "stopped_clock", "skewed_clock", "leave", "stuck_reader", "epoch_jumps", "wild_stores", "plausible_damage"};
+    "crash",        "pause", "stall",        "cut",         "delay",       "stopped_clock",
+    "skewed_clock", "leave", "stuck_reader", "epoch_jumps", "wild_stores", "plausible_damage"};
 
 // The relative frequency of each enumerator.
 template <typename Kind>
@@ -115,7 +117,7 @@ struct Configuration {
 
 [[nodiscard]] Configuration draw_configuration(std::uint64_t seed);
 // Returns the operations and faults that make up at least a quarter of their kind, "deadlines" or
-// "no_deadlines", and "one_node" if that applies.
+// "no_deadlines", "damage" or "no_damage", and "one_node" if that applies.
 [[nodiscard]] std::vector<std::string_view> list_features(const Configuration& configuration);
 [[nodiscard]] std::string describe_configuration(const Configuration& configuration);
 

@@ -108,8 +108,8 @@ void FaultInjector::inject_fault(FaultKind kind, NodeId id, Duration duration) {
   if (is_faulty_[to_integer(id)]) return;
   is_faulty_[to_integer(id)] = true;
   ++get_case_counts()[kFaultNames[to_integer(kind)]];
-  RACKPOOL_TRACE(world_.recorder, "fault: ", kFaultNames[to_integer(kind)], " of node ", to_integer(id),
-                 " for ", format_duration(duration));
+  RACKPOOL_TRACE(world_.recorder, "fault: ", kFaultNames[to_integer(kind)], " of node ",
+                 to_integer(id), " for ", format_duration(duration));
   world_.deadlines.begin_impairment(
       id, kind == FaultKind::stopped_clock || kind == FaultKind::skewed_clock);
   switch (kind) {
@@ -234,8 +234,7 @@ void FaultInjector::block_reader(NodeId id, Duration duration) {
 
 void FaultInjector::damage_node(FaultKind kind, NodeId id, Duration duration) {
   rack_.run_on_node(id, [&](Node& node) {
-    world_.blocks.mark_wild_task(world_.scheduler.get_current_task());
-    world_.fences.mark_damaged(rack_.get_incarnation(id));
+    world_.fences.mark_task_wild();
     if (kind == FaultKind::plausible_damage) return inject_plausible_damage(world_, id, random_);
     const std::uint64_t seed = random_.draw_bits();
     detail::Access::inject_wild_stores(node, seed, random_.draw_logarithmic(1, 32));

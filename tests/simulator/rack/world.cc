@@ -21,7 +21,7 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
       policy(scheduler, recorder, configuration.schedule, random.draw_bits()),
       layout(plan_layout(configuration, random)),
       pool(scheduler, recorder, layout.geometry, random.draw_bits(), configuration.links),
-      fences(pool, recorder),
+      fences(scheduler, pool, recorder),
       values(scheduler, pool, recorder, fences),
       locks(recorder, fences),
       pages(recorder, fences, values),

@@ -17,7 +17,10 @@ int count_stale_reads(std::uint64_t seed) {
   using namespace std::chrono_literals;
   Scheduler scheduler;
   Recorder recorder(scheduler, nullptr);
-  const StepPolicy policy(scheduler, recorder, {.round_trip = 1us, .slow_step_percent = 10, .preemption_period = 5, .max_preemption = 30us}, seed);
+  const StepPolicy policy(
+      scheduler, recorder,
+      {.round_trip = 1us, .slow_step_percent = 10, .preemption_period = 5, .max_preemption = 30us},
+      seed);
   SimulatedPool pool(scheduler, recorder, make_test_geometry(), seed, {});
   Process& process = scheduler.create_process("cache", 0);
   SimulatedRuntime runtime(scheduler, process, seed);
@@ -25,7 +28,8 @@ int count_stale_reads(std::uint64_t seed) {
   scheduler.start_task(process, "main", [&] {
     const auto fabric = pool.open_fabric();
     TestPort writer(*fabric, runtime, 0);
-    TestPort reader(*fabric, runtime, 1, {.cache_mode = seed % 2 == 0 ? CacheMode::fast : CacheMode::adversarial});
+    TestPort reader(*fabric, runtime, 1,
+                    {.cache_mode = seed % 2 == 0 ? CacheMode::fast : CacheMode::adversarial});
     const PoolOffset line = writer.claim_segment(0);
     bool is_done = false;
     const auto filler = runtime.start_thread("filler", ThreadPriority::normal, [&] {
@@ -36,7 +40,8 @@ int count_stale_reads(std::uint64_t seed) {
       reader.invalidate(line, kLineBytes);
       reader.barrier();
       for (int attempt = 0; attempt < 3; ++attempt) {
-        stale_count += reader.load_bytes(line, kLineBytes)[0] != static_cast<std::byte>(version) ? 1 : 0;
+        stale_count +=
+            reader.load_bytes(line, kLineBytes)[0] != static_cast<std::byte>(version) ? 1 : 0;
       }
     }
     is_done = true;
@@ -51,7 +56,9 @@ int count_stale_reads_of_all_seeds() {
   return stale_count;
 }
 
-TEST(SimulatedCache, NoEarlierFillLandsAfterAnInvalidation) { EXPECT_EQ(count_stale_reads_of_all_seeds(), 0); }
+TEST(SimulatedCache, NoEarlierFillLandsAfterAnInvalidation) {
+  EXPECT_EQ(count_stale_reads_of_all_seeds(), 0);
+}
 
 TEST(SimulatedCache, DetectsTheMutant) {
   set_mutant_enabled("install_fill_after_invalidate", true);

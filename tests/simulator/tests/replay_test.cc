@@ -36,17 +36,19 @@ TEST(Replay, TheTraceIsTheSameEachTime) {
     std::array<std::ostringstream, 2> traces;
     for (std::ostringstream& trace : traces) run_random_rack(draw_configuration(seed), &trace);
     const std::string text = traces[0].str();
-    if (text == traces[1].str() && text.find("put on node") != std::string::npos) return std::nullopt;
+    if (text == traces[1].str() && text.find("put on node") != std::string::npos)
+      return std::nullopt;
     return Violation{"replay", "two traces of the seed differ"};
   });
 }
 
 TEST(Campaign, ReportsEachFailedCaseAndRunsTheOthers) {
-  const CampaignResult result = run_campaign({100, 3, 100}, [](std::uint64_t index) -> std::optional<Violation> {
-    if (index == 40) std::abort();
-    if (index == 41) return Violation{"example", "message"};
-    return std::nullopt;
-  });
+  const CampaignResult result =
+      run_campaign({100, 3, 100}, [](std::uint64_t index) -> std::optional<Violation> {
+        if (index == 40) std::abort();
+        if (index == 41) return Violation{"example", "message"};
+        return std::nullopt;
+      });
   EXPECT_EQ(result.finished_count, 100);
   ASSERT_EQ(result.failures.size(), 2);
   EXPECT_EQ(result.failures[0].case_index, 40);

@@ -1,1 +1,0 @@
-inline constexpr const char* kRequiredCases[]{"runs"};
