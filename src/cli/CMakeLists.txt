@@ -11,3 +11,8 @@ target_compile_options(rackpool_cli PRIVATE -O1)
 target_link_libraries(
   rackpool_cli PRIVATE rackpool_rack $<TARGET_NAME_IF_EXISTS:rackpool_replay>
                        $<TARGET_NAME_IF_EXISTS:rackpool_torture> CLI11::CLI11)
+# Relocating libstdc++.so takes a fifth of a command's time (journal/command-line.md). No other
+# shared library of this program may need it.
+if(NOT RACKPOOL_SANITIZER)
+  target_link_options(rackpool_cli PRIVATE -static-libstdc++ -static-libgcc)
+endif()

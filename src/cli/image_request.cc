@@ -86,6 +86,10 @@ Result<PulledImage> ImageRequest::send_request(const GlobalOptions& options,
   auto reply = daemon::call_node({options.rack_directory}, options.node_id, request, on_progress);
   display.finish_display(/*keeps_last_line=*/reply && !is_mount);
   RACKPOOL_ASSIGN(result, std::move(reply));
+  if (!is_mount && result.at("uncached_page_count") != 0) {
+    std::cerr << "rackpool: " << result.at("uncached_page_count")
+              << " pages did not fit in the pool; they will be fetched when they are read\n";
+  }
   return PulledImage{.reference = result.at("image"),
                      .digest = result.at("digest"),
                      .runtime_config = {.entrypoint = result.at("entrypoint"),

@@ -4,14 +4,15 @@
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
-find_package(tomlplusplus REQUIRED)
+find_path(TOMLPLUSPLUS_INCLUDE_DIRECTORY toml++/toml.h REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-pull)
 
+# fmt and toml++ are compiled in, because their shared libraries would load libstdc++.so.
 add_library(rackpool_control STATIC channel.cc client.cc files.cc settings.cc settings_file.cc)
 target_link_libraries(
   rackpool_control
-  PUBLIC rackpool_registry_names fmt::fmt nlohmann_json::nlohmann_json
-  PRIVATE tomlplusplus::tomlplusplus)
+  PUBLIC rackpool_registry_names fmt::fmt-header-only nlohmann_json::nlohmann_json)
+target_include_directories(rackpool_control SYSTEM PRIVATE ${TOMLPLUSPLUS_INCLUDE_DIRECTORY})
 
 add_executable(rackpool-node control_server.cc image_handlers.cc image_services.cc main.cc
                              metric_sources.cc metrics.cc value_handlers.cc)

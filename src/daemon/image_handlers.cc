@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/errors.h"
 
@@ -37,8 +38,13 @@ Result<registry::Reference> parse_reference(const Message& request) {
   return registry::Reference::parse(request.at("image").get_ref<const std::string&>());
 }
 
+// Keeps an image that `rackpool mount` has mounted in the list, even after its tag has moved.
+std::string get_mount_pin(const registry::Reference& reference) {
+  return "mount " + reference.to_string();
+}
+
 Result<image::Image> pull_image(ImageServices& services, const Message& request,
-                                Connection& connection) {
+                                Connection& connection, bool is_pinned = false) {
   RACKPOOL_ASSIGN(reference, parse_reference(request));
   RACKPOOL_ASSIGN(keychain, registry::Keychain::parse(request.at("keychain").get<std::string>()));
   Result<image::Image> image = services.store->pull(
@@ -46,7 +52,8 @@ Result<image::Image> pull_image(ImageServices& services, const Message& request,
        .reference = reference,
        .keychain = keychain,
        .on_progress = [&](auto layers) { connection.send_progress(summarize_progress(layers)); },
-       .stop_token = connection.get_stop_token()});
+       .stop_token = connection.get_stop_token(),
+       .pin = is_pinned ? get_mount_pin(reference) : ""});
   spdlog::log(image ? spdlog::level::debug : spdlog::level::warn,
               "pull of {} for tenant {:?}: {:?}", reference.to_string(), get_tenant(request),
               image ? "ok" : image.error().describe());
@@ -57,6 +64,7 @@ Message describe_image(const image::Image& image) {
   const registry::RuntimeConfig& config = image.runtime_config;
   return {{"image", image.reference.to_string()},
           {"digest", image.manifest_digest.to_string()},
+          {"uncached_page_count", image.uncached_page_count},
           {"entrypoint", config.entrypoint},
           {"command", config.command},
           {"environment", config.environment},
@@ -79,9 +87,10 @@ Result<Message> handle_prefetch(ImageServices& services, const Message& request,
 
 Result<Message> handle_mount(ImageServices& services, const Message& request,
                              Connection& connection) {
-  RACKPOOL_ASSIGN(image, pull_image(services, request, connection));
   const auto holder =
       request.at("is_for_container") ? mount::Holder::container : mount::Holder::command;
+  RACKPOOL_ASSIGN(image,
+                  pull_image(services, request, connection, holder == mount::Holder::command));
   RACKPOOL_ASSIGN(root, services.mounts->attach(get_tenant(request), image.chain_id, holder));
   Message result = describe_image(image);
   result["root"] = root.native();
@@ -95,7 +104,13 @@ Result<Message> list_images(LazyImageServices& lazy_services, const Message& req
   std::optional<std::string_view> tenant;
   if (request.contains("tenant")) tenant = get_tenant(request);
   RACKPOOL_ASSIGN(images, services->store->list_images(tenant));
+  // The store lists an image once for each of its pins.
+  std::set<std::tuple<std::string, std::string, image::Digest>> listed_images;
   for (const image::ImageUsage& image : images) {
+    if (!listed_images.emplace(image.tenant, image.reference.to_string(), image.manifest_digest)
+             .second) {
+      continue;
+    }
     list.push_back({{"tenant", image.tenant},
                     {"image", image.reference.to_string()},
                     {"digest", image.manifest_digest.to_string()},
@@ -108,7 +123,20 @@ Result<Message> list_images(LazyImageServices& lazy_services, const Message& req
   return list;
 }
 
-// Running containers and containerd's snapshots keep the image's tree attached.
+// Running containers and containerd's snapshots keep a tree attached all the same.
+Status detach_removed_image(ImageServices& services, const image::ImageUsage& removed_image,
+                            std::span<const image::ImageUsage> remaining_images) {
+  const bool is_mounted_by_another_name = std::ranges::any_of(remaining_images, [&](auto& image) {
+    return image.chain_id == removed_image.chain_id && image.pin == get_mount_pin(image.reference);
+  });
+  if (is_mounted_by_another_name) return {};
+  for (const mount::Holder holder : {mount::Holder::command, mount::Holder::container}) {
+    RACKPOOL_TRY(services.mounts->detach(removed_image.tenant, removed_image.chain_id, holder));
+  }
+  return {};
+}
+
+// Removes every version that was pulled by the reference.
 Result<Message> remove_image(LazyImageServices& lazy_services, const Message& request,
                              Connection&) {
   if (!lazy_services.has_images()) return make_error(ErrorCode::not_found);
@@ -116,14 +144,21 @@ Result<Message> remove_image(LazyImageServices& lazy_services, const Message& re
   const std::string& tenant = get_tenant(request);
   RACKPOOL_ASSIGN(reference, parse_reference(request));
   RACKPOOL_ASSIGN(images, services->store->list_images(tenant));
-  const auto image = std::ranges::find(images, reference, &image::ImageUsage::reference);
-  if (image == images.end()) return make_error(ErrorCode::not_found);
-  if (std::ranges::count(images, image->chain_id, &image::ImageUsage::chain_id) == 1) {
-    for (const mount::Holder holder : {mount::Holder::command, mount::Holder::container}) {
-      RACKPOOL_TRY(services->mounts->detach(tenant, image->chain_id, holder));
+  const auto matches = std::ranges::partition(
+      images, [&](const image::ImageUsage& image) { return image.reference != reference; });
+  if (matches.empty()) return make_error(ErrorCode::not_found);
+  for (const image::ImageUsage& image : matches) {
+    if (!image.pin.empty() && image.pin != get_mount_pin(reference)) {
+      return make_error(ErrorCode::conflict, concatenate("containerd uses ", reference.to_string(),
+                                                         "; remove the image there first"));
     }
   }
-  RACKPOOL_TRY(services->store->remove_image(tenant, reference));
+  for (const image::ImageUsage& image : matches) {
+    RACKPOOL_TRY(detach_removed_image(*services, image, {images.begin(), matches.begin()}));
+    RACKPOOL_TRY(image.pin.empty()
+                     ? services->store->remove_image(tenant, reference)
+                     : services->store->unpin_image(tenant, image.pin, image.manifest_digest));
+  }
   return Message::object();
 }
 

@@ -5,5 +5,5 @@ find_package(nlohmann_json REQUIRED)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_library(rackpool_torture STATIC ${sources})
-target_link_libraries(rackpool_torture PUBLIC rackpool_rack fmt::fmt
+target_link_libraries(rackpool_torture PUBLIC rackpool_rack fmt::fmt-header-only
                       PRIVATE nlohmann_json::nlohmann_json)

@@ -72,9 +72,23 @@ def test_remove_unmounts_one_image_and_keeps_the_other(rack, registry):
     rack.expect_error(EXIT_NOT_FOUND, "not found", "remove", first, tenant="other")
     rack.run("remove", first)
     assert not first_root.exists()
-    assert [(image["image"], image["is_mounted"]) for image in list_images(rack)] == [(second, True)]
+    remaining, = list_images(rack)
+    assert (remaining["image"], remaining["is_mounted"]) == (second, True)
     assert (second_root / "base").read_bytes() == make_contents(1)
     rack.expect_error(EXIT_NOT_FOUND, "not found", "remove", first)
+
+
+@needs_root
+def test_remove_unmounts_every_version_of_a_tag_and_no_other_tag(rack, registry):
+    versions = [build_image([{"file": b"old"}]), build_image([{"file": b"new"}])]
+    roots = [rack.mount_image(registry.push_image("app:moving", image)) for image in versions]
+    rack.run("pull", f"{registry.host}/app:moving")
+    assert rack.mount_image(registry.push_image("app:fixed", versions[1])) == roots[1]
+    assert len(list_images(rack)) == 3
+    rack.run("remove", f"{registry.host}/app:moving")
+    assert [root.exists() for root in roots] == [False, True]
+    rack.run("remove", f"{registry.host}/app:fixed")
+    assert not roots[1].exists() and list_images(rack) == []
 
 
 @needs_root

@@ -91,7 +91,8 @@ def test_fetch_content_builds_only_the_core(rack, tmp_path):
 def test_debian_package_runs_a_container(create_rack, tmp_path):
     run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path)
     package, = tmp_path.glob("*.deb")
-    assert "Inst rackpool" in run_program("apt-get", "--simulate", "--reinstall", "install", package)
+    plan = run_program("apt-get", "--simulate", "--reinstall", "install", package)
+    assert "Inst rackpool" in plan
     assert {"runc", "libfuse3-3", "libcurl4"} <= set(
         re.findall(r"[\w+.-]+", run_program("dpkg-deb", "--field", package, "Depends")))
     root = tmp_path / "root"

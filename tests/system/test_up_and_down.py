@@ -218,7 +218,8 @@ def test_idle_nodes_are_small(make_rack):
     rack = make_rack(nodes=32)
     pids = [node["pid"] for node in rack.get_status()["nodes"]]
     for pid in pids:
-        fields = dict(line.split(":") for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+        lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+        fields = dict(line.split(":") for line in lines)
         assert int(fields["RssAnon"].split()[0]) < 16 << 10
         assert int(fields["Threads"]) <= 10
     rack.run("down")
