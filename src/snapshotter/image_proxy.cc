@@ -51,8 +51,10 @@ std::optional<grpc::StatusCode> get_refusal_code(ErrorCode code) {
 
 }  // namespace
 
-ImageProxy::ImageProxy(ImagePuller& puller, const Options& options, Counters& counters)
-    : puller_(puller),
+ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, const Options& options,
+                       Counters& counters)
+    : snapshots_(snapshots),
+      puller_(puller),
       options_(options),
       counters_(counters),
       containerd_(cri::ImageService::NewStub(create_channel(options.containerd_socket))) {}
@@ -60,24 +62,34 @@ ImageProxy::ImageProxy(ImagePuller& puller, const Options& options, Counters& co
 grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest* request,
                                    Message* response) {
   ++counters_.proxied_pull_count;
-  auto pull = pull_into_pool(*context, *request);
-  grpc::Status status;
-  if (!pull) {
-    status = {grpc::INVALID_ARGUMENT, pull.error().describe()};
-  } else if (const Result<image::Image>& image = (*pull)->image; !image) {
-    if (const auto code = get_refusal_code(image.error().code))
-      status = {*code, image.error().describe()};
-  }
-  if (status.ok()) {
-    // containerd's calls of Prepare find `pull` while this call waits.
-    status = forward_request(&Stub::PullImage, *context, *request, response);
-  } else {
-    ++counters_.refused_pull_count;
-    spdlog::warn("refused a CRI pull: {}", status.error_message());
-  }
-  if (pull) pull->reset();
+  grpc::Status status = get_status(pull_and_forward(*context, *request, response));
   puller_.unpin_unused_images();
   return status;
+}
+
+RpcResult<void> ImageProxy::pull_and_forward(const Context& context,
+                                             const cri::PullImageRequest& request,
+                                             Message* response) {
+  const auto pull = pull_into_pool(context, request);
+  if (!pull) return refuse_pull(grpc::INVALID_ARGUMENT, pull.error());
+  const Result<image::Image>& image = (*pull)->image;
+  if (const auto code = image ? std::nullopt : get_refusal_code(image.error().code)) {
+    return refuse_pull(*code, image.error());
+  }
+  // containerd's calls of Prepare find `pull` while this call waits.
+  const grpc::Status status = forward_request(&Stub::PullImage, context, request, response);
+  if (!status.ok()) return tl::unexpected(status);
+  if (!image) return {};
+  // containerd may have reused another tenant's snapshot. The pod that follows this pull should
+  // depend on its own tenant's credentials and quota.
+  return snapshots_.reassign_pool_snapshots(
+      {(*pull)->tenant, image->chain_id, image->manifest_digest});
+}
+
+RpcResult<void> ImageProxy::refuse_pull(grpc::StatusCode code, const Error& error) {
+  ++counters_.refused_pull_count;
+  spdlog::warn("refused a CRI pull: {}", error.describe());
+  return make_rpc_error(code, error.describe());
 }
 
 Result<std::shared_ptr<const Pull>> ImageProxy::pull_into_pool(

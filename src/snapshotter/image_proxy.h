@@ -12,7 +12,8 @@ namespace cri = runtime::v1;
 
 class ImageProxy final : public cri::ImageService::Service {
  public:
-  ImageProxy(ImagePuller& puller, const Options& options, Counters& counters);
+  ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, const Options& options,
+             Counters& counters);
 
  private:
   using Context = grpc::ServerContext;
@@ -43,9 +44,13 @@ class ImageProxy final : public cri::ImageService::Service {
                                   response);
   }
 
+  RpcResult<void> pull_and_forward(const Context& context, const cri::PullImageRequest& request,
+                                   Message* response);
+  RpcResult<void> refuse_pull(grpc::StatusCode code, const Error& error);
   Result<std::shared_ptr<const Pull>> pull_into_pool(const Context& context,
                                                      const cri::PullImageRequest& request);
 
+  SnapshotStore& snapshots_;
   ImagePuller& puller_;
   const Options& options_;
   Counters& counters_;

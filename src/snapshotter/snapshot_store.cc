@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <ranges>
+#include <set>
 
 #include "base/errors.h"
 
@@ -26,6 +27,14 @@ registry::Digest decode_digest(const std::string& bytes) {
   registry::Digest digest;
   std::memcpy(digest.bytes.data(), bytes.data(), std::min(bytes.size(), digest.bytes.size()));
   return digest;
+}
+
+PoolChain encode_chain(const PinnedChain& chain) {
+  PoolChain encoded;
+  encoded.set_tenant(chain.tenant);
+  encoded.set_chain_id(encode_digest(chain.chain_id));
+  encoded.set_manifest_digest(encode_digest(chain.manifest_digest));
+  return encoded;
 }
 
 PinnedChain decode_chain(const PoolChain& chain) {
@@ -109,7 +118,8 @@ RpcResult<api::MountList> SnapshotStore::create_snapshot(api::Kind kind,
   {
     const std::lock_guard lock(mutex_);
     RACKPOOL_ASSIGN(record, build_record(kind, request));
-    const std::vector<fs::path> lower_paths = find_lower_layers(record).local_paths;
+    const auto [lower_paths, chain] = find_lower_layers(record);
+    if (chain != nullptr) *record.mutable_mounted_chain() = *chain;
     RACKPOOL_TRY(to_rpc_result(directory_.create_data(
         record.id(), lower_paths.empty() ? fs::path() : lower_paths.front())));
     RACKPOOL_TRY(store_record(std::move(record)));
@@ -129,11 +139,25 @@ RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& re
       return {};
   }
   RACKPOOL_ASSIGN(record, build_record(api::COMMITTED, request));
-  PoolChain& pool_chain = *record.mutable_pool_chain();
-  pool_chain.set_tenant(chain.tenant);
-  pool_chain.set_chain_id(chain_id);
-  pool_chain.set_manifest_digest(encode_digest(chain.manifest_digest));
+  *record.mutable_pool_chain() = encode_chain(chain);
   return store_record(std::move(record));
+}
+
+RpcResult<void> SnapshotStore::reassign_pool_snapshots(const PinnedChain& chain) {
+  const std::lock_guard lock(mutex_);
+  const PoolChain new_chain = encode_chain(chain);
+  for (const Record& record : std::views::values(records_)) {
+    const PoolChain& old_chain = record.pool_chain();
+    if (old_chain.chain_id() != new_chain.chain_id() ||
+        (old_chain.tenant() == new_chain.tenant() &&
+         old_chain.manifest_digest() == new_chain.manifest_digest())) {
+      continue;
+    }
+    Record updated = record;
+    *updated.mutable_pool_chain() = new_chain;
+    RACKPOOL_TRY(store_record(std::move(updated)));
+  }
+  return {};
 }
 
 RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request) {
@@ -153,6 +177,7 @@ RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request
   }
   RACKPOOL_TRY(detach_unless_shared(*active));
   Record record = *active;
+  record.clear_mounted_chain();
   api::Info& info = *record.mutable_info();
   info.set_name(request.name());
   info.set_kind(api::COMMITTED);
@@ -225,7 +250,9 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
   if (kind == api::COMMITTED) {
     return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + name + " is committed");
   }
-  auto [lower_paths, chain] = find_lower_layers(*record);
+  std::vector<fs::path> lower_paths = find_lower_layers(*record).local_paths;
+  std::optional<PinnedChain> chain;
+  if (record->has_mounted_chain()) chain = decode_chain(record->mounted_chain());
   // An attach may wait for the pool. The record keeps other snapshots from detaching the chain.
   lock.unlock();
   if (chain) {
@@ -272,6 +299,7 @@ std::vector<PinnedChain> SnapshotStore::list_pinned_chains() {
   std::vector<PinnedChain> chains;
   for (const Record& record : std::views::values(records_)) {
     if (record.has_pool_chain()) chains.push_back(decode_chain(record.pool_chain()));
+    if (record.has_mounted_chain()) chains.push_back(decode_chain(record.mounted_chain()));
   }
   return chains;
 }
@@ -320,7 +348,7 @@ SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record
   for (const Record* layer = &record; !layers.chain && !layer->info().parent().empty();) {
     layer = &records_.at(layer->info().parent());
     if (layer->has_pool_chain()) {
-      layers.chain = decode_chain(layer->pool_chain());
+      layers.chain = &layer->pool_chain();
     } else {
       layers.local_paths.push_back(directory_.get_files_path(layer->id()));
     }
@@ -329,18 +357,16 @@ SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record
 }
 
 RpcResult<void> SnapshotStore::detach_unless_shared(const Record& record) {
-  const std::optional<PinnedChain> chain =
-      record.has_pool_chain() ? decode_chain(record.pool_chain()) : find_lower_layers(record).chain;
-  if (!chain) return {};
+  if (!record.has_mounted_chain()) return {};
+  const PoolChain& chain = record.mounted_chain();
   for (const Record& other : std::views::values(records_)) {
-    if (other.id() == record.id() || other.info().kind() == api::COMMITTED) continue;
-    const std::optional<PinnedChain> other_chain = find_lower_layers(other).chain;
-    if (other_chain && other_chain->chain_id == chain->chain_id &&
-        other_chain->tenant == chain->tenant)
+    if (other.id() != record.id() && other.mounted_chain().chain_id() == chain.chain_id() &&
+        other.mounted_chain().tenant() == chain.tenant()) {
       return {};
+    }
   }
-  return to_rpc_result(
-      mount_server_.detach(chain->tenant, chain->chain_id, mount::Holder::snapshotter));
+  return to_rpc_result(mount_server_.detach(chain.tenant(), decode_digest(chain.chain_id()),
+                                            mount::Holder::snapshotter));
 }
 
 }  // namespace rackpool::snapshotter

@@ -7,13 +7,12 @@
 // 1. A record's parent has a record.
 // 2. Only a pool snapshot has the label kTargetLabel. containerd adopts any committed snapshot with
 //    that label, so a local one that kept it could pose as another image's layer.
-// 3. A chain is attached to the mount while an uncommitted snapshot is stacked on it.
+// 3. A chain is attached to the mount only while it is the `mounted_chain` of a record.
 #pragma once
 
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 
 #include "mount/mount_server.h"
 #include "snapshotter/grpc_status.h"
@@ -43,6 +42,8 @@ class SnapshotStore {
   // Does nothing if `request.parent` already has a pool snapshot of this chain id as a child.
   [[nodiscard]] RpcResult<void> create_pool_snapshot(const api::CreateRequest& request,
                                                      const PinnedChain& chain);
+  // Makes later snapshots above the chain id of `chain` use its tenant and its image.
+  [[nodiscard]] RpcResult<void> reassign_pool_snapshots(const PinnedChain& chain);
   [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
   [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
   // Leaves the snapshot's files to `remove_unused_data`.
@@ -61,7 +62,7 @@ class SnapshotStore {
   // What lies under a snapshot: local layers, topmost first, and then at most one chain.
   struct LowerLayers {
     std::vector<std::filesystem::path> local_paths;
-    std::optional<PinnedChain> chain;
+    const PoolChain* chain = nullptr;
   };
 
   SnapshotStore(StateDirectory directory, mount::MountServer& mount_server)

@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import os
 import random
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -40,6 +41,13 @@ def fill_pool(rack):
             assert result.returncode == EXIT_FULL, result.stderr
             break
     wait_until(lambda: rack.get_metrics()["rackpool_pool_value_bytes"] >= index * 500_000)
+
+
+def is_snapshotter_reachable(containerd):
+    try:
+        return containerd.run_ctr("snapshots", "--snapshotter", "rackpool", "list")
+    except subprocess.CalledProcessError:
+        return False
 
 
 def get_fallback_count(rack, reason, node=0):
@@ -207,6 +215,39 @@ def test_proxy_learns_credentials_and_tenant(cluster):
         assert not any(secret in path.read_bytes() for secret in secrets), path
 
 
+def test_container_refetches_with_credentials_of_latest_tenant(cluster):
+    rack = cluster.start_rack(nodes=1, pool_size="32MiB")
+    image, expected = build_data_image(12, 12_000_000)
+    containerd = cluster.start_containerd(0)
+    pod, container_ids = containerd.run_pod(), {}
+    for user, repository in [("alice", "private"), ("bob", "bob")]:
+        reference = cluster.registry.push_image(repository, image)
+        containerd.pull_image(reference, True, user, username=user, password=USERS[user])
+        container_ids[user] = containerd.start_container(pod, reference, SLEEP)
+    for user, repository in [("bob", "bob"), ("alice", "private")]:
+        fill_pool(rack)
+        cluster.registry.reset_counters()
+        assert containerd.execute_script(container_ids[user], "sha256sum /data") == expected
+        assert {request.path.split("/")[2] for request in cluster.registry.list_requests()} == {
+            repository}
+
+
+def test_pull_waits_for_rejoin_of_fenced_node(cluster):
+    rack = cluster.start_rack()
+    image, expected = build_data_image(13)
+    reference = cluster.registry.push_image("app", image)
+    containerd = cluster.start_containerd(0)
+    containerd.run_pod()
+    rack.inject_fault("cut", 0)
+    with ThreadPoolExecutor(1) as executor:
+        pull = executor.submit(containerd.pull_image, reference, True)
+        rack.wait_for_state(0, "fenced")
+        rack.inject_fault("heal", 0)
+        pull.result()
+    assert cluster.count_layer_bytes(image, "containerd") == 0
+    assert hash_data(containerd, reference) == expected
+
+
 def test_private_image_without_proxy_needs_auth_file_or_falls_back(cluster):
     auth_file = cluster.registry.write_auth_file("bob")
     rack = cluster.start_rack(f'auth_file = "{auth_file}"')
@@ -288,6 +329,9 @@ def test_containers_survive_restarts_while_registry_is_down(cluster):
     rack.inject_fault("kill", 0)
     rack.inject_fault("restart", 0)
     assert containerd.execute_script(container_id, "sha256sum /data") == expected
+    # containerd reconnects to the snapshotter within 3 s, and fails its calls until then.
+    wait_until(lambda: is_snapshotter_reachable(containerd))
+    assert hash_data(containerd, reference) == expected
     containerd.stop_process()
     containerd.start_process()
     assert containerd.execute_script(container_id, "cat /written") == "saved\n"
