@@ -19,7 +19,7 @@ struct Counters {
   // Layers that were left to containerd, by FallbackReason.
   std::array<std::atomic<std::uint64_t>, kFallbackReasonNames.size()> fallback_layer_counts{};
   std::atomic<std::uint64_t> proxied_pull_count{0};
-  // The proxied pulls that were not forwarded to containerd.
+  // The proxied pulls that failed because RackPool could not verify the image.
   std::atomic<std::uint64_t> refused_pull_count{0};
 };
 

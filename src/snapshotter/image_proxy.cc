@@ -33,11 +33,10 @@ Result<registry::Credentials> parse_credentials(const cri::PullImageRequest::Aut
   return registry::Credentials{.registry_token = auth.registry_token()};
 }
 
-// Returns the gRPC code of an error that must not fall back to containerd. containerd reuses the
-// node's snapshots by the diffIDs that an image claims, without asking the registry, so it would
-// give an image that names another tenant's layers those layers.
-std::optional<grpc::StatusCode> get_refusal_code(ErrorCode code) {
+grpc::StatusCode get_grpc_code(ErrorCode code) {
   switch (code) {
+    case ErrorCode::invalid_argument:
+      return grpc::INVALID_ARGUMENT;
     case ErrorCode::access_denied:
       return grpc::PERMISSION_DENIED;
     case ErrorCode::not_found:
@@ -45,7 +44,7 @@ std::optional<grpc::StatusCode> get_refusal_code(ErrorCode code) {
     case ErrorCode::corrupt:
       return grpc::DATA_LOSS;
     default:
-      return std::nullopt;
+      return grpc::UNKNOWN;
   }
 }
 
@@ -60,36 +59,44 @@ ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, const Opti
       containerd_(cri::ImageService::NewStub(create_channel(options.containerd_socket))) {}
 
 grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest* request,
-                                   Message* response) {
+                                   cri::PullImageResponse* response) {
   ++counters_.proxied_pull_count;
-  grpc::Status status = get_status(pull_and_forward(*context, *request, response));
+  grpc::Status status = set_response(pull_and_forward(*context, *request), response);
   puller_.unpin_unused_images();
   return status;
 }
 
-RpcResult<void> ImageProxy::pull_and_forward(const Context& context,
-                                             const cri::PullImageRequest& request,
-                                             Message* response) {
+RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(
+    const Context& context, const cri::PullImageRequest& request) {
   const auto pull = pull_into_pool(context, request);
-  if (!pull) return refuse_pull(grpc::INVALID_ARGUMENT, pull.error());
+  if (!pull) return refuse_pull(grpc::INVALID_ARGUMENT, pull.error().describe());
   const Result<image::Image>& image = (*pull)->image;
-  if (const auto code = image ? std::nullopt : get_refusal_code(image.error().code)) {
-    return refuse_pull(*code, image.error());
-  }
+  if (!image) return refuse_pull(get_grpc_code(image.error().code), image.error().describe());
+
   // containerd's calls of Prepare find `pull` while this call waits.
-  const grpc::Status status = forward_request(&Stub::PullImage, context, request, response);
+  cri::PullImageResponse response;
+  const grpc::Status status = forward_request(&Stub::PullImage, context, request, &response);
   if (!status.ok()) return tl::unexpected(status);
-  if (!image) return {};
+  // containerd resolved the reference again. Its image id is the configuration's digest.
+  if (response.image_ref() != image->config_digest.to_string()) {
+    return refuse_pull(
+        grpc::ABORTED,
+        concatenate(image->reference.to_string(), " resolved to image ",
+                    image->config_digest.to_string(), " for RackPool but to ", response.image_ref(),
+                    " for containerd: the tag has moved, or their mirrors differ"));
+  }
   // containerd may have reused another tenant's snapshot. The pod that follows this pull should
   // depend on its own tenant's credentials and quota.
-  return snapshots_.reassign_pool_snapshots(
-      {(*pull)->tenant, image->chain_id, image->manifest_digest});
+  RACKPOOL_TRY(snapshots_.reassign_pool_snapshots(
+      {(*pull)->tenant, image->chain_id, image->manifest_digest}));
+  return response;
 }
 
-RpcResult<void> ImageProxy::refuse_pull(grpc::StatusCode code, const Error& error) {
+tl::unexpected<grpc::Status> ImageProxy::refuse_pull(grpc::StatusCode code,
+                                                     const std::string& message) {
   ++counters_.refused_pull_count;
-  spdlog::warn("refused a CRI pull: {}", error.describe());
-  return make_rpc_error(code, error.describe());
+  spdlog::warn("refused a CRI pull: {}", message);
+  return make_rpc_error(code, message);
 }
 
 Result<std::shared_ptr<const Pull>> ImageProxy::pull_into_pool(

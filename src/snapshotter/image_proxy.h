@@ -1,5 +1,9 @@
 // A proxy of CRI's image service. containerd tells a snapshotter neither the credentials nor the
 // pod of a pull, so the proxy loads the image into the pool first and then forwards the request.
+//
+// A pull succeeds only for an image whose every layer RackPool has verified for the tenant. There
+// is no fallback after an error: containerd reuses the node's snapshots by the diffIDs that an
+// image claims, so it would give an unverified image another tenant's layers.
 #pragma once
 
 #include "snapshotter/counters.h"
@@ -21,7 +25,7 @@ class ImageProxy final : public cri::ImageService::Service {
   using Stub = cri::ImageService::Stub;
 
   grpc::Status PullImage(Context* context, const cri::PullImageRequest* request,
-                         Message* response) override;
+                         cri::PullImageResponse* response) override;
   grpc::Status ListImages(Context* context, const Message* request, Message* response) override {
     return forward_request(&Stub::ListImages, *context, *request, response);
   }
@@ -36,17 +40,17 @@ class ImageProxy final : public cri::ImageService::Service {
   }
 
   // The forwarded call inherits the deadline and the cancellation of `context`.
-  template <typename Request>
+  template <typename Request, typename Response>
   grpc::Status forward_request(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
-                                                            Message*),
-                               const Context& context, const Request& request, Message* response) {
+                                                            Response*),
+                               const Context& context, const Request& request, Response* response) {
     return (*containerd_.*method)(grpc::ClientContext::FromServerContext(context).get(), request,
                                   response);
   }
 
-  RpcResult<void> pull_and_forward(const Context& context, const cri::PullImageRequest& request,
-                                   Message* response);
-  RpcResult<void> refuse_pull(grpc::StatusCode code, const Error& error);
+  RpcResult<cri::PullImageResponse> pull_and_forward(const Context& context,
+                                                     const cri::PullImageRequest& request);
+  tl::unexpected<grpc::Status> refuse_pull(grpc::StatusCode code, const std::string& message);
   Result<std::shared_ptr<const Pull>> pull_into_pool(const Context& context,
                                                      const cri::PullImageRequest& request);
 

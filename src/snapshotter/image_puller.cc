@@ -27,7 +27,8 @@ Result<registry::Keychain> build_keychain(const Options& options, const std::str
 // An image that does not fit would be read correctly, but from the registry again and again, so a
 // copy on the node's disk is better. A load that evicts its own pages reports none as uncached; a
 // full index does.
-Status check_image_fits(const image::Image& image, std::uint64_t capacity_bytes) {
+Status check_image_fits(const image::Image& image, const Backend& backend) {
+  RACKPOOL_ASSIGN(capacity_bytes, backend.get_page_capacity());
   if (image.size_bytes <= capacity_bytes && image.uncached_page_count <= image.page_count / 10)
     return {};
   return make_error(ErrorCode::full,
@@ -54,6 +55,7 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
   lock.unlock();
   const auto pull = std::make_shared<Pull>(Pull{tenant, reference});
   pull->image = pull_into_store(*pull, credentials, context);
+  if (pull->image) pull->capacity_status = check_image_fits(*pull->image, backend_);
   lock.lock();
   --running_pull_count_;
   finished_pulls_.push_front(pull);
@@ -74,10 +76,7 @@ Result<image::Image> ImagePuller::pull_into_store(const Pull& pull,
   request.on_progress = poll_cancellation;
   request.stop_token = stop_source.get_token();
   request.pin = kPinName;
-  RACKPOOL_ASSIGN(image, backend_.store->pull(request));
-  RACKPOOL_ASSIGN(capacity_bytes, backend_.get_page_capacity());
-  RACKPOOL_TRY(check_image_fits(image, capacity_bytes));
-  return std::move(image);
+  return backend_.store->pull(request);
 }
 
 std::shared_ptr<const Pull> ImagePuller::obtain_pull(
@@ -104,15 +103,9 @@ std::shared_ptr<const Pull> ImagePuller::find_pull(
   for (const auto& pull : pulls) {
     if (pull->find_chain(chain_id)) return pull;
   }
-  if (!reference) return nullptr;
-  for (const auto& pull : pulls) {
-    // A proxied pull need not name the manifest's digest. If one succeeded without this chain, its
-    // tag has moved since, and the labelled manifest needs a pull of its own.
-    const bool has_same_name = pull->reference.repository == reference->repository &&
-                               pull->reference.tag == reference->tag;
-    if (pull->reference == *reference || (has_same_name && !pull->image)) return pull;
-  }
-  return nullptr;
+  const auto pull =
+      std::ranges::find(pulls, reference, [](const auto& other) { return other->reference; });
+  return pull == pulls.end() ? nullptr : *pull;
 }
 
 void ImagePuller::unpin_unused_images() {

@@ -18,8 +18,9 @@ namespace rackpool::snapshotter {
 struct Pull {
   std::string tenant;
   registry::Reference reference;
-  // `full` if the pool could not hold the image.
   Result<image::Image> image;
+  // Fails if the image is verified but the pool cannot hold it.
+  Status capacity_status;
 
   // Returns the chain `chain_id`, if the pull succeeded and verified it.
   [[nodiscard]] std::optional<PinnedChain> find_chain(const registry::Digest& chain_id) const;

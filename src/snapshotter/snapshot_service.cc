@@ -64,17 +64,17 @@ RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
         request, FallbackReason::no_labels,
         "the pull has no image labels; pull through CRI with disable_snapshot_annotations = false");
   }
-  if (!pull->image) {
-    const bool is_full = pull->image.error().code == ErrorCode::full;
-    return record_fallback(request,
-                           is_full ? FallbackReason::pool_full : FallbackReason::pull_failed,
-                           pull->image.error().describe());
-  }
+  if (!pull->image)
+    return record_fallback(request, FallbackReason::pull_failed, pull->image.error().describe());
   const auto chain = pull->find_chain(*chain_id);
   if (!chain) {
     return record_fallback(
         request, FallbackReason::wrong_labels,
         "the labelled image " + pull->reference.to_string() + " has no such layer");
+  }
+  if (!pull->capacity_status) {
+    return record_fallback(request, FallbackReason::pool_full,
+                           pull->capacity_status.error().describe());
   }
   RACKPOOL_TRY(snapshots_.create_pool_snapshot(request, *chain));
   ++counters_.pool_layer_count;

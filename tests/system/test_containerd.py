@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import json
 import os
 import random
 import subprocess
@@ -19,7 +20,8 @@ from registry_fixtures import Registry, encode_auth
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="containerd needs root")
 
 SLEEP = ["sleep", "infinity"]
-BASE_LAYER = build_layer(list_program_entries("sh", "cat", "ls", "rm", "sha256sum", "sleep", "stat"))
+BASE_LAYER = build_layer(
+    list_program_entries("sh", "cat", "ls", "rm", "sha256sum", "sleep", "stat"))
 POOL_LAYERS = "rackpool_snapshotter_pool_layers_total"
 USERS = {"alice": "alice-password", "bob": "bob-password"}
 
@@ -50,8 +52,8 @@ def is_snapshotter_reachable(containerd):
         return False
 
 
-def get_fallback_count(rack, reason, node=0):
-    return rack.get_metrics(node)[f'rackpool_snapshotter_fallback_layers_total{{reason="{reason}"}}']
+def get_fallback_count(rack, reason):
+    return rack.get_metrics()[f'rackpool_snapshotter_fallback_layers_total{{reason="{reason}"}}']
 
 
 def expect_rpc_error(code, function, *arguments, **options):
@@ -267,12 +269,14 @@ def test_proxy_forwards_calls_and_reports_errors(cluster):
     containerd.stop_process()
     expect_rpc_error(grpc.StatusCode.UNAVAILABLE, containerd.remove_image, image_id)
     containerd.start_process()
-    for method, request_type, fields in [("ListImages", "Empty", {}),
-                                         ("ImageStatus", "ImageRequest", {"image": {"image": image_id}})]:
+    for method, request_type, fields in [
+        ("ListImages", "Empty", {}), ("ImageStatus", "ImageRequest", {"image": {"image": image_id}})
+    ]:
         actual, expected = (service.call_method(method, request_type, "ImageList", **fields)
                             for service in (containerd.proxy, containerd.images))
         assert actual == expected and actual.images[0].id == image_id
-    assert containerd.proxy.call_method("ImageFsInfo", "Empty", "ImageFsInfoResponse").image_filesystems
+    reply = containerd.proxy.call_method("ImageFsInfo", "Empty", "ImageFsInfoResponse")
+    assert reply.image_filesystems[0].timestamp > 0
     assert "app:absent" in expect_rpc_error(grpc.StatusCode.NOT_FOUND, containerd.pull_image,
                                             f"{cluster.registry.host}/app:absent", True)
     expect_rpc_error(grpc.StatusCode.INVALID_ARGUMENT, containerd.pull_image,
@@ -293,7 +297,9 @@ def test_image_that_names_other_tenants_layers_gets_nothing(cluster):
                              "containerd.io/snapshot/cri.manifest-digest": private_image.digest}
     without_blob, _ = build_data_image(4)
     del without_blob.blobs[private_image.layers[1].digest]
-    for tag, image in [("diff-id", build_image([BASE_LAYER, own_layer])), ("digest", without_blob)]:
+    # containerd accepts this nesting, which exceeds RackPool's limit.
+    over_limit = build_image([BASE_LAYER, own_layer], {"Unused": json.loads("[" * 99 + "]" * 99)})
+    for tag, image in enumerate([build_image([BASE_LAYER, own_layer]), without_blob, over_limit]):
         reference = cluster.registry.push_image(f"app:{tag}", image)
         for containerd in [first, *others]:
             expect_rpc_error(None, containerd.pull_image, reference, True, "team-b")
@@ -301,10 +307,22 @@ def test_image_that_names_other_tenants_layers_gets_nothing(cluster):
             expect_rpc_error(None, containerd.pull_image, reference)
 
 
+def test_proxy_refuses_pull_that_containerd_resolves_to_other_image(cluster, tmp_path):
+    with Registry(tmp_path / "mirror") as mirror:
+        mirror.push_image("app", build_data_image(14)[0])
+        reference = cluster.registry.push_image("app", build_data_image(15)[0])
+        cluster.start_rack(f'[registry.hosts."{cluster.registry.host}"]\n'
+                           f'mirrors = ["{mirror.host}"]')
+        containerd = cluster.start_containerd(0)
+        assert "mirrors differ" in expect_rpc_error(grpc.StatusCode.ABORTED, containerd.pull_image,
+                                                    reference, True)
+
+
 def test_labels_from_annotations_replace_no_content(cluster):
     rack = cluster.start_rack()
     other_image, _ = build_data_image(5)
-    labels = {"containerd.io/snapshot/cri.image-ref": cluster.registry.push_image("other", other_image),
+    other_reference = cluster.registry.push_image("other", other_image)
+    labels = {"containerd.io/snapshot/cri.image-ref": other_reference,
               "containerd.io/snapshot/cri.manifest-digest": other_image.digest,
               "containerd.io/snapshot.ref": BASE_LAYER.diff_id}
     image, expected = build_data_image(6)

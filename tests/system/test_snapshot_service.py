@@ -36,7 +36,8 @@ class Snapshots(Service):
 
     def update_labels(self, name, paths, **labels):
         reply = self.call_method("Update", "UpdateRequest", "SnapshotInfoList",
-                                 info={"name": name, "labels": labels}, update_mask={"paths": paths})
+                                 info={"name": name, "labels": labels},
+                                 update_mask={"paths": paths})
         return dict(reply.info[0].labels)
 
     def list_snapshots(self):
@@ -172,7 +173,8 @@ def test_acknowledged_changes_survive_kill_under_load(snapshots):
     snapshots.call_method("Cleanup", "Empty")
     assert set(committed) <= snapshots.list_snapshots().keys()
     for key in committed:
-        assert Path(snapshots.get_mount("View", "view " + key, key).source, "name").read_text() == key
+        view = snapshots.get_mount("View", "view " + key, key)
+        assert Path(view.source, "name").read_text() == key
 
 
 def test_damaged_record_stops_service_and_loses_no_data(snapshots):
