@@ -23,7 +23,19 @@ namespace rackpool {
   return static_cast<std::uint64_t>(static_cast<__uint128_t>(hash) * limit >> 64);
 }
 
-[[nodiscard]] inline std::uint64_t hash_text(std::string_view text, std::uint64_t seed) {
+// Both halves of the 128-bit product, combined.
+[[nodiscard]] constexpr std::uint64_t multiply_and_fold(std::uint64_t first, std::uint64_t second) {
+  const __uint128_t product = static_cast<__uint128_t>(first) * second;
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+}
+
+// The branch lets the compiler inline XXH3's short cases alone.
+[[nodiscard, gnu::always_inline]] inline std::uint64_t hash_text(std::string_view text,
+                                                                 std::uint64_t seed) {
+  if (text.size() <= 16) [[likely]] {
+    return XXH3_len_0to16_64b(reinterpret_cast<const xxh_u8*>(text.data()), text.size(),
+                              XXH3_kSecret, seed);
+  }
   return XXH3_64bits_withSeed(text.data(), text.size(), seed);
 }
 

@@ -14,6 +14,8 @@ struct DirectLoader {
   // otherwise drain the host's miss queue every 4 KiB.
   static constexpr std::size_t kPrefetchDistanceBytes = 2048;
 
+  static constexpr std::size_t kMaxSmallLoadBytes = 1024;
+
   // Copies a chunk whose lines are all resident, without writing to the group.
   [[gnu::always_inline]] static bool try_load_resident(const CacheChunk& chunk, std::byte* output) {
     [[maybe_unused]] const IgnoredRaceScope ignored_races;
@@ -69,10 +71,50 @@ struct DirectLoader {
     return is_attached;
   }
 
+  // The common small load: whole lines of one frame, in a group without dirty lines. It does what
+  // the general path does, and returns false if that path is needed.
+  [[gnu::always_inline]] static bool try_load_lines(const DirectCache& cache,
+                                                    const CachedLoad& load) {
+    [[maybe_unused]] const IgnoredRaceScope ignored_races;
+    const std::size_t size = load.output.size();
+    const CacheChunk chunk = cache.storage_.get_chunk(load.offset, size);
+    if (size > kMaxSmallLoadBytes || chunk.get_size() != size ||
+        (chunk.begin | size) % kLineBytes != 0)
+      return false;
+    CacheGroup& group = *chunk.group;
+    std::uint32_t* const tags = &group.tags[chunk.get_first_line()];
+    std::byte* const lines = chunk.lines + chunk.begin;
+    std::byte* const output = load.output.data();
+    if (!load.invalidate_first) {
+      const std::uint32_t sequence = group.lock.get_sequence();
+      std::uint32_t difference = sequence & 1;
+      for (std::size_t position = 0; position < size; position += kLineBytes) {
+        difference |= tags[position / kLineBytes] ^ chunk.tag;
+        copy_line<kVectorBytes>(lines + position, output + position);
+      }
+      order_loads();  // The copy, then the sequence.
+      if ((difference | (group.lock.get_sequence() ^ sequence)) == 0) return true;
+    }
+    const std::byte* const source = cache.memory_ + to_integer(load.offset);
+    const std::scoped_lock lock(group.lock);
+    if ((group.dirty | group.writing) != 0) return false;
+    ++group.generation;
+    for (std::size_t position = 0; position < size; position += kLineBytes) {
+      copy_line<kVectorBytes>(source + position, lines + position, output + position);
+      tags[position / kLineBytes] = chunk.tag;
+    }
+    order_loads();  // The fill, then the port word.
+    if (cache.device_.is_attached(cache.incarnation_)) [[likely]]
+      return true;
+    chunk.set_tags(CacheGroup::kInvalidTag);
+    return false;
+  }
+
   [[gnu::always_inline]] static bool load_batch(const DirectCache& cache,
                                                 std::span<const CachedLoad> loads) {
     for (const CachedLoad& load : loads) {
       if (!is_range_below(load.offset, load.output.size(), cache.end_offset_)) return false;
+      if (try_load_lines(cache, load)) continue;
       for (std::size_t position = 0; position < load.output.size();) {
         const CacheChunk chunk =
             cache.storage_.get_chunk(load.offset + position, load.output.size() - position);

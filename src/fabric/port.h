@@ -44,8 +44,14 @@ class Port {
   void flush(PoolOffset offset, std::uint64_t size) { flush_range({offset, size}, false); }
   void invalidate(PoolOffset offset, std::uint64_t size) { flush_range({offset, size}, true); }
   void barrier();
-  // Announces an access to the range. It has no effect on what any operation returns.
-  void prefetch(PoolOffset offset, std::uint64_t size);
+  // Announces an uncached access to a line. It has no effect on what any operation returns.
+  void prefetch_line(PoolOffset offset) const {
+    if (memory_ != nullptr) __builtin_prefetch(memory_ + to_integer(offset));
+  }
+  // The same for a cached access to a range that starts at a line.
+  void prefetch_cached(PoolOffset offset, std::uint64_t size) const;
+  // Whether loads reach the pool at no cost per round trip, so that batching them saves nothing.
+  [[nodiscard]] bool has_direct_loads() const { return is_direct(); }
 
   // Uncached, sequentially consistent access to words. Each call is one round trip.
   [[nodiscard]] std::uint64_t load_word(PoolOffset offset);
@@ -149,15 +155,22 @@ inline void Port::barrier() {
   if (link_cache_.has_pending_flushes()) link_cache_.barrier();
 }
 
-[[gnu::always_inline]] inline void Port::prefetch(PoolOffset offset, std::uint64_t size) {
+[[gnu::always_inline]] inline void Port::prefetch_cached(PoolOffset offset,
+                                                         std::uint64_t size) const {
   // Beyond this, the host's stream prefetcher takes over.
   constexpr std::uint64_t kMaxPrefetchBytes = 1024;
   if (memory_ == nullptr) return;
-  const std::uint64_t end = to_integer(offset) + std::min(size, kMaxPrefetchBytes);
-  for (std::uint64_t line = to_integer(offset) & ~(kLineBytes - 1); line < end;
-       line += kLineBytes) {
-    __builtin_prefetch(memory_ + line);
-  }
+  const CacheChunk chunk = storage_.get_chunk(offset, size);
+  const std::byte* const source = memory_ + to_integer(offset);
+  const std::byte* const destination = chunk.lines + chunk.begin;
+  std::uint64_t position = 0;
+  do {
+    __builtin_prefetch(source + position);
+    __builtin_prefetch(destination + position);
+    position += kLineBytes;
+  } while (position < std::min(size, kMaxPrefetchBytes));
+  __builtin_prefetch(chunk.group);
+  __builtin_prefetch(&chunk.group->tags[chunk.get_first_line()]);
 }
 
 inline std::uint64_t Port::load_word(PoolOffset offset) {

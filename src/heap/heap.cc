@@ -8,6 +8,8 @@ namespace rackpool {
 
 using State = BlockRecord::State;
 
+constexpr std::ptrdiff_t kPrefetchDistance = 16;
+
 Heap::Heap(Port& port, const Layout& layout, SegmentTable& table)
     : port_(port), layout_(layout), table_(table), slabs_(layout, segments_) {}
 
@@ -40,12 +42,9 @@ void Heap::add_adopted_segment(SegmentId id, ObjectKind kind, std::vector<Adopte
 
 void Heap::allocate_values(SizeClass size_class, std::size_t count, std::vector<Block>& blocks) {
   const std::lock_guard lock(mutex_);
-  for (; count > 0; --count) {
-    const std::optional<Block> block = slabs_.allocate(size_class);
-    if (!block) return;
-    begin_draft(*block);
-    blocks.push_back(*block);
-  }
+  const std::size_t first = blocks.size();
+  slabs_.allocate(size_class, count, blocks);
+  for (const Block& block : std::span(blocks).subspan(first)) begin_draft(block);
 }
 
 std::optional<Block> Heap::allocate_page(SizeClass size_class) {
@@ -70,6 +69,10 @@ bool Heap::mark_published(const Block& block, PoolOffset slot) {
 void Heap::release(std::span<const Block> blocks) {
   const std::lock_guard lock(mutex_);
   for (const Block& block : blocks) {
+    if (blocks.data() + blocks.size() - &block > kPrefetchDistance) {
+      __builtin_prefetch((&block)[kPrefetchDistance].slab);
+      __builtin_prefetch((&block)[kPrefetchDistance].record);
+    }
     OwnedSegment& segment = *block.segment;
     const std::uint64_t bytes = get_block_bytes(block.size_class);
     const State state = block.record->load().state;
@@ -91,7 +94,15 @@ void Heap::release(std::span<const Block> blocks) {
 void Heap::find_hinted_blocks(std::span<const PoolOffset> offsets,
                               std::vector<PublishedBlock>& blocks) {
   const std::lock_guard lock(mutex_);
-  // Two passes, so that the cache misses on the records overlap.
+  // One pass for each pointer on the way to a record, so that the processor's cache misses overlap.
+  for (const bool is_first_pass : {true, false}) {
+    for (const PoolOffset offset : offsets) {
+      const OwnedSegment* segment = find_segment(offset);
+      if (segment == nullptr || !segment->has_slabs()) continue;
+      Slab* const& slab = slabs_.get_slab(*segment, offset);
+      __builtin_prefetch(is_first_pass ? static_cast<const void*>(&slab) : slab);
+    }
+  }
   const std::size_t first = blocks.size();
   for (const PoolOffset offset : offsets) {
     if (const std::optional<Block> block = find_block(offset); block && block->offset == offset) {
@@ -293,9 +304,13 @@ Permission Heap::get_permission(const OwnedSegment& segment) const {
   return {port_.get_incarnation(), segment.is_writable, get_label(segment.kind)};
 }
 
+OwnedSegment* Heap::find_segment(PoolOffset offset) const {
+  if (segments_.empty() || !layout_.is_in_one_segment(offset, 1)) return nullptr;
+  return segments_[to_integer(layout_.get_segment_id(offset))].get();
+}
+
 std::optional<Block> Heap::find_block(PoolOffset offset) const {
-  if (segments_.empty() || !layout_.is_in_one_segment(offset, 1)) return std::nullopt;
-  OwnedSegment* segment = segments_[to_integer(layout_.get_segment_id(offset))].get();
+  OwnedSegment* segment = find_segment(offset);
   if (segment == nullptr) return std::nullopt;
   if (segment->has_slabs()) return slabs_.find_block(*segment, offset);
 

@@ -87,6 +87,7 @@ class Heap {
   void begin_draft(const Block& block);
   void set_writable(OwnedSegment& segment, bool is_writable);
   [[nodiscard]] Permission get_permission(const OwnedSegment& segment) const;
+  [[nodiscard]] OwnedSegment* find_segment(PoolOffset offset) const;
   [[nodiscard]] std::optional<Block> find_block(PoolOffset offset) const;
 
   Port& port_;

@@ -2,6 +2,7 @@
 // that is not atomic.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -11,25 +12,27 @@
 
 namespace rackpool {
 
-// A run of equal blocks inside a segment.
-struct Slab {
+// A run of equal blocks inside a segment. It fits in one line of the processor's cache.
+struct alignas(kLineBytes) Slab {
   static constexpr std::uint32_t kUnlisted = ~std::uint32_t{0};
+  static constexpr std::size_t kMaxBlockCount = 256;
 
-  PoolOffset offset;
+  // A set bit is a free block.
+  std::array<std::uint64_t, kMaxBlockCount / 64> free_bits{};
   OwnedSegment* segment;
   std::unique_ptr<BlockRecord[]> records;
-  std::vector<std::uint16_t> free_indexes;
+  // Relative to the segment.
+  std::uint32_t position;
   std::uint32_t bytes;
   // The slab's position in its class's list of slabs with free blocks.
   std::uint32_t list_position = kUnlisted;
-  std::uint16_t block_count;
+  std::uint32_t block_count : 12;
+  std::uint32_t free_count : 12;
   SizeClass size_class;
 
-  [[nodiscard]] Block get_block(std::size_t index) {
-    return {offset + index * get_block_bytes(size_class), &records[index], segment, this,
-            size_class};
-  }
+  [[nodiscard]] Block get_block(std::size_t index);
 };
+static_assert(sizeof(Slab) == kLineBytes);
 
 struct SequentialBlock {
   SequentialBlock(std::uint32_t position, SizeClass size_class)
@@ -74,5 +77,10 @@ struct OwnedSegment {
     return {offset + block.position, &block.record, this, nullptr, block.size_class};
   }
 };
+
+inline Block Slab::get_block(std::size_t index) {
+  return {segment->offset + position + index * get_block_bytes(size_class), &records[index],
+          segment, this, size_class};
+}
 
 }  // namespace rackpool

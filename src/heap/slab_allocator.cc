@@ -1,7 +1,6 @@
 #include "heap/slab_allocator.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace rackpool {
 namespace {
@@ -12,6 +11,11 @@ std::uint64_t choose_slab_bytes(std::uint64_t block_bytes, std::uint64_t unit_by
   std::uint64_t bytes = round_up(std::max(block_bytes, 4 * unit_bytes), unit_bytes);
   while (bytes < segment_bytes && bytes % block_bytes > bytes / 32) bytes += unit_bytes;
   return bytes;
+}
+
+void set_free(Slab& slab, std::size_t index) {
+  slab.free_bits[index / 64] |= std::uint64_t{1} << index % 64;
+  ++slab.free_count;
 }
 
 }  // namespace
@@ -41,26 +45,34 @@ void SlabAllocator::include_segment(OwnedSegment& segment) {
   for (std::size_t unit = 0; unit < segment.slabs.size(); ++unit) {
     if (segment.slab_by_unit[unit] == nullptr) {
       extents_.release(segment.offset + (unit << unit_shift_), std::uint64_t{1} << unit_shift_);
-    } else if (segment.slabs[unit] && !segment.slabs[unit]->free_indexes.empty()) {
+    } else if (segment.slabs[unit] && segment.slabs[unit]->free_count != 0) {
       list_slab(*segment.slabs[unit]);
     }
   }
 }
 
-std::optional<Block> SlabAllocator::allocate(SizeClass size_class) {
+void SlabAllocator::allocate(SizeClass size_class, std::size_t count, std::vector<Block>& blocks) {
+  constexpr std::size_t kPrefetchDistance = 8;
   const std::vector<Slab*>& slabs = available_slabs_[to_integer(size_class)];
-  if (slabs.empty() && !create_slab(size_class)) return std::nullopt;
-  Slab& slab = *slabs.back();
-  const std::size_t index = slab.free_indexes.back();
-  slab.free_indexes.pop_back();
-  if (slab.free_indexes.empty()) unlist_slab(slab);
-  return slab.get_block(index);
+  while (count > 0 && (!slabs.empty() || create_slab(size_class))) {
+    if (slabs.size() > kPrefetchDistance) __builtin_prefetch(slabs.end()[-1 - kPrefetchDistance]);
+    Slab& slab = *slabs.back();
+    for (std::size_t word = 0; word < slab.free_bits.size(); ++word) {
+      for (std::uint64_t& bits = slab.free_bits[word]; bits != 0 && count > 0; bits &= bits - 1) {
+        __builtin_prefetch(
+            blocks.emplace_back(slab.get_block(word * 64 + std::countr_zero(bits))).record);
+        --slab.free_count;
+        --count;
+      }
+    }
+    if (slab.free_count == 0) unlist_slab(slab);
+  }
 }
 
 void SlabAllocator::release(const Block& block) {
   Slab& slab = *block.slab;
-  slab.free_indexes.push_back(static_cast<std::uint16_t>(block.record - slab.records.get()));
-  if (slab.free_indexes.size() == slab.block_count) {
+  set_free(slab, block.record - slab.records.get());
+  if (slab.free_count == slab.block_count) {
     destroy_slab(slab);
   } else if (slab.list_position == Slab::kUnlisted && !slab.segment->is_draining) {
     list_slab(slab);
@@ -81,17 +93,16 @@ bool SlabAllocator::create_slab(SizeClass size_class) {
   if (!offset) return false;
 
   OwnedSegment& segment = *segments_[to_integer(layout_.get_segment_id(*offset))];
-  const auto block_count = static_cast<std::uint16_t>(bytes / block_bytes);
-  auto slab = std::make_unique<Slab>(Slab{.offset = *offset,
-                                          .segment = &segment,
-                                          .records = std::make_unique<BlockRecord[]>(block_count),
-                                          .free_indexes = std::vector<std::uint16_t>(block_count),
-                                          .bytes = static_cast<std::uint32_t>(bytes),
-                                          .block_count = block_count,
-                                          .size_class = size_class});
-  std::iota(slab->free_indexes.rbegin(), slab->free_indexes.rend(), std::uint16_t{0});
+  auto slab = std::make_unique<Slab>();
+  slab->segment = &segment;
+  slab->position = static_cast<std::uint32_t>(*offset - segment.offset);
+  slab->bytes = static_cast<std::uint32_t>(bytes);
+  slab->block_count = std::min(bytes / block_bytes, Slab::kMaxBlockCount);
+  slab->size_class = size_class;
+  slab->records = std::make_unique<BlockRecord[]>(slab->block_count);
+  for (std::size_t index = 0; index < slab->block_count; ++index) set_free(*slab, index);
   list_slab(*slab);
-  const std::size_t first_unit = (*offset - segment.offset) >> unit_shift_;
+  const std::size_t first_unit = slab->position >> unit_shift_;
   std::fill_n(&segment.slab_by_unit[first_unit], bytes >> unit_shift_, slab.get());
   segment.slabs[first_unit] = std::move(slab);
   return true;
@@ -100,8 +111,8 @@ bool SlabAllocator::create_slab(SizeClass size_class) {
 void SlabAllocator::destroy_slab(Slab& slab) {
   unlist_slab(slab);
   OwnedSegment& segment = *slab.segment;
-  if (!segment.is_draining) extents_.release(slab.offset, slab.bytes);
-  const std::size_t first_unit = (slab.offset - segment.offset) >> unit_shift_;
+  if (!segment.is_draining) extents_.release(segment.offset + slab.position, slab.bytes);
+  const std::size_t first_unit = slab.position >> unit_shift_;
   std::fill_n(&segment.slab_by_unit[first_unit], slab.bytes >> unit_shift_, nullptr);
   segment.slabs[first_unit].reset();
 }

@@ -23,15 +23,21 @@ class SlabAllocator {
   void exclude_segment(OwnedSegment& segment);
   void include_segment(OwnedSegment& segment);
 
-  [[nodiscard]] std::optional<Block> allocate(SizeClass size_class);
+  // Appends up to `count` blocks to `blocks`.
+  void allocate(SizeClass size_class, std::size_t count, std::vector<Block>& blocks);
   void release(const Block& block);
 
+  // Returns the entry of `segment.slab_by_unit` for `offset`.
+  [[nodiscard]] Slab* const& get_slab(const OwnedSegment& segment, PoolOffset offset) const {
+    return segment.slab_by_unit[(offset - segment.offset) >> unit_shift_];
+  }
   // Returns the block that contains `offset`, in any state.
   [[nodiscard]] std::optional<Block> find_block(OwnedSegment& segment, PoolOffset offset) const {
-    Slab* slab = segment.slab_by_unit[(offset - segment.offset) >> unit_shift_];
+    Slab* slab = get_slab(segment, offset);
     if (slab == nullptr) return std::nullopt;
     const std::uint32_t index =
-        static_cast<std::uint32_t>(offset - slab->offset) / get_block_bytes(slab->size_class);
+        (static_cast<std::uint32_t>(offset - segment.offset) - slab->position) /
+        get_block_bytes(slab->size_class);
     return index < slab->block_count ? std::optional(slab->get_block(index)) : std::nullopt;
   }
 

@@ -41,6 +41,8 @@ std::optional<Block> ThreadCache::allocate(SizeClass size_class) {
   }
   const Block block = blocks.back();
   blocks.pop_back();
+  if (!blocks.empty())
+    registry_.port_.prefetch_cached(blocks.back().offset, get_block_bytes(size_class));
   return block;
 }
 
@@ -60,8 +62,9 @@ void ThreadCache::release_blocks() {
   }
 }
 
-ThreadCacheRegistry::ThreadCacheRegistry(Heap& heap, const Layout& layout)
-    : heap_(heap),
+ThreadCacheRegistry::ThreadCacheRegistry(Port& port, Heap& heap, const Layout& layout)
+    : port_(port),
+      heap_(heap),
       refill_bytes_(std::min(kMaxRefillBytes, layout.geometry.get_segment_bytes() / 16)) {}
 
 void ThreadCacheRegistry::release_blocks() {

@@ -38,7 +38,7 @@ class ThreadCache {
 // Thread-safe.
 class ThreadCacheRegistry {
  public:
-  ThreadCacheRegistry(Heap& heap, const Layout& layout);
+  ThreadCacheRegistry(Port& port, Heap& heap, const Layout& layout);
 
   // Returns every cached block to the heap.
   void release_blocks();
@@ -55,6 +55,7 @@ class ThreadCacheRegistry {
  private:
   friend class ThreadCache;
 
+  Port& port_;
   Heap& heap_;
   // How many bytes of one size class a cache takes from the heap at a time.
   std::uint64_t refill_bytes_;

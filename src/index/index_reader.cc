@@ -31,141 +31,213 @@ Status check_key(ObjectKind kind, Key key) {
                                 is_name_valid ? kMaxTenantBytes : kMaxKeyBytes));
 }
 
-void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
-                          std::span<FoundObject> found) {
-  for (std::size_t first = 0; first < lookups.size(); first += kMaxBatchSize) {
-    const std::size_t count = std::min(kMaxBatchSize, lookups.size() - first);
-    look_up_batch(kind, lookups.subspan(first, count), epoch,
-                  found.empty() ? found : found.subspan(first, count));
+IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
+    : port_(port),
+      layout_(layout),
+      stamps_(stamps),
+      ranges_(port),
+      probes_(1),
+      candidates_(kPairSlotCount),
+      objects_(kMaxSmallBlockBytes / kLineBytes) {}
+
+// Leaves a lookup that has a candidate with a provisional success, which saves the common case
+// from constructing an error and destroying it again.
+[[gnu::always_inline]] inline void IndexReader::add_candidates(Lookup& lookup, std::size_t index,
+                                                               const Probe& probe,
+                                                               PairWords words) {
+  std::uint32_t matches = match_tag(words, probe.tag);
+  if (RACKPOOL_MUTANT(read_tentative_slots)) matches |= match_tag(words, probe.tag | 2);
+  if (!is_valid_key(probe.get_kind(), probe.key)) [[unlikely]] {
+    lookup.result = tl::unexpected(check_key(probe.get_kind(), probe.key).error());
+    return;
+  }
+  if (matches == 0) [[unlikely]] {
+    lookup.result = make_error(ErrorCode::not_found);
+    return;
+  }
+  if (!lookup.result) [[unlikely]]
+    lookup.result = ValueInfo{};
+  do {
+    const Slot slot(words[std::countr_zero(matches)] & ~Slot::kTentativeBit);
+    matches &= matches - 1;
+    if (!slot.is_in_bounds(layout_)) [[unlikely]] {
+      lookup.result = make_damage_error(slot);
+      continue;
+    }
+    RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
+    port_.prefetch_cached(slot.get_offset(), get_load_bytes(slot));
+    if (stamps_ != nullptr) stamps_->prefetch(slot);
+    candidates_[candidate_count_++] = {slot, index};
+  } while (matches != 0);
+}
+
+// The invalidation follows the load of the slot: a line that was filled any earlier may be left
+// from the block's previous use.
+[[gnu::always_inline]] inline CachedLoad IndexReader::plan_load(Slot slot, Epoch epoch,
+                                                                std::byte* output) {
+  const std::size_t size = get_load_bytes(slot);
+  const bool is_trusted = is_stampable(slot) && stamps_->is_trusted(slot, epoch);
+  if (is_trusted) RACKPOOL_EVENT(stamp_trusted);
+  if (is_stampable(slot) && RACKPOOL_MUTANT(stamp_before_invalidate)) stamps_->record(slot, epoch);
+  return {slot.get_offset(),
+          {output, size},
+          !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate) &&
+              !RACKPOOL_MUTANT(invalidate_before_slot_load)};
+}
+
+[[gnu::always_inline]] inline bool IndexReader::deliver(const Batch& batch,
+                                                        const Candidate& candidate,
+                                                        const Probe& probe, Bytes object) {
+  const Slot slot = candidate.slot;
+  Lookup& lookup = batch.lookups[candidate.lookup_index];
+  if (is_stampable(slot)) stamps_->record(slot, batch.epoch);
+  const std::optional<ObjectHeader> header = match_object(probe, slot, object);
+  if (!header) [[unlikely]] {
+    report_mismatch(lookup, slot, object);
+    return false;
+  }
+  const std::uint64_t identity = header->compute_identity(probe.hash);
+  const std::size_t size = header->value_size;
+  const std::size_t count = std::min(lookup.output.size(), size - std::min(lookup.offset, size));
+  lookup.result = ValueInfo{size, header->get_version(layout_)};
+  if (!batch.found.empty()) [[unlikely]]
+    batch.found[candidate.lookup_index] = {slot, *header, identity};
+  if (header->is_large() || header->get_key_end() + size > object.size()) [[unlikely]] {
+    if (count == 0) return true;
+    range_requests_.push_back({slot, *header, identity, lookup.offset, lookup.output.first(count)});
+    range_lookup_indexes_.push_back(candidate.lookup_index);
+    return true;
+  }
+  const Bytes value = object.subspan(header->get_key_end(), size);
+  if (header->value_checksum != ObjectHeader::compute_checksum(identity, 0, value) &&
+      !RACKPOOL_MUTANT(skip_checksums)) [[unlikely]] {
+    lookup.result = make_damage_error(slot);
+  } else if (count != 0) {
+    std::memcpy(lookup.output.data(), value.data() + lookup.offset, count);
+  }
+  return true;
+}
+
+void IndexReader::report_mismatch(Lookup& lookup, Slot slot, Bytes object) {
+  RACKPOOL_EVENT(fingerprint_collided);
+  if (!identify_object(layout_, slot, object)) {
+    lookup.result = make_damage_error(slot);
+  } else if (lookup.result) {
+    lookup.result = make_error(ErrorCode::not_found);
   }
 }
 
-void IndexReader::look_up_batch(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
-                                std::span<FoundObject> found) {
+// The same steps as a batch's, with the intermediate values in registers.
+[[gnu::always_inline]] inline void IndexReader::look_up_one(const Batch& batch) {
+  const Probe probe(layout_, batch.kind, batch.lookups[0].key);
+  std::array<std::uint64_t, kPairSlotCount> words;
+  port_.load_word_lines(probe.buckets.lines, words);
+  candidate_count_ = 0;
+  add_candidates(batch.lookups[0], 0, probe, words);
+  if (candidate_count_ == 1) [[likely]] {
+    const Candidate candidate{candidates_[0].slot, 0};
+    const CachedLoad load =
+        plan_load(candidate.slot, batch.epoch, reinterpret_cast<std::byte*>(objects_.data()));
+    port_.load_batch({&load, 1});
+    deliver(batch, candidate, probe, load.output);
+  } else {
+    probes_[0] = probe;
+    read_candidates(batch, 0, candidate_count_);
+  }
+  if (!range_requests_.empty()) [[unlikely]]
+    read_large_values(batch.lookups);
+}
+
+void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
+                          std::span<FoundObject> found) {
   if (RACKPOOL_MUTANT(invalidate_before_slot_load)) {
     port_.invalidate(layout_.data_begin, layout_.data_end - layout_.data_begin);
     port_.barrier();
   }
-  load_buckets(kind, lookups);
-  const std::size_t candidate_count = load_candidates(lookups, epoch);
-
-  std::size_t matched_index = lookups.size();
-  for (std::size_t index = 0; index < candidate_count; ++index) {
-    const auto [slot, lookup_index, needs_stamp] = candidates_[index];
-    if (needs_stamp) stamps_->record(slot, epoch);
-    // An erase and an insert between the two bucket loads can leave two matches. Either is valid.
-    if (lookup_index == matched_index) continue;
-    Lookup& lookup = lookups[lookup_index];
-    const Probe& probe = probes_[lookup_index];
-    const Bytes object = loads_[index].output;
-    const std::optional<ObjectHeader> header = match_object(probe, slot, object);
-    if (!header) [[unlikely]] {
-      RACKPOOL_EVENT(fingerprint_collided);
-      const bool is_other_key = identify_object(layout_, slot, object).has_value();
-      if (!is_other_key) {
-        lookup.result = make_damage_error(slot);
-      } else if (lookup.result) {
-        lookup.result = make_error(ErrorCode::not_found);
-      }
-      continue;
-    }
-    matched_index = lookup_index;
-
-    const std::uint64_t identity = header->compute_identity(probe.hash);
-    const std::size_t size = header->value_size;
-    const std::size_t count = std::min(lookup.output.size(), size - std::min(lookup.offset, size));
-    lookup.result = ValueInfo{size, header->get_version(layout_)};
-    if (!found.empty()) found[lookup_index] = {slot, *header, identity};
-    if (header->is_large() || header->get_object_bytes() > object.size()) [[unlikely]] {
-      if (count == 0) continue;
-      range_requests_.push_back(
-          {slot, *header, identity, lookup.offset, lookup.output.first(count)});
-      range_lookup_indexes_.push_back(lookup_index);
-      continue;
-    }
-    const Bytes value = object.subspan(header->get_key_end(), size);
-    if (header->value_checksum != ObjectHeader::compute_checksum(identity, 0, value) &&
-        !RACKPOOL_MUTANT(skip_checksums)) [[unlikely]] {
-      lookup.result = make_damage_error(slot);
-    } else if (count != 0) {
-      std::memcpy(lookup.output.data(), value.data() + lookup.offset, count);
-    }
+  if (lookups.size() == 1) return look_up_one({kind, lookups, epoch, found});
+  for (std::size_t first = 0; first < lookups.size(); first += kMaxBatchSize) {
+    const std::size_t count = std::min(kMaxBatchSize, lookups.size() - first);
+    look_up_many({kind, lookups.subspan(first, count), epoch,
+                  found.empty() ? found : found.subspan(first, count)});
   }
-  if (!range_requests_.empty()) read_large_values(lookups);
 }
 
-void IndexReader::load_buckets(ObjectKind kind, std::span<Lookup> lookups) {
-  const std::size_t count = lookups.size();
+// Where a round trip has a cost of its own, each stage takes the whole batch. With direct loads the
+// stages overlap instead, a group apart, so that the processor verifies one group's objects while
+// it waits for the objects of the next and the buckets of the one after.
+void IndexReader::look_up_many(const Batch& batch) {
+  constexpr std::size_t kPipelineGroupSize = 8;
+  const std::size_t count = batch.lookups.size();
+  const std::size_t group_size = port_.has_direct_loads() ? kPipelineGroupSize : count;
   grow_to(probes_, count);
   grow_to(lines_, 2 * count);
-  grow_to(words_, kPairSlotCount * count);
-  for (std::size_t index = 0; index < count; ++index) {
-    const Probe& probe = probes_[index] = Probe(layout_, kind, lookups[index].key);
-    for (std::size_t bucket = 0; bucket < 2; ++bucket) {
-      lines_[2 * index + bucket] = probe.buckets.lines[bucket];
-      port_.prefetch(probe.buckets.lines[bucket], kLineBytes);
-    }
+  grow_to(words_, kPairSlotCount * group_size);
+  candidate_count_ = 0;
+  std::size_t read_count = 0;
+  hash_keys(batch, 0, std::min(2 * group_size, count));
+  for (std::size_t begin = 0; begin < count; begin += group_size) {
+    const std::size_t previous_count = candidate_count_;
+    find_candidates(batch, begin, std::min(begin + group_size, count));
+    hash_keys(batch, begin + 2 * group_size, std::min(begin + 3 * group_size, count));
+    read_candidates(batch, std::exchange(read_count, previous_count), previous_count);
   }
-  port_.load_word_lines({lines_.data(), 2 * count}, {words_.data(), kPairSlotCount * count});
+  read_candidates(batch, read_count, candidate_count_);
+  if (!range_requests_.empty()) read_large_values(batch.lookups);
 }
 
-// Leaves each lookup that has a candidate with a provisional success, which saves the common case
-// from constructing an error and destroying it again.
-std::size_t IndexReader::load_candidates(std::span<Lookup> lookups, Epoch epoch) {
-  std::size_t count = 0;
-  std::size_t total_bytes = 0;
-  for (std::uint32_t index = 0; index < lookups.size(); ++index) {
-    Lookup& lookup = lookups[index];
-    const Probe& probe = probes_[index];
-    const PairWords words(&words_[index * kPairSlotCount], kPairSlotCount);
-    std::uint32_t matches = match_tag(words, probe.tag);
-    if (RACKPOOL_MUTANT(read_tentative_slots)) matches |= match_tag(words, probe.tag | 2);
-    if (!is_valid_key(probe.get_kind(), probe.key)) [[unlikely]] {
-      lookup.result = tl::unexpected(check_key(probe.get_kind(), probe.key).error());
-      continue;
+void IndexReader::hash_keys(const Batch& batch, std::size_t begin, std::size_t end) {
+  std::string_view tenant;
+  std::uint64_t tenant_hash = 0;
+  for (std::size_t index = begin; index < end; ++index) {
+    const Key& key = batch.lookups[index].key;
+    if (index == begin || key.tenant.data() != tenant.data() ||
+        key.tenant.size() != tenant.size()) {
+      tenant = key.tenant;
+      tenant_hash = Probe::hash_tenant(layout_, batch.kind, tenant);
     }
-    if (matches == 0) {
-      lookup.result = make_error(ErrorCode::not_found);
-      continue;
-    }
-    if (!lookup.result) lookup.result = ValueInfo{};
-    grow_to(candidates_, count + kPairSlotCount);
-    for (; matches != 0; matches &= matches - 1) {
-      const Slot slot(words[std::countr_zero(matches)] & ~Slot::kTentativeBit);
-      if (!slot.is_in_bounds(layout_)) [[unlikely]] {
-        lookup.result = make_damage_error(slot);
-        continue;
-      }
-      RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
-      port_.prefetch(slot.get_offset(), get_load_bytes(slot));
-      total_bytes += get_load_bytes(slot);
-      candidates_[count++] = {slot, index, false};
+    // Constructed in place: a copy would reload its fields with wider loads, which stalls.
+    const Probe& probe = *new (&probes_[index]) Probe(layout_, batch.kind, key, tenant_hash);
+    for (std::size_t bucket = 0; bucket < 2; ++bucket) {
+      lines_[2 * index + bucket] = probe.buckets.lines[bucket];
+      port_.prefetch_line(probe.buckets.lines[bucket]);
     }
   }
+}
 
-  grow_to(loads_, count);
-  grow_to(objects_, total_bytes);
-  std::byte* position = objects_.data();
-  for (std::size_t index = 0; index < count; ++index) {
-    Candidate& candidate = candidates_[index];
-    const std::size_t size = get_load_bytes(candidate.slot);
-    // The invalidation follows the load of the slot: a line that was filled any earlier may be left
-    // from the block's previous use.
-    const bool is_stampable = stamps_ != nullptr && size == candidate.slot.get_block_bytes();
-    const bool is_trusted = is_stampable && stamps_->renew(candidate.slot, epoch);
-    if (is_trusted) RACKPOOL_EVENT(stamp_trusted);
-    candidate.needs_stamp = is_stampable && !is_trusted;
-    if (candidate.needs_stamp && RACKPOOL_MUTANT(stamp_before_invalidate)) {
-      stamps_->record(candidate.slot, epoch);
-    }
-    loads_[index] = {candidate.slot.get_offset(),
-                     {position, size},
-                     !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate) &&
-                         !RACKPOOL_MUTANT(invalidate_before_slot_load)};
-    position += size;
+void IndexReader::find_candidates(const Batch& batch, std::size_t begin, std::size_t end) {
+  const std::size_t count = end - begin;
+  port_.load_word_lines({&lines_[2 * begin], 2 * count}, {words_.data(), kPairSlotCount * count});
+  for (std::size_t index = begin; index < end; ++index) {
+    grow_to(candidates_, candidate_count_ + kPairSlotCount);
+    add_candidates(batch.lookups[index], index, probes_[index],
+                   PairWords(&words_[(index - begin) * kPairSlotCount], kPairSlotCount));
   }
-  if (count != 0) port_.load_batch({loads_.data(), count});
-  return count;
+}
+
+void IndexReader::read_candidates(const Batch& batch, std::size_t begin, std::size_t end) {
+  if (begin == end) return;
+  const std::span candidates(&candidates_[begin], end - begin);
+  std::size_t total_bytes = 0;
+  for (const Candidate& candidate : candidates) total_bytes += get_load_bytes(candidate.slot);
+  grow_to(objects_, total_bytes / kLineBytes);
+  grow_to(loads_, candidates.size());
+  const std::span loads(loads_.data(), candidates.size());
+  auto* output = reinterpret_cast<std::byte*>(objects_.data());
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    loads[index] = plan_load(candidates[index].slot, batch.epoch, output);
+    output += loads[index].output.size();
+  }
+  port_.load_batch(loads);
+
+  // An erase and an insert between the two bucket loads can leave two matches. Either is valid.
+  std::size_t matched_index = batch.lookups.size();
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    const Candidate& candidate = candidates[index];
+    if (candidate.lookup_index != matched_index &&
+        deliver(batch, candidate, probes_[candidate.lookup_index], loads[index].output)) {
+      matched_index = candidate.lookup_index;
+    }
+  }
 }
 
 void IndexReader::read_large_values(std::span<Lookup> lookups) {

@@ -33,8 +33,7 @@ class IndexReader {
   static constexpr std::size_t kMaxBatchSize = 1024;
 
   // Without `stamps`, every read invalidates.
-  IndexReader(Port& port, const Layout& layout, StampTable* stamps)
-      : port_(port), layout_(layout), stamps_(stamps), ranges_(port) {}
+  IndexReader(Port& port, const Layout& layout, StampTable* stamps);
 
   // Sets the result of each lookup. Unless `found` is empty, also describes each found object in
   // the element of `found` with the same index.
@@ -48,15 +47,32 @@ class IndexReader {
   // A slot whose fingerprint matches the key of a lookup.
   struct Candidate {
     Slot slot;
-    std::uint32_t lookup_index;
-    bool needs_stamp;
+    std::size_t lookup_index;
   };
 
-  void look_up_batch(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
-                     std::span<FoundObject> found);
-  void load_buckets(ObjectKind kind, std::span<Lookup> lookups);
-  // Returns the number of candidates.
-  std::size_t load_candidates(std::span<Lookup> lookups, Epoch epoch);
+  // The arguments of one call.
+  struct Batch {
+    ObjectKind kind;
+    std::span<Lookup> lookups;
+    Epoch epoch;
+    std::span<FoundObject> found;
+  };
+
+  void look_up_one(const Batch& batch);
+  void look_up_many(const Batch& batch);
+  // The three stages of a batch. The first two take lookup indexes, and the last candidate indexes.
+  void hash_keys(const Batch& batch, std::size_t begin, std::size_t end);
+  void find_candidates(const Batch& batch, std::size_t begin, std::size_t end);
+  void read_candidates(const Batch& batch, std::size_t begin, std::size_t end);
+
+  void add_candidates(Lookup& lookup, std::size_t index, const Probe& probe, PairWords words);
+  [[nodiscard]] bool is_stampable(Slot slot) const {
+    return stamps_ != nullptr && slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes);
+  }
+  CachedLoad plan_load(Slot slot, Epoch epoch, std::byte* output);
+  // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.
+  bool deliver(const Batch& batch, const Candidate& candidate, const Probe& probe, Bytes object);
+  void report_mismatch(Lookup& lookup, Slot slot, Bytes object);
   void read_large_values(std::span<Lookup> lookups);
 
   Port& port_;
@@ -69,10 +85,14 @@ class IndexReader {
   std::vector<PoolOffset> lines_;
   std::vector<std::uint64_t> words_;
   std::vector<Candidate> candidates_;
+  std::size_t candidate_count_ = 0;
   std::vector<CachedLoad> loads_;
-  std::vector<std::byte> objects_;
+  struct alignas(kLineBytes) Line {
+    std::array<std::byte, kLineBytes> bytes;
+  };
+  std::vector<Line> objects_;
   std::vector<RangeReader::Request> range_requests_;
-  std::vector<std::uint32_t> range_lookup_indexes_;
+  std::vector<std::size_t> range_lookup_indexes_;
 };
 
 }  // namespace rackpool

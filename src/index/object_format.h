@@ -58,7 +58,9 @@ struct ObjectHeader {
   [[nodiscard]] std::uint64_t compute_identity(std::uint64_t key_hash) const {
     std::array<std::uint64_t, 4> words;
     std::memcpy(words.data(), this, sizeof *this);
-    return mix_bits(mix_bits(key_hash + words[3]) + words[2] + (words[1] >> 32) * kOddMultiplier);
+    return multiply_and_fold(key_hash + words[3], kOddMultiplier) ^
+           multiply_and_fold(~key_hash + words[2] + (words[1] >> 32) * kOddMultiplier,
+                             0xd6e8feb86659fd93);
   }
   [[nodiscard]] static std::uint32_t compute_check(std::uint64_t identity, PoolOffset offset) {
     return (identity ^ to_integer(offset) * kOddMultiplier) >> 32;

@@ -22,6 +22,7 @@ Bytes load_prefix(Port& port, Slot slot, MutableBytes buffer) {
                         buffer.first(std::min<std::size_t>(buffer.size(), slot.get_block_bytes())),
                         !RACKPOOL_MUTANT(skip_prefix_invalidate)};
   RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
+  port.prefetch_cached(load.offset, load.output.size());
   port.load_batch({&load, 1});
   return load.output;
 }

@@ -11,10 +11,25 @@
 
 namespace rackpool {
 
+// Whether `text` equals the bytes at `stored`. Most keys are short enough to save the call of
+// memcmp.
+[[nodiscard, gnu::always_inline]] inline bool is_stored_text(std::string_view text,
+                                                             const char* stored) {
+  const std::size_t size = text.size();
+  const auto has_equal_ends = [&]<std::size_t kCount>() {
+    return std::memcmp(text.data(), stored, kCount) == 0 &&
+           std::memcmp(text.data() + size - kCount, stored + size - kCount, kCount) == 0;
+  };
+  if (size >= 8 && size <= 16) return has_equal_ends.operator()<8>();
+  if (size >= 4 && size < 8) return has_equal_ends.operator()<4>();
+  if (size >= 2 && size < 4) return has_equal_ends.operator()<2>();
+  return text == std::string_view(stored, size);
+}
+
 // Returns the header if `object`, the first bytes of the block of `slot`, belongs to the key of
 // `probe` and the header is intact.
-[[nodiscard]] inline std::optional<ObjectHeader> match_object(const Probe& probe, Slot slot,
-                                                              Bytes object) {
+[[nodiscard, gnu::always_inline]] inline std::optional<ObjectHeader> match_object(
+    const Probe& probe, Slot slot, Bytes object) {
   const ObjectHeader header = ObjectHeader::decode(object.data());
   const Key& key = probe.key;
   if (header.tenant_size != key.tenant.size() || header.name_size != key.name.size() ||
@@ -23,9 +38,8 @@ namespace rackpool {
   }
   const auto* tenant = reinterpret_cast<const char*>(object.data()) + sizeof header;
   const bool is_same_key =
-      (key.tenant == std::string_view(tenant, key.tenant.size()) ||
-       RACKPOOL_MUTANT(skip_tenant_comparison)) &&
-      key.name == std::string_view(tenant + key.tenant.size(), key.name.size());
+      (is_stored_text(key.tenant, tenant) || RACKPOOL_MUTANT(skip_tenant_comparison)) &&
+      is_stored_text(key.name, tenant + key.tenant.size());
   const bool is_intact =
       header.check ==
       ObjectHeader::compute_check(header.compute_identity(probe.hash), slot.get_offset());

@@ -82,16 +82,22 @@ struct BucketPair {
 // A key with everything that derives from its hash.
 struct Probe {
   Probe() = default;
-  Probe(const Layout& layout, ObjectKind kind, Key key)
+  [[gnu::always_inline]] Probe(const Layout& layout, ObjectKind kind, Key key)
+      : Probe(layout, kind, key, hash_tenant(layout, kind, key.tenant)) {}
+  [[gnu::always_inline]] Probe(const Layout& layout, ObjectKind kind, Key key,
+                               std::uint64_t tenant_hash)
       : key(key),
-        hash(hash_text(key.name,
-                       hash_text(key.tenant, layout.parameters.hash_seed + to_integer(kind)))),
+        hash(hash_text(key.name, tenant_hash)),
         buckets(BucketPair::select(layout.index, hash)) {
     const auto fingerprint =
         static_cast<std::uint32_t>(hash & ((1U << layout.parameters.fingerprint_bits) - 1));
     tag = std::max(fingerprint, 1U) << 2 | to_integer(kind);
   }
 
+  [[nodiscard]] static std::uint64_t hash_tenant(const Layout& layout, ObjectKind kind,
+                                                 std::string_view tenant) {
+    return hash_text(tenant, layout.parameters.hash_seed + to_integer(kind));
+  }
   [[nodiscard]] ObjectKind get_kind() const {
     return ObjectKind{static_cast<std::uint8_t>(tag & 1)};
   }
@@ -104,7 +110,8 @@ struct Probe {
 };
 
 // Returns a bit for each of `words` whose tag equals `tag`. SSE2 is part of every x86-64 processor.
-[[nodiscard]] inline std::uint32_t match_tag(PairWords words, std::uint32_t tag) {
+[[nodiscard, gnu::always_inline]] inline std::uint32_t match_tag(PairWords words,
+                                                                 std::uint32_t tag) {
   const __m128i expected = _mm_set1_epi32(static_cast<int>(tag));
   const auto match_four = [&](std::size_t first) {
     const auto* halves = reinterpret_cast<const float*>(&words[first]);

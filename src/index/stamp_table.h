@@ -23,26 +23,29 @@ class StampTable {
         incoherence_bound_(incoherence_bound) {}
 
   // Whether a section with `epoch`, which has seen `slot` linked, may trust cached lines of its
-  // block. If so, raises the stamp to `epoch`.
-  [[nodiscard]] bool renew(Slot slot, Epoch epoch) {
-    std::atomic<std::uint64_t>& entry = get_entry(slot);
+  // block. A stamp from a later section is trusted too.
+  [[nodiscard]] bool is_trusted(Slot slot, Epoch epoch) {
     // Pairs with the store in `record`: the invalidation is complete before this thread's load.
-    const std::uint64_t stamp = entry.load(std::memory_order_acquire);
-    const std::uint64_t difference = encode(slot, epoch) - stamp;
-    if ((difference & Slot::kRangeMask) != 0) return false;
-    const std::uint64_t age = difference >> Slot::kTagShift;
-    const bool is_from_later_section = age > kEpochModulus - kMaxLagEpochs;
-    if (age == 0 || is_from_later_section) return true;
-    if (age > incoherence_bound_ && !RACKPOOL_MUTANT(trust_expired_stamp)) return false;
-    record(slot, epoch);
-    return true;
+    const std::uint64_t stamp = get_entry(slot).load(std::memory_order_acquire);
+    const std::uint64_t difference = encode(slot, epoch + kMaxLagEpochs) - stamp;
+    // If the ranges are equal, this is the stamp's age plus kMaxLagEpochs, and otherwise far more.
+    const std::uint64_t biased_age = std::rotr(difference, Slot::kTagShift);
+    if (RACKPOOL_MUTANT(trust_expired_stamp)) return biased_age < kEpochModulus;
+    return biased_age <= kMaxLagEpochs + incoherence_bound_;
   }
 
-  // Call only after the invalidation of the whole block is complete.
+  // Call it after a trusted read, or after the invalidation of the whole block is complete. A hot
+  // stamp is written once per epoch, so the node's threads share its line. Lowering a stamp is
+  // safe.
   void record(Slot slot, Epoch epoch) {
     RACKPOOL_SCHEDULE_POINT();
-    get_entry(slot).store(encode(slot, epoch), std::memory_order_release);
+    std::atomic<std::uint64_t>& entry = get_entry(slot);
+    const std::uint64_t stamp = encode(slot, epoch);
+    if (entry.load(std::memory_order_relaxed) != stamp)
+      entry.store(stamp, std::memory_order_release);
   }
+
+  void prefetch(Slot slot) { __builtin_prefetch(&get_entry(slot)); }
 
   // Erases every stamp before its truncated epoch can look recent again. The agent calls it on
   // each tick. A stamp's age is thus below kClearInterval + 2 * kMaxLagEpochs: the interval, one

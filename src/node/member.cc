@@ -27,7 +27,7 @@ Member::Member(std::unique_ptr<Link> link, const Layout& pool_layout, Runtime& r
       signals(port, layout, membership.get_sections()),
       segments(port, layout, runtime),
       heap(port, layout, segments),
-      caches(heap, layout),
+      caches(port, heap, layout),
       stamps(settings.options.cache_bytes / (2 * kLineBytes), layout.parameters.incoherence_bound),
       locks(port, layout, layout.locks),
       load_locks(port, layout, layout.load_locks),

@@ -112,7 +112,7 @@ void SessionState::abandon(const Block& block) {
 Result<Version> SessionState::put(ObjectKind kind, Key key, Bytes value,
                                   const std::optional<Version>& expected) {
   const Probe probe(member_->layout, kind, key);
-  for (const PoolOffset line : probe.buckets.lines) member_->port.prefetch(line, kLineBytes);
+  for (const PoolOffset line : probe.buckets.lines) member_->port.prefetch_line(line);
   RACKPOOL_ASSIGN(block, allocate(probe, value.size()));
   return publish(probe, block, value, expected);
 }

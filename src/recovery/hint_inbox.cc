@@ -54,7 +54,7 @@ void HintSender::send(std::span<const PoolOffset> blocks) {
     const std::uint64_t cell = reservation.result++ % layout_.parameters.inbox_word_count;
     operation.kind = Kind::compare_exchange;
     operation.offset = reservation.offset + kCellsPosition + cell * kWordBytes;
-    port_.prefetch(operation.offset, kWordBytes);
+    port_.prefetch_line(operation.offset);
   }
   port_.execute(operations_);
 

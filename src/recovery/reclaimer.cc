@@ -6,7 +6,7 @@ namespace rackpool {
 namespace {
 
 // Bounds how long the heap's mutex is held, and the size of one round trip.
-constexpr std::size_t kBatchSize = 2048;
+constexpr std::size_t kBatchSize = 1024;
 
 template <typename T, typename Visitor>
 void for_each_batch(std::span<T> elements, Visitor visit) {
@@ -28,7 +28,10 @@ void Reclaimer::process_hints(std::span<const PoolOffset> offsets) {
 void Reclaimer::retire_unlinked(std::span<const PublishedBlock> blocks) {
   for_each_batch(blocks, [this](std::span<const PublishedBlock> batch) {
     loads_.clear();
-    for (const PublishedBlock& block : batch) loads_.push_back({.offset = block.slot});
+    for (const PublishedBlock& block : batch) {
+      port_.prefetch_line(block.slot);
+      loads_.push_back({.offset = block.slot});
+    }
     // A reader that still holds one of the blocks entered its section before the block was
     // unlinked. Only an epoch that is read from the pool after the slots is as late as its own.
     loads_.push_back({.offset = membership_.get_epoch_offset()});
@@ -39,6 +42,7 @@ void Reclaimer::retire_unlinked(std::span<const PublishedBlock> blocks) {
     if (loads_.back().result == kAllOnes) return;
 
     std::vector<Block> unlinked;
+    unlinked.reserve(batch.size());
     for (std::size_t index = 0; index < batch.size(); ++index) {
       if (Slot(loads_[index].result).get_offset() != batch[index].block.offset ||
           (RACKPOOL_MUTANT(trust_hint) && batch.data() == hinted_blocks_.data())) {
