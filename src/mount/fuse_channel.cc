@@ -106,10 +106,6 @@ void FuseChannel::defer_request(const std::string& tenant, std::function<void()>
   });
 }
 
-void FuseChannel::invalidate_root_entry(const std::string& name) {
-  ::fuse_lowlevel_notify_inval_entry(session_.get(), FUSE_ROOT_ID, name.data(), name.size());
-}
-
 void FuseChannel::dispatch_request(RequestBuffer buffer) {
   const MutableBytes request = buffer.get_request();
   if (request.empty()) return;

@@ -32,9 +32,6 @@ class FuseChannel {
   // For the READ handler: runs `reply`, which may block, on a thread of `tenant`.
   void defer_request(const std::string& tenant, std::function<void()> reply);
 
-  // Drops the kernel's cache of `name` in the mount's root, and of the unused inodes under it.
-  void invalidate_root_entry(const std::string& name);
-
   [[nodiscard]] const MountDescriptors& get_descriptors() const { return descriptors_; }
   [[nodiscard]] RequestJournal& get_journal() { return *journal_; }
 

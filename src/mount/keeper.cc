@@ -1,9 +1,11 @@
 #include "mount/keeper.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 
@@ -132,6 +134,23 @@ void run_keeper() {
     if (!wait_until_readable(listener, kAbortCheckInterval)) continue;
     send_descriptors(FileDescriptor(::accept(listener.get(), nullptr, nullptr)), descriptors);
   }
+}
+
+Status invalidate_root_entry(const fs::path& program, const MountDescriptors& descriptors,
+                             const std::string& name) {
+  return run_process({program, kInvalidateArgument, name}, {descriptors.device.get()});
+}
+
+void send_invalidation(const std::string& name) {
+  fuse_notify_inval_entry_out entry{FUSE_ROOT_ID, static_cast<std::uint32_t>(name.size())};
+  fuse_out_header header{
+      .len = static_cast<std::uint32_t>(sizeof header + sizeof entry) + entry.namelen + 1,
+      .error = FUSE_NOTIFY_INVAL_ENTRY};
+  const std::array<iovec, 3> parts{{{&header, sizeof header},
+                                    {&entry, sizeof entry},
+                                    {const_cast<char*>(name.c_str()), name.size() + 1}}};
+  // It fails if the kernel has no such entry.
+  std::ignore = ::writev(kFirstInheritedDescriptor, parts.data(), parts.size());
 }
 
 Status remove_mount(const fs::path& directory) {

@@ -45,6 +45,16 @@ struct KeptMount {
 // The keeper program's main loop, on the descriptors that it inherited from `start_keeper`.
 void run_keeper();
 
+// Drops the kernel's cache of `name` in the mount's root, and of the unused inodes under it. The
+// kernel first waits, unkillably, for the replies to lookups in the root. A server that is killed
+// meanwhile must still end, so a run of the keeper's `program` does the waiting.
+[[nodiscard]] Status invalidate_root_entry(const std::filesystem::path& program,
+                                           const MountDescriptors& descriptors,
+                                           const std::string& name);
+// That run's part, after the argument kInvalidateArgument.
+void send_invalidation(const std::string& name);
+inline constexpr const char* kInvalidateArgument = "--invalidate";
+
 // Ends the keeper and unmounts, if there is either. No server may be running. Every request to the
 // mount fails from then on.
 [[nodiscard]] Status remove_mount(const std::filesystem::path& directory);

@@ -148,7 +148,9 @@ class MountServer::State {
     attachment.record.remove();
     file_system_.trees.erase_tree(*attachment.tree);
     if (FuseChannel* channel = mount_.get_channel()) {
-      channel->invalidate_root_entry(attachment.tree->get_name());
+      // After a failure the name stays cached, and its files fail with ESTALE.
+      std::ignore = invalidate_root_entry(options_.keeper_program, channel->get_descriptors(),
+                                          attachment.tree->get_name());
     }
     return true;
   }

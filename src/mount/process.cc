@@ -54,8 +54,9 @@ Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                                                      std::generic_category().message(error)));
 }
 
-Status run_process(const std::vector<std::string>& arguments) {
-  RACKPOOL_ASSIGN(pid, spawn_process(arguments, {.is_detached = true}));
+Status run_process(const std::vector<std::string>& arguments, std::vector<int> descriptors) {
+  RACKPOOL_ASSIGN(
+      pid, spawn_process(arguments, {.is_detached = true, .descriptors = std::move(descriptors)}));
   int status = 0;
   TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
   if (status == 0) return {};

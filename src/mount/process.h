@@ -26,7 +26,8 @@ struct SpawnOptions {
                                           const SpawnOptions& options);
 
 // Runs a detached child to its end, and fails unless its exit code is 0.
-[[nodiscard]] Status run_process(const std::vector<std::string>& arguments);
+[[nodiscard]] Status run_process(const std::vector<std::string>& arguments,
+                                 std::vector<int> descriptors = {});
 
 // Returns a descriptor that becomes readable when the process has ended.
 [[nodiscard]] FileDescriptor open_process(pid_t pid);
