@@ -76,7 +76,7 @@ Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
   }
   const std::optional<SegmentId> segment = member_.segments.claim(request.kind);
   if (!segment) {
-    member_.pages->request_eviction();
+    member_.pages->request_eviction(true);
     return Shortage::no_free_segment;
   }
   if (is_value) {
@@ -90,9 +90,10 @@ Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
     ++value_claim_count_;
   } else {
     member_.pages->initialize_segment(*segment);
+    last_refusal_.reset();
   }
   member_.heap.add_empty_segment(*segment, request.kind);
-  member_.pages->request_eviction();
+  member_.pages->request_eviction(false);
   return Shortage::none;
 }
 
@@ -105,11 +106,12 @@ Allocator::Shortage Allocator::check_value_limits(std::string_view tenant, bool 
 }
 
 // On a pool that stays full, only the first refusal takes a wait. The others are immediate until
-// some node reports that it has unlinked or freed something.
+// some node reports that it has unlinked or freed something. Pages, which can be served uncached,
+// wait again only after a claim has succeeded.
 bool Allocator::repeats_refusal(const Refusal& refusal) {
   return last_refusal_ && last_refusal_->kind == refusal.kind &&
          last_refusal_->shortage == refusal.shortage &&
-         last_refusal_->signal_sum == refusal.signal_sum &&
+         (last_refusal_->signal_sum == refusal.signal_sum || refusal.kind == ObjectKind::page) &&
          refusal.time - last_refusal_->time < member_.layout.parameters.renew_deadline;
 }
 

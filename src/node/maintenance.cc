@@ -138,7 +138,7 @@ bool Maintenance::relieve_pressure(TimePoint now) {
   const Evacuator::Outcome outcome = evacuator_.evacuate_segment();
   member_.counters->evacuated_bytes.fetch_add(evacuator_.get_evacuated_bytes() - previous_bytes,
                                               std::memory_order_relaxed);
-  if (outcome == Evacuator::Outcome::needs_segment) member_.pages->request_eviction();
+  if (outcome == Evacuator::Outcome::needs_segment) member_.pages->request_eviction(true);
 
   // The ticker adopts, so it is where the other nodes' sparse segments are merged.
   const bool has_abandoned = outcome == Evacuator::Outcome::nothing_to_do &&

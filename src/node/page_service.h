@@ -18,7 +18,8 @@ class PageService {
   // This node has claimed `segment` for pages and has not stored into it yet.
   virtual void initialize_segment(SegmentId segment) = 0;
   // Marks the rack's coldest page segments for eviction if few segments are free.
-  virtual void request_eviction() = 0;
+  // `is_waiting`: the caller found none.
+  virtual void request_eviction(bool is_waiting) = 0;
   // Evicts this node's marked segments, and returns whether it should be called again on the next
   // tick. Reclaimer's thread only.
   virtual bool evict_marked_segments(Reclaimer& reclaimer) = 0;

@@ -91,13 +91,20 @@ void Evictor::protect(SegmentId segment, Duration duration) {
               [end_epoch](std::uint64_t word) { return std::max(word, end_epoch); });
 }
 
-void Evictor::request_eviction() {
-  // Eviction takes a grace period, so it starts while a few segments are still free.
-  const std::uint64_t target_count = member_.layout.geometry.segment_count / 64 + 1;
+void Evictor::request_eviction(bool is_waiting) {
+  // Eviction takes a grace period, so it runs ahead of demand: of one node that loads at the
+  // registry's rate, and of many nodes that each claim a segment at the same time.
+  const std::uint64_t segment_count = member_.layout.geometry.segment_count;
+  std::uint64_t target_count =
+      std::max(segment_count / 32 + 1,
+               std::min(member_.layout.parameters.node_count / 2, segment_count / 8));
   if (member_.segments.has_segments_without(kValueLabel | kPageLabel, target_count)) return;
   std::uint64_t free_count = 0;
   std::vector<Candidate> candidates = list_candidates(free_count);
   page_segment_count_.store(candidates.size(), std::memory_order_relaxed);
+  // Where values leave little room, keeping that many free would evict every page.
+  const std::uint64_t available_count = free_count + candidates.size();
+  target_count = std::min(target_count, is_waiting ? available_count / 2 + 1 : available_count / 3);
   free_count += std::erase_if(
       candidates, [](const Candidate& candidate) { return (candidate.usage & kMarkedBit) != 0; });
   if (free_count >= target_count) return;

@@ -21,7 +21,7 @@ class Evictor final : public PageService {
   explicit Evictor(Member& member);
 
   void initialize_segment(SegmentId segment) override;
-  void request_eviction() override;
+  void request_eviction(bool is_waiting) override;
   bool evict_marked_segments(Reclaimer& reclaimer) override;
 
   // A page with this key hash and size is about to be published in `segment`.
