@@ -155,7 +155,9 @@ bool Evictor::evict_marked_segments(Reclaimer& reclaimer) {
     if (!slots.empty()) member_.port.execute(slots);
     std::vector<WordOperation> clears;
     for (std::size_t position = 0; position < blocks.size(); ++position) {
-      if (Slot(slots[position].result).get_offset() != blocks[position].block.offset) continue;
+      if (Slot(slots[position].result).get_offset() != blocks[position].block.offset &&
+          !RACKPOOL_MUTANT(evict_reused_slot))
+        continue;
       clears.push_back({.kind = WordOperation::Kind::compare_exchange,
                         .offset = slots[position].offset,
                         .expected = slots[position].result});

@@ -62,7 +62,8 @@ Result<std::optional<LoadLock>> page_cache::acquire_load_lock(Session& session, 
   while (true) {
     const LockTable::Attempt attempt = member.load_locks.try_acquire(name_hash);
     RACKPOOL_TRY(member.check_attached());
-    if (attempt.outcome == Outcome::acquired || attempt.outcome == Outcome::table_full) {
+    if (attempt.outcome == Outcome::acquired || attempt.outcome == Outcome::table_full ||
+        RACKPOOL_MUTANT(skip_load_lock)) {
       if (attempt.outcome == Outcome::table_full) RACKPOOL_EVENT(load_lock_table_full);
       LoadLock lock = detail::Access::make_load_lock(std::make_unique<detail::LoadLockState>(
           state.share_member(),
@@ -79,7 +80,8 @@ Result<std::optional<LoadLock>> page_cache::acquire_load_lock(Session& session, 
           attempt.entry, member.port.load_word(get_progress_offset(member.layout, attempt.entry)));
       if (std::exchange(seen_progress, progress) != progress) {
         progress_time = now;
-      } else if (now - progress_time >= options.stall_timeout) {
+      } else if (now - progress_time >= options.stall_timeout &&
+                 !RACKPOOL_MUTANT(skip_load_takeover)) {
         RACKPOOL_EVENT(load_taken_over);
         member.load_locks.erase(attempt.entry);
         continue;

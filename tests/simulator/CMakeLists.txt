@@ -17,3 +17,43 @@ add_executable(rackpool-simulator main.cc)
 target_link_libraries(rackpool-simulator PRIVATE rackpool_simulator CLI11::CLI11)
 
 add_subdirectory(tests)
+
+function(add_simulator_test name)
+  add_test(NAME simulator.${name} COMMAND rackpool-simulator --jobs 1 ${ARGN})
+  set_tests_properties(simulator.${name} PROPERTIES LABELS simulator TIMEOUT 1800)
+endfunction()
+
+# Sanitizers make a seed several times slower.
+set(shard_options --seed-count 1200 --require-coverage)
+if(RACKPOOL_SANITIZER)
+  set(shard_options --seed-count 300)
+endif()
+foreach(first_seed 0 1200 2400 3600)
+  add_simulator_test(seeds.${first_seed} --first-seed ${first_seed} ${shard_options})
+endforeach()
+add_simulator_test(regression_seeds --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
+add_simulator_test(large_rack --node-count 128 --seed-count 4)
+
+foreach(scenario insert replace erase lock page_load eviction evacuation recovery)
+  add_simulator_test(crash_points.${scenario} --crash-points ${scenario} --schedule-count 3)
+endforeach()
+
+# One test for each row of the manual's table: | `mutant` | defect | promise | checker | features |
+set(manual ${PROJECT_SOURCE_DIR}/docs/simulator.md)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${manual})
+set(row_pattern "^\\| `([a-z_]+)` \\|[^|]+\\| P[^|]+\\| `([a-z_]+)` \\| ([a-z_ ]+) \\|$")
+file(STRINGS ${manual} rows REGEX ${row_pattern})
+foreach(row IN LISTS rows)
+  string(REGEX MATCH ${row_pattern} row "${row}")
+  separate_arguments(features UNIX_COMMAND ${CMAKE_MATCH_3})
+  # A mutant may corrupt memory, which a sanitizer would report before the checker does.
+  if(NOT RACKPOOL_SANITIZER)
+    add_simulator_test(mutant.${CMAKE_MATCH_1} --mutant ${CMAKE_MATCH_1} --expect ${CMAKE_MATCH_2}
+                       --features ${features} --seed-count 10000)
+  endif()
+endforeach()
+
+add_test(NAME simulator.mutant_names
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutant_names.sh ${PROJECT_SOURCE_DIR}
+                 $<TARGET_FILE:rackpool_core> $<TARGET_FILE:rackpool_core_simulation>)
+set_tests_properties(simulator.mutant_names PROPERTIES LABELS simulator)

@@ -42,15 +42,29 @@ constexpr std::array kCheckerCases{"consistency.check",
                                    "values.corrupt_read"};
 
 // Rare branches of the core, which RACKPOOL_EVENT marks.
-constexpr std::array kCoreCases{
-    "adoption_started",     "allocation_refused",      "damage_detected",
-    "damaged_page_erased",  "damaged_record_found",    "eviction_started",
-    "expired_record_found", "fingerprint_collided",    "hint_lost",
-    "insert_withdrawn",     "object_evacuated",        "orphaned_tentative_slot_cleared",
-    "page_displaced",       "read_ahead_started",      "revoked_lock_erased",
-    "segment_abandoned",    "segment_sealed",          "self_detached",
-    "stamp_trusted",        "tentative_rival_cleared", "ticker_taken_over",
-    "write_absorbed"};
+constexpr std::array kCoreCases{"adoption_started",
+                                "allocation_refused",
+                                "damage_detected",
+                                "damaged_page_erased",
+                                "damaged_record_found",
+                                "eviction_started",
+                                "expired_record_found",
+                                "fingerprint_collided",
+                                "hint_lost",
+                                "insert_withdrawn",
+                                "load_taken_over",
+                                "object_evacuated",
+                                "orphaned_tentative_slot_cleared",
+                                "page_displaced",
+                                "read_ahead_started",
+                                "revoked_lock_erased",
+                                "segment_abandoned",
+                                "segment_sealed",
+                                "self_detached",
+                                "stamp_trusted",
+                                "tentative_rival_cleared",
+                                "ticker_taken_over",
+                                "write_absorbed"};
 
 }  // namespace
 

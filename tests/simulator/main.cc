@@ -17,6 +17,7 @@ struct Arguments {
   std::uint64_t seed_count = 1000;
   std::string seed_file;
   std::vector<std::string> features;
+  std::uint32_t node_count = 0;
   std::string mutant;
   std::vector<std::string> expected_checkers;
   std::string scenario;
@@ -28,10 +29,13 @@ struct Arguments {
   bool prints_cases = false;
 };
 
-bool has_features(std::uint64_t seed, const std::vector<std::string>& required) {
+bool has_features(const Arguments& arguments, std::uint64_t seed) {
+  const std::vector<std::string>& required = arguments.features;
   if (required.empty()) return true;
-  const std::vector<std::string_view> features = list_features(draw_configuration(seed));
-  return std::ranges::all_of(required, [&](const std::string& name) { return std::ranges::count(features, name) != 0; });
+  const std::vector<std::string_view> features =
+      list_features(draw_configuration(seed, arguments.node_count));
+  return std::ranges::all_of(
+      required, [&](const std::string& name) { return std::ranges::count(features, name) != 0; });
 }
 
 // Each line is blank, a comment that starts with '#', or a seed and an optional comment.
@@ -39,8 +43,11 @@ std::vector<std::uint64_t> list_seeds(const Arguments& arguments) {
   std::vector<std::uint64_t> seeds;
   if (arguments.seed_file.empty()) {
     // Bounded, since no seed may have all the features.
-    for (std::uint64_t seed = arguments.first_seed; seeds.size() < arguments.seed_count && (seed - arguments.first_seed) / 1000 < arguments.seed_count; ++seed) {
-      if (has_features(seed, arguments.features)) seeds.push_back(seed);
+    for (std::uint64_t seed = arguments.first_seed;
+         seeds.size() < arguments.seed_count &&
+         (seed - arguments.first_seed) / 1000 < arguments.seed_count;
+         ++seed) {
+      if (has_features(arguments, seed)) seeds.push_back(seed);
     }
     return seeds;
   }
@@ -51,11 +58,13 @@ std::vector<std::uint64_t> list_seeds(const Arguments& arguments) {
   return seeds;
 }
 
-RunResult run_seed(const Arguments& arguments, std::uint64_t seed, std::ostream* trace_stream) {
-  Configuration configuration = draw_configuration(seed);
+RunResult run_seed(const Arguments& arguments, std::uint64_t seed, std::ostream* trace_stream,
+                   bool is_mutant_enabled = true) {
+  Configuration configuration = draw_configuration(seed, arguments.node_count);
   if (!arguments.mutant.empty()) {
-    configuration.has_checksums =
-        configuration.has_damage() && arguments.mutant != "skip_checksums";
+    set_mutant_enabled(arguments.mutant, is_mutant_enabled);
+    const bool skips_checksums = is_mutant_enabled && arguments.mutant == "skip_checksums";
+    configuration.has_checksums = configuration.has_damage() && !skips_checksums;
   }
   return run_random_rack(configuration, trace_stream);
 }
@@ -89,7 +98,6 @@ CampaignResult run_and_print(const Arguments& arguments, std::uint64_t case_coun
 }
 
 int run_seeds(const Arguments& arguments) {
-  if (!arguments.mutant.empty()) set_mutant_enabled(arguments.mutant, true);
   if (arguments.traced_case)
     return print_trace_result(run_seed(arguments, *arguments.traced_case, &std::cout));
   const std::vector<std::uint64_t> seeds = list_seeds(arguments);
@@ -101,7 +109,10 @@ int run_seeds(const Arguments& arguments) {
   for (const std::string_view name : missed) {
     if (arguments.requires_coverage) std::cout << "no run exercised the case " << name << '\n';
   }
-  return !seeds.empty() && result.failures.empty() && (missed.empty() || !arguments.requires_coverage) ? 0 : 1;
+  return !seeds.empty() && result.failures.empty() &&
+                 (missed.empty() || !arguments.requires_coverage)
+             ? 0
+             : 1;
 }
 
 // A seed counts only if it fails with the mutant and passes without it.
@@ -110,7 +121,6 @@ int detect_mutant(const Arguments& arguments) {
   const auto run_case = [&](std::uint64_t index) {
     return run_seed(arguments, seeds[index], nullptr).violation;
   };
-  set_mutant_enabled(arguments.mutant, true);
   const auto is_expected = [&](const Violation& violation) {
     return std::ranges::count(arguments.expected_checkers, violation.checker) != 0;
   };
@@ -123,9 +133,9 @@ int detect_mutant(const Arguments& arguments) {
   const auto& [index, violation] = mutated.failures.front();
   std::cout << arguments.mutant << ": seed " << seeds[index] << ": " << violation.checker << ": "
             << violation.message << '\n';
-  set_mutant_enabled(arguments.mutant, false);
-  const CampaignResult original =
-      run_campaign({1}, [&, index = index](std::uint64_t) { return run_case(index); });
+  const std::uint64_t seed = seeds[index];
+  const CampaignResult original = run_campaign(
+      {1}, [&](std::uint64_t) { return run_seed(arguments, seed, nullptr, false).violation; });
   if (!original.failures.empty()) std::cout << "but that seed also fails without the mutant\n";
   return original.failures.empty() ? 0 : 1;
 }
@@ -149,7 +159,10 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--seed-count", arguments.seed_count, "How many seeds to run");
   app.add_option("--seed-file", arguments.seed_file, "Run the seeds in this file instead")
       ->check(CLI::ExistingFile);
-  app.add_option("--features", arguments.features, "Skip seeds without these frequent faults or operations");
+  app.add_option("--features", arguments.features,
+                 "Skip seeds without these frequent faults or operations");
+  app.add_option("--node-count", arguments.node_count, "Nodes in each rack; 0 lets the seed choose")
+      ->check(CLI::Range(0U, kMaxNodeCount));
   auto* mutant = app.add_option("--mutant", arguments.mutant, "Enable this deliberate defect");
   app.add_option("--expect", arguments.expected_checkers,
                  "Succeed only if one of these checkers detects the mutant")

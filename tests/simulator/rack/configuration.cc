@@ -6,12 +6,15 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t kOperationsPerRun = 1100;
+constexpr std::uint32_t kMaxSmallNodeCount = 8;
 
 void draw_pool(Random& random, Configuration& configuration) {
   PoolOptions& pool = configuration.pool;
-  const bool is_large = random.draw_below(100) == 0;
-  pool.node_count =
-      is_large ? random.draw_between(12, 40) : random.draw_from({1, 2, 2, 3, 3, 4, 5});
+  if (pool.node_count == 0) {
+    pool.node_count = random.draw_below(100) == 0 ? random.draw_between(12, 40)
+                                                  : random.draw_from({1, 2, 2, 3, 3, 4, 5});
+  }
+  const bool is_large = pool.node_count > kMaxSmallNodeCount;
   pool.application_count = 0;
   pool.segment_bytes = random.draw_from({4096, 4096, 8192, 16384});
   const std::uint64_t segments_per_node = random.draw_from({1, 2, 2, 4});
@@ -47,11 +50,12 @@ void draw_pool(Random& random, Configuration& configuration) {
 void draw_schedule(Random& random, Configuration& configuration) {
   const PoolOptions& pool = configuration.pool;
   ScheduleOptions& schedule = configuration.schedule;
-  schedule.round_trip =
-      pool.tick_interval / random.draw_logarithmic(pool.node_count > 8 ? 200 : 60, 4000);
+  schedule.round_trip = pool.tick_interval / random.draw_logarithmic(60 + 4 * pool.node_count,
+                                                                     4000 + 4 * pool.node_count);
   if (schedule.round_trip * 200 <= pool.tick_interval)
     schedule.slow_step_percent = random.draw_from({0, 3, 10, 20});
   schedule.preemption_period = random.draw_percent(5) ? 0 : random.draw_logarithmic(40, 4000);
+  schedule.max_step_count += std::uint64_t{1'000'000} * pool.node_count;
   schedule.site_selectivity = random.draw_from({1, 1, 4, 16, 48});
   const Duration grace_period = (pool.incoherence_bound + 6) * pool.tick_interval;
   if (random.draw_percent(50)) {
@@ -107,9 +111,10 @@ void draw_workload(Random& random, Configuration& configuration) {
   }
   workload.max_lock_hold =
       random.draw_from({4 * configuration.schedule.round_trip, 4 * pool.tick_interval});
-  workload.clients_per_node = pool.node_count > 8 ? 1 : random.draw_from({1, 2, 2, 3, 4});
+  workload.clients_per_node =
+      pool.node_count > kMaxSmallNodeCount ? 1 : random.draw_from({1, 2, 2, 3, 4});
   const std::uint64_t client_count = pool.node_count * workload.clients_per_node;
-  workload.key_count = random.draw_logarithmic(1 + client_count / 8, 24);
+  workload.key_count = random.draw_logarithmic(1 + client_count / 8, 24 + client_count / 4);
   workload.lock_count = random.draw_from({1, 1, 2, 4, 20});
   workload.page_source_count = random.draw_logarithmic(1, 24);
   workload.max_name_bytes = random.draw_from({4, 4, 40, 300});
@@ -117,8 +122,8 @@ void draw_workload(Random& random, Configuration& configuration) {
   workload.has_uniform_sizes = random.draw_percent(50);
   workload.are_bursts_aligned = random.draw_percent(50);
   workload.burst_size = random.draw_from({1, 2, 4, 8});
-  workload.burst_period =
-      configuration.duration * client_count * workload.burst_size / kOperationsPerRun;
+  workload.burst_period = configuration.duration * client_count * workload.burst_size /
+                          std::max(kOperationsPerRun, 16 * client_count);
 }
 
 template <typename Kind>
@@ -141,9 +146,9 @@ void append_frequent_kinds(const Weights<Kind>& weights, std::span<const std::st
 
 }  // namespace
 
-Configuration draw_configuration(std::uint64_t seed) {
+Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count) {
   Random random(seed);
-  Configuration configuration{.seed = seed};
+  Configuration configuration{.seed = seed, .pool = {.node_count = node_count}};
   draw_pool(random, configuration);
   draw_schedule(random, configuration);
   draw_faults(random, configuration);

@@ -25,6 +25,7 @@ class HealthyPhase {
     run_client(draw_node(), [&](Client& client) { erase_everything(client); });
     wait_for_empty_pool();
     read_cold_source();
+    if (world_.random.draw_percent(10)) take_over_stalled_load();
     for (std::uint32_t id = 0; id < std::min(rack_.get_node_count(), 5U); ++id) {
       run_client(NodeId{id}, [&](Client& client) {
         require(client.put_value(0, 16) && client.get_value(0) && client.erase_value(0), "write");
@@ -137,6 +138,30 @@ class HealthyPhase {
     if (load_count == 1) return;
     world_.recorder.report_violation("single_flight", "a healthy rack loaded one page ", load_count,
                                      " times");
+  }
+
+  // A waiter gets a load lock once its holder stops reporting progress, and not before.
+  void take_over_stalled_load() {
+    const Key key{"a", "stalled"};
+    const Duration tick = world_.configuration.pool.tick_interval;
+    run_client(draw_node(), [&](Client& holder) {
+      auto lock = page_cache::acquire_load_lock(holder.get_session(), key, {});
+      require(lock && *lock, "acquire a free load lock");
+      const Task& waiter_task = start_client(draw_node(), [&](Client& waiter) {
+        const LoadLockOptions options{.timeout = 16 * tick, .stall_timeout = 3 * tick};
+        require(page_cache::acquire_load_lock(waiter.get_session(), key, options).has_value(),
+                "take over a stalled load");
+      });
+      for (int count = 0; count < 6; ++count) {
+        world_.scheduler.sleep_for(tick);
+        (*lock)->report_progress();
+      }
+      if (waiter_task.is_finished) {
+        world_.recorder.report_violation("single_flight",
+                                         "a load that made progress was taken over");
+      }
+      world_.scheduler.join_task(waiter_task);
+    });
   }
 
   void wait_for_segments(const char* checker, const char* complaint,
