@@ -28,8 +28,8 @@ using SourcePath = std::array<char, 256>;
 template <typename T>
 Result<std::optional<T>> read_record_page(PoolAccess& pool, const std::string& name) {
   T value{};
-  RACKPOOL_ASSIGN(is_present, pool.read_page(make_shared_key(name), 0,
-                                             std::as_writable_bytes(std::span(&value, 1))));
+  RACKPOOL_ASSIGN(is_present, pool.probe_page(make_shared_key(name), 0,
+                                              std::as_writable_bytes(std::span(&value, 1))));
   return is_present ? std::optional(value) : std::nullopt;
 }
 

@@ -96,6 +96,11 @@ Result<bool> PoolAccess::read_page(Key key, std::size_t offset, MutableBytes out
   return page_size >= offset + output.size();
 }
 
+Result<bool> PoolAccess::probe_page(Key key, std::size_t offset, MutableBytes output) {
+  RACKPOOL_ASSIGN(is_present, contains_page(key));
+  return is_present ? read_page(key, offset, output) : false;
+}
+
 Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
   Status status = run_with_retry([&](Session& session) {
     return page_cache::insert_page(session, key, page).map([](bool) {});
@@ -107,7 +112,7 @@ Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
 
 Result<bool> PoolAccess::replace_page(Key key, Bytes page) {
   std::vector<std::byte> current(page.size());
-  RACKPOOL_ASSIGN(is_present, read_page(key, 0, current));
+  RACKPOOL_ASSIGN(is_present, probe_page(key, 0, current));
   if (is_present && std::ranges::equal(current, page)) return true;
   Status status =
       run_with_retry([&](Session& session) { return page_cache::erase_page(session, key); });

@@ -54,6 +54,8 @@ class PoolAccess {
 
   // Fills `output` from `offset`. Returns false if the page is absent, damaged or too short.
   [[nodiscard]] Result<bool> read_page(Key key, std::size_t offset, MutableBytes output);
+  // As read_page, but an absent page does not count as a miss of the page cache. For polling.
+  [[nodiscard]] Result<bool> probe_page(Key key, std::size_t offset, MutableBytes output);
   // Returns false if the pool is full.
   [[nodiscard]] Result<bool> insert_page(Key key, Bytes page);
   // Returns false if the pool is full. For a key whose page may be obsolete.

@@ -35,7 +35,7 @@ Status Refetcher::read_page(const Request& request) {
   if (read_spilled_page(request)) return {};
   const auto read_loaded_page = [&]() -> Result<bool> {
     if (read_spilled_page(request)) return true;
-    return context_.pool.read_page(key, request.offset, request.output);
+    return context_.pool.probe_page(key, request.offset, request.output);
   };
   return context_.pool.run_single_flight(
       {.name = make_name("span", {request.record.reference.repository.to_string(),

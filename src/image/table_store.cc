@@ -65,8 +65,8 @@ Result<std::optional<MappedTable>> TableStore::find_table(const std::string& nam
 
 Result<std::optional<TableStore::Head>> TableStore::read_head(const std::string& name) {
   Head head;
-  RACKPOOL_ASSIGN(is_present, pool_.read_page(make_shared_key(name), 0,
-                                              std::as_writable_bytes(std::span(&head, 1))));
+  RACKPOOL_ASSIGN(is_present, pool_.probe_page(make_shared_key(name), 0,
+                                               std::as_writable_bytes(std::span(&head, 1))));
   if (!is_present || head.size > kMaxTableBytes) return std::nullopt;
   return head;
 }

@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "image/store_fixture.h"
+#include "rackpool/page_cache.h"
 
 namespace rackpool::image::testing {
 namespace {
@@ -188,6 +189,39 @@ TEST_F(ChainTest, TablesLostOnDiskAndInThePoolAreRebuiltIdentically) {
   const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
   EXPECT_EQ(chain.get_tree().resolve_path(file_.path).value(), inode.value());
   EXPECT_THAT(verify_files(chain, layer_), succeeds());
+}
+
+TEST_F(ChainTest, EveryByteIsRightUnderConcurrentCutsEvictionsAndPulls) {
+  constexpr std::size_t kNodeCount = 3;
+  constexpr int kFaultCount = 30;
+  start_rack(kNodeCount, 32 << 20);
+  std::atomic<bool> is_finished{false};
+  const auto read_images = [&](std::size_t index) -> Status {
+    const TestLayer top = make_layer(concatenate("top", index % 2), 2);
+    const auto reference = registry_.push_image(concatenate("app", index % 2), {layer_, top});
+    do {
+      RACKPOOL_ASSIGN(chain, mount_image(index % kNodeCount, reference));
+      RACKPOOL_TRY(verify_files(chain, top));
+      RACKPOOL_TRY(verify_files(chain, layer_));
+    } while (!is_finished);
+    return {};
+  };
+  std::vector<std::future<Status>> results(2 * kNodeCount);
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    results[index] = std::async(std::launch::async, read_images, index);
+  }
+  for (int fault = 0; fault < kFaultCount; ++fault) {
+    const std::size_t index = fault % kNodeCount;
+    Session session = nodes_[index].open_session(60s).value();
+    if (fault % 2 == 0) static_cast<void>(page_cache::evict_all_pages(session));
+    std::this_thread::sleep_for(fault % 7 * 20ms);
+    inject_fault(index, LinkFault::cut);
+    EXPECT_TRUE(wait_until([&] { return !session.check_attached(); }));
+    inject_fault(index, LinkFault::heal);
+  }
+  is_finished = true;
+  for (auto& result : results) EXPECT_THAT(result.get(), succeeds());
+  EXPECT_EQ(inspector_->check().value().problem_count, 0);
 }
 
 TEST_F(ChainTest, ListsSizesAndPrefetches) {
