@@ -74,8 +74,8 @@ MachineRun::MachineRun(RunOptions options, Inspector inspector, const PoolStatus
       workload_(make_workload(*options_.location, options_.load, status.options)),
       inspector_(std::move(inspector)),
       history_(std::move(history)),
-      observer_(*options_.location, history_, is_reference, status),
       supervisor_(std::move(supervisor)),
+      observer_(*options_.location, history_, is_reference, status),
       injector_(supervisor_, inspector_, history_) {}
 
 Status MachineRun::run_whole_rack(const LiveChecker& checker) {
@@ -83,6 +83,8 @@ Status MachineRun::run_whole_rack(const LiveChecker& checker) {
   const Status status = run_phases();
   if (status || is_interrupted) return status;
   record_audit(history_, Check::liveness, 1, status.error().describe());
+  // This accounts for the fences that the end of the run causes.
+  for (const std::uint32_t node : supervisor_.list_nodes()) injector_.remove_node(node);
   return {};
 }
 

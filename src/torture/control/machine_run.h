@@ -39,8 +39,9 @@ class MachineRun {
   Workload workload_;
   Inspector inspector_;
   HistoryWriter history_;
-  Observer observer_;
   Supervisor supervisor_;
+  // It stops before the supervisor kills the nodes.
+  Observer observer_;
   FaultInjector injector_;
   const LiveChecker* checker_ = nullptr;
   Timestamp start_time_ = get_timestamp();

@@ -20,6 +20,10 @@ Result<Supervisor> Supervisor::create(const std::filesystem::path& history_direc
   return supervisor;
 }
 
+Supervisor::~Supervisor() {
+  for (const auto& [node, slot] : slots_) send_signal(node, SIGKILL);
+}
+
 std::vector<std::uint32_t> Supervisor::list_nodes() const {
   std::vector<std::uint32_t> nodes;
   nodes.reserve(slots_.size());

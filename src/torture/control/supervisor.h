@@ -17,6 +17,10 @@ class Supervisor {
                                                  std::uint32_t first_node,
                                                  std::uint32_t node_count);
 
+  Supervisor(Supervisor&&) = default;
+  // Kills every node before it waits for any, so that none lives to fence the others.
+  ~Supervisor();
+
   [[nodiscard]] std::vector<std::uint32_t> list_nodes() const;
   [[nodiscard]] bool is_running(std::uint32_t node) const;
   [[nodiscard]] bool has_running_node() const;
@@ -31,6 +35,8 @@ class Supervisor {
   void reap_all_nodes();
 
  private:
+  Supervisor() = default;
+
   struct Slot {
     HistoryWriter history;
     std::optional<ChildProcess> process;
