@@ -69,6 +69,8 @@ struct NodeStatus {
 
 struct PoolStatus {
   std::uint64_t pool_id = 0;
+  // Whether the pool is reached through a pool process, so that each access waits for the network.
+  bool is_remote = false;
   // With every default resolved.
   PoolOptions options;
   std::uint64_t epoch = 0;

@@ -13,7 +13,8 @@ Result<ImageServices*> LazyImageServices::open_services() {
   const image::StoreOptions store_options{
       .directory = layout_.get_images_directory(),
       .retry_timeout = settings_.image_retry_timeout,
-      .protected_quota_bytes = status.capacity_bytes / 100 * status.options.tenant_quota_percent};
+      .protected_quota_bytes = status.capacity_bytes / 100 * status.options.tenant_quota_percent,
+      .is_pool_remote = status.is_remote};
   RACKPOOL_ASSIGN(store, image::Store::open(node_, services->client, store_options));
   services->store = std::move(store);
   const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),

@@ -79,6 +79,8 @@ class WorkerPool {
   explicit WorkerPool(unsigned thread_count) : thread_count_(thread_count) {}
   ~WorkerPool() { tasks_.close(); }
 
+  [[nodiscard]] unsigned get_thread_count() const { return thread_count_; }
+
   template <typename Function>
   auto submit_task(Function function) {
     std::packaged_task<decltype(function())()> task(std::move(function));

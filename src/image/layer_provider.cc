@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProgressInterval = 100ms;
 constexpr unsigned kMaxWorkerCount = 16;
+constexpr unsigned kRemotePoolWorkerCount = 48;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
 
 // The contents of an origin page.
@@ -98,7 +99,9 @@ LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
     : context_(context),
       record_(record),
       stop_source_(context.stop_source.get_token(), stop_token),
-      workers_(std::clamp(std::thread::hardware_concurrency(), 1U, kMaxWorkerCount)) {}
+      workers_(context.options.is_pool_remote
+                   ? kRemotePoolWorkerCount
+                   : std::clamp(std::thread::hardware_concurrency(), 1U, kMaxWorkerCount)) {}
 
 Result<bool> LayerProvider::provide_layers(const ProgressCallback& on_progress) {
   std::map<Digest, const ImageLayer*> layers_by_digest;

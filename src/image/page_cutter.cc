@@ -10,6 +10,7 @@ namespace rackpool::image {
 namespace {
 
 constexpr std::size_t kBatchBytes = 1 << 20;
+// Raised in proportion when there are more than 16 workers.
 constexpr std::size_t kMaxPendingBatchCount = 12;
 
 // A pack ends after one file in kPackBoundaryPeriod, chosen by its contents, so that two layers
@@ -137,7 +138,8 @@ Status PageCutter::submit_batch() {
     return {};
   };
   pending_batches_.push_back(workers_.submit_task(std::move(store_pages)));
-  return wait_for_batches(kMaxPendingBatchCount);
+  return wait_for_batches(
+      std::max<std::size_t>(kMaxPendingBatchCount, workers_.get_thread_count() * 3 / 4));
 }
 
 Status PageCutter::wait_for_batches(std::size_t max_pending_count) {

@@ -42,6 +42,9 @@ struct StoreOptions {
   // Whether idle cores inflate a gzip layer ahead of its stream. With fewer than 8 cores the
   // doubled work gains nothing. See journal/parallel-inflate.md.
   bool inflate_in_parallel = std::thread::hardware_concurrency() >= 8;
+  // Whether storing a page waits for network round trips. A pull then stores many pages at a time,
+  // whatever the core count. See journal/tcp-separate-machines.md.
+  bool is_pool_remote = false;
   ImageLimits limits;
 };
 

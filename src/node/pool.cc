@@ -148,8 +148,11 @@ Inspector& Inspector::operator=(Inspector&&) noexcept = default;
 Inspector::~Inspector() = default;
 
 Result<PoolStatus> Inspector::get_status() {
-  return state_->read_pool(
-      [this](Port& port) { return read_status(port, state_->layout, state_->runtime); });
+  return state_->read_pool([this](Port& port) {
+    PoolStatus status = read_status(port, state_->layout, state_->runtime);
+    status.is_remote = state_->fabric->is_remote();
+    return status;
+  });
 }
 
 Result<CheckReport> Inspector::check() {
