@@ -10,6 +10,10 @@ list(TRANSFORM core_layers APPEND /*.cc OUTPUT_VARIABLE core_patterns)
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS ${core_patterns})
 list(FILTER core_sources EXCLUDE REGEX /fabric/pool_process/)
 
+# Its pointer arithmetic leaves the hashed object on purpose, for prefetches only.
+set_source_files_properties(base/prefetching_hash.cc PROPERTIES COMPILE_OPTIONS
+                            "-mavx512f;-fno-sanitize=pointer-overflow;-Wno-uninitialized")
+
 function(rackpool_add_core_library name)
   add_library(${name} STATIC ${ARGN} ${core_sources})
   target_compile_features(${name} PUBLIC cxx_std_20)

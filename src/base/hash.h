@@ -42,6 +42,11 @@ namespace rackpool {
 // XXH3 with the widest SIMD instructions that the processor has.
 [[nodiscard]] std::uint64_t hash_long_bytes(Bytes bytes);
 
+// Equals hash_bytes, and prefetches as many bytes from `prefetch_address` while it computes.
+[[nodiscard]] std::uint64_t hash_with_prefetch(const void* data, std::size_t size,
+                                               std::uintptr_t prefetch_address);
+[[nodiscard]] inline bool has_hash_with_prefetch() { return __builtin_cpu_supports("avx512f"); }
+
 [[nodiscard]] inline std::uint64_t hash_bytes(Bytes bytes) {
   // XXH3 uses no SIMD up to this size, so the inline version is the faster one.
   constexpr std::size_t kScalarLimit = 240;

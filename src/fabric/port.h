@@ -50,6 +50,11 @@ class Port {
   }
   // The same for a cached access to a range that starts at a line.
   void prefetch_cached(PoolOffset offset, std::uint64_t size) const;
+  // For a caller that spreads its prefetch instructions over a computation: the operand that
+  // announces offset 0. Returns 0 unless the pool is mapped and a round trip costs nothing.
+  [[nodiscard]] std::uintptr_t get_prefetch_base() const {
+    return direct_cache_ && is_direct() ? reinterpret_cast<std::uintptr_t>(memory_) : 0;
+  }
   // Whether loads reach the pool at no cost per round trip, so that batching them saves nothing.
   [[nodiscard]] bool has_direct_loads() const { return is_direct(); }
 

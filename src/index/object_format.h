@@ -67,7 +67,11 @@ struct ObjectHeader {
   }
   [[nodiscard]] static std::uint64_t compute_checksum(std::uint64_t identity,
                                                       std::size_t chunk_index, Bytes chunk) {
-    return hash_bytes(chunk) ^ (identity + chunk_index * kOddMultiplier);
+    return bind_checksum(identity, chunk_index, hash_bytes(chunk));
+  }
+  [[nodiscard]] static std::uint64_t bind_checksum(std::uint64_t identity, std::size_t chunk_index,
+                                                   std::uint64_t chunk_hash) {
+    return chunk_hash ^ (identity + chunk_index * kOddMultiplier);
   }
 
   static constexpr std::uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;

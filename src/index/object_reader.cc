@@ -5,6 +5,12 @@
 #include "base/errors.h"
 
 namespace rackpool {
+namespace {
+
+// How far a streamed load prefetches ahead of the chunk that it hashes.
+constexpr std::size_t kStreamPrefetchBytes = 3 * kChunkBytes;
+
+}  // namespace
 
 std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot, Bytes object) {
   const ObjectHeader header = ObjectHeader::decode(object.data());
@@ -70,7 +76,9 @@ void RangeReader::read(std::span<Request> requests) {
   loads_.clear();
   std::byte* scratch = scratch_.data();
   for (const Request& request : requests) {
-    const ChunkPlan& plan = plans_.emplace_back(request, scratch);
+    ChunkPlan& plan = plans_.emplace_back(request, scratch);
+    plan.is_streamed = plan.middle.size() > kStreamPrefetchBytes &&
+                       port_.get_prefetch_base() != 0 && has_hash_with_prefetch();
     scratch += plan.scratch_bytes;
     add_loads(request, plan);
   }
@@ -106,14 +114,58 @@ void RangeReader::add_loads(const Request& request, const ChunkPlan& plan) {
   add(object + request.header.get_table_position() + plan.first_chunk * kWordBytes, plan.checksums);
   PoolOffset offset = object + request.header.get_value_position() + plan.first_chunk * kChunkBytes;
   for (const MutableBytes part : {plan.head, plan.middle, plan.tail}) {
-    add(offset, part);
+    if (!plan.is_streamed || part.data() != plan.middle.data()) add(offset, part);
     offset = offset + part.size();
   }
 }
 
+// Alternates between loading 4 KiB and hashing it while a later part is prefetched, so that the
+// memory latency, the copy and the checksum overlap. See journal/warm-start.md.
+bool RangeReader::stream_middle(const Request& request, const ChunkPlan& plan) {
+  const std::size_t skipped_count = plan.head.empty() ? 0 : 1;
+  const std::size_t first_chunk = plan.first_chunk + skipped_count;
+  const PoolOffset object = request.slot.get_offset();
+  const PoolOffset begin = object + request.header.get_value_position() + first_chunk * kChunkBytes;
+  const std::uintptr_t prefetch_base = port_.get_prefetch_base() + to_integer(object);
+  const std::size_t object_bytes = request.header.get_object_bytes();
+  const std::size_t size = plan.middle.size();
+  bool is_intact = true;
+  for (std::size_t position = 0, loaded_bytes = 0; position < size; position += kChunkBytes) {
+    const Bytes chunk = plan.middle.subspan(position, std::min(kChunkBytes, size - position));
+    if (loaded_bytes < position + chunk.size()) {
+      // Pieces end where the cache's frames do. The first one covers what nothing has prefetched.
+      const PoolOffset minimum_end =
+          begin + std::max(position + chunk.size(), kStreamPrefetchBytes - kChunkBytes);
+      const std::size_t end =
+          std::min(size, round_up(to_integer(minimum_end), kChunkBytes) - to_integer(begin));
+      const CachedLoad load{begin + loaded_bytes,
+                            plan.middle.subspan(loaded_bytes, end - loaded_bytes),
+                            !RACKPOOL_MUTANT(skip_range_invalidate)};
+      port_.load_batch({&load, 1});
+      loaded_bytes = end;
+    }
+    // The next block of a page segment is likely to be read next.
+    std::uint64_t ahead = begin - object + position + kStreamPrefetchBytes;
+    if (ahead >= object_bytes) ahead += request.slot.get_block_bytes() - object_bytes;
+    const std::uint64_t hash =
+        hash_with_prefetch(chunk.data(), chunk.size(), prefetch_base + ahead);
+    const std::size_t index = position / kChunkBytes;
+    std::uint64_t expected = 0;
+    std::memcpy(&expected, &plan.checksums[(skipped_count + index) * kWordBytes], kWordBytes);
+    is_intact &=
+        expected == ObjectHeader::bind_checksum(request.identity, first_chunk + index, hash);
+  }
+  return is_intact;
+}
+
 bool RangeReader::verify(const Request& request, const ChunkPlan& plan) {
+  if (plan.is_streamed && !stream_middle(request, plan)) return false;
   std::size_t index = 0;
   for (Bytes part : {plan.head, plan.middle, plan.tail}) {
+    if (plan.is_streamed && part.data() == plan.middle.data()) {
+      index += part.size() / kChunkBytes;
+      continue;
+    }
     for (; !part.empty(); ++index) {
       const Bytes chunk = part.first(std::min(part.size(), kChunkBytes));
       part = part.subspan(chunk.size());

@@ -86,7 +86,7 @@ class RangeReader {
 
   explicit RangeReader(Port& port) : port_(port) {}
 
-  // Performs all `requests` in one round trip.
+  // Performs all `requests` in one round trip, where round trips have a cost.
   void read(std::span<Request> requests);
 
  private:
@@ -100,10 +100,13 @@ class RangeReader {
     MutableBytes middle;
     MutableBytes tail;
     std::size_t scratch_bytes;
+    // Whether `verify` loads `middle` piece by piece, instead of the batch loading it whole.
+    bool is_streamed = false;
   };
 
   void add_loads(const Request& request, const ChunkPlan& plan);
-  static bool verify(const Request& request, const ChunkPlan& plan);
+  bool verify(const Request& request, const ChunkPlan& plan);
+  bool stream_middle(const Request& request, const ChunkPlan& plan);
 
   Port& port_;
   std::vector<std::byte> scratch_;
