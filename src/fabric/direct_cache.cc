@@ -12,7 +12,7 @@ template <std::size_t kVectorBytes>
 struct DirectLoader {
   // How far ahead of a long copy its source is prefetched. The lock between two frames would
   // otherwise drain the host's miss queue every 4 KiB.
-  static constexpr std::size_t kPrefetchDistanceBytes = 2048;
+  static constexpr std::size_t kPrefetchDistanceBytes = 4096;
 
   static constexpr std::size_t kMaxSmallLoadBytes = 1024;
 
@@ -64,7 +64,8 @@ struct DirectLoader {
     }
     ++group.generation;
     fill_and_copy(chunk, cache.memory_ + to_integer(load.offset) + position - chunk.begin,
-                  load.output.data() + position, load.output.size() - position);
+                  load.output.data() + position,
+                  load.output.size() - position + (load.is_continued ? kPrefetchDistanceBytes : 0));
     order_loads();  // The fill, then the port word.
     const bool is_attached = cache.device_.is_attached(cache.incarnation_);
     chunk.set_tags(is_attached ? chunk.tag : CacheGroup::kInvalidTag);

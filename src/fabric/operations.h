@@ -58,6 +58,8 @@ struct CachedLoad {
   MutableBytes output;
   // Whether `invalidate` and `barrier` on the range precede the load.
   bool invalidate_first = false;
+  // A hint that the bytes after the range will be loaded next.
+  bool is_continued = false;
 };
 
 }  // namespace rackpool

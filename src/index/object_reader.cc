@@ -140,7 +140,7 @@ bool RangeReader::stream_middle(const Request& request, const ChunkPlan& plan) {
           std::min(size, round_up(to_integer(minimum_end), kChunkBytes) - to_integer(begin));
       const CachedLoad load{begin + loaded_bytes,
                             plan.middle.subspan(loaded_bytes, end - loaded_bytes),
-                            !RACKPOOL_MUTANT(skip_range_invalidate)};
+                            !RACKPOOL_MUTANT(skip_range_invalidate), end < size};
       port_.load_batch({&load, 1});
       loaded_bytes = end;
     }

@@ -1,3 +1,4 @@
+#include <fstream>
 #include <future>
 #include <random>
 
@@ -29,6 +30,32 @@ TEST_F(PageReadTest, UnalignedRangesAreLoadedOnceForAllNodes) {
   threads.clear();
   EXPECT_EQ(source.loaded_bytes, 5 * kMebibyte + 17);
   expect_consistent();
+}
+
+// Only the fast cache streams large reads, and other tests use the adversarial one.
+TEST_F(PageReadTest, FastCacheDetectsDamageAnywhereInAPageAndReloadsIt) {
+  create({.pool_bytes = 16 * kMebibyte});
+  Node node = unwrap(Node::join({.location = {directory_}, .cache_mode = CacheMode::fast}));
+  Session session = unwrap(node.open_session());
+  const std::string page = make_value(1, 100'001);
+  std::fstream pool(directory_ / "pool", std::ios::in | std::ios::out | std::ios::binary);
+  for (const std::size_t damaged_position : {0, 4096, 5000, 50'000, 98'303, 100'000}) {
+    for (const std::size_t offset : {0, 7}) {
+      ASSERT_TRUE(unwrap(page_cache::insert_page(session, {"t", "p"}, to_bytes(page))));
+      std::string output(page.size() - 2 * offset, '\0');
+      ASSERT_THAT(page_cache::read_page(session, {"t", "p"}, offset, to_mutable_bytes(output)),
+                  IsOk());
+      EXPECT_EQ(output, page.substr(offset, output.size()));
+
+      // Earlier copies of the page are damaged, so this finds the current one.
+      std::string contents(std::filesystem::file_size(directory_ / "pool"), '\0');
+      pool.seekg(0).read(contents.data(), contents.size());
+      pool.seekp(contents.find(page) + damaged_position).put(~page[damaged_position]).flush();
+      EXPECT_THAT(page_cache::read_page(session, {"t", "p"}, offset, to_mutable_bytes(output)),
+                  FailsWith(ErrorCode::not_found));
+      EXPECT_EQ(output, std::string(output.size(), '\0'));
+    }
+  }
 }
 
 TEST_F(PageReadTest, OutcomeTellsWhetherTheReadWaited) {
