@@ -2,8 +2,8 @@
 
 from report.results import Json, format_table
 
-NODE_COUNT = 32
-CORE_COUNT = 4096
+NODES_PER_RACK = 32
+CORES_PER_RACK = 4096
 KEY_COUNT = 10**9
 INDEX_LOAD_FACTOR = 0.6
 SLOT_BYTES = 8
@@ -27,7 +27,7 @@ def list_index_rows(index_result: Json) -> list[list[str]]:
             f"{counts['round_trips']:.2f} round trips, {counts['atomics']:.2f} atomics",
             f"{seconds * 1e6:.1f} µs. {rate / 1e6:.0f}M/s occupy {rate * seconds:.0f} cores and "
             f"issue {rate * counts['atomics'] / 1e6:.1f}M atomics/s; all cores could issue "
-            f"{CORE_COUNT / seconds / 1e6:,.0f}M/s"])
+            f"{CORES_PER_RACK / seconds / 1e6:,.0f}M/s"])
     slot_count = KEY_COUNT / INDEX_LOAD_FACTOR
     scan_rate = min(index_result["index_scan_slots_per_s"], LINK_BYTES_PER_S / SLOT_BYTES)
     rows.append([
@@ -40,7 +40,7 @@ def list_index_rows(index_result: Json) -> list[list[str]]:
 def list_start_rows(page_cache_result: Json) -> list[list[str]]:
     round_trip_count = page_cache_result["round_trips_per_read_byte"] * START_BYTES
     seconds = round_trip_count * ROUND_TRIP_SECONDS + START_BYTES / LINK_BYTES_PER_S
-    link_share = STARTS_PER_S * START_BYTES / NODE_COUNT / LINK_BYTES_PER_S
+    link_share = STARTS_PER_S * START_BYTES / NODES_PER_RACK / LINK_BYTES_PER_S
     return [["A warm start of 384 MB", f"{round_trip_count:,.0f} round trips",
              f"{seconds * 1e3:.0f} ms on the fabric, before checksums. 11.1 starts/s use "
              f"{link_share:.1%} of each link"]]
