@@ -55,8 +55,6 @@ class TortureCommand : public Command {
       return print_report(torture::check_histories(history_directories_, external_faults_path_));
     }
     const bool is_recording = record_parser_->parsed();
-    if (fault_names_.empty()) fault_names_ = {is_recording ? "none" : "all"};
-    RACKPOOL_TRY(select_faults());
     if (!options_.history_directory.empty()) {
       options_.history_directory = std::filesystem::absolute(options_.history_directory);
     }
@@ -64,12 +62,14 @@ class TortureCommand : public Command {
       location_.rack_directory = global_options.rack_directory;
       options_.location = location_;
     }
+    options_.transport = transport_ == "tcp" ? daemon::Transport::tcp : daemon::Transport::file;
+    if (fault_names_.empty()) fault_names_ = {is_recording ? "none" : "all"};
+    RACKPOOL_TRY(select_faults(is_recording));
     if (is_recording) {
       if (record_parser_->count("--nodes") == 0) options_.node_count = 0;
       RACKPOOL_TRY(torture::record_history(options_, is_reference_));
       return 0;
     }
-    options_.transport = transport_ == "tcp" ? daemon::Transport::tcp : daemon::Transport::file;
     options_.pool.cache_mode = cache_mode_ == "fast" ? CacheMode::fast : CacheMode::adversarial;
     std::cerr << "Running " << options_.node_count << " nodes with --seed " << options_.faults.seed
               << '\n';
@@ -143,11 +143,16 @@ class TortureCommand : public Command {
     return names;
   }
 
-  Status select_faults() {
+  // "all" stands for the kinds that this run can inject.
+  Status select_faults(bool is_recording) {
+    const FaultKind last_kind = is_recording                      ? FaultKind::leave
+                                : options_.has_own_pool_process() ? FaultKind::pool_restart
+                                                                  : FaultKind::whole_rack;
     for (const std::string& name : fault_names_) {
       torture::FaultKindSet kinds;
       for (std::size_t kind = 0; kind < kInjectedFaultKindCount; ++kind) {
-        kinds[kind] = name == "all" || name == to_string(static_cast<FaultKind>(kind));
+        kinds[kind] = (name == "all" && static_cast<FaultKind>(kind) <= last_kind) ||
+                      name == to_string(static_cast<FaultKind>(kind));
       }
       if (kinds.none() && name != "none") {
         return make_error(

@@ -24,6 +24,9 @@ Status validate_options(const RunOptions& options, bool is_whole_rack) {
         ErrorCode::invalid_argument,
         fmt::format("torture needs at least {} nodes, not {}", kMinNodeCount, options.node_count));
   }
+  if (has_kind(options, FaultKind::pool_restart) && !options.has_own_pool_process()) {
+    return make_error(ErrorCode::invalid_argument, "the fault pool-restart needs --transport tcp");
+  }
   if (!has_kind(options, FaultKind::quarter_rack) && !has_kind(options, FaultKind::whole_rack)) {
     return {};
   }

@@ -25,6 +25,10 @@ struct RunOptions {
   // A zero `pool_bytes` selects a pool small enough for constant reuse.
   PoolOptions pool{.cache_mode = CacheMode::adversarial};
   daemon::Transport transport = daemon::Transport::file;
+
+  [[nodiscard]] bool has_own_pool_process() const {
+    return !location && transport == daemon::Transport::tcp;
+  }
 };
 
 // Runs every node on this machine, and checks the history meanwhile. An error means that the run

@@ -36,7 +36,8 @@ def test_rack_keeps_every_promise(tmp_path, transport, node_count):
     report = expect_pass(tmp_path / "report.json", "--nodes", node_count, "--transport", transport,
                          "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S)
     assert {check["result"] for check in report["checks"].values()} == {"ok"}
-    assert min(report["faults"].values()) > 0
+    missing_faults = [kind for kind, count in report["faults"].items() if count == 0]
+    assert missing_faults == ([] if transport == "tcp" else ["pool-restart"])
 
 
 def test_bulk_load_is_verified(tmp_path):

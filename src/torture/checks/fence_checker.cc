@@ -16,7 +16,7 @@ class FenceChecker {
       if (fault.injection_start == kMaxTimestamp) continue;
       if (fault.kind == FaultKind::whole_rack) {
         outages_.emplace(fault.injection_start, find_outage_end(fault));
-      } else if (fault.kind != FaultKind::quarter_rack) {
+      } else if (fault.kind != FaultKind::quarter_rack && fault.kind != FaultKind::pool_restart) {
         faults_by_node_[fault.node].push_back(&fault);
       }
     }
@@ -33,7 +33,7 @@ class FenceChecker {
                       fatal_fault->injection_end);
       return;
     }
-    const Timestamp fence_time = std::min(facts.fenced_by, facts.revoked_by);
+    const Timestamp fence_time = facts.get_fence_time();
     if (fence_time == kMaxTimestamp) return;
     const Fault* cause = find_recent_fault(facts, fence_time);
     if (cause == nullptr) {
@@ -85,8 +85,7 @@ class FenceChecker {
       const bool is_target = fault->incarnation == Incarnation::none
                                  ? facts.attached_by < fault->injection_start
                                  : fault->incarnation == incarnation;
-      if (is_target && is_fatal(*fault) &&
-          fault->injection_start < std::min(facts.fenced_by, facts.revoked_by) &&
+      if (is_target && is_fatal(*fault) && fault->injection_start < facts.get_fence_time() &&
           (first == nullptr || fault->injection_end < first->injection_end)) {
         first = fault;
       }
@@ -117,12 +116,14 @@ class FenceChecker {
 
   void check_answers(const std::string& name, const IncarnationFacts& facts) {
     report_.count_cases(Check::failure_after_fence, facts.fenced_call_count);
-    const Timestamp fence_time = std::min(facts.fenced_by, facts.revoked_by);
+    const Timestamp fence_time = facts.get_fence_time();
     if (facts.last_answer.start <= fence_time) return;
     report_.add_violation(
         Check::failure_after_fence,
-        fmt::format("{} was fenced by {}, and then answered {}", name, format_timestamp(fence_time),
-                    describe_record(facts.last_answer)));
+        fmt::format("{} answered {}\n  after {}", name, describe_record(facts.last_answer),
+                    fence_time == facts.revoked_by
+                        ? "its revocation by " + format_timestamp(fence_time)
+                        : describe_record(facts.first_fenced_call)));
   }
 
   void check_deadlines(const std::string& name, const IncarnationFacts& facts,

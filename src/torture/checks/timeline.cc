@@ -49,7 +49,7 @@ void Timeline::add_call(const Record& record) {
     if (record.start > facts.last_answer.start) facts.last_answer = record;
   } else if (record.is_invocation == 0 && record.kind != RecordKind::page_load &&
              (record.outcome == Outcome::fenced || record.outcome == Outcome::unknown)) {
-    facts.fenced_by = std::min(facts.fenced_by, record.end);
+    if (record.end < facts.first_fenced_call.end) facts.first_fenced_call = record;
     ++facts.fenced_call_count;
   }
 }

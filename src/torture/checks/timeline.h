@@ -21,10 +21,15 @@ struct IncarnationFacts {
   Timestamp revoked_by = kMaxTimestamp;
   // The answered call that started last.
   Record last_answer{.start = kMinTimestamp};
-  // The earliest end of a call that reported the fence, and how many calls reported it.
-  Timestamp fenced_by = kMaxTimestamp;
+  // Of the calls that reported the fence, the one that ended first, and their number.
+  Record first_fenced_call{.end = kMaxTimestamp};
   std::uint64_t fenced_call_count = 0;
   Timestamp first_scribble = kMaxTimestamp;
+
+  // Returns a time by which it was revoked or had reported a fence, or kMaxTimestamp.
+  [[nodiscard]] Timestamp get_fence_time() const {
+    return std::min(first_fenced_call.end, revoked_by);
+  }
 };
 
 // A fault took effect inside [injection_start, injection_end], and ended inside [heal_start,

@@ -36,7 +36,6 @@ Status FaultInjector::end_due_faults(Timestamp time) {
 
 void FaultInjector::remove_node(std::uint32_t node) {
   Record record = make_fault_record(node, FaultKind::leave);
-  // This outcome keeps it out of the count of faults.
   record.outcome = Outcome::unknown;
   history_.append_event(record);
   supervisor_.send_command(node, NodeCommand::leave);

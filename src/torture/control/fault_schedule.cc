@@ -28,21 +28,18 @@ FaultSchedule::FaultSchedule(Context context, const FaultOptions& options)
 
 Status FaultSchedule::run(Duration duration) {
   const Timestamp end = get_timestamp() + duration.count();
-  const std::int64_t wave_interval_ns = std::min<Duration>(duration / 3, 20s).count();
+  const std::int64_t wave_interval_ns = std::min<Duration>(duration / 4, 20s).count();
   const Duration mean_interval(static_cast<std::int64_t>(1e9 / options_.faults_per_s));
   Timestamp next_wave = get_timestamp() + wave_interval_ns;
   // However slow the machine is, a run has the first failure of each correlated kind.
-  for (std::uint64_t wave_count = 0; get_timestamp() < end || wave_count < 2;) {
+  for (std::uint64_t wave_count = 0; get_timestamp() < end || wave_count < 3;) {
     const Duration interval = random_.draw_between(0s, 2 * mean_interval);
     RACKPOOL_TRY(wait_until(std::min({get_timestamp() + interval.count(), next_wave, end})));
     if (get_timestamp() < next_wave) {
       RACKPOOL_TRY(inject_single_fault());
       continue;
     }
-    const bool is_whole = wave_count++ % 3 == 1;
-    if (has_kind(is_whole ? FaultKind::whole_rack : FaultKind::quarter_rack)) {
-      RACKPOOL_TRY(is_whole ? fail_whole_rack() : fail_quarter_rack());
-    }
+    RACKPOOL_TRY(inject_wave(wave_count++));
     next_wave = std::max(next_wave, get_timestamp() - (wave_interval_ns / 2)) + wave_interval_ns;
   }
   return wait_until(get_timestamp() + kMaxCallDuration.count(),
@@ -97,6 +94,12 @@ Status FaultSchedule::inject_single_fault() {
   return context_.injector.begin_fault(victims[0], kind, draw_duration(kind), delay);
 }
 
+Status FaultSchedule::inject_wave(std::uint64_t index) {
+  if (index % 3 == 1) return has_kind(FaultKind::whole_rack) ? fail_whole_rack() : Status();
+  if (index % 3 == 2 && has_kind(FaultKind::pool_restart)) return restart_pool_process();
+  return has_kind(FaultKind::quarter_rack) ? fail_quarter_rack() : Status();
+}
+
 Status FaultSchedule::fail_quarter_rack() {
   const std::size_t victim_count = (nodes_.size() + 3) / 4;
   RACKPOOL_TRY(wait_until(get_timestamp() + kMaxCallDuration.count(),
@@ -140,14 +143,6 @@ Result<std::optional<std::uint32_t>> FaultSchedule::provoke_recovery() {
 
 Status FaultSchedule::fail_whole_rack() {
   FaultInjector& injector = context_.injector;
-  const auto end_all_faults = [&]() -> Status {
-    Status status;
-    RACKPOOL_TRY(wait_until(get_timestamp() + kMaxCallDuration.count(), [&] {
-      status = injector.end_due_faults(kMaxTimestamp);
-      return !status || !injector.has_any_fault();
-    }));
-    return status;
-  };
   RACKPOOL_TRY(end_all_faults());
   if (injector.has_any_fault()) return {};
 
@@ -164,6 +159,39 @@ Status FaultSchedule::fail_whole_rack() {
   marker.end = get_timestamp();
   context_.history.append(marker);
   return {};
+}
+
+Status FaultSchedule::restart_pool_process() {
+  RACKPOOL_TRY(end_all_faults());
+  RACKPOOL_TRY(wait_until(get_timestamp() + kMaxCallDuration.count(),
+                          [&] { return !list_victims().empty(); }));
+  // To the nodes, this is an outage in which every link is cut.
+  FaultInjector& injector = context_.injector;
+  std::vector<Record> records{injector.make_fault_record(0, FaultKind::whole_rack)};
+  for (const std::uint32_t node : nodes_) {
+    records.push_back(injector.make_fault_record(node, FaultKind::cut));
+  }
+  for (Record& record : records) record.outcome = Outcome::unknown;
+  records.push_back(injector.make_fault_record(0, FaultKind::pool_restart));
+  RACKPOOL_TRY(context_.restart_pool());
+  const Timestamp end = get_timestamp();
+  for (Record& record : records) record.end = end;
+  context_.history.append(records);
+  for (Record& record : records) {
+    record.kind = RecordKind::fault_ended;
+    record.start = end;
+  }
+  context_.history.append(records);
+  return {};
+}
+
+Status FaultSchedule::end_all_faults() {
+  Status status;
+  RACKPOOL_TRY(wait_until(get_timestamp() + kMaxCallDuration.count(), [&] {
+    status = context_.injector.end_due_faults(kMaxTimestamp);
+    return !status || !context_.injector.has_any_fault();
+  }));
+  return status;
 }
 
 std::vector<std::uint32_t> FaultSchedule::list_victims(

@@ -27,6 +27,8 @@ class FaultSchedule {
     std::filesystem::path history_directory;
     // Returns an error if the run must end early.
     std::function<Status()> check_running;
+    // Kills the pool process and starts it again. Required for FaultKind::pool_restart.
+    std::function<Status()> restart_pool;
   };
   FaultSchedule(Context context, const FaultOptions& options);
 
@@ -40,6 +42,9 @@ class FaultSchedule {
   // Fails a quarter of the nodes at once, among them the ticking node and one that is recovering.
   [[nodiscard]] Status fail_quarter_rack();
   [[nodiscard]] Status fail_whole_rack();
+  [[nodiscard]] Status restart_pool_process();
+  [[nodiscard]] Status end_all_faults();
+  [[nodiscard]] Status inject_wave(std::uint64_t index);
   [[nodiscard]] Result<std::optional<std::uint32_t>> provoke_recovery();
 
   [[nodiscard]] bool has_kind(FaultKind kind) const {

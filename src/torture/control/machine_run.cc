@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "rack/launcher.h"
 #include "rackpool/node.h"
 #include "torture/control/final_audit.h"
 #include "torture/load/payload.h"
@@ -125,8 +126,14 @@ Status MachineRun::start_nodes() {
 }
 
 Status MachineRun::inject_faults() {
+  const auto restart_pool = [this]() -> Status {
+    RACKPOOL_TRY(rack::restart_pool_process({options_.location->rack_directory}));
+    RACKPOOL_ASSIGN(inspector, Inspector::open(*options_.location));
+    inspector_ = std::move(inspector);
+    return {};
+  };
   return FaultSchedule({supervisor_, injector_, observer_, history_, options_.history_directory,
-                        [this] { return check_running(); }},
+                        [this] { return check_running(); }, restart_pool},
                        options_.faults)
       .run(options_.duration);
 }

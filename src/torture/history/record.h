@@ -55,6 +55,7 @@ enum class RecordKind : std::uint8_t {
   // `incarnation` was unrevoked at `start`, if that is set, and revoked at `end`.
   revoked,
   // variant: FaultKind. subject: fault id. The change took place between `start` and `end`.
+  // outcome: `unknown` if the record only accounts for a fence, and is not counted as a fault.
   fault_began,
   fault_ended,
   // value: wait status. outcome: `ok` if the supervisor requested the exit.
@@ -107,11 +108,12 @@ enum class FaultKind : std::uint8_t {
   // Markers around the single faults that make up a correlated failure.
   quarter_rack,
   whole_rack,
+  pool_restart,
   // Injected by another program. It may cause a fence; an outage must cause one.
   external,
   external_outage,
 };
-inline constexpr std::size_t kInjectedFaultKindCount = 10;
+inline constexpr std::size_t kInjectedFaultKindCount = 11;
 
 struct Record {
   Timestamp start = 0;

@@ -188,7 +188,7 @@ void Client::issue_wild_stores() {
   Random& random = session_.get_random();
   Record fault = make_fault_record(session_, FaultKind::scribble, random());
   history_.append_event(fault);
-  detail::Access::inject_wild_stores(node_, random(), random.draw_between(1, 64));
+  detail::Access::inject_wild_stores(node_, random(), 1 + random.draw_skewed(1024));
   // If the node rejoined meanwhile, the stores may have been the new incarnation's.
   if (const Result<Session> current = node_.open_session(0s);
       current && current->get_incarnation() != fault.incarnation) {
