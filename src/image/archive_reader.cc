@@ -38,16 +38,10 @@ bool is_xattr_permitted(std::string_view name) {
 class ArchiveReader {
  public:
   ArchiveReader(const StreamSource& source, PageCutter& cutter, const ImageLimits& limits)
-      : source_(source), cutter_(cutter), limits_(limits) {
-    if (!archive_) throw std::bad_alloc();
-  }
+      : stream_(source), cutter_(cutter), limits_(limits) {}
 
   Result<ArchiveListing> read_entries() {
-    archive_read_support_format_empty(archive_.get());
-    archive_read_support_format_tar(archive_.get());
-    if (archive_read_open(archive_.get(), this, nullptr, read_source, nullptr) != ARCHIVE_OK) {
-      return report_archive_error();
-    }
+    RACKPOOL_TRY(open_archive(0));
     while (true) {
       header_bytes_ = 0;
       const int result = archive_read_next_header(archive_.get(), &entry_);
@@ -64,15 +58,34 @@ class ArchiveReader {
                         ": ", status.error().describe());
         return tl::unexpected(status.error());
       }
+      // For containerd a hard link has no data, whatever size its header states. libarchive would
+      // skip that many bytes of the following entries.
+      if (archive_entry_hardlink(entry_) != nullptr && archive_entry_size(entry_) != 0) {
+        RACKPOOL_TRY(open_archive(get_stream_offset()));
+      }
     }
     RACKPOOL_TRY(skip_trailing_bytes());
     return std::move(listing_);
   }
 
  private:
+  // Starts a new parser at the header at `stream_offset`.
+  Status open_archive(std::uint64_t stream_offset) {
+    archive_.reset(archive_read_new());
+    if (!archive_) throw std::bad_alloc();
+    archive_offset_ = stream_offset;
+    stream_.rewind_to(stream_offset);
+    archive_read_support_format_empty(archive_.get());
+    archive_read_support_format_tar(archive_.get());
+    if (archive_read_open(archive_.get(), this, nullptr, read_source, nullptr) != ARCHIVE_OK) {
+      return report_archive_error();
+    }
+    return {};
+  }
+
   static la_ssize_t read_source(archive* /*archive*/, void* context, const void** buffer) {
     auto& reader = *static_cast<ArchiveReader*>(context);
-    const Bytes bytes = reader.source_();
+    const Bytes bytes = reader.stream_.read_bytes();
     if (reader.header_bytes_) {
       *reader.header_bytes_ += bytes.size();
       if (*reader.header_bytes_ > reader.limits_.max_header_bytes) return ARCHIVE_FATAL;
@@ -93,7 +106,9 @@ class ArchiveReader {
            std::string_view::npos;
   }
 
-  std::uint64_t get_stream_offset() const { return archive_filter_bytes(archive_.get(), 0); }
+  std::uint64_t get_stream_offset() const {
+    return archive_offset_ + archive_filter_bytes(archive_.get(), 0);
+  }
 
   tl::unexpected<Error> report_archive_error() const {
     return make_error(
@@ -200,20 +215,20 @@ class ArchiveReader {
   }
 
   Status skip_trailing_bytes() {
-    std::uint64_t size = 0;
-    for (Bytes bytes = source_(); !bytes.empty(); bytes = source_()) {
-      size += bytes.size();
-      RACKPOOL_TRY(check_limit("the size of the data after the end of the archive", size,
-                               limits_.max_trailing_bytes));
+    const std::uint64_t end_offset = get_stream_offset();
+    while (!stream_.read_bytes().empty()) {
+      RACKPOOL_TRY(check_limit("the size of the data after the end of the archive",
+                               stream_.get_offset() - end_offset, limits_.max_trailing_bytes));
     }
     return {};
   }
 
-  const StreamSource& source_;
+  StreamCursor stream_;
   PageCutter& cutter_;
   const ImageLimits& limits_;
-  std::unique_ptr<archive, decltype(&archive_read_free)> archive_{archive_read_new(),
-                                                                  archive_read_free};
+  std::unique_ptr<archive, decltype(&archive_read_free)> archive_{nullptr, archive_read_free};
+  // Where in the stream `archive_` started.
+  std::uint64_t archive_offset_ = 0;
   archive_entry* entry_ = nullptr;
   ArchiveListing listing_;
   std::uint64_t file_bytes_ = 0;

@@ -1,12 +1,12 @@
 // Reading a layer's tar archive with libarchive.
 #pragma once
 
-#include <functional>
 #include <string>
 #include <vector>
 
 #include "image/limits.h"
 #include "image/page_cutter.h"
+#include "image/stream_cursor.h"
 
 namespace rackpool::image {
 
@@ -27,9 +27,6 @@ struct ArchiveListing {
   std::vector<XattrRecord> xattrs;
   StringSection strings;
 };
-
-// Returns the next part of a stream, which stays valid until the next call. Empty at the end.
-using StreamSource = std::function<Bytes()>;
 
 // Reads `source` to its end, and passes the contents of regular files to `cutter`.
 [[nodiscard]] Result<ArchiveListing> read_archive(const StreamSource& source, PageCutter& cutter,

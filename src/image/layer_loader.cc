@@ -179,11 +179,7 @@ class LayerLoader {
   }
 
   Status read_stream() {
-    std::optional<Block> current;
-    const auto read_block = [&] {
-      current = output_.pop();
-      return current ? current->get_bytes() : Bytes{};
-    };
+    const auto read_block = [&] { return output_.pop(); };
     RACKPOOL_ASSIGN(listing, read_archive(read_block, cutter_, request_.limits));
     listing_ = std::move(listing);
     return cutter_.finish();

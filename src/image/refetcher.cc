@@ -1,10 +1,22 @@
 #include "image/refetcher.h"
 
+#include <sys/statvfs.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
 
 namespace rackpool::image {
+
+namespace {
+
+// Tables and the containers' writable layers need the rest of the file system more.
+bool has_space_for_spill(int descriptor) {
+  struct statvfs status{};
+  return ::fstatvfs(descriptor, &status) == 0 && status.f_bavail > status.f_blocks / 10;
+}
+
+}  // namespace
 
 Refetcher::Refetcher(Context& context, OpenLayer layer)
     : context_(context),
@@ -93,8 +105,8 @@ void Refetcher::spill_page(std::uint32_t page_index, Bytes page) {
     if (!file) return;
     spill_file_ = std::move(*file);
   }
+  if (is_spilled_[page_index] || !has_space_for_spill(spill_file_.get())) return;
   is_spilled_[page_index] =
-      is_spilled_[page_index] ||
       write_at_offset(spill_file_.get(), std::uint64_t{page_index} * kPageBytes, page).has_value();
 }
 

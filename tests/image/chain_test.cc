@@ -14,7 +14,9 @@ class ChainTest : public StoreFixture {
  protected:
   std::size_t count_files(std::size_t index, const char* name) const {
     const std::filesystem::directory_iterator files(directory_ / std::to_string(index) / name);
-    return std::distance(begin(files), end(files));
+    return std::count_if(begin(files), end(files), [](const auto& file) {
+      return !file.path().filename().native().starts_with("incomplete");
+    });
   }
 
   static Result<std::string> read_bytes(const Chain& chain, std::string_view path,
@@ -245,6 +247,7 @@ TEST_F(ChainTest, ListsSizesAndPrefetches) {
 }
 
 TEST_F(ChainTest, RemovalAffectsNeitherOpenChainsNorImagesThatShareLayers) {
+  options_.protection_interval = 100ms;
   start_rack(1);
   const TestLayer top = make_layer("top", 1);
   const auto derived = registry_.push_image("derived", {layer_, top});
@@ -263,6 +266,7 @@ TEST_F(ChainTest, RemovalAffectsNeitherOpenChainsNorImagesThatShareLayers) {
 }
 
 TEST_F(ChainTest, PinnedImageOutlivesRemoval) {
+  options_.protection_interval = 100ms;
   start_rack(1);
   const Image image =
       get_store().pull({.tenant = "a", .reference = reference_, .pin = "user"}).value();

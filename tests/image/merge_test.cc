@@ -121,6 +121,24 @@ TEST_F(MergeTest, HardLinkChainSharesOneInode) {
   EXPECT_EQ(read_file("a"), "second");
 }
 
+TEST_F(MergeTest, HardLinkHasNoDataWhateverSizeItsHeaderStates) {
+  TarEntry link = make_hard_link("link", "a");
+  link.contents.resize(1024);
+  const std::string link_header = encode_entry(link).substr(0, 512);
+  // The sizes put the link around the end of a block of the stream.
+  for (const std::size_t size : {1, (1 << 20) - 2560, (1 << 20) - 2048, (1 << 20) - 1536}) {
+    TarEntry file = make_file("a", make_text(size, 1));
+    file.pax_records["mtime"] = "1.5";
+    const std::string blob = encode_entry(file) + link_header +
+                             encode_entry(make_file("b", "text")) + link_header + build_tar({});
+    image_.layers.clear();
+    ASSERT_THAT(image_.add_layer(blob).and_then([&] { return image_.merge_layers(); }), succeeds());
+    EXPECT_EQ(find("link"), find("a"));
+    EXPECT_EQ(read_file("b"), "text");
+    EXPECT_THAT(image_.refetch_spans(blob), succeeds());
+  }
+}
+
 // containerd refuses such a layer when it unpacks into the upper directory.
 TEST_F(MergeTest, HardLinkToALowerLayerIsThatFile) {
   ASSERT_THAT(
