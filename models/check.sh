@@ -11,9 +11,9 @@ trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
 spin ${variant:+"-D$variant"} -a "$model"
-gcc -O1 -w -DSAFETY -DBFS -DMEMLIM=4096 -o pan pan.c
+gcc -O1 -w -DSAFETY -DMEMLIM=4096 -o pan pan.c
 # -E: a process that blocks for ever models a crash, and is no error.
-./pan -E -w24 | tee output | grep -E 'violated|errors:|states, stored|not completed'
+./pan -E -w24 -m100000 | tee output | grep -E 'violated|errors:|states, stored|not completed'
 
 if [[ -n $variant ]]; then
   grep -q 'assertion violated' output

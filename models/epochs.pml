@@ -91,47 +91,45 @@ active proctype fill_speculatively() {
 proctype read(byte index) {
   byte section_epoch, expected;
   bool is_valid;
-  do
-  :: section_epoch = node_epoch;
-     sections[index] = section_epoch;
+  section_epoch = node_epoch;
+  sections[index] = section_epoch;
 #ifndef SKIP_EPOCH_RELOAD
-     section_epoch = node_epoch;
+  section_epoch = node_epoch;
 #endif
 #ifdef INVALIDATE_BEFORE_SLOT_LOAD
-     cached = NONE;
+  cached = NONE;
 #endif
-     atomic { is_linked && !is_revoked -> expected = contents }
-     if
-     :: stamp != NONE && section_epoch <= stamp + K
-     :: else ->
+  atomic { is_linked && !is_revoked -> expected = contents }
+  if
+  :: stamp != NONE && section_epoch <= stamp + K
+  :: else ->
 #ifdef STAMP_BEFORE_INVALIDATE
-        stamp = section_epoch;
+     stamp = section_epoch;
 #endif
 #if defined(SKIP_INVALIDATE) || defined(INVALIDATE_BEFORE_SLOT_LOAD)
-        skip
+     skip
 #else
-        cached = NONE
+     cached = NONE
 #endif
-     fi;
+  fi;
 #ifdef CHECK_ATTACHMENT_BEFORE_LOAD
-     !is_revoked;
+  !is_revoked;
 #endif
-     atomic {
-       if :: cached == NONE -> cached = contents :: else fi;
-       is_valid = cached == expected && contents == expected;
-       expected = 0
-     }
-     stamp = section_epoch;
-     atomic {
+  atomic {
+    if :: cached == NONE -> cached = contents :: else fi;
+    is_valid = cached == expected && contents == expected;
+    expected = 0
+  }
+  stamp = section_epoch;
+  atomic {
 #ifdef CHECK_ATTACHMENT_BEFORE_LOAD
-       assert(is_valid);
+    assert(is_valid);
 #endif
-       assert(is_valid || is_revoked);
-       sections[index] = IDLE;
-       section_epoch = 0;
-       is_valid = false
-     }
-  od
+    assert(is_valid || is_revoked);
+    sections[index] = IDLE;
+    section_epoch = 0;
+    is_valid = false
+  }
 }
 
 init { atomic { run read(0); run read(1) } }

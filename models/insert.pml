@@ -2,12 +2,11 @@
  *
  * Three inserters share one fingerprint; two of them have the same key. An eraser removes committed
  * slots, so that inserters see different empty slots. A crash is a process that is never scheduled
- * again. Invariant: no key is ever committed in two slots.
+ * again, and a retry is a new inserter. Invariant: no key is ever committed in two slots.
  *
  * must fail: SKIP_REREAD IGNORE_TENTATIVE_RIVAL IGNORE_FAILED_CLEAR
  */
 #define SLOT_COUNT 3
-#define ATTEMPT_COUNT 2
 #define TENTATIVE 4
 #define is_committed(word) (word != 0 && word < TENTATIVE)
 #define get_key(word) (word == 3 -> 2 : 1)
@@ -23,10 +22,8 @@ inline compare_exchange(index, expected, desired) {
 }
 
 proctype insert(byte word) {
-  byte attempt, index, position, seen, other;
+  byte index, position = SLOT_COUNT, seen, other;
   byte words[SLOT_COUNT];
-retry:
-  atomic { attempt < ATTEMPT_COUNT -> attempt++; position = SLOT_COUNT }
   for (index : 0 .. SLOT_COUNT - 1) {
     atomic {
       if
@@ -38,7 +35,7 @@ retry:
   }
   if :: position == SLOT_COUNT -> goto done :: else fi;
   compare_exchange(position, 0, word + TENTATIVE);
-  if :: seen != 0 -> goto retry :: else fi;
+  if :: seen != 0 -> goto done :: else fi;
 
 #ifndef SKIP_REREAD
   for (index : 0 .. SLOT_COUNT - 1) { words[index] = slots[index] }
@@ -48,7 +45,7 @@ retry:
     do
     :: has_key(other, get_key(word)) ->
        compare_exchange(position, word + TENTATIVE, 0);
-       goto retry
+       goto done
 #ifndef IGNORE_TENTATIVE_RIVAL
     :: other > TENTATIVE ->
        atomic {
@@ -67,8 +64,8 @@ retry:
     compare_exchange(position, word + TENTATIVE, word);
     assert(has_key(slots[0], 1) + has_key(slots[1], 1) + has_key(slots[2], 1) <= 1)
   }
-  if :: seen != word + TENTATIVE -> goto retry :: else fi;
-done:
+done: skip;
+  d_step { index = 0; position = 0; seen = 0; other = 0; words[0] = 0; words[1] = 0; words[2] = 0 }
 }
 
 proctype erase() {

@@ -31,7 +31,9 @@ class Thread {
 
 enum class ThreadPriority {
   normal,
-  // Runs ahead of normal threads where the process is permitted to ask for that.
+  // These two have deadlines. Each runs ahead of the ones above where the process is permitted to
+  // ask for that.
+  recovery,
   lease,
 };
 

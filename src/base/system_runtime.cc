@@ -19,10 +19,9 @@ class SystemThread final : public Thread {
     pthread_setname_np(thread_.native_handle(), name);
     // Set explicitly for normal threads too, since a thread inherits its creator's policy. Without
     // CAP_SYS_NICE or RLIMIT_RTPRIO the call fails and the thread keeps normal priority.
-    const bool is_real_time = priority == ThreadPriority::lease;
-    const sched_param parameters{.sched_priority = is_real_time ? 1 : 0};
-    pthread_setschedparam(thread_.native_handle(), is_real_time ? SCHED_RR : SCHED_OTHER,
-                          &parameters);
+    const sched_param parameters{.sched_priority = static_cast<int>(priority)};
+    pthread_setschedparam(thread_.native_handle(),
+                          priority == ThreadPriority::normal ? SCHED_OTHER : SCHED_RR, &parameters);
   }
 
  private:

@@ -183,9 +183,8 @@ bool Heap::abandon_segment(SegmentId id) {
   return true;
 }
 
-bool Heap::release_empty_segments(bool includes_recently_used) {
+void Heap::release_empty_segments(bool includes_recently_used) {
   const std::lock_guard lock(mutex_);
-  const std::size_t owned_count = owned_ids_.size();
   std::erase_if(empty_candidates_, [&](SegmentId id) {
     OwnedSegment* segment = segments_[to_integer(id)].get();
     if (segment == nullptr || segment->used_bytes != 0 || segment->is_in_grace_period) return true;
@@ -195,7 +194,6 @@ bool Heap::release_empty_segments(bool includes_recently_used) {
     remove_segment(*segment, {});
     return true;
   });
-  return owned_ids_.size() != owned_count;
 }
 
 void Heap::seal_idle_segments() {

@@ -67,9 +67,8 @@ class Heap {
   // Gives up a sealed segment with its objects, for another node to adopt. Fails if some of its
   // blocks are in a grace period.
   [[nodiscard]] bool abandon_segment(SegmentId id);
-  // Returns empty segments to the pool: those that are idle or draining, or all of them. Returns
-  // whether there were any.
-  bool release_empty_segments(bool includes_recently_used);
+  // Returns empty segments to the pool: those that are idle or draining, or all of them.
+  void release_empty_segments(bool includes_recently_used);
   // Seals each segment that has no draft and no allocation since the previous call.
   void seal_idle_segments();
 

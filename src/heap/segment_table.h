@@ -69,4 +69,10 @@ class SegmentTable {
                                                : is_revoked(permission.owner, ports);
 }
 
+// Whether no index scan has yet found the segment's blocks for its next owner.
+[[nodiscard]] inline bool is_unrecovered(const Permission& permission,
+                                         std::span<const PortWord> ports) {
+  return is_orphaned(permission, ports) || (permission.label & kUnscannedLabel) != 0;
+}
+
 }  // namespace rackpool

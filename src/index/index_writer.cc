@@ -33,10 +33,12 @@ Commit IndexWriter::try_publish(const Probe& probe, Slot object,
   port_.load_word_lines(probe.buckets.lines, words);
   const std::optional<Occupant> occupant = find_occupant(probe, words);
   if (expected && !RACKPOOL_MUTANT(skip_version_comparison)) {
-    const bool is_expected =
-        occupant ? occupant->header && occupant->header->get_version(layout_) == *expected
-                 : *expected == kAbsent;
-    if (!is_expected) return {Outcome::conflict};
+    if (occupant && !occupant->header) {
+      return {*expected == kAbsent ? Outcome::conflict : Outcome::corrupt};
+    }
+    if (*expected != (occupant ? occupant->header->get_version(layout_) : kAbsent)) {
+      return {Outcome::conflict};
+    }
   }
   return occupant ? replace(probe, *occupant, object, !expected) : insert(probe, words, object);
 }

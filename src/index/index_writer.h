@@ -17,6 +17,8 @@ struct Commit {
     absorbed,
     retry,
     conflict,
+    // The condition cannot be evaluated, because the current version is damaged.
+    corrupt,
     not_found,
     index_full,
     // The port was detached during the commit.

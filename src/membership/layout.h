@@ -34,12 +34,14 @@ struct PoolParameters {
 enum class Signal : std::uint64_t {
   // An allocation is waiting for a segment.
   pressure,
-  // Under pressure, some node has begun work that may free a segment.
+  // A value is waiting for pages to be evicted, so pages claim no segment.
+  value_priority,
+  // Under pressure, some node is compacting or adopting value segments.
   relief,
   // Under pressure, some node has unlinked a block.
   reclamation,
-  // The number of revoked incarnations that have been recovered. Hints may be lost with each.
-  sweep,
+  // The number of revoked incarnations whose partial updates are rolled back.
+  recovered,
   // A segment was given up with objects in it.
   abandonment,
   // Some page segments are marked for eviction.

@@ -43,21 +43,26 @@ class SignalBoard {
     for (std::size_t index = 0; index < loads.size(); ++index) {
       if (values_[index].load() == loads[index].result) continue;
       values_[index].store(loads[index].result);
+      if (has_polled_) change_epochs_[index].store(sections_.get_node_epoch());
       is_changed = true;
     }
+    has_polled_ = true;
     return is_changed;
   }
 
   [[nodiscard]] std::uint64_t load_value(Signal signal) {
     return port_.load_word(layout_.get_signal_offset(signal));
   }
-  // The value at the last `poll`.
-  [[nodiscard]] std::uint64_t get_value(Signal signal) const {
-    return values_[to_integer(signal)].load();
+  // Whether this node saw the signal change within the last `tick_count` ticks.
+  [[nodiscard]] bool was_raised_within(Signal signal, std::uint64_t tick_count) const {
+    const Epoch epoch = change_epochs_[to_integer(signal)].load(std::memory_order_relaxed);
+    return epoch != Epoch{} && count_lag(epoch, sections_.get_node_epoch()) <= tick_count;
   }
-  // Returns whether the signal differs from `seen_value`, and updates that.
+  // Whether a state that is signalled once per tick still lasts.
+  [[nodiscard]] bool is_active(Signal signal) const { return was_raised_within(signal, 3); }
+  // Returns whether the last polled value differs from `seen_value`, and updates that.
   [[nodiscard]] bool consume(Signal signal, std::uint64_t& seen_value) const {
-    const std::uint64_t value = get_value(signal);
+    const std::uint64_t value = values_[to_integer(signal)].load();
     return std::exchange(seen_value, value) != value;
   }
 
@@ -68,6 +73,8 @@ class SignalBoard {
   const Layout& layout_;
   const SectionTable& sections_;
   std::array<std::atomic<std::uint64_t>, kCount + 1> values_{};
+  std::array<std::atomic<Epoch>, kCount + 1> change_epochs_{};
+  bool has_polled_ = false;
   std::array<std::atomic<Epoch>, kCount> raised_epochs_{};
 };
 

@@ -5,6 +5,9 @@
 
 namespace rackpool {
 
+// For how many leases a value waits at most.
+constexpr int kMaxLeaseCount = 5;
+
 Allocator::Allocator(Member& member)
     : member_(member),
       quiet_timeout_(2 * get_housekeeping_interval(member.layout) +
@@ -27,13 +30,14 @@ std::optional<Block> Allocator::take_block(ThreadCache& cache, const AllocationR
 Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const AllocationRequest& request) {
   const PoolParameters& parameters = member_.layout.parameters;
   SignalBoard& signals = member_.signals;
-  // A value outwaits a failed node's lease, since its fence ends the grace period. A page does not:
-  // its reader is better served uncached. Ticks are counted, so a stopped clock ends the wait too.
+  // A value outwaits several failures in a row, each of which stalls the grace period until its
+  // fence. A page does not: its reader is better served uncached. Ticks are counted as well as
+  // time, so a stopped clock ends the wait too.
+  const bool is_value = request.kind == ObjectKind::value;
   const Duration total_timeout =
-      quiet_timeout_ + (request.kind == ObjectKind::value ? parameters.lease_duration : Duration{});
+      quiet_timeout_ + (is_value ? kMaxLeaseCount : 0) * parameters.lease_duration;
   Duration waited{};
   Duration quiet_deadline = quiet_timeout_;
-  std::uint64_t seen_relief = signals.get_value(Signal::relief);
   while (true) {
     std::unique_lock lock(claim_mutex_);
     if (const std::optional<Block> block = take_block(cache, request)) return *block;
@@ -43,13 +47,17 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
 
     RACKPOOL_EVENT(allocation_under_pressure);
     signals.raise_once_per_tick(Signal::pressure);
+    // Values are within their limits, so the pool is not full: it holds pages that can be evicted.
+    const bool awaits_eviction = is_value && shortage == Shortage::no_free_segment;
+    if (awaits_eviction) signals.raise_once_per_tick(Signal::value_priority);
     const Refusal refusal{
         request.kind, shortage, member_.runtime.get_time(),
         signals.load_value(Signal::relief) + signals.load_value(Signal::reclamation)};
     if (!request.may_wait && !RACKPOOL_MUTANT(wait_inside_section))
       return refuse(request, shortage);
-    if (waited == Duration{} && repeats_refusal(refusal)) return refuse(request, shortage);
-    if (signals.consume(Signal::relief, seen_relief) ||
+    if (waited == Duration{} && !awaits_eviction && repeats_refusal(refusal))
+      return refuse(request, shortage);
+    if (awaits_eviction || signals.is_active(Signal::relief) ||
         member_.membership.is_grace_period_stalled()) {
       quiet_deadline = waited + quiet_timeout_;
     }
@@ -73,6 +81,8 @@ Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
     }
     const Shortage shortage = check_value_limits(request.tenant, false);
     if (shortage != Shortage::none) return shortage;
+  } else if (member_.signals.is_active(Signal::value_priority)) {
+    return Shortage::no_free_segment;
   }
   const std::optional<SegmentId> segment = member_.segments.claim(request.kind);
   if (!segment) {

@@ -22,6 +22,8 @@ Duration get_housekeeping_interval(const Layout& layout) {
 Maintenance::Maintenance(Member& member)
     : member_(member),
       housekeeping_interval_(get_housekeeping_interval(member.layout)),
+      lease_tick_count_(member.layout.parameters.lease_duration /
+                        member.layout.parameters.tick_interval),
       sender_(member.port, member.layout),
       inbox_(member.port, member.layout, member.runtime),
       reclaimer_(member.port, member.heap, member.membership),
@@ -33,7 +35,7 @@ Maintenance::Maintenance(Member& member)
 void Maintenance::start() {
   reclaimer_worker_.start("pool-reclaimer", ThreadPriority::normal,
                           [this] { return run_reclaimer(); });
-  recovery_worker_.start("pool-recovery", ThreadPriority::normal,
+  recovery_worker_.start("pool-recovery", ThreadPriority::recovery,
                          [this] { return run_recovery(); });
 }
 
@@ -47,7 +49,7 @@ void Maintenance::poll() {
   if (member_.signals.poll(inbox_tail) || member_.caches.has_activity()) reclaimer_worker_.wake();
   if (member_.signals.consume(Signal::abandonment, seen_abandonment_) &&
       member_.membership.is_ticker()) {
-    recovery_worker_.wake();
+    request_recovery();
   }
 }
 
@@ -63,13 +65,17 @@ Duration Maintenance::run_reclaimer() {
   exchange_hints();
   install_adopted_segments();
 
-  if (member_.signals.consume(Signal::sweep, seen_sweep_) ||
+  // A fenced node may have unlinked blocks without sending the hints.
+  if (member_.signals.consume(Signal::recovered, seen_recovered_) ||
       now - sweep_time_ >= kSweepPeriodFactor * parameters.renew_deadline) {
     sweep_time_ = now;
     reclaimer_.request_sweep();
   }
   bool has_more_work = reclaimer_.continue_sweep();
-  if (member_.signals.consume(Signal::eviction, seen_eviction_) || is_eviction_pending_) {
+  // A segment can be marked between its claim and its arrival in the heap, when this node would
+  // consume the signal in vain. The marks are therefore also read for as long as any node waits.
+  if (member_.signals.consume(Signal::eviction, seen_eviction_) || is_eviction_pending_ ||
+      member_.signals.is_active(Signal::pressure)) {
     is_eviction_pending_ = member_.pages->evict_marked_segments(reclaimer_);
   }
   if (reclaimer_.has_retired_blocks()) {
@@ -78,7 +84,7 @@ Duration Maintenance::run_reclaimer() {
                                                   std::memory_order_relaxed);
     member_.heap.release_empty_segments(false);
   }
-  has_more_work |= relieve_pressure(now);
+  has_more_work |= relieve_pressure();
   if (now - housekeeping_time_ >= housekeeping_interval_) {
     housekeeping_time_ = now;
     run_housekeeping();
@@ -124,16 +130,14 @@ void Maintenance::install_adopted_segments() {
   housekeeping_time_ = {};
 }
 
-bool Maintenance::relieve_pressure(TimePoint now) {
-  const PoolParameters& parameters = member_.layout.parameters;
-  if (member_.signals.consume(Signal::pressure, seen_pressure_)) pressure_time_ = now;
-  const Duration age = pressure_time_ ? now - *pressure_time_ : Duration::max();
-  has_recent_pressure_.store(age < parameters.lease_duration);
-  // A waiting allocation raises the signal on every tick.
-  if (age > 3 * parameters.tick_interval) return false;
+bool Maintenance::has_recent_pressure() const {
+  return member_.signals.was_raised_within(Signal::pressure, lease_tick_count_);
+}
 
+bool Maintenance::relieve_pressure() {
+  if (!member_.signals.is_active(Signal::pressure)) return false;
   member_.caches.release_blocks();
-  const bool has_released = member_.heap.release_empty_segments(true);
+  member_.heap.release_empty_segments(true);
   const std::uint64_t previous_bytes = evacuator_.get_evacuated_bytes();
   const Evacuator::Outcome outcome = evacuator_.evacuate_segment();
   member_.counters->evacuated_bytes.fetch_add(evacuator_.get_evacuated_bytes() - previous_bytes,
@@ -144,7 +148,7 @@ bool Maintenance::relieve_pressure(TimePoint now) {
   const bool has_abandoned = outcome == Evacuator::Outcome::nothing_to_do &&
                              !member_.membership.is_ticker() && evacuator_.abandon_sparse_segment();
   if (has_abandoned) member_.signals.raise(Signal::abandonment);
-  if (has_released || has_abandoned || outcome == Evacuator::Outcome::evacuated) {
+  if (has_abandoned || outcome == Evacuator::Outcome::evacuated) {
     has_heap_changed_ = true;
     member_.signals.raise_once_per_tick(Signal::relief);
   }
@@ -173,12 +177,13 @@ void Maintenance::run_housekeeping() {
 }
 
 Duration Maintenance::run_recovery() {
-  const bool is_after_fence = is_recovery_requested_.exchange(false);
-  if (!is_after_fence && !member_.membership.is_ticker()) return Worker::kUntilWoken;
+  if (!is_recovery_requested_.exchange(false)) return Worker::kUntilWoken;
   member_.port.register_thread();
   const std::vector<PortWord> ports = member_.segments.load_ports();
-  std::vector<AdoptedSegment> segments =
-      adopt_orphaned_segments(member_.port, member_.layout, member_.segments, ports, [this] {
+  const std::uint64_t revoked_count = count_revoked_incarnations(ports);
+  const bool is_rollback_pending = member_.signals.load_value(Signal::recovered) < revoked_count;
+  std::vector<AdoptedSegment> segments = adopt_orphaned_segments(
+      member_.port, member_.layout, member_.segments, ports, is_rollback_pending, [this] {
         if (has_recent_pressure()) member_.signals.raise_once_per_tick(Signal::relief);
         return recovery_worker_.is_stopping();
       });
@@ -190,15 +195,11 @@ Duration Maintenance::run_recovery() {
   }
   reclaimer_worker_.wake();
 
-  // A fenced node may have unlinked blocks without sending the hints.
-  std::uint64_t revoked_count = 0;
-  for (const PortWord& port : ports) revoked_count += count_revoked_incarnations(port);
-  if (!is_after_fence || member_.signals.load_value(Signal::sweep) >= revoked_count) {
-    return Worker::kUntilWoken;
+  if (is_rollback_pending) {
+    member_.locks.erase_revoked(ports);
+    member_.load_locks.erase_revoked(ports);
+    member_.signals.raise_to(Signal::recovered, revoked_count);
   }
-  member_.locks.erase_revoked(ports);
-  member_.load_locks.erase_revoked(ports);
-  member_.signals.raise_to(Signal::sweep, revoked_count);
   return Worker::kUntilWoken;
 }
 

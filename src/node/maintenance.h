@@ -26,19 +26,20 @@ class Maintenance {
   void poll();
   void request_recovery();
   // Whether some allocation in the rack has waited for a segment within the last lease.
-  [[nodiscard]] bool has_recent_pressure() const { return has_recent_pressure_.load(); }
+  [[nodiscard]] bool has_recent_pressure() const;
 
  private:
   Duration run_reclaimer();
   void exchange_hints();
   void install_adopted_segments();
   // Returns whether more can be done at once.
-  bool relieve_pressure(TimePoint now);
+  bool relieve_pressure();
   void run_housekeeping();
   Duration run_recovery();
 
   Member& member_;
   Duration housekeeping_interval_;
+  std::uint64_t lease_tick_count_;
 
   // Reclaimer's thread only.
   HintSender sender_;
@@ -46,10 +47,8 @@ class Maintenance {
   Reclaimer reclaimer_;
   Evacuator evacuator_;
   std::vector<PoolOffset> hints_;
-  std::uint64_t seen_pressure_ = 0;
-  std::uint64_t seen_sweep_ = 0;
+  std::uint64_t seen_recovered_ = 0;
   std::uint64_t seen_eviction_ = 0;
-  std::optional<TimePoint> pressure_time_;
   TimePoint housekeeping_time_{};
   TimePoint sweep_time_;
   bool is_eviction_pending_ = false;
@@ -60,7 +59,6 @@ class Maintenance {
   // Agent thread only.
   std::uint64_t seen_abandonment_ = 0;
 
-  std::atomic<bool> has_recent_pressure_{false};
   std::atomic<bool> is_recovery_requested_{false};
   // Written by the recovery thread, taken by the reclaimer's.
   Mutex adopted_mutex_;

@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 #include "heap/segment_table.h"
-#include "membership/node_record.h"
+#include "membership/lease_scan.h"
 #include "node/access.h"
 #include "recovery/consistency_check.h"
 
@@ -81,6 +81,8 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   status.safe_epoch = port.load_word(layout.safe_epoch);
   status.epoch = port.load_word(layout.epoch);
   const std::vector<PortWord> ports = table.load_ports();
+  const bool is_rollback_pending = port.load_word(layout.get_signal_offset(Signal::recovered)) <
+                                   count_revoked_incarnations(ports);
   std::vector<std::uint64_t> words(geometry.port_count * kRecordBytes / kWordBytes);
   port.load_words(geometry.get_record_offset(NodeId{0}), words);
 
@@ -90,9 +92,8 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
     const std::size_t owner_id = to_integer(get_node_id(permission.owner));
     if (permission == Permission{}) {
       status.free_segment_bytes += geometry.get_segment_bytes();
-    } else if (is_orphaned(permission, ports) || (permission.label & kUnscannedLabel) != 0) {
-      // A segment that its owner gave up has no partial updates.
-      if (permission.owner != Incarnation::none) ++status.unrecovered_segment_count;
+    } else if (is_unrecovered(permission, ports)) {
+      if (is_rollback_pending) ++status.unrecovered_segment_count;
     } else {
       owned_bytes[owner_id] += geometry.get_segment_bytes();
       if (permission.is_writable) exposed_bytes[owner_id] += geometry.get_segment_bytes();

@@ -158,6 +158,10 @@ Status SessionState::get_commit_status(Outcome outcome) {
       return {};
     case Outcome::conflict:
       return make_error(ErrorCode::conflict);
+    case Outcome::corrupt:
+      return make_error(
+          ErrorCode::corrupt,
+          "the key's current version is damaged; overwrite it without a condition, or erase it");
     case Outcome::not_found:
       return make_error(ErrorCode::not_found);
     case Outcome::index_full:

@@ -165,7 +165,6 @@ bool Evictor::evict_marked_segments(Reclaimer& reclaimer) {
     if (!clears.empty()) member_.port.execute(clears);
     reclaimer.retire_unlinked(blocks);
     member_.counters->evicted_bytes.fetch_add(segment.used_bytes, std::memory_order_relaxed);
-    member_.signals.raise_once_per_tick(Signal::relief);
   }
   return is_pending;
 }

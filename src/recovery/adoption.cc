@@ -18,9 +18,9 @@ Permission get_sealed_permission(const Port& port, ObjectKind kind, std::uint16_
   return {port.get_incarnation(), false, static_cast<std::uint16_t>(get_label(kind) | extra_label)};
 }
 
-std::vector<AdoptedSegment> claim_orphans(Port& port, const Layout& layout, SegmentTable& table,
+std::vector<AdoptedSegment> claim_orphans(Port& port, const Layout& layout,
+                                          std::span<const Permission> permissions,
                                           std::span<const PortWord> ports) {
-  const std::vector<Permission> permissions = table.load_all();
   std::vector<AdoptedSegment> orphans;
   std::vector<WordOperation> claims;
   for (std::uint32_t id = 0; id < permissions.size(); ++id) {
@@ -46,9 +46,16 @@ std::vector<AdoptedSegment> claim_orphans(Port& port, const Layout& layout, Segm
 std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& layout,
                                                     SegmentTable& table,
                                                     std::span<const PortWord> ports,
+                                                    bool is_rollback_pending,
                                                     const std::function<bool()>& is_cancelled) {
-  std::vector<AdoptedSegment> segments = claim_orphans(port, layout, table, ports);
-  if (segments.empty()) return {};
+  const std::vector<Permission> permissions = table.load_all();
+  const auto needs_rollback = [ports](const Permission& permission) {
+    return is_unrecovered(permission, ports);
+  };
+  std::vector<AdoptedSegment> segments = claim_orphans(port, layout, permissions, ports);
+  if (segments.empty() &&
+      !(is_rollback_pending && std::ranges::any_of(permissions, needs_rollback)))
+    return {};
   RACKPOOL_EVENT(adoption_started, segments.size());
   std::vector<AdoptedSegment*> by_id(layout.geometry.segment_count);
   for (AdoptedSegment& segment : segments) by_id[to_integer(segment.id)] = &segment;
@@ -59,11 +66,12 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
         if (++visit_count == 0 && is_cancelled()) return false;
         const Slot slot(word);
         if (!slot.is_in_bounds(layout)) return true;
-        AdoptedSegment* segment = by_id[to_integer(layout.get_segment_id(slot.get_offset()))];
-        if (segment == nullptr) return true;
+        const std::size_t id = to_integer(layout.get_segment_id(slot.get_offset()));
         if (!slot.is_tentative()) {
-          segment->blocks.push_back({slot.get_offset(), slot_offset, slot.get_size_class()});
-        } else if (!RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) {
+          if (by_id[id] == nullptr) return true;
+          by_id[id]->blocks.push_back({slot.get_offset(), slot_offset, slot.get_size_class()});
+        } else if (needs_rollback(permissions[id]) &&
+                   !RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) {
           RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
           static_cast<void>(port.compare_exchange(slot_offset, word, 0));
         }
@@ -71,7 +79,7 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
       });
   if (!is_complete) return {};
   if (RACKPOOL_MUTANT(claim_segments_after_scan)) {
-    std::ranges::move(claim_orphans(port, layout, table, table.load_ports()),
+    std::ranges::move(claim_orphans(port, layout, table.load_all(), table.load_ports()),
                       std::back_inserter(segments));
   }
 

@@ -18,8 +18,11 @@ struct AdoptedSegment {
 // Claims every orphaned segment as sealed, clears the tentative slots that point into them, and
 // returns them with their referenced blocks. One scan of the index serves them all. `ports` says
 // who is revoked. Returns nothing if the port is detached or `is_cancelled` returns true.
+//
+// If `is_rollback_pending`, it also clears the tentative slots of segments that another node has
+// claimed and not scanned yet. That node may have failed too, and must not delay the rollback.
 [[nodiscard]] std::vector<AdoptedSegment> adopt_orphaned_segments(
     Port& port, const Layout& layout, SegmentTable& table, std::span<const PortWord> ports,
-    const std::function<bool()>& is_cancelled);
+    bool is_rollback_pending, const std::function<bool()>& is_cancelled);
 
 }  // namespace rackpool
