@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Runs the formatter check, the linters and the type checker on every tracked file. For C++, the
+# build itself is the type check: it treats warnings as errors.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# clang-tidy needs the compilation database and the generated protocol headers.
+scripts/build.sh --with-tests
+
+git ls-files -z '*.h' '*.cc' '*.c' | xargs -0 clang-format-19 --dry-run --Werror
+git ls-files -z '*.sh' '*.bash' .ci/run | xargs -0 shellcheck
+git ls-files -z '*.py' | xargs -0 /usr/bin/python3 -m flake8
+# One run per program, since several are named benchmark.py.
+git ls-files -z '*.py' ':!tests' ':!bench/report' |
+  MYPYPATH=scripts:bench xargs -0 -n 1 -P "$(nproc)" /usr/bin/python3 -m mypy --no-error-summary
+run-clang-tidy-19 -quiet -p build -j "$(nproc)" "^$PWD/(src|tests|bench|examples|demo)/" |
+  { grep -vE '^(\[ *[0-9]+/[0-9]+\]|[0-9]+ warnings? generated|$)' || true; }
+echo "All linters passed."

@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds, and runs the tests.
+#
+# Usage: scripts/test.sh [STAGE...]
+#   unit     GoogleTest programs, the simulator with its mutants, and the Spin models
+#   system   whole programs: racks, containers, containerd, packages and torture
+#   address  the unit stage under the address and undefined-behaviour sanitizers
+#   thread   the unit stage under the thread sanitizer
+#   fuzz     each fuzzer for 30 seconds
+# The default is every stage. Tests that mount or run containers need root.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# A test runs several processes and has deadlines, so it gets more than one core.
+job_count=$((($(nproc) + 2) / 3))
+
+run_ctest() {
+  ctest --test-dir "$1" --parallel "$job_count" --output-on-failure --no-tests=error "${@:2}"
+}
+
+# Clang builds these, so its warnings are errors too.
+run_with_sanitizers() {
+  local build=build/$1
+  cmake -S . -B "$build" -G Ninja --log-level=WARNING -DCMAKE_C_COMPILER=clang-19 \
+    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DRACKPOOL_SANITIZER="$2"
+  cmake --build "$build"
+  run_ctest "$build" --label-exclude models
+}
+
+stages=("$@")
+((${#stages[@]} > 0)) || stages=(unit system address thread fuzz)
+scripts/build.sh --with-tests
+for stage in "${stages[@]}"; do
+  echo "== Stage $stage, after $SECONDS s"
+  case $stage in
+    unit) run_ctest build ;;
+    system) /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" tests/system ;;
+    address) run_with_sanitizers address address,undefined ;;
+    thread) run_with_sanitizers thread thread ;;
+    fuzz) tests/fuzz/run.sh ;;
+    *)
+      echo "unknown stage '$stage'; the stages are unit, system, address, thread and fuzz" >&2
+      exit 2
+      ;;
+  esac
+done
+echo "== All stages passed in $SECONDS s"
