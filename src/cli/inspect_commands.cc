@@ -77,8 +77,9 @@ void subtract_page_counts(std::vector<NodeStatus>& current,
 void print_top_frame(const daemon::RackLayout& rack, PoolStatus status) {
   constexpr std::string_view kClearScreen = "\x1b[H\x1b[J";
   // Lag within two epochs is normal, and sorting by it would only shuffle the rows.
-  std::ranges::stable_sort(status.nodes, std::greater(), [](const NodeStatus& node) {
-    return std::pair(node.state == NodeState::fenced, node.lag_epochs > 2 ? node.lag_epochs : 0);
+  std::ranges::sort(status.nodes, {}, [](const NodeStatus& node) {
+    const std::int64_t lag_epochs = node.lag_epochs > 2 ? node.lag_epochs : 0;
+    return std::tuple(node.state != NodeState::fenced, -lag_epochs, node.id);
   });
   const std::string summary = format_pool_summary(status) + '\n';
   std::span<const NodeStatus> nodes = status.nodes;

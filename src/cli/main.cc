@@ -30,9 +30,9 @@ std::size_t find_command_index(const std::vector<std::string>& arguments) {
 
 // Adds each global option that `parser` does not define itself.
 void add_global_options(CLI::App& parser, GlobalOptions& options) {
-  const auto add_option = [&]<typename Value>(const char* name, const char* type_name,
-                                              const char* description,
-                                              std::function<void(const Value&)> store_value) {
+  const auto add_option = [&]<typename Value>(
+                              const char* name, const char* type_name, const char* description,
+                              const std::function<void(const Value&)>& store_value) {
     if (parser.get_option_no_throw(name) != nullptr) return;
     parser.add_option_function<Value>(name, store_value, description)
         ->type_name(type_name)

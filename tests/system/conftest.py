@@ -1,5 +1,6 @@
 """Fixtures that start racks of real processes and remove them after the test."""
 
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -21,11 +22,13 @@ def create_rack():
         return racks[-1]
 
     yield create
-    for rack in racks:
-        rack.print_logs()
+    logs = "".join(rack.read_all_logs() for rack in racks)
+    # pytest shows this output if the test fails.
+    print(logs[-50_000:])
     results = [rack.run("down", "--purge", reap_timeout=0, check=False) for rack in reversed(racks)]
     assert [result.stderr for result in results if result.returncode != 0] == []
     shutil.rmtree(root)
+    assert not re.search("Sanitizer|runtime error|assertion failed|terminate called", logs)
 
 
 @pytest.fixture

@@ -121,7 +121,6 @@ class Rack:
     def read_log(self, node):
         return (self.directory / "nodes" / str(node) / "process.log").read_text(errors="replace")
 
-    def print_logs(self):
-        """pytest shows this output if the test fails."""
-        for log in sorted(self.directory.glob("nodes/*/process.log"))[:40]:
-            print(f"--- {log}\n{log.read_text(errors='replace')[-4000:]}")
+    def read_all_logs(self):
+        return "".join(f"--- {log}\n{log.read_text(errors='replace')}"
+                       for log in sorted(self.directory.glob("nodes/*/process.log")))

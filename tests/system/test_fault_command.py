@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 
 import pytest
 
@@ -71,9 +72,12 @@ def test_restart_replaces_a_running_or_paused_process(rack):
     assert [node["state"] for node in rack.get_status()["nodes"]] == ["live"] * 3
 
 
-def test_delayed_node_still_answers(rack):
-    rack.inject_fault("delay", 1, by="2ms")
+def test_delayed_node_answers_no_sooner_than_its_delay(make_rack):
+    rack = make_rack(renew_deadline="30s")
+    rack.inject_fault("delay", 1, by="100ms")
+    start_time = time.monotonic()
     rack.put_value("key", b"value", node=1)
+    assert time.monotonic() - start_time >= 0.1
     rack.inject_fault("heal", 1)
     assert rack.get_value("key") == b"value"
 

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from rack_driver import EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, wait_until
+from rack_driver import EXIT_NOT_FOUND, EXIT_OTHER, EXIT_UNAVAILABLE, EXIT_USAGE, wait_until
 
 
 def start_pool_process(machine, listen="127.0.0.1:0", **options):
@@ -59,6 +59,24 @@ def test_values_survive_a_restart_of_the_pool_process(make_rack):
     for node in range(3):
         wait_until(lambda: rack.run("get", "key", node=node, check=False).stdout == b"value")
     rack.run("check")
+
+
+def test_foreground_pool_process_reuses_the_pool_until_its_memory_is_gone(create_rack):
+    machine = create_rack()
+    address = start_pool_process(machine)
+    machine.run("node", "--detach", pool_address=address)
+    machine.put_value("key", b"value")
+    machine.run("fault", "kill", "--pool")
+    for expected in ((0, b"value"), (EXIT_NOT_FOUND, b"")):
+        pool_process = machine.spawn("pool", listen=address, pool_size="64MiB")
+        assert pool_process.stdout.readline().decode() == f"listening on {address}\n"
+        result = wait_until(lambda: (reply := machine.run("get", "key", check=False)).returncode
+                            != EXIT_UNAVAILABLE and reply)
+        assert (result.returncode, result.stdout) == expected
+        pool_process.terminate()
+        pool_process.communicate()
+        # As after a reboot, only the link to the pool file remains.
+        (machine.directory / "pool").resolve().unlink()
 
 
 def test_node_waits_for_the_pool_and_joins_its_replacement(create_rack):

@@ -2,6 +2,8 @@
 
 import os
 import random
+import socket
+import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -92,6 +94,24 @@ def test_bad_input_is_refused_and_changes_nothing(rack):
         rack.expect_error(EXIT_USAGE, "surplus", command, "key", "surplus")
     assert rack.get_value("key") == b"saved"
     rack.run("check")
+
+
+@pytest.mark.parametrize("frame, message", [
+    (struct.pack("I", 1 << 30), b"exceeds the limit"),
+    (struct.pack("I", 3) + b"\xff\xff\xff", b"not a CBOR map"),
+    (struct.pack("I", 1) + b"\xa0", b"malformed request"),
+    (struct.pack("I", 15) + b"\xa1\x69operation\x63put", b"malformed request"),
+    (struct.pack("I", 15) + b"\xa1\x69operation\x63new", b"does not support"),
+], ids=["oversized", "not-cbor", "empty-map", "missing-field", "unknown-operation"])
+def test_malformed_request_gets_an_error_and_harms_no_other(rack, frame, message):
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(str(rack.directory / "nodes/0/control.sock"))
+        connection.sendall(frame[:2])
+        rack.put_value("key", b"value")
+        connection.sendall(frame[2:])
+        with connection.makefile("rb") as replies:
+            assert message in replies.read()
+    assert rack.get_value("key") == b"value"
 
 
 def test_endless_input_is_refused(rack):
