@@ -73,8 +73,6 @@ class Fabric {
   virtual ~Fabric() = default;
 
   [[nodiscard]] virtual const Geometry& get_geometry() const = 0;
-  // Whether round trips cross a network.
-  [[nodiscard]] virtual bool is_remote() const { return false; }
   // Attaches a new incarnation. A previous one that is detached, or whose process or connection is
   // gone, is revoked first. Fails with `conflict` while another incarnation holds the port, and
   // with `unavailable` while the link is cut or stalled.

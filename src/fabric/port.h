@@ -30,6 +30,8 @@ class Port {
 
   [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
+  // Whether round trips cross a network. Only such links acknowledge them.
+  [[nodiscard]] bool is_remote() const { return loss_flag_ != nullptr; }
   [[nodiscard]] FabricCounters get_counters() const { return metered_link_.get_counters(); }
 
   // A thread calls this before its first access. Later calls cost one comparison.

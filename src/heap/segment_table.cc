@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace rackpool {
+namespace {
+
+constexpr std::size_t kContendedCandidateCount = 256;
+
+}  // namespace
 
 template <typename Visitor>
 bool SegmentTable::find(std::uint64_t first, Visitor visit) {
@@ -48,17 +53,22 @@ bool SegmentTable::change(SegmentId segment, Permission expected, Permission des
 std::optional<SegmentId> SegmentTable::claim(ObjectKind kind) {
   // Each node starts in its own part of the table. Nodes then rarely contend, and reuse the
   // segments whose memory is already mapped.
-  const std::uint64_t first = to_integer(get_node_id(port_.get_incarnation())) *
-                              layout_.geometry.segment_count / layout_.parameters.node_count;
-  std::optional<SegmentId> claimed;
-  find(first, [&](SegmentId segment, const Permission& permission) {
-    if (permission == Permission{} &&
-        change(segment, permission, {port_.get_incarnation(), true, get_label(kind)})) {
-      claimed = segment;
-    }
-    return claimed.has_value();
-  });
-  return claimed;
+  const std::uint64_t segment_count = layout_.geometry.segment_count;
+  std::uint64_t first = to_integer(get_node_id(port_.get_incarnation())) * segment_count /
+                        layout_.parameters.node_count;
+  // A lost race means that what was loaded is stale, and that other nodes chose alike. Trying its
+  // free segments in order would take one round trip for each contender.
+  for (std::size_t candidate_count = 1;; candidate_count = kContendedCandidateCount) {
+    std::vector<SegmentId> candidates;
+    find(first, [&](SegmentId segment, const Permission& permission) {
+      if (permission == Permission{}) candidates.push_back(segment);
+      return candidates.size() == candidate_count;
+    });
+    if (candidates.empty()) return std::nullopt;
+    const SegmentId segment = candidates[runtime_.get_random() % candidates.size()];
+    if (change(segment, {}, {port_.get_incarnation(), true, get_label(kind)})) return segment;
+    first = runtime_.get_random() % segment_count;
+  }
 }
 
 bool SegmentTable::has_segments_without(std::uint16_t labels, std::uint64_t count) {

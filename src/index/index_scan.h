@@ -12,11 +12,12 @@ namespace rackpool {
 // false. Returns whether the scan reached the end. It reads each word once, at an unspecified time.
 template <typename Visitor>
 bool scan_buckets(Port& port, const BucketArray& buckets, Visitor visit) {
-  constexpr std::uint64_t kChunkWordCount = 1 << 15;
+  // A chunk fits the host's cache, unless each one costs a round trip over a network.
+  const std::uint64_t chunk_word_count = port.is_remote() ? 1 << 18 : 1 << 15;
   const std::uint64_t word_count = buckets.bucket_count * kWordsPerLine;
   std::vector<std::uint64_t> words;
   for (std::uint64_t first = 0; first < word_count; first += words.size()) {
-    words.resize(std::min(kChunkWordCount, word_count - first));
+    words.resize(std::min(chunk_word_count, word_count - first));
     const PoolOffset offset = buckets.offset + first * kWordBytes;
     port.load_words(offset, words);
     for (std::size_t index = 0; index < words.size(); ++index) {

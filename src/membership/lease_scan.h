@@ -21,6 +21,9 @@ class EpochHistory {
   void record(Epoch epoch, TimePoint now);
   // The latest epoch that was seen at least `renew_deadline` before the last `record`, or 0.
   [[nodiscard]] Epoch get_deadline_epoch() const { return deadline_epoch_; }
+  // The latest epoch since which this node has watched the epoch tick for a third of
+  // `renew_deadline`, or 0. A stall between two ticks counts as a twelfth at most.
+  [[nodiscard]] Epoch get_watched_epoch() const { return watched_epoch_; }
   [[nodiscard]] TimePoint get_last_change_time() const { return latest_.time; }
 
  private:
@@ -32,6 +35,10 @@ class EpochHistory {
   Observation latest_{Epoch{kAllOnes}, {}};
   Epoch deadline_epoch_{};
   std::deque<Observation> recent_;
+  // The same on a clock that advances only with ticks.
+  TimePoint watched_time_;
+  Epoch watched_epoch_{};
+  std::deque<Observation> recently_watched_;
 };
 
 [[nodiscard]] inline std::uint64_t count_revoked_incarnations(const PortWord& port) {
@@ -62,15 +69,16 @@ class LeaseScanner {
  public:
   LeaseScanner(Port& port, const Layout& layout);
 
-  // Reads every record in one round trip. `epoch` and `deadline_epoch` must have been read before
-  // the call. Returns nullopt if the port is detached.
-  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, Epoch deadline_epoch);
+  // Reads every record in one round trip. `epoch` must have been read, and `history` recorded,
+  // before the call. Returns nullopt if the port is detached.
+  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, const EpochHistory& history);
 
  private:
   Port& port_;
   const Layout& layout_;
   // A record must also lag by this many ticks to expire. After a stall of the observer or of the
-  // whole machine, healthy nodes get that long to catch up.
+  // whole machine, healthy nodes get that long to catch up. Where slow round trips stretch the
+  // ticks, a record that is older than the watched epoch has had as long.
   std::uint64_t minimum_lag_;
   std::vector<WordOperation> operations_;
 };

@@ -25,13 +25,14 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       layout_(layout),
       runtime_(runtime),
       record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
-      sections_(RACKPOOL_MUTANT(load_first_epoch_before_attach) ? Epoch{port.load_word(record_offset_) & kEpochMask} : load_epoch()),
+      sections_(RACKPOOL_MUTANT(load_first_epoch_before_attach)
+                    ? Epoch{port.load_word(record_offset_) & kEpochMask}
+                    : load_epoch()),
       history_(layout.parameters.renew_deadline),
       scanner_(port, layout),
       quiescent_epoch_(sections_.get_node_epoch()),
       renewal_time_(RACKPOOL_MUTANT(start_lease_after_attach) ? runtime.get_time() : attach_time),
-      takeover_delay_(3 * layout.parameters.tick_interval +
-                      runtime.get_random_duration(3 * layout.parameters.tick_interval)),
+      takeover_percent_(300 + runtime.get_random() % 300),
       fencer_(runtime),
       agent_(runtime) {}
 
@@ -101,7 +102,8 @@ Duration Membership::run_agent() {
   callbacks_.on_renewal();
   // Round trips count towards the interval, so that a slow link does not also slow the ticks.
   const Duration interval = layout_.parameters.tick_interval;
-  return std::max(interval - (runtime_.get_time() - now), interval / 4);
+  iteration_duration_ = runtime_.get_time() - now;
+  return std::max(interval - iteration_duration_, interval / 4);
 }
 
 Duration Membership::report_detachment(const char* reason) {
@@ -113,7 +115,13 @@ Duration Membership::report_detachment(const char* reason) {
 }
 
 std::optional<Epoch> Membership::try_tick(Epoch epoch, TimePoint now) {
-  if (ticked_epoch_ != epoch && now - history_.get_last_change_time() < takeover_delay_) {
+  // Where round trips are slow, the ticker's iteration takes about twice as long as this node's.
+  // Taking over sooner would change the ticker constantly, and each new one starts a recovery.
+  const PoolParameters& parameters = layout_.parameters;
+  const Duration period = std::max(parameters.tick_interval,
+                                   std::min(iteration_duration_, parameters.renew_deadline / 24));
+  if (ticked_epoch_ != epoch &&
+      now - history_.get_last_change_time() < period * takeover_percent_ / 100) {
     return std::nullopt;
   }
   const std::uint64_t current = to_integer(epoch);
@@ -141,7 +149,7 @@ bool Membership::is_fencing_overdue(TimePoint now) {
 }
 
 void Membership::scan_leases(Epoch epoch) {
-  std::optional<LeaseScan> scan = scanner_.scan(epoch, history_.get_deadline_epoch());
+  std::optional<LeaseScan> scan = scanner_.scan(epoch, history_);
   if (!scan) return;
   // A lost race leaves a valid older value, which the next scan raises.
   const std::uint64_t previous = to_integer(safe_epoch_.load());

@@ -78,7 +78,9 @@ class Membership {
   std::optional<Epoch> ticked_epoch_;
   std::optional<TimePoint> backup_scan_time_;
   std::optional<std::uint64_t> recovered_revoked_count_;
-  Duration takeover_delay_;
+  // The wait before a takeover, in percent of a tick.
+  std::int64_t takeover_percent_;
+  Duration iteration_duration_{};
   bool is_detached_ = false;
 
   // Written by the agent, taken by the fencer.

@@ -39,6 +39,7 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
   Duration waited{};
   Duration quiet_deadline = quiet_timeout_;
   while (true) {
+    const TimePoint attempt_time = member_.runtime.get_time();
     std::unique_lock lock(claim_mutex_);
     if (const std::optional<Block> block = take_block(cache, request)) return *block;
     const Shortage shortage = claim_segment(request);
@@ -67,7 +68,7 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
     }
     lock.unlock();
     member_.runtime.sleep_for(parameters.tick_interval / 2);
-    waited += std::max(parameters.tick_interval / 2, member_.runtime.get_time() - refusal.time);
+    waited += std::max(parameters.tick_interval / 2, member_.runtime.get_time() - attempt_time);
   }
 }
 

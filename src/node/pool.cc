@@ -76,6 +76,7 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   const Geometry& geometry = layout.geometry;
   SegmentTable table(port, layout, runtime);
   PoolStatus status{.pool_id = geometry.pool_id,
+                    .is_remote = port.is_remote(),
                     .options = layout.get_options(),
                     .capacity_bytes = layout.data_end - layout.data_begin};
   status.safe_epoch = port.load_word(layout.safe_epoch);
@@ -149,11 +150,8 @@ Inspector& Inspector::operator=(Inspector&&) noexcept = default;
 Inspector::~Inspector() = default;
 
 Result<PoolStatus> Inspector::get_status() {
-  return state_->read_pool([this](Port& port) {
-    PoolStatus status = read_status(port, state_->layout, state_->runtime);
-    status.is_remote = state_->fabric->is_remote();
-    return status;
-  });
+  return state_->read_pool(
+      [this](Port& port) { return read_status(port, state_->layout, state_->runtime); });
 }
 
 Result<CheckReport> Inspector::check() {

@@ -29,7 +29,6 @@ class TcpFabric final : public Fabric {
       : dialer_(std::move(dialer)), geometry_(geometry) {}
 
   [[nodiscard]] const Geometry& get_geometry() const override { return geometry_; }
-  [[nodiscard]] bool is_remote() const override { return true; }
 
   [[nodiscard]] Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
     const OpenRequest request{.role = OpenRequest::Role::attach,
