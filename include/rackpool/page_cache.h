@@ -98,6 +98,19 @@ namespace page_cache {
 // Fails with `not_found` if the page is absent or damaged.
 [[nodiscard]] Result<std::size_t> read_page(Session& session, Key key, std::size_t offset,
                                             MutableBytes output);
+
+inline constexpr std::size_t kMaxPageBatchSize = 16;
+
+enum class PageAccess {
+  // Counts as a hit or a miss, and as a use for the eviction policy.
+  read,
+  probe,
+};
+
+// Performs up to kMaxPageBatchSize `lookups` in the round trips of one. A damaged page is erased
+// and its result is `not_found`. Fails as a whole with `fenced` or `invalid_argument`.
+[[nodiscard]] Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess access);
+
 // Stores a page of up to kMaxValueBytes unless it is present, evicting others if necessary.
 // Returns whether this call stored it. Fails with `full` if nothing can be evicted.
 [[nodiscard]] Result<bool> insert_page(Session& session, Key key, Bytes page);

@@ -14,36 +14,49 @@ using namespace std::chrono_literals;
 constexpr Duration kRegistryRetryDelay = 500ms;
 constexpr std::size_t kPrefetchThreadCount = 8;
 
-// Calls `read_slice` for each page of the range, and returns the number of bytes.
-template <typename ReadSlice>
-Result<std::size_t> read_slices(const FileTree& tree, InodeNumber file, std::uint64_t offset,
-                                MutableBytes output, const ReadSlice& read_slice) {
+// Calls `read_batch` with the lookups of the range's pages, a batch at a time, and the index of the
+// first. Returns the number of bytes.
+template <typename ReadBatch>
+Result<std::size_t> read_batches(const FileTree& tree, InodeNumber file, std::uint64_t offset,
+                                 MutableBytes output, const ReadBatch& read_batch) {
   if (file >= tree.get_inode_count() || !S_ISREG(tree.get_attributes(file).mode)) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("inode ", file, " is not a regular file"));
   }
   const std::uint64_t file_size = tree.get_attributes(file).size;
   const std::size_t size = std::min(output.size(), file_size - std::min(offset, file_size));
+  std::array<Lookup, page_cache::kMaxPageBatchSize> lookups;
   for (std::size_t position = 0; position < size;) {
-    const PageSlice slice = tree.locate_bytes(file, offset + position);
-    const auto part =
-        output.subspan(position, std::min<std::size_t>(slice.length, size - position));
-    RACKPOOL_TRY(
-        read_slice(slice, make_content_key(tree.get_pages()[slice.page_index].digest), part));
-    position += part.size();
+    const std::uint32_t first_page_index = tree.locate_bytes(file, offset + position).page_index;
+    std::size_t count = 0;
+    for (; count < lookups.size() && position < size; ++count) {
+      const PageSlice slice = tree.locate_bytes(file, offset + position);
+      const std::size_t length = std::min<std::size_t>(slice.length, size - position);
+      lookups[count] = {make_content_key(tree.get_pages()[slice.page_index].digest),
+                        output.subspan(position, length), slice.offset};
+      position += length;
+    }
+    RACKPOOL_TRY(read_batch(std::span(lookups).first(count), first_page_index));
   }
   return size;
 }
 
-Status prefetch_pages(detail::ChainState& chain, std::uint32_t first_index, std::uint32_t end_index,
+Status prefetch_pages(detail::ChainState& chain, std::uint32_t index, std::uint32_t end_index,
                       const std::stop_token& stop_token) {
   const auto pages = chain.get_tree().tree.get_pages();
-  for (std::uint32_t index = first_index; index < end_index; ++index) {
+  while (index < end_index) {
     RACKPOOL_TRY(check_not_stopped(stop_token));
-    RACKPOOL_ASSIGN(is_present,
-                    chain.get_context().pool.contains_page(make_content_key(pages[index].digest)));
+    const std::size_t count =
+        std::min<std::size_t>(end_index - index, page_cache::kMaxPageBatchSize);
+    RACKPOOL_ASSIGN(is_resident,
+                    chain.get_context().pool.find_resident_pages(pages.subspan(index, count)));
+    const std::size_t resident_count =
+        std::find(is_resident.begin(), is_resident.end(), false) - is_resident.begin();
+    index += resident_count;
+    if (resident_count == count) continue;
+    // This also fetches the following pages of the same span.
     std::array<std::byte, 1> first_byte{};
-    if (!is_present) RACKPOOL_TRY(chain.read_missing_page({index, 0, 1}, first_byte, stop_token));
+    RACKPOOL_TRY(chain.read_missing_page({index++, 0, 1}, first_byte, stop_token));
   }
   return {};
 }
@@ -54,24 +67,29 @@ const FileTree& Chain::get_tree() const { return state_->get_tree().tree; }
 
 Result<std::size_t> Chain::read(InodeNumber file, std::uint64_t offset, MutableBytes output) const {
   Context& context = state_->get_context();
-  const auto read_slice = [&](PageSlice slice, Key key, MutableBytes part) -> Status {
-    RACKPOOL_ASSIGN(is_present, context.pool.read_page(key, slice.offset, part));
-    if (is_present) return {};
-    return state_->read_missing_page(slice, part, context.stop_source.get_token());
+  const auto read_batch = [&](std::span<Lookup> lookups, std::uint32_t page_index) -> Status {
+    RACKPOOL_TRY(context.pool.look_up_pages(lookups, page_cache::PageAccess::read));
+    for (const Lookup& lookup : lookups) {
+      const PageSlice slice{page_index++, static_cast<std::uint32_t>(lookup.offset)};
+      if (is_page_hit(lookup)) continue;
+      RACKPOOL_TRY(
+          state_->read_missing_page(slice, lookup.output, context.stop_source.get_token()));
+    }
+    return {};
   };
-  return read_slices(get_tree(), file, offset, output, read_slice);
+  return read_batches(get_tree(), file, offset, output, read_batch);
 }
 
 std::optional<std::size_t> Chain::read_cached(InodeNumber file, std::uint64_t offset,
                                               MutableBytes output) const {
   std::optional<std::size_t> size;
   const auto read_all = [&](Session& session) {
-    const auto read_slice = [&](PageSlice slice, Key key, MutableBytes part) -> Status {
-      RACKPOOL_ASSIGN(page_size, page_cache::read_page(session, key, slice.offset, part));
-      if (page_size < slice.offset + part.size()) return make_error(ErrorCode::not_found);
-      return {};
+    const auto read_batch = [&](std::span<Lookup> lookups, std::uint32_t /*page_index*/) -> Status {
+      RACKPOOL_TRY(page_cache::look_up_pages(session, lookups, page_cache::PageAccess::read));
+      return std::ranges::all_of(lookups, is_page_hit) ? Status{}
+                                                       : make_error(ErrorCode::not_found);
     };
-    return read_slices(get_tree(), file, offset, output, read_slice).map([&](std::size_t count) {
+    return read_batches(get_tree(), file, offset, output, read_batch).map([&](std::size_t count) {
       size = count;
     });
   };

@@ -19,6 +19,7 @@ constexpr std::uint32_t kDefaultDirectoryMode = S_IFDIR | 0755;
 constexpr std::uint64_t kXattrOverheadBytes = 64;
 // The cost of an entry apart from its path, in lookups.
 constexpr std::uint64_t kLookupsPerEntry = 8;
+constexpr std::uint64_t kPathBytesPerLookup = 8;
 
 StackInode* find_child(const StackInode* directory, std::string_view name) {
   if (directory == nullptr) return nullptr;
@@ -91,7 +92,7 @@ Status LayerStack::add_layer(const LayerTable& layer, std::uint32_t first_page_i
 Status LayerStack::apply_entry(const LayerTable& layer, const EntryRecord& entry,
                                std::uint32_t first_page_index) {
   Names names = normalize_path(layer.shared.get_string(entry.path));
-  RACKPOOL_TRY(charge_lookups(kLookupsPerEntry + entry.path.length / 8));
+  RACKPOOL_TRY(charge_lookups(kLookupsPerEntry + entry.path.length / kPathBytesPerLookup));
   if (names.empty()) return {};
   const std::string_view name = names.back();
   names.pop_back();

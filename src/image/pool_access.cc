@@ -1,5 +1,6 @@
 #include "image/pool_access.h"
 
+#include <algorithm>
 #include <condition_variable>
 
 #include "base/errors.h"
@@ -84,21 +85,33 @@ Status PoolAccess::run_with_retry(const Operation& operation) {
   }
 }
 
-Result<bool> PoolAccess::read_page(Key key, std::size_t offset, MutableBytes output) {
-  std::size_t page_size = 0;
-  Status status = run_with_retry([&](Session& session) {
-    return page_cache::read_page(session, key, offset, output).map([&](std::size_t size) {
-      page_size = size;
-    });
-  });
-  if (has_error(status, ErrorCode::not_found)) return false;
-  RACKPOOL_TRY(status);
-  return page_size >= offset + output.size();
+Status PoolAccess::look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access) {
+  while (!lookups.empty()) {
+    const auto batch = lookups.first(std::min(lookups.size(), page_cache::kMaxPageBatchSize));
+    RACKPOOL_TRY(run_with_retry(
+        [&](Session& session) { return page_cache::look_up_pages(session, batch, access); }));
+    lookups = lookups.subspan(batch.size());
+  }
+  return {};
 }
 
 Result<bool> PoolAccess::probe_page(Key key, std::size_t offset, MutableBytes output) {
-  RACKPOOL_ASSIGN(is_present, contains_page(key));
-  return is_present ? read_page(key, offset, output) : false;
+  Lookup lookup{key, output, offset};
+  RACKPOOL_TRY(look_up_pages({&lookup, 1}, page_cache::PageAccess::probe));
+  return is_page_hit(lookup);
+}
+
+Result<std::vector<bool>> PoolAccess::find_resident_pages(std::span<const PageRecord> pages) {
+  std::vector<bool> is_resident;
+  std::vector<Lookup> lookups;
+  for (const PageRecord& page : pages) {
+    lookups.push_back({make_content_key(page.digest)});
+    if (lookups.size() < page_cache::kMaxPageBatchSize && &page != &pages.back()) continue;
+    RACKPOOL_TRY(look_up_pages(lookups, page_cache::PageAccess::probe));
+    std::ranges::transform(lookups, std::back_inserter(is_resident), is_page_hit);
+    lookups.clear();
+  }
+  return is_resident;
 }
 
 Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
@@ -118,14 +131,6 @@ Result<bool> PoolAccess::replace_page(Key key, Bytes page) {
       run_with_retry([&](Session& session) { return page_cache::erase_page(session, key); });
   if (!has_error(status, ErrorCode::not_found)) RACKPOOL_TRY(status);
   return insert_page(key, page);
-}
-
-Result<bool> PoolAccess::contains_page(Key key) {
-  bool is_present = false;
-  RACKPOOL_TRY(run_with_retry([&](Session& session) {
-    return page_cache::contains_page(session, key).map([&](bool value) { is_present = value; });
-  }));
-  return is_present;
 }
 
 Status PoolAccess::run_single_flight(const SingleFlight& flight) {

@@ -34,6 +34,11 @@ using DigestSet = std::unordered_set<Digest, DigestHash>;
                                     std::initializer_list<std::string_view> parts);
 [[nodiscard]] inline Key make_shared_key(std::string_view name) { return {kSharedNamespace, name}; }
 
+// Whether `lookup` has filled its whole output.
+[[nodiscard]] inline bool is_page_hit(const Lookup& lookup) {
+  return lookup.result && lookup.result->size >= lookup.offset + lookup.output.size();
+}
+
 // Returns `unavailable` if `stop_token` has a request.
 [[nodiscard]] Status check_not_stopped(const std::stop_token& stop_token);
 // Returns early after a request on `stop_token`.
@@ -52,15 +57,17 @@ class PoolAccess {
   // Repeats `operation` on a new session while it fails because the node is fenced.
   [[nodiscard]] Status run_with_retry(const Operation& operation);
 
-  // Fills `output` from `offset`. Returns false if the page is absent, damaged or too short.
-  [[nodiscard]] Result<bool> read_page(Key key, std::size_t offset, MutableBytes output);
-  // As read_page, but an absent page does not count as a miss of the page cache. For polling.
+  // Performs any number of `lookups` in batches. is_page_hit tells the outcome of each.
+  [[nodiscard]] Status look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access);
+  // Fills `output` from `offset` and returns true, unless the page is absent. For polling: it
+  // counts as neither a hit nor a miss.
   [[nodiscard]] Result<bool> probe_page(Key key, std::size_t offset, MutableBytes output);
+  // Returns, for each page, whether the pool holds it.
+  [[nodiscard]] Result<std::vector<bool>> find_resident_pages(std::span<const PageRecord> pages);
   // Returns false if the pool is full.
   [[nodiscard]] Result<bool> insert_page(Key key, Bytes page);
   // Returns false if the pool is full. For a key whose page may be obsolete.
   [[nodiscard]] Result<bool> replace_page(Key key, Bytes page);
-  [[nodiscard]] Result<bool> contains_page(Key key);
 
   // Runs `load` unless `is_loaded` returns true, while no other thread of the rack runs a load of
   // the same name. `load` receives a thread-safe function with which to report its progress.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "image/page_inserter.h"
 
 namespace rackpool::image {
 
@@ -44,11 +45,14 @@ Status Refetcher::read_page(const Request& request) {
     std::ranges::fill(request.output, std::byte{0});
     return context_.pool.insert_page(key, zeros).map([](bool) {});
   }
-  if (read_spilled_page(request)) return {};
+
   const auto read_loaded_page = [&]() -> Result<bool> {
     if (read_spilled_page(request)) return true;
     return context_.pool.probe_page(key, request.offset, request.output);
   };
+  // An earlier miss of the same read may have fetched the page.
+  RACKPOOL_ASSIGN(is_loaded, read_loaded_page());
+  if (is_loaded) return {};
   return context_.pool.run_single_flight(
       {.name = make_name("span", {request.record.reference.repository.to_string(),
                                   request.layer.blob.digest.to_hex(), std::to_string(*span_index)}),
@@ -73,6 +77,7 @@ Status Refetcher::fetch_span(const Request& request, std::size_t span_index,
                                              forward_bytes, request.stop_token);
   };
   const bool should_spill = was_refetched_recently(span_index);
+  PageInserter inserter(context_.pool);
   const auto store_page = [&](std::uint32_t page_index, Bytes page) -> Status {
     const Key key = make_content_key(layer_.table.shared.pages[page_index].digest);
     if (should_spill) spill_page(page_index, page);
@@ -80,11 +85,11 @@ Status Refetcher::fetch_span(const Request& request, std::size_t span_index,
       std::ranges::copy(page.subspan(request.offset, request.output.size()),
                         request.output.begin());
     }
-    RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(key, page));
-    if (!is_stored) ++context_.uncached_page_count;
-    return {};
+    return inserter.add_page(key.name, page);
   };
   RACKPOOL_TRY(reader_.read_span(span_index, fetch_range, store_page));
+  RACKPOOL_ASSIGN(uncached_count, inserter.finish());
+  context_.uncached_page_count += uncached_count;
   ++context_.refetch_count;
   const std::lock_guard lock(mutex_);
   refetch_times_[span_index] = std::chrono::steady_clock::now();

@@ -96,10 +96,11 @@ Result<ImageUsage> measure_image(StoreState& state, const ImageRecord& record,
   RACKPOOL_ASSIGN(file, state.context.tables.find_table(make_tree_table_name(record.layers)));
   if (!file) return usage;
   RACKPOOL_ASSIGN(tree, FileTree::parse(file->get_bytes()));
-  for (const PageRecord& page : tree.get_pages()) {
-    RACKPOOL_ASSIGN(is_resident, state.context.pool.contains_page(make_content_key(page.digest)));
+  RACKPOOL_ASSIGN(is_resident, state.context.pool.find_resident_pages(tree.get_pages()));
+  for (std::size_t index = 0; index < is_resident.size(); ++index) {
+    const PageRecord& page = tree.get_pages()[index];
     usage.size_bytes += page.size;
-    if (is_resident) usage.resident_bytes += page.size;
+    if (is_resident[index]) usage.resident_bytes += page.size;
     if (!seen_digests.insert(page.digest).second) usage.shared_bytes += page.size;
   }
   return usage;

@@ -6,14 +6,14 @@
 #include <cstdio>
 
 #include "base/errors.h"
+#include "image/page_inserter.h"
 
 namespace rackpool::image {
 namespace {
 
 // Exceeds any table within the default limits, and bounds the work that a damaged head causes.
 constexpr std::uint64_t kMaxTableBytes = std::uint64_t{16} << 30;
-// Writes of this size stay in the processor's cache, and cost few system calls.
-constexpr std::size_t kCopyBufferBytes = 4 * kPageBytes;
+constexpr std::size_t kCopyBufferBytes = page_cache::kMaxPageBatchSize * kPageBytes;
 
 std::string make_body_name(const std::string& name, std::uint64_t checksum, std::uint64_t offset) {
   return name + "/" + std::to_string(checksum) + "/" + std::to_string(offset / kPageBytes);
@@ -38,13 +38,13 @@ Result<MappedTable> TableStore::create_table(const std::string& name,
 Status TableStore::publish_table(const std::string& name, const MappedTable& table) {
   const Bytes bytes = table.get_bytes();
   const Head head{bytes.size(), table.get_checksum()};
+  PageInserter inserter(pool_);
   for (std::size_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
     const Bytes page = bytes.subspan(offset, std::min<std::size_t>(kPageBytes, head.size - offset));
-    RACKPOOL_ASSIGN(
-        is_stored,
-        pool_.insert_page(make_shared_key(make_body_name(name, head.checksum, offset)), page));
-    if (!is_stored) return {};
+    RACKPOOL_TRY(inserter.add_page(make_body_name(name, head.checksum, offset), page));
   }
+  RACKPOOL_ASSIGN(uncached_count, inserter.finish());
+  if (uncached_count > 0) return {};
   return pool_.replace_page(make_shared_key(name), std::as_bytes(std::span(&head, 1)))
       .map([](bool) {});
 }
@@ -75,13 +75,17 @@ Status TableStore::copy_from_pool(const std::string& name, const Head& head, int
   std::vector<std::byte> buffer(std::min<std::uint64_t>(kCopyBufferBytes, head.size));
   for (std::uint64_t start = 0; start < head.size; start += buffer.size()) {
     const auto part = std::span(buffer).first(std::min(buffer.size(), head.size - start));
+    std::array<std::string, page_cache::kMaxPageBatchSize> page_names;
+    std::vector<Lookup> lookups;
     for (std::size_t offset = 0; offset < part.size(); offset += kPageBytes) {
-      const auto page =
-          part.subspan(offset, std::min<std::size_t>(kPageBytes, part.size() - offset));
-      const std::string page_name = make_body_name(name, head.checksum, start + offset);
-      RACKPOOL_ASSIGN(is_present, pool_.read_page(make_shared_key(page_name), 0, page));
-      if (!is_present) return make_error(ErrorCode::not_found);
+      std::string& page_name = page_names[lookups.size()];
+      page_name = make_body_name(name, head.checksum, start + offset);
+      lookups.push_back(
+          {make_shared_key(page_name),
+           part.subspan(offset, std::min<std::size_t>(kPageBytes, part.size() - offset))});
     }
+    RACKPOOL_TRY(pool_.look_up_pages(lookups, page_cache::PageAccess::read));
+    if (!std::ranges::all_of(lookups, is_page_hit)) return make_error(ErrorCode::not_found);
     RACKPOOL_TRY(write_at_offset(descriptor, start, part));
   }
   return {};

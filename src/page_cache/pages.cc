@@ -1,6 +1,4 @@
 // The single-page operations.
-#include "page_cache/pages.h"
-
 #include <algorithm>
 #include <set>
 
@@ -8,6 +6,7 @@
 #include "node/access.h"
 #include "node/session_state.h"
 #include "page_cache/evictor.h"
+#include "rackpool/page_cache.h"
 
 namespace rackpool::page_cache {
 

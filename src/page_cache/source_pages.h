@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "page_cache/pages.h"
 #include "rackpool/page_cache.h"
 
 namespace rackpool::page_cache {
