@@ -161,7 +161,7 @@ def main() -> int:
     flags = [flag for flag in ("--quick", "--soak") if getattr(arguments, flag[2:])]
     if arguments.baseline:
         build = build_baseline()
-    elif not arguments.render_only:
+    elif not arguments.render_only and "RACKPOOL_BUILD_DIRECTORY" not in os.environ:
         subprocess.run(["cmake", "--build", build.directory], check=True)
 
     failed_topics = []

@@ -43,7 +43,7 @@ SCENARIOS = [
     Scenario("starts_20x", "tundra", Settings(duration_ms=6000, start_factor=20)),
     Scenario("cold_stream", "cold_stream", Settings(duration_ms=4000)),
     Scenario("scan", "scan", Settings(duration_ms=14_000)),
-    *(Scenario(name, name, Settings(duration_ms=8000), PEER) for name in ("small_files", "bursts")),
+    *(Scenario(name, name, Settings(duration_ms=8000), PEER) for name in ("small_reads", "bursts")),
     *(Scenario(name, name, Settings(duration_ms=6000))
       for name in ("skewed_popularity", "hot_keys", "changing_sizes")),
     *(Scenario(name, name, Settings(duration_ms=8000))

@@ -78,10 +78,10 @@ class Workload:
                             "layers": list(dict.fromkeys(read[0] for read in reads))})
         return image
 
-    def add_images(self, image_count: int, mean_file_bytes: int = 2 * MB) -> list[Image]:
+    def add_images(self, image_count: int) -> list[Image]:
         """Adds 6 GB images that share a 4 GB base layer and read 384 MB each."""
-        base_reads = self.add_layer(4 * GB, mean_file_bytes)
-        return [self.add_image(base_reads + self.add_layer(2 * GB, mean_file_bytes))
+        base_reads = self.add_layer(4 * GB)
+        return [self.add_image(base_reads + self.add_layer(2 * GB))
                 for _ in range(image_count)]
 
     def add_start(self, at_ms: float, image: Image, node: int | None = None) -> None:
@@ -131,9 +131,9 @@ class Workload:
             output.write(json.dumps(record, separators=(",", ":")) + "\n")
 
 
-def add_steady_load(workload: Workload, mean_file_bytes: int = 2 * MB) -> None:
+def add_steady_load(workload: Workload) -> None:
     """Tundra's load with no fault. Each image is started once at time 0."""
-    images = workload.add_images(4, mean_file_bytes)
+    images = workload.add_images(4)
     workload.add_index_load()
     for image in images:
         workload.add_start(0, image)
@@ -147,11 +147,25 @@ def add_tundra(workload: Workload) -> None:
     workload.add_faults([7], "kill", 0.65, 3000)
 
 
-def add_small_files(workload: Workload) -> None:
-    """As tundra, with 64 kB files in place of 2 MB files."""
-    add_steady_load(workload, mean_file_bytes=64_000)
-    workload.pool_bytes = 16 * GB
-    workload.add_faults([3], "pause", 0.6, 3000)
+def add_small_reads(workload: Workload) -> None:
+    """As tundra, with each file read in parts of 1 to 64 kB."""
+    add_tundra(workload)
+    split_reads: dict[str, list[Read]] = {}
+    for event in workload.events:
+        if event["type"] == "start":
+            if event["image"] not in split_reads:
+                split_reads[event["image"]] = [
+                    part for read in event["reads"] for part in split_read(read, workload.random)]
+            event["reads"] = split_reads[event["image"]]
+
+
+def split_read(read: Read, generator: random.Random) -> Iterable[Read]:
+    layer_id, offset, length = read
+    while length > 0:
+        part_length = min(length, generator.randint(1000, 64_000))
+        yield layer_id, offset, part_length
+        offset += part_length
+        length -= part_length
 
 
 def add_skewed_popularity(workload: Workload) -> None:
@@ -239,7 +253,7 @@ def add_nothing(workload: Workload) -> None:
 GENERATORS: dict[str, Callable[[Workload], None]] = {
     "tundra": add_tundra,
     "steady": add_steady_load,
-    "small_files": add_small_files,
+    "small_reads": add_small_reads,
     "skewed_popularity": add_skewed_popularity,
     "bursts": add_bursts,
     "cold_stream": add_cold_stream,

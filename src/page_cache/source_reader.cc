@@ -66,9 +66,14 @@ class SourceReader {
   void update_window(std::uint64_t begin, std::uint64_t end, std::uint64_t announced_begin,
                      std::uint64_t announced_end) {
     // Unsigned: a step backwards is a long jump.
-    if (begin / extent_bytes_ - last_extent_ > 1) {
+    const std::uint64_t step = begin / extent_bytes_ - last_extent_;
+    if (step > slots_.size()) {
       run_begin_ = begin;
       next_ahead_extent_ = 0;
+    } else if (step > 1) {
+      // Each skipped extent may have been loaded in vain, and shortens the run by what earned it.
+      run_begin_ = std::min(
+          begin, run_begin_ + (step - 1) * (tuning_.read_ahead_divisor + 1) * extent_bytes_);
     }
     last_extent_ = (end - 1) / extent_bytes_;
     if (announced_begin <= begin && end <= announced_end) {
@@ -167,7 +172,7 @@ class SourceReader {
   const std::uint64_t extent_bytes_;
   const Tuning tuning_;
   // The current sequential run: its first byte and its last extent so far.
-  std::uint64_t run_begin_ = UINT64_MAX;
+  std::uint64_t run_begin_ = 0;
   std::uint64_t last_extent_ = UINT64_MAX / 2;
   // Read-ahead has dealt with the extents before the first, and may go up to the second.
   std::uint64_t next_ahead_extent_ = 0;

@@ -65,6 +65,20 @@ const std::string& parse_name(const json& value, std::string_view name) {
               describe_value(value));
 }
 
+// Each level costs the parser memory. Its own depth callback takes quadratic time on some inputs.
+void check_nesting(std::string_view line) {
+  int depth = 0;
+  bool is_in_string = false;
+  for (std::size_t index = 0; index < line.size(); ++index) {
+    const char character = line[index];
+    if (character == '\\') ++index;
+    if (character == '"') is_in_string = !is_in_string;
+    if (is_in_string) continue;
+    depth += (character == '[' || character == '{') - (character == ']' || character == '}');
+    if (depth > 16) reject_line("values are nested more than 16 levels deep");
+  }
+}
+
 // One line's object. Reading a field removes it, so that the unknown fields remain.
 class Record {
  public:
@@ -122,7 +136,8 @@ class Record {
 class WorkloadParser {
  public:
   void parse_line(std::string_view line, std::size_t line_number) {
-    Record record(json::parse(line, reject_deep_nesting));
+    check_nesting(line);
+    Record record(json::parse(line));
     const std::string type = record.take_keyword("type");
     if ((type == "rack") != (workload_.node_count == 0)) {
       reject_line("the first record, and no other, must have the type rack");
@@ -162,11 +177,6 @@ class WorkloadParser {
   }
 
  private:
-  static bool reject_deep_nesting(int depth, json::parse_event_t /*event*/, json& /*value*/) {
-    if (depth > 16) reject_line("values are nested more than 16 levels deep");
-    return true;
-  }
-
   void parse_rack(Record& record) {
     workload_.node_count = record.take_integer("nodes", 1, kMaxNodes);
     workload_.pool_bytes = record.take_integer("pool_bytes", 1, kMaxLayerBytes);

@@ -172,6 +172,14 @@ TEST_F(ReadAheadTest, SpeculationIsAtMostASixteenthOfTheRun) {
   EXPECT_LE(source_.loaded_bytes, 34 * kMebibyte);
 }
 
+TEST_F(ReadAheadTest, SpeculationContinuesOverASmallGap) {
+  source_.read_in_parts(*session_, 0, 40 * kMebibyte, &*reader_);
+  source_.read_in_parts(*session_, 41 * kMebibyte, 50 * kMebibyte, &*reader_);
+  reader_.reset();
+  EXPECT_GT(source_.loaded_bytes, 50 * kMebibyte);
+  EXPECT_LE(source_.loaded_bytes, 52 * kMebibyte);
+}
+
 TEST_F(ReadAheadTest, ScatteredAndBackwardReadsCauseNoSpeculation) {
   for (std::uint64_t index = 0; index < 64; index += 4) {
     unwrap(source_.read_range(*session_, index * kMebibyte, 10, &*reader_));
