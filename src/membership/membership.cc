@@ -94,12 +94,12 @@ Duration Membership::run_agent() {
   }
 
   quiescent_epoch_ = sections_.advance(epoch);
-  port_.store_word(record_offset_, encode_lease(node_id, quiescent_epoch_));
+  callbacks_.on_renewal(
+      {WordOperation::Kind::store, record_offset_, encode_lease(node_id, quiescent_epoch_)});
   renewal_time_ = now;
 
   if (ticked_epoch_ || (!RACKPOOL_MUTANT(skip_backup_scan) && is_fencing_overdue(now)))
     scan_leases(epoch);
-  callbacks_.on_renewal();
   // Round trips count towards the interval, so that a slow link does not also slow the ticks.
   const Duration interval = layout_.parameters.tick_interval;
   iteration_duration_ = runtime_.get_time() - now;

@@ -24,8 +24,8 @@ class Membership {
  public:
   // All run on the agent or fencer thread, and must not block.
   struct Callbacks {
-    // After each renewal.
-    std::function<void()> on_renewal;
+    // Executes `renewal`, the store of the lease, so that the callee's loads share its round trip.
+    std::function<void(const WordOperation& renewal)> on_renewal;
     // Some incarnation may have been revoked without being recovered, and this node is responsible.
     std::function<void()> on_recovery_needed;
     std::function<void(const ExpiredLease&)> on_peer_fenced;

@@ -30,15 +30,16 @@ class SignalBoard {
     if (raised_epochs_[to_integer(signal)].exchange(epoch) != epoch) raise(signal);
   }
 
-  // Loads the signals, and `other_word` in the same round trip. Returns whether any of them has
-  // changed. Agent thread only.
-  bool poll(PoolOffset other_word) {
-    std::array<WordOperation, kCount + 1> loads;
+  // Executes `renewal`, then loads the signals and `other_word`, in one round trip. Returns
+  // whether any of them has changed. Agent thread only.
+  bool poll(const WordOperation& renewal, PoolOffset other_word) {
+    std::array<WordOperation, kCount + 2> operations{renewal};
+    const std::span loads = std::span(operations).subspan(1);
     for (std::size_t index = 0; index < kCount; ++index) {
       loads[index].offset = layout_.get_signal_offset(Signal{index});
     }
     loads[kCount].offset = other_word;
-    port_.execute(loads);
+    port_.execute(operations);
     bool is_changed = false;
     for (std::size_t index = 0; index < loads.size(); ++index) {
       if (values_[index].load() == loads[index].result) continue;

@@ -44,9 +44,10 @@ void Maintenance::stop() {
   reclaimer_worker_.stop();
 }
 
-void Maintenance::poll() {
+void Maintenance::poll(const WordOperation& renewal) {
   const PoolOffset inbox_tail = member_.layout.get_inbox_offset(member_.get_id());
-  if (member_.signals.poll(inbox_tail) || member_.caches.has_activity()) reclaimer_worker_.wake();
+  if (member_.signals.poll(renewal, inbox_tail) || member_.caches.has_activity())
+    reclaimer_worker_.wake();
   if (member_.signals.consume(Signal::abandonment, seen_abandonment_) &&
       member_.membership.is_ticker()) {
     request_recovery();

@@ -40,9 +40,9 @@ Member::Member(std::unique_ptr<Link> link, const Layout& pool_layout, Runtime& r
 void Member::start(std::function<void(const char* reason)> on_detached) {
   membership.start({
       .on_renewal =
-          [this] {
+          [this](const WordOperation& renewal) {
+            maintenance.poll(renewal);
             stamps.expire(membership.get_sections().get_node_epoch());
-            maintenance.poll();
           },
       .on_recovery_needed = [this] { maintenance.request_recovery(); },
       .on_peer_fenced =
