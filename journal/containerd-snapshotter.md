@@ -56,6 +56,9 @@ but 1,000 node processes would need 48,000 threads. So the node accepts connecti
 hands each descriptor to a server that it builds on the first one. Loading the gRPC libraries costs
 16 ms of process start, about half a second for 1,000 nodes on 32 cores, so `dlopen` was not needed.
 
+Debian's Abseil has its deadlock detection on. Turning it off changed a `Stat` call from 0.20-0.31 ms
+to 0.15-0.21 ms, which is nothing beside a start, so it stays on.
+
 ## Three first versions that were wrong
 
 **"A full pool refuses pages."** The fallback first looked for pages that the load could not store.
@@ -76,6 +79,10 @@ cost is that mirrors and authorities must be configured for RackPool too.
 creates nothing, so its containers refetched with the first tenant's credentials and counted against
 that tenant's quota. A proxied pull now reassigns the image's top snapshot, and each container's
 record keeps the chain that it started with.
+
+A repeated test run found one more defect: for up to a second after containerd had restarted, the
+proxy's channel was still in its reconnection backoff and failed calls at once. The proxy now waits
+for the connection first.
 
 ## Pins
 

@@ -8,13 +8,15 @@
 namespace rackpool::snapshotter {
 namespace {
 
+constexpr std::chrono::milliseconds kMaxReconnectDelay{1000};
+
 std::shared_ptr<grpc::Channel> create_channel(const std::filesystem::path& socket_path) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
   arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, "localhost");
   // By default, calls could fail for two minutes after containerd has restarted.
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 1000);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kMaxReconnectDelay.count());
   return grpc::CreateCustomChannel("unix:" + socket_path.string(),
                                    grpc::InsecureChannelCredentials(), arguments);
 }
@@ -56,7 +58,13 @@ ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, const Opti
       puller_(puller),
       options_(options),
       counters_(counters),
-      containerd_(cri::ImageService::NewStub(create_channel(options.containerd_socket))) {}
+      channel_(create_channel(options.containerd_socket)),
+      containerd_(cri::ImageService::NewStub(channel_)) {}
+
+// Between two connection attempts gRPC fails calls at once, even if containerd is back by then.
+void ImageProxy::wait_for_containerd() {
+  channel_->WaitForConnected(std::chrono::system_clock::now() + 3 * kMaxReconnectDelay);
+}
 
 grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest* request,
                                    cri::PullImageResponse* response) {

@@ -6,6 +6,8 @@
 // image claims, so it would give an unverified image another tenant's layers.
 #pragma once
 
+#include <grpcpp/channel.h>
+
 #include "snapshotter/counters.h"
 #include "snapshotter/cri_images.grpc.pb.h"
 #include "snapshotter/image_puller.h"
@@ -44,10 +46,12 @@ class ImageProxy final : public cri::ImageService::Service {
   grpc::Status forward_request(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                             Response*),
                                const Context& context, const Request& request, Response* response) {
+    wait_for_containerd();
     return (*containerd_.*method)(grpc::ClientContext::FromServerContext(context).get(), request,
                                   response);
   }
 
+  void wait_for_containerd();
   RpcResult<cri::PullImageResponse> pull_and_forward(const Context& context,
                                                      const cri::PullImageRequest& request);
   tl::unexpected<grpc::Status> refuse_pull(grpc::StatusCode code, const std::string& message);
@@ -58,6 +62,7 @@ class ImageProxy final : public cri::ImageService::Service {
   ImagePuller& puller_;
   const Options& options_;
   Counters& counters_;
+  const std::shared_ptr<grpc::Channel> channel_;
   const std::unique_ptr<Stub> containerd_;
 };
 

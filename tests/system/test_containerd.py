@@ -14,7 +14,7 @@ import pytest
 from containerd_driver import Containerd
 from image_builder import (Entry, build_image, build_layer, list_program_entries, make_directory,
                            make_opaque_marker, make_whiteout)
-from rack_driver import EXIT_FULL, wait_until
+from rack_driver import EXIT_FULL, EXIT_OTHER, wait_until
 from registry_fixtures import Registry, encode_auth
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="containerd needs root")
@@ -389,8 +389,7 @@ def test_removal_keeps_shared_layers_and_finally_frees_everything(cluster):
     records = rack.directory / "nodes/0/snapshots/records"
     containerd.remove_image(first)
     wait_until(lambda: len(list(records.iterdir())) == 2)
-    rack.run("pull", second)
-    rack.run("remove", second)
+    rack.expect_error(EXIT_OTHER, "containerd uses", "remove", second)
     assert hash_data(containerd, second) == expected
     assert containerd.run_container(containerd.run_pod(), base, ["ls", "/bin/sh"]) == "/bin/sh\n"
 

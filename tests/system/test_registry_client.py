@@ -4,14 +4,15 @@ import os
 import random
 import shutil
 import subprocess
-from pathlib import Path
+import tomllib
 
 import pytest
 
 from image_builder import build_image, build_index
+from rack_driver import BUILD_DIRECTORY, EXIT_ACCESS_DENIED, EXIT_NOT_FOUND
 from registry_fixtures import Registry, create_certificate
 
-PROBE = Path(os.environ.get("RACKPOOL_BUILD_DIRECTORY", "build")) / "bin/registry_probe"
+PROBE = BUILD_DIRECTORY / "bin/registry_probe"
 LAYERS = [{"data": random.Random(1).randbytes(1_000_000)}, {"name": b"text"}]
 USERS = {"alice": "pass:wörd", "bob": "other"}
 
@@ -87,3 +88,35 @@ def test_presents_client_certificate(tmp_path):
         shutil.copy(certificate, host_directory / "client.cert")
         shutil.copy(key, host_directory / "client.key")
         assert run_probe(reference, certificates_directory=host_directory.parent) == image.digest
+
+
+def test_command_uses_credential_helper_and_configured_authority(tmp_path, make_rack, monkeypatch):
+    with Registry(tmp_path / "registry", USERS, use_tls=True) as registry:
+        reference = registry.push_image("app", build_image(LAYERS))
+        config = tmp_path / "rackpool.toml"
+        config.write_text(f'[registry.hosts."{registry.host}"]\nca_file = "{registry.ca_file}"\n')
+        rack = make_rack(nodes=1, config=config)
+        helper = tmp_path / "docker-credential-test"
+        helper.write_text('#!/bin/sh\necho \'{"Username": "bob", "Secret": "%s"}\'' % USERS["bob"])
+        helper.chmod(0o700)
+        monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+        (tmp_path / "config.json").write_text('{"credsStore": "test"}')
+        rack.expect_error(EXIT_ACCESS_DENIED, "access denied", "pull", reference)
+        rack.run("pull", reference, auth_file=tmp_path / "config.json")
+
+
+def test_command_pulls_short_name_through_mirror(tmp_path, make_rack):
+    image = build_image(LAYERS)
+    with Registry(tmp_path / "mirror") as mirror:
+        mirror.push_image("library/app", image)
+        config = tmp_path / "rackpool.toml"
+        config.write_text(f'[registry.hosts."docker.io"]\nmirrors = ["{mirror.host}"]\n'
+                          "fall_back_to_registry = false\n")
+        rack = make_rack(nodes=1, config=config)
+        # Without this setting, the second pull would contact the real registry.
+        settings = (rack.directory / "nodes/0/settings.toml").read_text()
+        hosts = tomllib.loads(settings)["registry"]["hosts"]
+        assert hosts["docker.io"]["fall_back_to_registry"] in (False, "false")
+        rack.run("pull", "app")
+        assert sum(request.body_bytes for request in mirror.list_requests()) > image.layer_bytes
+        rack.expect_error(EXIT_NOT_FOUND, "docker.io/library/absent:latest", "pull", "absent")
