@@ -1,0 +1,49 @@
+# Recovery, and the Spin models
+
+## Who recovers
+
+Giving each failed node to its successor spreads the adopted segments, but 250 simultaneous failures
+would then scan the index up to 250 times. The ticking node adopts everything with one scan, and is
+also where sparse segments are merged. The price is 16 bytes of private memory per adopted object on
+one node.
+
+## A recovering node that fails
+
+Torture measured 2,015 and 2,021 ms from a failure to its rollback, against a promise of 2 s:
+
+```
+0.0 s  A fails
+1.0 s  B revokes A, claims its segments, and fails
+2.0 s  C revokes B, and only then scans
+```
+
+The wrong assumption was that rolling back needs ownership. Clearing a tentative slot is safe for
+anybody, so the next ticking node now does it at once for all unscanned segments, and a word in the
+control region says how many revoked incarnations are rolled back. Only the return of space waits for
+B's fence. The recovery thread also got real-time priority, below the lease threads.
+
+## A joining node
+
+A record left by the previous incarnation would look expired, and an empty one would need a timer
+that restarts with each change of ticker. The attach therefore takes the first lease word as an
+argument, so the record is valid from the moment the port counts.
+
+## Two threads, one lock word
+
+A lock word names only the node. While the lock protocol was being written down, this turned up:
+thread 1's tentative word is cleared by a rival, thread 2 writes the identical word, and thread 1
+commits it without a valid reread. Attempts with one fingerprint now take turns within a node.
+`locks.pml` with `SKIP_ATTEMPT_MUTEX` confirms the violation.
+
+## The models
+
+| Model | States | Variants that fail |
+|---|---|---|
+| `insert.pml` | 894,851 | 3 |
+| `epochs.pml` | 13,422,261 | 9 |
+| `adoption.pml` | about 37,000 | 5 |
+| `locks.pml` | about 864,000 | 4 |
+
+The first versions let inserters retry and readers loop, under breadth-first search, and did not finish
+in 100 s. A retry is only another inserter, and two readers of one read each already cover a stamp that
+one leaves for the other, so both loops went.
