@@ -37,7 +37,10 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
   const Duration total_timeout =
       quiet_timeout_ + (is_value ? kMaxLeaseCount : 0) * parameters.lease_duration;
   Duration waited{};
-  Duration quiet_deadline = quiet_timeout_;
+  // The absence of progress is measured in passes of this node's reclaimer, about one per tick, so
+  // that a thread which gets no processor does not turn into a refusal.
+  const std::uint64_t quiet_pass_count = quiet_timeout_ / parameters.tick_interval;
+  std::uint64_t progress_pass = member_.maintenance.get_pressure_pass_count();
   while (true) {
     const TimePoint attempt_time = member_.runtime.get_time();
     std::unique_lock lock(claim_mutex_);
@@ -58,11 +61,12 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
       return refuse(request, shortage);
     if (waited == Duration{} && !awaits_eviction && repeats_refusal(refusal))
       return refuse(request, shortage);
+    const std::uint64_t pass = member_.maintenance.get_pressure_pass_count();
     if (awaits_eviction || signals.is_active(Signal::relief) ||
         member_.membership.is_grace_period_stalled()) {
-      quiet_deadline = waited + quiet_timeout_;
+      progress_pass = pass;
     }
-    if (waited >= std::min(quiet_deadline, total_timeout)) {
+    if (waited >= total_timeout || pass - progress_pass >= quiet_pass_count) {
       last_refusal_ = refusal;
       return refuse(request, shortage);
     }

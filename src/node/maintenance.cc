@@ -153,7 +153,10 @@ bool Maintenance::relieve_pressure() {
     has_heap_changed_ = true;
     member_.signals.raise_once_per_tick(Signal::relief);
   }
-  return outcome == Evacuator::Outcome::evacuated;
+  const Epoch epoch = member_.membership.get_sections().get_node_epoch();
+  if (outcome == Evacuator::Outcome::evacuated) return true;
+  if (std::exchange(pressure_pass_epoch_, epoch) != epoch) pressure_pass_count_.fetch_add(1);
+  return false;
 }
 
 void Maintenance::run_housekeeping() {

@@ -27,6 +27,11 @@ class Maintenance {
   void request_recovery();
   // Whether some allocation in the rack has waited for a segment within the last lease.
   [[nodiscard]] bool has_recent_pressure() const;
+  // In how many epochs the reclaimer has looked for memory under pressure and found no more to do
+  // at once.
+  [[nodiscard]] std::uint64_t get_pressure_pass_count() const {
+    return pressure_pass_count_.load();
+  }
 
  private:
   Duration run_reclaimer();
@@ -51,6 +56,7 @@ class Maintenance {
   std::uint64_t seen_eviction_ = 0;
   TimePoint housekeeping_time_{};
   TimePoint sweep_time_;
+  Epoch pressure_pass_epoch_{};
   bool is_eviction_pending_ = false;
   // Whether blocks were allocated or freed since the last housekeeping.
   bool has_heap_changed_ = false;
@@ -59,6 +65,7 @@ class Maintenance {
   // Agent thread only.
   std::uint64_t seen_abandonment_ = 0;
 
+  std::atomic<std::uint64_t> pressure_pass_count_{0};
   std::atomic<bool> is_recovery_requested_{false};
   // Written by the recovery thread, taken by the reclaimer's.
   Mutex adopted_mutex_;
