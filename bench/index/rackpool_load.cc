@@ -73,11 +73,9 @@ class Client {
 
 Node join(const Scenario& scenario, const std::filesystem::path& directory,
           std::optional<NodeId> node_id) {
-  return unwrap(detail::Access::join([directory] { return open_fabric({directory}); },
-                                     get_system_runtime(), {.node_id = node_id},
-                                     {.uses_stamps = scenario.uses_stamps,
-                                      .invalidates_freed_blocks = scenario.invalidates_freed_blocks,
-                                      .absorbs_writes = scenario.absorbs_writes}));
+  return unwrap(detail::Access::join(
+      [directory] { return open_fabric({directory}); }, get_system_runtime(), {.node_id = node_id},
+      {.uses_stamps = scenario.uses_stamps, .absorbs_writes = scenario.absorbs_writes}));
 }
 
 [[noreturn]] void run_node(const Scenario& scenario, const std::filesystem::path& directory,

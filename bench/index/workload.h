@@ -45,7 +45,6 @@ struct Scenario {
   std::uint32_t incoherence_bound = 4;
   bool is_adversarial = false;
   bool uses_stamps = true;
-  bool invalidates_freed_blocks = false;
   bool absorbs_writes = true;
   // Whether to count fabric operations and time an index scan after the phases.
   bool measures_costs = false;
@@ -54,8 +53,7 @@ struct Scenario {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Scenario, system, node_count, thread_count,
                                                 key_count, pool_bytes, latency_ns,
                                                 incoherence_bound, is_adversarial, uses_stamps,
-                                                invalidates_freed_blocks, absorbs_writes,
-                                                measures_costs, phases)
+                                                absorbs_writes, measures_costs, phases)
 
 inline constexpr std::size_t kMaxBatchSize = 256;
 

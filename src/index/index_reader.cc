@@ -76,8 +76,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
 [[gnu::always_inline]] inline CachedLoad IndexReader::plan_load(Slot slot, Epoch epoch,
                                                                 std::byte* output) {
   const std::size_t size = get_load_bytes(slot);
-  const bool is_trusted =
-      trusts_every_line_ || (is_stampable(slot) && stamps_->is_trusted(slot, epoch));
+  const bool is_trusted = is_stampable(slot) && stamps_->is_trusted(slot, epoch);
   if (is_trusted) RACKPOOL_EVENT(stamp_trusted);
   if (is_stampable(slot) && RACKPOOL_MUTANT(stamp_before_invalidate)) stamps_->record(slot, epoch);
   return {slot.get_offset(),

@@ -35,8 +35,6 @@ class IndexReader {
   // Without `stamps`, every read invalidates.
   IndexReader(Port& port, const Layout& layout, StampTable* stamps);
 
-  void trust_every_line() { trusts_every_line_ = true; }
-
   // Sets the result of each lookup. Unless `found` is empty, also describes each found object in
   // the element of `found` with the same index.
   void look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
@@ -80,7 +78,6 @@ class IndexReader {
   Port& port_;
   const Layout& layout_;
   StampTable* stamps_;
-  bool trusts_every_line_ = false;
   RangeReader ranges_;
 
   // Scratch for one batch. The vectors only grow.

@@ -120,9 +120,6 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.load_progress = reserve(layout.load_locks.bucket_count * kLineBytes);
   layout.inboxes =
       reserve(geometry.port_count * (2 * kLineBytes + parameters.inbox_word_count * kWordBytes));
-  layout.free_logs =
-      reserve(layout.get_inbox_offset(NodeId{static_cast<std::uint32_t>(parameters.node_count)}) -
-              layout.inboxes);
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});
   layout.data_end = geometry.get_end_offset();

@@ -115,7 +115,6 @@ struct Layout {
   // One progress counter for each word of `load_locks`.
   PoolOffset load_progress;
   PoolOffset inboxes;
-  PoolOffset free_logs;
   BucketArray index;
   PoolOffset data_begin;
   PoolOffset data_end;

@@ -26,7 +26,6 @@ Maintenance::Maintenance(Member& member)
                         member.layout.parameters.tick_interval),
       sender_(member.port, member.layout),
       inbox_(member.port, member.layout, member.runtime),
-      free_log_(member.port, member.layout),
       reclaimer_(member.port, member.heap, member.membership),
       evacuator_(member.port, member.layout, member.segments, member.heap, reclaimer_),
       sweep_time_(member.runtime.get_time()),
@@ -34,7 +33,6 @@ Maintenance::Maintenance(Member& member)
       recovery_worker_(member.runtime) {}
 
 void Maintenance::start() {
-  if (member_.tuning.invalidates_freed_blocks) reclaimer_.set_free_log(free_log_);
   reclaimer_worker_.start("pool-reclaimer", ThreadPriority::normal,
                           [this] { return run_reclaimer(); });
   recovery_worker_.start("pool-recovery", ThreadPriority::recovery,
@@ -47,7 +45,6 @@ void Maintenance::stop() {
 }
 
 void Maintenance::poll(const WordOperation& renewal) {
-  if (member_.tuning.invalidates_freed_blocks) free_log_.invalidate_logged_blocks();
   const PoolOffset inbox_tail = member_.layout.get_inbox_offset(member_.get_id());
   if (member_.signals.poll(renewal, inbox_tail) || member_.caches.has_activity())
     reclaimer_worker_.wake();

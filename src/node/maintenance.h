@@ -49,7 +49,6 @@ class Maintenance {
   // Reclaimer's thread only.
   HintSender sender_;
   HintInbox inbox_;
-  FreeLog free_log_;
   Reclaimer reclaimer_;
   Evacuator evacuator_;
   std::vector<PoolOffset> hints_;

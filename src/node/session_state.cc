@@ -34,9 +34,7 @@ SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& s
               member_->tuning.uses_stamps ? &member_->stamps : nullptr),
       writer_(member_->port, member_->layout, member_->runtime, member_->tuning.absorbs_writes),
       cache_(member_->caches),
-      hint_sender_(member_->port, member_->layout) {
-  if (member_->tuning.invalidates_freed_blocks) reader_.trust_every_line();
-}
+      hint_sender_(member_->port, member_->layout) {}
 
 SessionState::~SessionState() { RACKPOOL_ASSERT(!sections_.is_open()); }
 

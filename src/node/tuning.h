@@ -11,10 +11,6 @@ enum class EvictionPolicy { lru, segmented_lru, segmented_lru_with_history };
 struct Tuning {
   // Off: every read invalidates its object. See journal/bounded-incoherence.md.
   bool uses_stamps = true;
-  // On: readers never invalidate, and every node invalidates every freed block instead. It saves
-  // the stamps, but returns stale bytes if the cache fills speculatively, so it must stay off. See
-  // journal/bounded-incoherence.md.
-  bool invalidates_freed_blocks = false;
   // Off: an unconditional publish that loses a race retries. See journal/hot-keys.md.
   bool absorbs_writes = true;
 

@@ -85,15 +85,7 @@ bool Reclaimer::continue_sweep() {
 std::uint64_t Reclaimer::release_expired() {
   std::uint64_t count = 0;
   while (!retired_.empty() && membership_.has_grace_period_ended(retired_.front().epoch)) {
-    RetiredBatch& batch = retired_.front();
-    if (free_log_ != nullptr && !std::exchange(batch.is_logged, true)) {
-      free_log_->append(batch.blocks);
-      // A node acknowledges an epoch before it reads the logs, so the next epoch covers them.
-      batch.epoch = membership_.load_epoch() + 2;
-      retired_.push_back(std::move(batch));
-      retired_.pop_front();
-      continue;
-    }
+    const RetiredBatch& batch = retired_.front();
     heap_.release(batch.blocks);
     for (const SegmentId segment : batch.adopted_segments) heap_.end_grace_period(segment);
     count += batch.blocks.size();

@@ -7,7 +7,6 @@
 
 #include "heap/heap.h"
 #include "membership/membership.h"
-#include "recovery/free_log.h"
 
 namespace rackpool {
 
@@ -33,16 +32,12 @@ class Reclaimer {
   std::uint64_t release_expired();
   [[nodiscard]] bool has_retired_blocks() const { return !retired_.empty(); }
 
-  void set_free_log(FreeLog& log) { free_log_ = &log; }
-
  private:
-  FreeLog* free_log_ = nullptr;
   struct RetiredBatch {
     // Read from the pool after the blocks were seen unlinked.
     Epoch epoch;
     std::vector<Block> blocks;
     std::vector<SegmentId> adopted_segments;
-    bool is_logged = false;
   };
 
   Port& port_;
