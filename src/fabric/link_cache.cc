@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <mutex>
+#include <utility>
 
 namespace rackpool {
 namespace {
@@ -87,27 +88,34 @@ void LinkCache::plan_speculative_fill(PoolRange range, std::vector<Fill>& fills)
 
 void LinkCache::execute_fills(std::span<const Fill> fills) {
   if (fills.empty()) return;
-  std::size_t line_count = 0;
-  for (const Fill& fill : fills) line_count += std::popcount(fill.mask);
-  const auto staging = std::make_unique_for_overwrite<std::byte[]>(line_count * kLineBytes);
+  const auto get_staged_bytes = [](const Fill& fill) {
+    return fill.is_in_place() ? 0 : std::popcount(fill.mask) * kLineBytes;
+  };
+  std::size_t staging_bytes = 0;
+  for (const Fill& fill : fills) staging_bytes += get_staged_bytes(fill);
+  const auto staging = std::make_unique_for_overwrite<std::byte[]>(staging_bytes);
+  const auto for_each_fill = [&](auto visit) {
+    std::byte* staged = staging.get();
+    for (const Fill& fill : fills) {
+      visit(fill, fill.is_in_place() ? fill.output : staged);
+      staged += get_staged_bytes(fill);
+    }
+  };
 
   std::vector<LineRead> reads;
   reads.reserve(fills.size());
-  std::byte* destination = staging.get();
-  for (const Fill& fill : fills) {
+  for_each_fill([&](const Fill& fill, std::byte* destination) {
     for_each_run(fill.mask, [&](int first, int count) {
       append_transfer(reads, {storage_.get_line_offset(fill.chunk.tag, first),
                               {destination, count * kLineBytes}});
       destination += count * kLineBytes;
     });
-  }
+  });
   link_.read_lines(reads);
-
-  const std::byte* source = staging.get();
-  for (const Fill& fill : fills) source += complete_fill(fill, source);
+  for_each_fill([&](const Fill& fill, const std::byte* source) { complete_fill(fill, source); });
 }
 
-std::size_t LinkCache::complete_fill(const Fill& fill, const std::byte* source) {
+void LinkCache::complete_fill(const Fill& fill, const std::byte* source) {
   const CacheChunk& chunk = fill.chunk;
   CacheGroup& group = *chunk.group;
   const bool should_retain = adversary_.should_retain_victims(std::popcount(fill.mask));
@@ -125,19 +133,17 @@ std::size_t LinkCache::complete_fill(const Fill& fill, const std::byte* source) 
       }
     }
   }
-  std::size_t size = 0;
   for_each_run(fill.mask, [&](int first, int count) {
-    const std::byte* const run = source + size;
-    if (fill.output != nullptr) copy_to_output(chunk, first, count, run, fill.output);
+    const std::byte* const run = std::exchange(source, source + count * kLineBytes);
+    if (fill.output != nullptr && !fill.is_in_place())
+      copy_to_output(chunk, first, count, run, fill.output);
     const std::uint64_t run_mask = kAllOnes >> (CacheGroup::kMaxLineCount - count);
     for_each_run(installable >> first & run_mask, [&](int skipped, int installed) {
       std::memcpy(chunk.lines + (first + skipped) * kLineBytes, run + skipped * kLineBytes,
                   installed * kLineBytes);
       std::fill_n(group.tags.data() + first + skipped, installed, chunk.tag);
     });
-    size += count * kLineBytes;
   });
-  return size;
 }
 
 template <typename Selector>

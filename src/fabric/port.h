@@ -37,7 +37,8 @@ class Port {
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
 
-  // Cached access to segments. A batch of loads takes at most one round trip.
+  // Cached access to segments. A batch of loads takes at most one round trip, and its outputs
+  // must not overlap.
   void load(PoolOffset offset, MutableBytes output) { load_batch({{CachedLoad{offset, output}}}); }
   void load_batch(std::span<const CachedLoad> loads);
   // `offset` and the size of `bytes` are multiples of kLineBytes.
