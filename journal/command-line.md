@@ -29,6 +29,8 @@ need a long-lived process anyway. So the daemon performs it.
   is worse when interrupted, and the loss is always reported late anyway.
 - **An unknown node is exit code 2, not 3.** A script would read 3 from `get` as "the key is absent".
 - **CLI11 never sees the arguments after `--`.** It treats an argument of the form `[a,b]` as a list.
+- **CLI11 does not convert numbers either.** In a trial by hand, `--node 010` addressed node 8 and
+  `--node ''` node 0, so an unset shell variable in `fault kill` would have killed the wrong node.
 
 ## Start-up time
 

@@ -1,7 +1,10 @@
-// Sizes and durations as users write them.
+// Numbers, sizes and durations as users write them.
 #pragma once
 
+#include <charconv>
+#include <concepts>
 #include <cstdint>
+#include <limits>
 #include <string>
 #include <string_view>
 
@@ -15,6 +18,17 @@ namespace rackpool {
 [[nodiscard]] Result<std::uint64_t> parse_size(std::string_view text);
 // Parses a decimal number and a unit: ns, us, ms, s, m or h. Only 0 needs no unit.
 [[nodiscard]] Result<Duration> parse_duration(std::string_view text);
+
+// Accepts decimal digits only, so that "010" is ten and "" is an error.
+template <std::unsigned_integral Integer>
+[[nodiscard]] Result<Integer> parse_integer(std::string_view text) {
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end()) return value;
+  return make_error(ErrorCode::invalid_argument,
+                    "'" + std::string(text) + "' is not an integer from 0 to " +
+                        std::to_string(std::numeric_limits<Integer>::max()));
+}
 
 // Both round to three or four digits, for example "1.50 GiB" and "250 ms".
 [[nodiscard]] std::string format_size(std::uint64_t byte_count);

@@ -35,6 +35,18 @@ CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Dura
       ->type_name("DURATION");
 }
 
+CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, std::uint32_t& target,
+                                const std::string& description) {
+  return add_parsed_option(parser, name, target, parse_integer<std::uint32_t>, description)
+      ->type_name("N");
+}
+
+CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, std::uint64_t& target,
+                                const std::string& description) {
+  return add_parsed_option(parser, name, target, parse_integer<std::uint64_t>, description)
+      ->type_name("N");
+}
+
 int get_exit_code(ErrorCode code) {
   switch (code) {
     case ErrorCode::invalid_argument:

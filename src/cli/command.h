@@ -21,8 +21,6 @@ namespace rackpool::cli {
 struct GlobalOptions {
   // Absolute.
   std::filesystem::path rack_directory;
-  // Whether --rack or $RACKPOOL_RACK named `rack_directory`.
-  bool has_explicit_rack = false;
   NodeId node_id{};
   bool has_explicit_node = false;
   std::string tenant = "default";
@@ -65,6 +63,11 @@ CLI::Option* add_size_option(CLI::App& parser, const std::string& name, std::uin
                              const std::string& description);
 CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Duration& target,
                                  const std::string& description);
+// A decimal number. CLI11's own conversion reads "010" as 8 and "" as 0.
+CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, std::uint32_t& target,
+                                const std::string& description);
+CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, std::uint64_t& target,
+                                const std::string& description);
 
 // 1 other error, 2 usage, 3 not found, 4 fenced or unavailable, 5 full, 6 corrupt, 7 access denied.
 [[nodiscard]] int get_exit_code(ErrorCode code);

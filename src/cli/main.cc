@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/rack_directory.h"
+#include "base/units.h"
 #include "cli/command.h"
 #include "daemon/client.h"
 #include "rack/rack_files.h"
@@ -30,28 +31,28 @@ std::size_t find_command_index(const std::vector<std::string>& arguments) {
 
 // Adds each global option that `parser` does not define itself.
 void add_global_options(CLI::App& parser, GlobalOptions& options) {
-  const auto add_option = [&]<typename Value>(
-                              const char* name, const char* type_name, const char* description,
-                              const std::function<void(const Value&)>& store_value) {
+  const auto add_option = [&](const char* name, const char* type_name, const char* description,
+                              const std::function<void(const std::string&)>& store_value) {
     if (parser.get_option_no_throw(name) != nullptr) return;
-    parser.add_option_function<Value>(name, store_value, description)
+    parser.add_option_function<std::string>(name, store_value, description)
         ->type_name(type_name)
+        ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast)
         ->group("Global options");
   };
-  add_option.operator()<std::string>(
-      "--rack", "DIRECTORY", "The rack's sockets, logs and mounts (default: $RACKPOOL_RACK)",
-      [&](const std::string& directory) {
-        if (directory.empty()) throw CLI::ValidationError("--rack", "the path is empty");
-        options.rack_directory = directory;
-      });
-  add_option.operator()<std::uint32_t>("--node", "N",
-                                       "The node that performs the operation (default: 0)",
-                                       [&](const std::uint32_t& id) {
-                                         options.node_id = NodeId{id};
-                                         options.has_explicit_node = true;
-                                       });
-  add_option.operator()<std::string>("--tenant", "NAME", "The tenant (default: default)",
-                                     [&](const std::string& name) { options.tenant = name; });
+  add_option("--rack", "DIRECTORY", "The rack's sockets, logs and mounts (default: $RACKPOOL_RACK)",
+             [&](const std::string& directory) {
+               if (directory.empty()) throw CLI::ValidationError("--rack", "the path is empty");
+               options.rack_directory = directory;
+             });
+  add_option("--node", "N", "The node that performs the operation (default: 0)",
+             [&](const std::string& text) {
+               const Result<std::uint32_t> id = parse_integer<std::uint32_t>(text);
+               if (!id) throw CLI::ValidationError("--node", id.error().message);
+               options.node_id = NodeId{*id};
+               options.has_explicit_node = true;
+             });
+  add_option("--tenant", "NAME", "The tenant (default: default)",
+             [&](const std::string& name) { options.tenant = name; });
 }
 
 // Adds only `selected_command` unless that is null, because each one adds to the start-up time.
@@ -123,8 +124,7 @@ Result<int> run_command_line(std::vector<std::string> arguments) {
     std::cerr << parser.help();
     return get_exit_code(ErrorCode::invalid_argument);
   }
-  options.has_explicit_rack =
-      !options.rack_directory.empty() || std::getenv("RACKPOOL_RACK") != nullptr;
+
   options.rack_directory = resolve_rack_directory(options.rack_directory);
   if (!options.has_explicit_node) options.node_id = get_default_node({options.rack_directory});
   return command->execute(options);

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <charconv>
 
 #include "base/errors.h"
 #include "base/units.h"
@@ -34,16 +33,6 @@ struct Overloads : Functions... {
 template <typename... Functions>
 Overloads(Functions...) -> Overloads<Functions...>;
 
-template <typename Integer>
-Result<Integer> parse_integer(std::string_view text) {
-  Integer value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error == std::errc() && end == text.end()) return value;
-  return make_error(ErrorCode::invalid_argument,
-                    fmt::format("'{}' is not an integer from 0 to {}", text,
-                                std::numeric_limits<Integer>::max()));
-}
-
 template <Enumerated Value>
 Result<Value> parse_name(const std::string& text) {
   constexpr auto kNames = get_names(static_cast<Value*>(nullptr));
@@ -57,6 +46,12 @@ Result<Value> parse_name(const std::string& text) {
 template <typename Value>
 Status store_result(Value& target, Result<Value> value) {
   return std::move(value).map([&](Value&& parsed) { target = std::move(parsed); });
+}
+
+Status check_address(std::string_view key, std::string_view address, std::string_view unset_text) {
+  const Result<HostAndPort> parts = parse_address(address);
+  if (parts || address == unset_text) return {};
+  return make_error(ErrorCode::invalid_argument, fmt::format("{}: {}", key, parts.error().message));
 }
 
 void add_pool_fields(std::vector<SettingField>& fields, Settings& settings) {
@@ -209,11 +204,9 @@ std::string SettingField::format_value() const {
 }
 
 Status validate_settings(const Settings& settings) {
-  if (!settings.listen_address.empty()) RACKPOOL_TRY(parse_address(settings.listen_address));
-  if (!settings.pool_address.empty()) RACKPOOL_TRY(parse_address(settings.pool_address));
-  if (settings.metrics_address != kMetricsDisabled) {
-    RACKPOOL_TRY(parse_address(settings.metrics_address));
-  }
+  RACKPOOL_TRY(check_address("pool.listen", settings.listen_address, ""));
+  RACKPOOL_TRY(check_address("pool.address", settings.pool_address, ""));
+  RACKPOOL_TRY(check_address("metrics.listen", settings.metrics_address, kMetricsDisabled));
   if (!std::has_single_bit(settings.cache_bytes)) {
     return make_error(
         ErrorCode::invalid_argument,

@@ -128,7 +128,7 @@ void remove_empty_directories(const RackLayout& rack) {
   const bool owns_rack_directory = daemon::read_file(marker).value_or("") == kOwnsRackDirectory;
   ::unlink(marker.c_str());
   ::rmdir(rack.get_nodes_directory().c_str());
-  if (owns_rack_directory) ::rmdir(rack.directory.c_str());
+  if (owns_rack_directory) ::rmdir(fs::weakly_canonical(rack.directory).c_str());
 }
 
 }  // namespace

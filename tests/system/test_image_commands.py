@@ -8,7 +8,7 @@ import pytest
 
 from image_builder import build_image, build_layer
 from rack_driver import (EXIT_ACCESS_DENIED, EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER,
-                         EXIT_UNAVAILABLE, EXIT_USAGE, needs_root)
+                         EXIT_UNAVAILABLE, EXIT_USAGE, needs_root, wait_until)
 from registry_fixtures import Registry
 
 MIB = 1 << 20
@@ -129,6 +129,22 @@ def test_bad_images_are_refused_and_never_listed(rack, registry):
         rack.expect_error(EXIT_USAGE, "unknown node 7", command, damaged, node=7)
     assert list_images(rack) == []
     rack.run("check")
+
+
+def test_pull_ends_with_its_client_and_with_its_node(rack):
+    with socket.create_server(("127.0.0.1", 0)) as silent_registry:
+        silent_registry.settimeout(30)
+        reference = "127.0.0.1:%d/app" % silent_registry.getsockname()[1]
+        pull = rack.spawn("pull", reference)
+        with silent_registry.accept()[0]:
+            pull.kill()
+            pull.communicate()
+            wait_until(lambda: rack.get_metrics()["rackpool_image_pull_failures_total"] == 1)
+        pull = rack.spawn("pull", reference, node=1)
+        with silent_registry.accept()[0]:
+            rack.run("leave", node=1)
+            pull.communicate()
+    assert (pull.returncode, rack.get_node_status(1)["state"]) == (EXIT_UNAVAILABLE, "absent")
 
 
 def test_unreachable_registry_is_named(rack):

@@ -83,6 +83,8 @@ def test_bad_input_is_refused_and_changes_nothing(rack):
     rack.put_value("key", b"saved")
     rack.expect_error(EXIT_USAGE, "1048576 bytes", "put", "key", input=bytes(MIB + 1))
     rack.expect_error(EXIT_USAGE, "unknown node 3", "put", "key", node=3)
+    rack.expect_error(EXIT_USAGE, "unknown node 10", "put", "key", node="010")
+    rack.expect_error(EXIT_USAGE, "--node: '' is not an integer", "put", "key", "--node", "")
     rack.expect_error(EXIT_USAGE, "--node", "put", "key", node=-1)
     rack.expect_error(EXIT_USAGE, "--node", "put", "key", node=1 << 32)
     for command in ("put", "get", "erase"):
