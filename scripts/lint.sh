@@ -12,7 +12,8 @@ git ls-files -z '*.sh' '*.bash' .ci/run | xargs -0 shellcheck
 git ls-files -z '*.py' | xargs -0 /usr/bin/python3 -m flake8
 # One run per program, since several are named benchmark.py.
 git ls-files -z '*.py' ':!tests' ':!bench/report' |
-  MYPYPATH=scripts:bench xargs -0 -n 1 -P "$(nproc)" /usr/bin/python3 -m mypy --no-error-summary
+  MYPYPATH=scripts:bench:tests/system \
+    xargs -0 -n 1 -P "$(nproc)" /usr/bin/python3 -m mypy --no-error-summary
 run-clang-tidy-19 -quiet -p build -j "$(nproc)" "^$PWD/(src|tests|bench|examples|demo)/" |
   { grep -vE '^(\[ *[0-9]+/[0-9]+\]|[0-9]+ warnings? generated|$)' || true; }
 echo "All linters passed."
