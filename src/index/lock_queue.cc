@@ -1,5 +1,7 @@
 #include "index/lock_queue.h"
 
+#include <utility>
+
 namespace rackpool {
 
 LockQueue::Waiter::Waiter(LockQueue& queue, std::uint64_t name_hash)
@@ -10,7 +12,12 @@ LockQueue::Waiter::Waiter(LockQueue& queue, std::uint64_t name_hash)
   position_ = waiters.insert(waiters.end(), this);
 }
 
+void LockQueue::Waiter::mark_starving() {
+  if (!std::exchange(is_starving_, true)) ++queue_.get_starving_count(name_hash_);
+}
+
 LockQueue::Waiter::~Waiter() {
+  if (is_starving_) --queue_.get_starving_count(name_hash_);
   const std::lock_guard lock(queue_.mutex_);
   const auto entry = queue_.waiters_.find(name_hash_);
   std::list<Waiter*>& waiters = entry->second;

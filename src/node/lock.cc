@@ -32,11 +32,43 @@ namespace {
 using namespace std::chrono_literals;
 using Outcome = LockTable::Attempt::Outcome;
 
+// Sleeps until the first waiter's next attempt. Until it starves, only one release wakes it: under
+// contention the releasing thread has the lock again by then, and has paid for the wake-up.
+class Poller {
+ public:
+  Poller(Runtime& runtime, Duration tick, LockQueue::Waiter& waiter)
+      : runtime_(runtime),
+        waiter_(waiter),
+        starvation_timeout_(tick / 4),
+        backoff_(runtime, std::min<Duration>(20us, tick), tick) {}
+
+  void sleep(std::uint32_t ticket, Duration limit) {
+    const Duration delay = std::min(limit, backoff_.get_next_delay());
+    if (slept_ >= starvation_timeout_) waiter_.mark_starving();
+    slept_ += delay;
+    if (was_woken_ && !waiter_.is_starving()) return runtime_.sleep_for(delay);
+    waiter_.get_event().wait(ticket, delay);
+    was_woken_ = waiter_.get_event().get_ticket() != ticket;
+  }
+  void back_off() { backoff_.sleep(); }
+
+ private:
+  Runtime& runtime_;
+  LockQueue::Waiter& waiter_;
+  Duration starvation_timeout_;
+  Backoff backoff_;
+  Duration slept_{};
+  bool was_woken_ = false;
+};
+
 Result<LockEntry> wait_for_lock(Member& member, std::uint64_t name_hash, Duration timeout) {
+  if (!member.lock_queue.has_starving_waiter(name_hash)) {
+    const LockTable::Attempt attempt = member.locks.try_acquire(name_hash);
+    if (attempt.outcome == Outcome::acquired) return attempt.entry;
+  }
   const TimePoint deadline = add_saturating(member.runtime.get_time(), timeout);
-  const Duration tick = member.layout.parameters.tick_interval;
-  Backoff backoff(member.runtime, std::min<Duration>(20us, tick), tick);
   LockQueue::Waiter waiter(member.lock_queue, name_hash);
+  Poller poller(member.runtime, member.layout.parameters.tick_interval, waiter);
   while (true) {
     const std::uint32_t ticket = waiter.get_event().get_ticket();
     const bool is_first = waiter.is_first();
@@ -54,12 +86,13 @@ Result<LockEntry> wait_for_lock(Member& member, std::uint64_t name_hash, Duratio
                                                      member.layout.parameters.lock_capacity, ")"));
     }
     if (outcome == Outcome::contended) {
-      backoff.sleep();
+      poller.back_off();
     } else if (remaining <= Duration{}) {
       return make_error(ErrorCode::timeout, "the lock is held by another thread");
+    } else if (is_first) {
+      poller.sleep(ticket, remaining);
     } else {
-      waiter.get_event().wait(ticket,
-                              is_first ? std::min(remaining, backoff.get_next_delay()) : remaining);
+      waiter.get_event().wait(ticket, remaining);
     }
   }
 }
