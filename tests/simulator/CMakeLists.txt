@@ -25,8 +25,10 @@ endfunction()
 
 # Sanitizers make a seed several times slower.
 set(shard_options --seed-count 1200 --require-coverage)
+set(schedule_count 3)
 if(RACKPOOL_SANITIZER)
   set(shard_options --seed-count 300)
+  set(schedule_count 1)
 endif()
 foreach(first_seed 0 1200 2400 3600)
   add_simulator_test(seeds.${first_seed} --first-seed ${first_seed} ${shard_options})
@@ -35,7 +37,8 @@ add_simulator_test(regression_seeds --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regr
 add_simulator_test(large_rack --node-count 128 --seed-count 4)
 
 foreach(scenario insert replace erase lock page_load eviction evacuation recovery)
-  add_simulator_test(crash_points.${scenario} --crash-points ${scenario} --schedule-count 3)
+  add_simulator_test(crash_points.${scenario} --crash-points ${scenario}
+                     --schedule-count ${schedule_count})
 endforeach()
 
 # One test for each row of the manual's table: | `mutant` | defect | promise | checker | features |

@@ -53,7 +53,7 @@ Fiber::~Fiber() {
 void Fiber::switch_to(Fiber& target) {
   target_ = &target;
   RACKPOOL_IF_ADDRESS_SANITIZER(
-      __sanitizer_start_switch_fiber(nullptr, target.stack_bottom_, target.stack_bytes_));
+      __sanitizer_start_switch_fiber(&fake_stack_, target.stack_bottom_, target.stack_bytes_));
   finish_switch(boost::context::detail::jump_fcontext(target.context_, this));
 }
 
@@ -65,8 +65,8 @@ void Fiber::start_entry(boost::context::detail::transfer_t transfer) {
 void Fiber::finish_switch(boost::context::detail::transfer_t transfer) {
   auto* previous = static_cast<Fiber*>(transfer.data);
   previous->context_ = transfer.fctx;
-  RACKPOOL_IF_ADDRESS_SANITIZER(
-      __sanitizer_finish_switch_fiber(nullptr, &previous->stack_bottom_, &previous->stack_bytes_));
+  RACKPOOL_IF_ADDRESS_SANITIZER(__sanitizer_finish_switch_fiber(
+      previous->target_->fake_stack_, &previous->stack_bottom_, &previous->stack_bytes_));
 }
 
 }  // namespace rackpool::simulation

@@ -31,6 +31,8 @@ class Fiber {
   Entry entry_ = nullptr;
   boost::context::detail::fcontext_t context_ = nullptr;
   Fiber* target_ = nullptr;
+  // Where the address sanitizer keeps this fiber's local variables.
+  void* fake_stack_ = nullptr;
   const void* stack_bottom_ = nullptr;
   std::size_t stack_bytes_ = 0;
 };

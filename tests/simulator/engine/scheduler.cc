@@ -29,7 +29,7 @@ Task& Scheduler::start_task(Process& process, std::string name, std::function<vo
   Task& task = tasks_.emplace_back(Task{.id = static_cast<std::uint32_t>(tasks_.size()),
                                         .name = std::move(name),
                                         .process = &process,
-                                        .body = std::move(body),
+                                        .body = new std::function(std::move(body)),
                                         .fiber = std::make_unique<Fiber>(&run_current_task)});
   enqueue_task(task, Duration::zero());
   return task;
@@ -43,8 +43,8 @@ void Scheduler::run() {
 void Scheduler::run_current_task() {
   Scheduler& scheduler = *instance;
   Task& task = *scheduler.current_;
-  // Moved to this stack, so that the captures of an unfinished task are never destroyed.
-  std::exchange(task.body, nullptr)();
+  (*task.body)();
+  delete task.body;
   task.is_finished = true;
   scheduler.wake_all(&task);
   if (scheduler.finished_task_ != nullptr) scheduler.finished_task_->fiber.reset();

@@ -37,7 +37,8 @@ struct Task {
   std::uint32_t id = 0;
   std::string name;
   Process* process = nullptr;
-  std::function<void()> body;
+  // Deleted when it returns. The captures of an unfinished task must never be destroyed.
+  std::function<void()>* body = nullptr;
   std::unique_ptr<Fiber> fiber;
   // The address that the task waits on, or null.
   const void* channel = nullptr;

@@ -102,6 +102,7 @@ void draw_workload(Random& random, Configuration& configuration) {
   workload.operations[OperationKind::erase] *= random.draw_from({1, 3});
   workload.operations[OperationKind::reopen_session] /= 4;
   workload.operations[OperationKind::stream_pages] /= 3;
+  workload.operations[OperationKind::check_pool] /= 4;
   // Races among three threads need a workload that does little else.
   if (random.draw_percent(40)) {
     const auto dominant =

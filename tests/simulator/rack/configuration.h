@@ -25,6 +25,7 @@ enum class OperationKind {
   read_pages,
   stream_pages,
   change_pages,
+  check_pool,
   reopen_session,
   count,
 };
@@ -46,8 +47,9 @@ enum class FaultKind {
 };
 
 inline constexpr std::array<std::string_view, to_integer(OperationKind::count)> kOperationNames{
-    "get",   "get_batch", "read_views", "put",          "conditional_put", "publish_draft",
-    "erase", "lock",      "read_pages", "stream_pages", "change_pages",    "reopen_session"};
+    "get",           "get_batch",  "read_views",    "put",        "conditional_put",
+    "publish_draft", "erase",      "lock",          "read_pages", "stream_pages",
+    "change_pages",  "check_pool", "reopen_session"};
 inline constexpr std::array<std::string_view, to_integer(FaultKind::count)> kFaultNames{
     "crash",        "pause", "stall",        "cut",         "delay",       "stopped_clock",
     "skewed_clock", "leave", "stuck_reader", "epoch_jumps", "wild_stores", "plausible_damage"};

@@ -133,9 +133,7 @@ void FaultInjector::inject_fault(FaultKind kind, NodeId id, Duration duration) {
       change_clock(kind == FaultKind::stopped_clock, id, duration);
       break;
     case FaultKind::leave:
-      rack_.stop_node(id);
-      world_.scheduler.sleep_for(duration);
-      rack_.start_node(id);
+      restart_gracefully(id, duration);
       break;
     case FaultKind::stuck_reader:
       block_reader(id, duration);
@@ -168,6 +166,22 @@ void FaultInjector::wait_while_failed(NodeId id, Duration duration) {
 void FaultInjector::crash_node(NodeId id, Duration duration) {
   rack_.crash_node(id);
   wait_while_failed(id, duration);
+  rack_.start_node(id);
+}
+
+void FaultInjector::restart_gracefully(NodeId id, Duration duration) {
+  const Task& main_task = *rack_.get_process(id).main_task;
+  rack_.request_leave(id);
+  std::uint64_t remaining_steps = random_.draw_logarithmic(1, 16);
+  const auto is_crash_step = [&](const Task& task, std::uint32_t, bool) {
+    return &task == &main_task && --remaining_steps == 0;
+  };
+  if (random_.draw_percent(30) && world_.policy.wait_for_step(is_crash_step, duration) != nullptr) {
+    RACKPOOL_COUNT_CASE("fault.crash_during_leave");
+    return crash_node(id, duration);
+  }
+  world_.scheduler.join_task(main_task);
+  world_.scheduler.sleep_for(duration);
   rack_.start_node(id);
 }
 

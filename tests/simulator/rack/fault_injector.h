@@ -32,6 +32,7 @@ class FaultInjector final : public PoolObserver {
   // Sleeps for `duration`, during which the node cannot renew its lease, and checks the deadlines.
   void wait_while_failed(NodeId id, Duration duration);
   void crash_node(NodeId id, Duration duration);
+  void restart_gracefully(NodeId id, Duration duration);
   void pause_node(NodeId id, Duration duration);
   void break_link(LinkFault fault, NodeId id, Duration duration);
   void change_clock(bool is_stopped, NodeId id, Duration duration);

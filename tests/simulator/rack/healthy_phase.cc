@@ -1,6 +1,5 @@
 #include "simulator/rack/healthy_phase.h"
 
-#include "node/access.h"
 #include "simulator/rack/client.h"
 
 namespace rackpool::simulation {
@@ -20,7 +19,7 @@ class HealthyPhase {
     world_.values.check_linearizability();
     wait_for_segments("sealing", "is idle but writable",
                       [](const Permission& permission) { return !permission.is_writable; });
-    check_consistency();
+    world_.check_consistency();
 
     run_client(draw_node(), [&](Client& client) { erase_everything(client); });
     wait_for_empty_pool();
@@ -106,17 +105,6 @@ class HealthyPhase {
       require(client.run_under_lock(lock, Duration::zero(), [] {}), "acquire a free lock");
     }
     require(client.read_pages(id % workload.page_source_count, false), "read a page");
-  }
-
-  void check_consistency() {
-    const auto report = detail::Access::open_inspector(world_.pool.open_fabric(),
-                                                       rack_.get_process(NodeId{0}).runtime)
-                            .and_then([](Inspector inspector) { return inspector.check(); });
-    require(report.has_value(), "check the pool");
-    RACKPOOL_COUNT_CASE("consistency.check");
-    if (report->problem_count != 0 && !world_.configuration.has_damage()) {
-      world_.recorder.report_violation("consistency", report->problems.front());
-    }
   }
 
   void erase_everything(Client& client) {

@@ -34,11 +34,10 @@ void Rack::crash_node(NodeId id) {
   world_.pool.release_links(process.process);
 }
 
-void Rack::stop_node(NodeId id) {
+void Rack::request_leave(NodeId id) {
   NodeProcess& process = get_process(id);
   process.is_leaving = true;
   world_.scheduler.wake_all(&process);
-  world_.scheduler.join_task(*process.main_task);
 }
 
 const Task& Rack::start_application_task(NodeProcess& process, std::string name,
@@ -89,6 +88,7 @@ void Rack::run_node(NodeProcess& process) {
     on_join_(*this, process);
     while (!process.is_leaving) world_.scheduler.wait_on(&process, Duration::max());
     process.node = nullptr;
+    if (world_.random.draw_percent(50)) node->leave();
     for (const Task* task : process.application_tasks) world_.scheduler.join_task(*task);
   }
 }

@@ -37,8 +37,8 @@ class Rack {
   // Any previous process of the node must have crashed or left.
   void start_node(NodeId id);
   void crash_node(NodeId id);
-  // Waits for the node's application tasks, which must watch `is_leaving`, and destroys the node.
-  void stop_node(NodeId id);
+  // Makes the process leave the rack and end. Its application tasks must watch `is_leaving`.
+  void request_leave(NodeId id);
   // Starts `body` in a process that has joined and is not leaving.
   const Task& start_application_task(NodeProcess& process, std::string name,
                                      std::function<void(Node&)> body);

@@ -105,6 +105,9 @@ class Workload {
       case OperationKind::change_pages:
         client_.change_pages(draw_index(options_.page_source_count));
         break;
+      case OperationKind::check_pool:
+        world_.check_consistency();
+        break;
       case OperationKind::reopen_session:
       case OperationKind::count:
         client_.close_session();

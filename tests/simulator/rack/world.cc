@@ -1,6 +1,8 @@
 #include "simulator/rack/world.h"
 
+#include "node/access.h"
 #include "simulator/engine/hooks.h"
+#include "simulator/engine/simulated_runtime.h"
 
 namespace rackpool::simulation {
 namespace {
@@ -48,6 +50,18 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
 }
 
 World::~World() { set_event_handler(nullptr); }
+
+void World::check_consistency() {
+  SimulatedRuntime runtime(scheduler, *scheduler.get_current_task().process, random.draw_bits());
+  const Result<CheckReport> report =
+      detail::Access::open_inspector(pool.open_fabric(), runtime).and_then([](Inspector inspector) {
+        return inspector.check();
+      });
+  if (!report) recorder.report_violation("error_codes", "check: ", report.error().describe());
+  RACKPOOL_COUNT_CASE("consistency.check");
+  if (report->problem_count != 0 && !configuration.has_damage())
+    recorder.report_violation("consistency", report->problems.front());
+}
 
 void World::wait_until(const std::function<bool()>& condition, const char* checker,
                        const std::function<std::string()>& description) {

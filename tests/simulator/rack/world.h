@@ -20,6 +20,9 @@ struct World {
   void wait_until(const std::function<bool()>& condition, const char* checker,
                   const std::function<std::string()>& description);
 
+  // Runs Inspector::check, which must find no problem without damage, even while nodes write.
+  void check_consistency();
+
   const Configuration configuration;
   Random random;
   Scheduler scheduler;
