@@ -77,14 +77,14 @@ void Scheduler::wait_on(const void* channel, Duration timeout) {
   Task& task = *current_;
   release_mutex_waiters(*task.process);
   task.channel = channel;
-  if (channel != nullptr) channel_waiters_.push_back(&task);
+  if (channel != nullptr) get_waiters(channel).push_back(&task);
   if (timeout < kMaxTimeout) enqueue_task(task, std::max(timeout, Duration(1)));
   switch_to_next_task();
-  if (std::exchange(task.channel, nullptr) != nullptr) std::erase(channel_waiters_, &task);
+  if (std::exchange(task.channel, nullptr) != nullptr) std::erase(get_waiters(channel), &task);
 }
 
 void Scheduler::wake_all(const void* channel) {
-  std::erase_if(channel_waiters_, [&](Task* task) {
+  std::erase_if(get_waiters(channel), [&](Task* task) {
     if (task->channel != channel) return task->process->is_crashed;
     task->channel = nullptr;
     enqueue_task(*task, Duration::zero());

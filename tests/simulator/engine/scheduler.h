@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -99,6 +100,7 @@ class Scheduler {
   };
 
   static void run_current_task();
+  std::vector<Task*>& get_waiters(const void* channel) { return channel_waiters_[reinterpret_cast<std::uintptr_t>(channel) % channel_waiters_.size()]; }
   void enqueue_task(Task& task, Duration delay);
   void release_mutex_waiters(Process& process);
   // Returns null if no task can ever run.
@@ -108,7 +110,8 @@ class Scheduler {
   Fiber main_fiber_;
   std::deque<Process> processes_;
   std::deque<Task> tasks_;
-  std::vector<Task*> channel_waiters_;
+  // By hash of the channel.
+  std::array<std::vector<Task*>, 1021> channel_waiters_;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;
   StepPolicy step_policy_ = [](std::uint32_t) { return Duration(1); };
   Task* current_ = nullptr;
