@@ -98,6 +98,8 @@ Commit IndexWriter::replace(const Probe& probe, const Occupant& occupant, Slot o
 }
 
 Commit IndexWriter::insert(const Probe& probe, PairWords words, Slot object) {
+  const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
+  if (yield_to_tentative_rival(port_, probe.buckets, words, is_rival)) return {Outcome::retry};
   const BucketCensus first(words, 0);
   const BucketCensus second(words, 1);
   const bool is_value = probe.get_kind() == ObjectKind::value;
@@ -118,8 +120,7 @@ Commit IndexWriter::insert(const Probe& probe, PairWords words, Slot object) {
 
   const auto position = static_cast<std::size_t>(std::countr_zero(bucket.empty));
   const InsertOutcome outcome = insert_tentatively(
-      port_, probe.buckets, position, object.get_word(),
-      [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; },
+      port_, probe.buckets, position, object.get_word(), is_rival,
       [&](std::uint64_t word) { return examine(probe, Slot(word)).has_value(); });
   if (outcome == InsertOutcome::committed) {
     return {Outcome::committed, probe.buckets.get_slot_offset(position)};

@@ -45,6 +45,8 @@ LockTable::Attempt LockTable::try_acquire(std::uint64_t name_hash) {
 
 LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
                                      std::uint64_t word) {
+  const auto is_rival_word = [word](std::uint64_t other) { return is_rival(word, other); };
+  if (yield_to_tentative_rival(port_, buckets, words, is_rival_word)) return {Outcome::contended};
   const auto count_empty = [words](std::size_t bucket) {
     return std::ranges::count(words.subspan(bucket * kWordsPerLine, kWordsPerLine), 0U);
   };
@@ -60,9 +62,8 @@ LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
     return {Outcome::table_full};
   }
 
-  const InsertOutcome outcome = insert_tentatively(
-      port_, buckets, position, word, [word](std::uint64_t other) { return is_rival(word, other); },
-      [](std::uint64_t) { return true; });
+  const InsertOutcome outcome = insert_tentatively(port_, buckets, position, word, is_rival_word,
+                                                   [](std::uint64_t) { return true; });
   if (outcome == InsertOutcome::committed) {
     return {Outcome::acquired, {buckets.get_slot_offset(position), word}};
   }

@@ -19,6 +19,29 @@ enum class InsertOutcome {
   unknown,
 };
 
+// Returns whether `words`, which were loaded from `buckets`, hold a tentative rival; the caller
+// then retries instead of inserting. Otherwise hundreds of inserters would keep clearing each other
+// and fill both buckets. The rival gets a few round trips to finish, and is cleared after that.
+template <typename RivalPredicate>
+[[nodiscard]] bool yield_to_tentative_rival(Port& port, const BucketPair& buckets, PairWords words,
+                                            RivalPredicate is_rival) {
+  constexpr int kMaxPollCount = 8;
+  for (std::size_t position = 0; position < words.size(); ++position) {
+    const std::uint64_t word = words[position];
+    if (!Slot(word).is_tentative() || !is_rival(word & ~Slot::kTentativeBit) ||
+        RACKPOOL_MUTANT(insert_beside_tentative_rival))
+      continue;
+    const PoolOffset slot = buckets.get_slot_offset(position);
+    for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
+      if (port.load_word(slot) != word) return true;
+    }
+    RACKPOOL_EVENT(stalled_rival_cleared);
+    static_cast<void>(port.compare_exchange(slot, word, 0));
+    return true;
+  }
+  return false;
+}
+
 // Inserts `word` at `position` of `buckets`, which was seen empty. In both tables, a word has the
 // bit Slot::kTentativeBit. `is_rival(word)` says whether a word, taken as committed, has the same
 // fingerprint, and `is_same_key(word)` whether a committed rival is the key itself.

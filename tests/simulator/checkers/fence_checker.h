@@ -22,6 +22,7 @@ class FenceChecker final : public PoolObserver {
   FenceChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder);
 
   [[nodiscard]] LogicalTime advance_time() { return ++time_; }
+  [[nodiscard]] LogicalTime get_time() const { return time_; }
   // Both return kNever if that has not happened.
   [[nodiscard]] LogicalTime get_detachment_time(Incarnation incarnation) const;
   [[nodiscard]] LogicalTime get_revocation_time(Incarnation incarnation) const;

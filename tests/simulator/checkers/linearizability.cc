@@ -94,8 +94,7 @@ class Search {
       case Precondition::Kind::equals:
         return state == precondition.value;
       case Precondition::Kind::differs:
-        // A damaged value has no readable version, so it conflicts with every condition.
-        return state != precondition.value || is_damaged_[state];
+        return state != precondition.value;
       case Precondition::Kind::is_damaged:
         return is_damaged_[state];
     }

@@ -100,7 +100,9 @@ struct Configuration {
   std::uint64_t initial_epoch = 0;
   std::uint64_t initial_attach_count = 0;
   LinkOptions links;
+  // Both mechanisms can hide a defect and are not needed for safety, so many seeds turn them off.
   bool has_checksums = true;
+  bool yields_to_tentative_rivals = true;
   ScheduleOptions schedule;
   WorkloadOptions workload;
   Weights<FaultKind> faults;

@@ -47,12 +47,19 @@ const Task& Rack::start_application_task(NodeProcess& process, std::string name,
                                    [node = process.node, body = std::move(body)] { body(*node); }));
 }
 
+// A task may still have many calls to make, so the timeout restarts whenever any call begins or
+// ends.
 void Rack::wait_for_application_tasks() {
   for (const NodeProcess* process : processes_) {
-    world_.wait_until(
-        [&] { return std::ranges::all_of(process->application_tasks, &Task::is_finished); },
-        "liveness",
-        [&] { return concatenate("a call on ", process->process.name, " does not return"); });
+    const auto is_finished = [&] {
+      return std::ranges::all_of(process->application_tasks, &Task::is_finished);
+    };
+    while (!is_finished()) {
+      const LogicalTime start = world_.fences.get_time();
+      world_.wait_until(
+          [&] { return is_finished() || world_.fences.get_time() != start; }, "liveness",
+          [&] { return concatenate("a call on ", process->process.name, " does not return"); });
+    }
   }
 }
 

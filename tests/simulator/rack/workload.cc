@@ -34,8 +34,9 @@ class Workload {
 
  private:
   std::uint32_t draw_index(std::uint32_t count) {
-    if (options_.are_bursts_aligned && random_.draw_percent(60)) return burst_hash_ % count;
-    return random_.draw_below(count);
+    if (!options_.are_bursts_aligned || random_.draw_percent(40)) return random_.draw_below(count);
+    // The linearizability search is exponential in the number of concurrent writers of one key.
+    return (burst_hash_ + random_.draw_below(pool_.node_count / 24 + 1)) % count;
   }
   KeyIndex draw_key() { return draw_index(options_.key_count); }
   std::vector<KeyIndex> draw_keys(std::size_t max_count) {

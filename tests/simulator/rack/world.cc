@@ -31,6 +31,7 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
       deadlines(scheduler, pool, recorder, fences, configuration.pool.lease_duration,
                 configuration.has_deadlines()) {
   set_mutant_enabled("skip_checksums", !configuration.has_checksums);
+  set_mutant_enabled("insert_beside_tentative_rival", !configuration.yields_to_tentative_rivals);
   set_event_handler([this](std::string_view name, const EventArguments& arguments) {
     RACKPOOL_TRACE(recorder, name, "(", format_hex(arguments[0]), ", ", arguments[1], ")");
     blocks.handle_event(name, arguments);
