@@ -75,7 +75,8 @@ bool add_external_fault(const std::string& line, const Record& header, HistoryCh
   Fault fault{.kind = kind.empty() ? FaultKind::external : FaultKind::external_outage};
   fault.injection_start = fault.injection_end = to_timestamp(start_s);
   fault.heal_start = fault.heal_end = to_timestamp(end_s);
-  for (fault.node = first_node; fault.node <= last_node; ++fault.node) {
+  for (std::uint32_t node = first_node; node <= last_node; ++node) {
+    fault.node = node;
     checker.add_external_fault(fault);
   }
   if (last_node - first_node + 1 == header.subject) {

@@ -81,7 +81,7 @@ MachineRun::MachineRun(RunOptions options, Inspector inspector, const PoolStatus
 
 Status MachineRun::run_whole_rack(const LiveChecker& checker) {
   checker_ = &checker;
-  const Status status = run_phases();
+  Status status = run_phases();
   if (status || is_interrupted) return status;
   record_audit(history_, Check::liveness, 1, status.error().describe());
   // This accounts for the fences that the end of the run causes.

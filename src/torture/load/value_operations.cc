@@ -61,7 +61,10 @@ void ValueOperations::run_section() {
     const MutableBytes output = session_.prepare_output(view ? kMinValueBytes : 0);
     const auto load_header = [&]() -> Result<ValueInfo> {
       if (!view) return tl::unexpected(view.error());
-      RACKPOOL_TRY(view->load(0, output));
+      const Status status = view->load(0, output);
+      // The version is decided by `find`, but a failure is only known to precede its own report.
+      if (!status) calls[0].end = get_timestamp();
+      RACKPOOL_TRY(status);
       return ValueInfo{view->get_size(), view->get_version()};
     };
     if (const auto seen = session_.complete_read(calls[0], load_header(), output)) {
