@@ -10,11 +10,13 @@ constexpr int kMaxLeaseCount = 5;
 
 Allocator::Allocator(Member& member)
     : member_(member),
+      prefaulter_(member.port),
       quiet_timeout_(2 * get_housekeeping_interval(member.layout) +
                      (member.layout.parameters.incoherence_bound + 12) *
                          member.layout.parameters.tick_interval) {}
 
 Result<Block> Allocator::allocate(ThreadCache& cache, const AllocationRequest& request) {
+  if (request.kind == ObjectKind::page) prefaulter_.touch_next_page();
   if (const std::optional<Block> block = take_block(cache, request)) [[likely]] {
     return *block;
   }
@@ -105,6 +107,7 @@ Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
     ++value_claim_count_;
   } else {
     member_.pages->initialize_segment(*segment);
+    prefaulter_.begin_segment(*segment);
     last_refusal_.reset();
   }
   member_.heap.add_empty_segment(*segment, request.kind);

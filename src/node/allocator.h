@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "heap/thread_cache.h"
+#include "node/segment_prefaulter.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
@@ -45,6 +46,7 @@ class Allocator {
   tl::unexpected<Error> refuse(const AllocationRequest& request, Shortage shortage);
 
   Member& member_;
+  SegmentPrefaulter prefaulter_;
   // How long an allocation waits after the last sign that memory may become free.
   Duration quiet_timeout_;
   // One thread claims at a time, so that a node's threads do not each take a segment.
