@@ -128,7 +128,7 @@ Status Decoder::report_checkpoint(std::uint64_t blob_bit_offset, Bytes window) {
 }
 
 std::unique_ptr<Decoder> create_decoder(Compression compression, DecoderOptions options) {
-  if (compression == Compression::gzip) return std::make_unique<GzipDecoder>(std::move(options));
+  if (compression == Compression::gzip) return std::make_unique<GzipDecoder>(options);
   if (compression == Compression::zstd) return std::make_unique<ZstdDecoder>(std::move(options));
   return std::make_unique<PlainDecoder>(std::move(options));
 }

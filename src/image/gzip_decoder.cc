@@ -37,7 +37,7 @@ std::size_t count_probe_bytes(std::size_t bit_offset) { return bit_offset / 8 + 
 
 }  // namespace
 
-GzipDecoder::GzipDecoder(DecoderOptions options)
+GzipDecoder::GzipDecoder(const DecoderOptions& options)
     : Decoder(options),
       state_(options.start_window.empty() ? State::header : State::resuming),
       start_bit_index_(options.start.blob_bit_offset % 8),

@@ -15,7 +15,7 @@ inline constexpr std::uint32_t kGzipMagic = 0x088b1f;
 
 class GzipDecoder final : public Decoder {
  public:
-  explicit GzipDecoder(DecoderOptions options);
+  explicit GzipDecoder(const DecoderOptions& options);
 
   Status decode(Bytes input) override;
   // As `decode`. If `speculation`, made from `input`, guessed a true block start, uses its output

@@ -6,7 +6,7 @@
 
 #include "rackpool/types.h"
 
-struct inflate_state;
+struct inflate_state;  // NOLINT(readability-identifier-naming): ISA-L's name.
 
 namespace rackpool::image {
 

@@ -124,8 +124,7 @@ Result<bool> LayerProvider::provide_layers(const ProgressCallback& on_progress) 
   }
 
   // The largest layer takes longest, so it starts first.
-  std::ranges::stable_sort(missing_jobs, std::greater(),
-                           [](Job* job) { return job->layer->blob.size; });
+  std::ranges::sort(missing_jobs, std::greater(), [](Job* job) { return job->layer->blob.size; });
   Channel<Job*> untried_jobs(missing_jobs.size());
   Channel<Job*> busy_jobs(missing_jobs.size());
   for (Job* job : missing_jobs) untried_jobs.push(job);
