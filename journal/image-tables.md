@@ -10,7 +10,7 @@ evictable, and rebuildable to the same inode numbers, because the kernel remembe
 
 | Option | Verdict |
 |---|---|
-| Each node merges the layers' tables | Measured as the cold path's merge: 0.12 s for 74,804 inodes. Six times the budget |
+| Each node merges the layers' tables | Measured on the cold path of a busy machine, with the tree's publication: 0.12 s for 74,804 inodes. Several times the budget |
 | Merge lazily, one directory at a time | Not built. Inode numbers would depend on the order of lookups, or need a bit field for the layer; a lookup costs one search for each of up to 127 layers; and implied directories and hard links need the lower layers anyway |
 | Read the merged tree from the pool page by page, on demand | Not built. Every `lookup` could then miss, wait for a rejoin or need the registry |
 | Merge once in the rack; copy the flat table to the node's disk and map it | Chosen |
@@ -25,6 +25,7 @@ Pull and open on a new node, medians of 9 in each of three runs on a quiet machi
 | Image | Total, ms | Of which the tree, ms | Slowest, ms |
 |---|---|---|---|
 | 74,819 inodes, 1.76 GB | 10.8, 10.2, 12.1 | 5.0, 5.5, 6.5 | 18.6 |
+| The same in one layer | 12.0, 10.3, 12.5 | 6.3, 5.2, 4.9 | 20.3 |
 | 110,345 inodes, 0.75 GB | 13.7, 11.5, 14.6 | 7.8, 6.6, 8.3 | 18.8 |
 
 Copying into anonymous huge pages and writing the file later would save perhaps half of the tree's time.
@@ -59,6 +60,14 @@ only readers that follow the archive's order. Instead, a span that a node refetc
 is also written to a sparse temporary file. Four full reads of a 40 MiB image through a 16 MiB pool fetch
 under 2.5x the blob, with gzip and with zstd.
 
+## A remote pool
+
+Over TCP with a 3 ms round trip, one pool call for each page in sequence cost 6 to 20 ms a page. Reads,
+table copies, listings and prefetches now look up 16 pages at a time, and the inserts of tables and
+refetches overlap on 8 threads. On the mapped file the tree's time did not change beyond the noise of a
+busy machine (medians of 13.5 and 21.9 ms before, 16.4 and 16.0 ms after). The gain over TCP was not
+measured by itself.
+
 ## Protection and its quota
 
 A per-node quota would let a tenant protect 32 times its share, and a shared counter leaks when a node
@@ -70,8 +79,8 @@ also saves 31 of 32 nodes the lookups. The price is rounding: each node may wast
 
 Origins are keyed by registry, repository and digest. That alone downloads a public base layer once for
 every repository that uses it. So the pool also remembers the first repository on each registry, and a
-tenant who can read one byte of the blob from both repositories gets a grant page. I first meant to write
-an ordinary origin then. That would have passed one tenant's access on to everyone who can read the second
+tenant who can read one byte of the blob from both repositories gets a grant page. Writing
+an ordinary origin then would pass one tenant's access on to everyone who can read the second
 repository, on a registry that does not verify uploads, so the grant names the tenant.
 
 ## Following containerd

@@ -54,8 +54,8 @@ loopback into an empty pool:
 | 0.75 GB, one layer, 110,345 inodes | 1.04, 1.15, 1.26 | 0.74, 0.75, 0.77 | 3.1 to 3.7 | 0.48 |
 
 One large layer gains 1.9x and reaches 83% of its roofline. Most of the rest is the merge, 0.1 s, which
-starts after the last byte. With five layers the gain is within the spread. I expected the processor
-time to grow by a whole second pass, 2 s of 6.7, and it does (1.8 s).
+starts after the last byte. With five layers the gain is within the spread. The processor time
+grows by 1.8 s, nearly a whole second pass, so stopping that pass early saves little on this data.
 
 The cost is memory: 145 MiB at the peak for one layer, and 425 MiB for four at once. Three rules keep
 the extra work from hurting: there is no speculation while the input queue is empty, which means that
@@ -67,5 +67,14 @@ estimate from 8.5 processor seconds against 2.6 s of wall time, not a measuremen
 
 That was the first pull after the virtual machine started. A profile of such a run has 35% of its
 samples in the kernel's zeroing of new pages, where the hypervisor maps guest memory on first touch.
-A real pool has no such cost. A node fills one segment in order, so its 16 workers wait for the same
-huge page.
+A real pool has no such cost. A node fills one segment in order, so its 16 workers waited for the same
+huge page. Such faults do run in parallel: touching 2 GiB of unused guest memory took 5.3 s on one thread
+and 1.2 s on eight.
+
+Populating the whole pool in `rackpool up` would commit all its memory and delay the start. Instead, the
+first allocations in a new page segment each load one line of another of its huge pages
+(`src/node/segment_prefaulter.h`), so up to eight faults overlap. My first comparison showed nothing
+(3.3, 2.6, 3.2 s against 2.2, 3.2, 1.9 s), probably because each run reused memory that an earlier one had
+touched. With another process taking that memory before each run, alternating, on a machine with a load
+average near 80: 7.7, 7.2, 5.9 s without and 5.4, 4.9, 4.2 s with it. A pool with 2 MiB segments gains
+nothing.

@@ -52,7 +52,8 @@ def run_timer(reference: str, pool_bytes: int, mode: str) -> Report:
 
 
 def format_range(values: list[float], digit_count: int = 2) -> str:
-    middle, low, high = (f"{choose(values):.{digit_count}f}" for choose in (median, min, max))
+    middle, low, high = (f"{value:.{digit_count}f}"
+                         for value in (median(values), min(values), max(values)))
     return f"{middle} ({low} to {high})"
 
 

@@ -278,6 +278,7 @@ TEST_F(MergeTest, FileOfMoreThan8GiB) {
 
 TEST_F(MergeTest, SmallFilesSharePagesAndCommonRunsShareThemAcrossLayers) {
   std::vector<TarEntry> entries;
+  entries.reserve(10'000);
   for (int index = 0; index < 10'000; ++index) {
     entries.push_back(
         make_file(concatenate("f", index), make_random_bytes(1 + index % 500, index)));

@@ -106,6 +106,7 @@ TEST_F(PullTest, ImageWith127LayersAndRepeatedLayers) {
   start_rack(1);
   const TestLayer repeated({make_file("repeated", "again")});
   std::vector<TestLayer> layers;
+  layers.reserve(127);
   for (int index = 0; index < 127; ++index) {
     layers.push_back(index % 3 == 0 ? repeated
                                     : TestLayer({make_file(".wh.repeated"),

@@ -82,6 +82,7 @@ class StoreFixture : public ::testing::Test {
   StoreOptions options_{.checkpoint_interval_bytes = 1 << 20};
   TestRegistry registry_;
   registry::Client client_{{.certificates_directory = {},
+                            .stall_timeout = std::chrono::minutes(5),
                             .max_attempt_count = 2,
                             .retry_delay = std::chrono::milliseconds(1)}};
   std::optional<Inspector> inspector_;
