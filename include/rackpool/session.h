@@ -78,7 +78,7 @@ class ReadSection {
 };
 
 // An allocated, unpublished value. Bytes that are never stored read as zero. Destroying a draft
-// abandons it. It must not outlive its session, and only that session's thread may use it.
+// abandons it. One thread uses it at a time, and any session of its incarnation may publish it.
 class Draft {
  public:
   Draft(Draft&&) noexcept;

@@ -23,6 +23,11 @@ Result<Block> Allocator::allocate(ThreadCache& cache, const AllocationRequest& r
   return allocate_with_claim(cache, request);
 }
 
+void Allocator::release(const Block& block) {
+  member_.heap.release({&block, 1});
+  member_.caches.note_activity();
+}
+
 std::optional<Block> Allocator::take_block(ThreadCache& cache, const AllocationRequest& request) {
   if (request.kind == ObjectKind::value) return cache.allocate(request.size_class);
   member_.caches.note_activity();

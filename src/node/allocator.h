@@ -26,6 +26,9 @@ class Allocator {
 
   // Returns a draft, or fails with `full` or `fenced`.
   [[nodiscard]] Result<Block> allocate(ThreadCache& cache, const AllocationRequest& request);
+  // Frees a draft that was never committed. Its stores and their flush happen together, so it has
+  // no dirty line.
+  void release(const Block& block);
 
  private:
   enum class Shortage { none, no_free_segment, value_limit, tenant_quota };

@@ -9,14 +9,18 @@ namespace rackpool {
 
 // A draft's bytes are staged privately and stored at publish, in whole lines with their checksums.
 struct detail::DraftState {
-  DraftState(SessionState& session, Key key, const Block& block, std::size_t value_size)
-      : session(session), tenant(key.tenant), name(key.name), block(block), value(value_size) {}
+  DraftState(std::shared_ptr<Member> member, Key key, const Block& block, std::size_t value_size)
+      : member(std::move(member)),
+        tenant(key.tenant),
+        name(key.name),
+        block(block),
+        value(value_size) {}
   DraftState(const DraftState&) = delete;
   ~DraftState() {
-    if (block) session.abandon(*block);
+    if (block) member->allocator.release(*block);
   }
 
-  SessionState& session;
+  std::shared_ptr<Member> member;
   std::string tenant;
   std::string name;
   std::optional<Block> block;
@@ -81,7 +85,7 @@ Draft::~Draft() = default;
 
 Status Draft::store(std::size_t offset, Bytes bytes) {
   RACKPOOL_TRY(check_range(offset, bytes.size(), state_->value.size()));
-  Member& member = state_->session.get_member();
+  Member& member = *state_->member;
   member.port.register_thread();
   RACKPOOL_TRY(member.check_attached());
   std::ranges::copy(bytes, state_->value.begin() + static_cast<std::ptrdiff_t>(offset));
@@ -124,15 +128,17 @@ Result<Draft> Session::allocate(Key key, std::size_t value_size) {
   RACKPOOL_TRY(check_attached());
   const Probe probe(state_->get_member().layout, ObjectKind::value, key);
   RACKPOOL_ASSIGN(block, state_->allocate(probe, value_size));
-  return Draft(std::make_unique<detail::DraftState>(*state_, key, block, value_size));
+  return Draft(
+      std::make_unique<detail::DraftState>(state_->share_member(), key, block, value_size));
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): publishing consumes the draft.
 Result<Version> Session::publish(Draft draft, std::optional<Version> expected) {
   detail::DraftState* state = draft.state_.get();
-  if (state == nullptr || &state->session != state_.get()) {
+  if (state == nullptr || state->member != state_->share_member()) {
     if (state != nullptr) RACKPOOL_TRY(draft.store(0, {}));
-    return make_error(ErrorCode::invalid_argument, "the draft does not belong to this session");
+    return make_error(ErrorCode::invalid_argument,
+                      "the draft was not allocated on this session's node");
   }
   const Probe probe(state_->get_member().layout, ObjectKind::value, {state->tenant, state->name});
   return state_->publish(probe, *std::exchange(state->block, std::nullopt), state->value, expected);

@@ -95,18 +95,12 @@ Result<Version> SessionState::publish(const Probe& probe, const Block& block, By
       commit_with_retries([&] { return writer_.try_publish(probe, object, expected); });
   if (commit.outcome != Outcome::committed) {
     // No reader has seen the block: a tentative slot is never followed.
-    abandon(block);
+    member_->allocator.release(block);
   } else if (Heap::mark_published(block, commit.slot)) {
     queue_hint(block.offset);
   }
   RACKPOOL_TRY(get_commit_status(commit.outcome));
   return header.get_version(member_->layout);
-}
-
-// Stores and their flush happen together in `publish`, so a draft never leaves a dirty line.
-void SessionState::abandon(const Block& block) {
-  member_->heap.release({&block, 1});
-  member_->caches.note_activity();
 }
 
 Result<Version> SessionState::put(ObjectKind kind, Key key, Bytes value,

@@ -31,7 +31,6 @@ class SessionState {
   // Writes the object into `block` and commits it. The block is consumed in every case.
   [[nodiscard]] Result<Version> publish(const Probe& probe, const Block& block, Bytes value,
                                         const std::optional<Version>& expected);
-  void abandon(const Block& block);
   [[nodiscard]] Result<Version> put(ObjectKind kind, Key key, Bytes value,
                                     const std::optional<Version>& expected);
   [[nodiscard]] Status erase(ObjectKind kind, Key key);

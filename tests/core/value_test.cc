@@ -101,6 +101,19 @@ TEST_F(ValueTest, ADraftIsInvisibleUntilPublishedAndReadsAsZeroWhereUnstored) {
   EXPECT_EQ(unwrap(reader_->get_string(kKey)), std::string("\0\0abc\0\0\0", 8));
 }
 
+TEST_F(ValueTest, ADraftMayOutliveItsSessionButNotMoveToAnotherNode) {
+  Draft published = unwrap(writer_->allocate(kKey, 1));
+  Draft misplaced = unwrap(writer_->allocate(kKey, 2));
+  std::optional<Draft> abandoned = unwrap(writer_->allocate(kKey, 3));
+  writer_ = unwrap(nodes_[0].open_session());
+  abandoned.reset();
+  EXPECT_THAT(reader_->publish(std::move(misplaced)), FailsWith(ErrorCode::invalid_argument));
+  ASSERT_THAT(writer_->publish(std::move(published)), IsOk());
+  EXPECT_EQ(unwrap(reader_->get(kKey, {})).size, 1);
+  ASSERT_THAT(reader_->erase(kKey), IsOk());
+  expect_all_free();
+}
+
 TEST_F(ValueTest, AViewKeepsItsVersionWhileTheKeyIsReplaced) {
   const std::string value = make_value(1, 9000);
   ASSERT_THAT(writer_->put(kKey, to_bytes(value)), IsOk());
