@@ -23,7 +23,7 @@ from runners import (LocalBundle, PushedImage, Rack, run_command, start_rack,  #
                      time_containerd_start)
 from sustained_load import run_sustained_load  # noqa: E402
 
-NODE_COUNT = 32
+RACK_NODE_COUNT = 32
 SCENARIOS = ("cold", "warm", "walk", "sustained")
 LIST_FILES = "find usr -type f -print0 | sort -z"
 # Each prints the same on the mount and on the local directory.
@@ -49,7 +49,10 @@ def get_p99(times_s: Sequence[float]) -> float:
 
 
 class Benchmark:
-    def __init__(self, options: argparse.Namespace, directory: Path, registry: Registry) -> None:
+    def __init__(self, options: argparse.Namespace, directory: Path, state_directory: Path,
+                 registry: Registry) -> None:
+        """`state_directory` is on tmpfs, as /run is, where RackPool and runc keep their state."""
+        self.state_directory = state_directory
         self.options, self.directory, self.registry = options, directory, registry
         self.report: dict[str, list[dict[str, Any]]] = {"targets": [], "tables": []}
         self.images: dict[float, PushedImage] = {}
@@ -68,7 +71,8 @@ class Benchmark:
         """Also loads `image` into the pool, through node 0."""
         spec = rack.get_runtime_spec(image)
         if image not in self.bundles:
-            self.bundles[image] = LocalBundle(self.directory / image.name, image, spec)
+            self.bundles[image] = LocalBundle(self.directory / image.name,
+                                              self.state_directory / "runc", image, spec)
             self.bundles[image].time_start()
         return self.bundles[image]
 
@@ -80,7 +84,7 @@ class Benchmark:
         return self.containerd_times_s[image]
 
     def start_rack(self, image: PushedImage) -> AbstractContextManager[Rack]:
-        return start_rack(self.directory, NODE_COUNT,
+        return start_rack(self.state_directory, RACK_NODE_COUNT,
                           image.contents.uncompressed_bytes * 5 // 4 + 2**30)
 
     def add_result(self, kind: str, **fields: object) -> None:
@@ -106,10 +110,11 @@ class Benchmark:
     def measure_cold(self) -> None:
         for image in map(self.get_image, (self.medium_bytes, self.large_bytes)):
             one_s, all_s = zip(*[(self.time_cold_start(image, 1),
-                                  self.time_cold_start(image, NODE_COUNT))
+                                  self.time_cold_start(image, RACK_NODE_COUNT))
                                  for _ in range(1 if self.options.quick else 3)])
             name = f"Container from a {image.name} image that is not in the pool"
-            self.add_ratio(f"{name}, {NODE_COUNT} nodes at once", all_s, "one node", one_s, 1.5)
+            self.add_ratio(f"{name}, {RACK_NODE_COUNT} nodes at once", all_s, "one node", one_s,
+                           1.5)
             if peer_s := self.get_containerd_times(image):
                 self.add_ratio(name, one_s, "containerd", peer_s, 5, is_speedup=True)
 
@@ -119,7 +124,7 @@ class Benchmark:
             bundle = self.get_bundle(rack, image)
             first_s, local_s, second_s = zip(*[
                 (rack.time_start(image, node), bundle.time_start(), rack.time_start(image, node))
-                for node in range(1, NODE_COUNT)])
+                for node in range(1, RACK_NODE_COUNT)])
         name = f"Container from a {image.name} image in the pool"
         self.add_ratio(f"{name}, second on its node", second_s, "local runc", local_s, 1.5)
         self.add_ratio(f"{name}, first on its node", first_s, "local runc", local_s, 1.5)
@@ -131,7 +136,7 @@ class Benchmark:
         image, rows = self.get_image(self.options.walk_bytes or self.large_bytes), []
         with self.start_rack(image) as rack:
             local_root = self.get_bundle(rack, image).root
-            nodes = iter(range(1, NODE_COUNT))
+            nodes = iter(range(1, RACK_NODE_COUNT))
             for name, script in WALK_SCRIPTS.items():
                 first_s, second_s, local_s = zip(*[
                     time_walks(rack, image, next(nodes), local_root, script)
@@ -146,7 +151,8 @@ class Benchmark:
 
     def measure_sustained(self) -> None:
         images = [self.get_image(self.medium_bytes * share) for share in (1, 0.5, 0.1)]
-        with start_rack(self.directory, NODE_COUNT, 8 << 30, "--index-capacity=5000000") as rack:
+        with start_rack(self.state_directory, RACK_NODE_COUNT, 8 << 30,
+                        "--index-capacity=5000000") as rack:
             bundles = {image: self.get_bundle(rack, image) for image in images}
             result = run_sustained_load(rack, bundles, self.options.duration)
         p99_s, local_p99_s = get_p99(result.healthy_s), get_p99(result.local_s)
@@ -205,8 +211,9 @@ def main() -> None:
     options.duration = options.duration or (300 if options.soak else 5 if options.quick else 20)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (tempfile.TemporaryDirectory(prefix="rackpool-bench-", dir="/var/tmp") as directory,
+          tempfile.TemporaryDirectory(prefix="rackpool-bench-", dir="/dev/shm") as state_directory,
           start_registry(Path(directory, "registry")) as registry):
-        benchmark = Benchmark(options, Path(directory), registry)
+        benchmark = Benchmark(options, Path(directory), Path(state_directory), registry)
         for scenario in ["sustained"] if options.soak else options.scenarios:
             getattr(benchmark, f"measure_{scenario}")()
 

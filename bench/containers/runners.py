@@ -88,8 +88,10 @@ def start_rack(directory: Path, node_count: int, pool_bytes: int, *flags: str) -
 class LocalBundle:
     """An image unpacked in a local directory, which runc uses directly, without overlayfs."""
 
-    def __init__(self, directory: Path, image: PushedImage, runtime_spec: str) -> None:
+    def __init__(self, directory: Path, state_directory: Path, image: PushedImage,
+                 runtime_spec: str) -> None:
         self.directory, self.root = directory, directory / "rootfs"
+        self.state_directory = state_directory
         self.root.mkdir(parents=True)
         (directory / "config.json").write_text(runtime_spec)
         # The layers of these images have no file in common.
@@ -100,7 +102,7 @@ class LocalBundle:
                 for digest in image.contents.layer_digests)))
 
     def time_start(self) -> float:
-        return time_start(["runc", "--root", self.directory / "state", "run", "--bundle",
+        return time_start(["runc", "--root", self.state_directory, "run", "--bundle",
                            self.directory, f"local-{uuid.uuid4().hex}"])
 
 

@@ -14,6 +14,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "mount/image_files.h"
 #include "mount/mount_layout.h"
 #include "mount/process.h"
 
@@ -25,6 +26,8 @@ namespace fs = std::filesystem;
 constexpr std::array kForwardedSignals = {SIGHUP,  SIGINT,  SIGQUIT, SIGTERM,
                                           SIGUSR1, SIGUSR2, SIGWINCH};
 constexpr auto kRemovalTimeout = std::chrono::seconds(20);
+constexpr off_t kPrefetchStepBytes = 1 << 20;
+constexpr off_t kMaxPrefetchBytes = 16 << 20;
 constexpr auto kRetryInterval = std::chrono::milliseconds(10);
 
 // A bundle is `containers_directory`/<container id>. It holds runc's state directory too.
@@ -37,7 +40,7 @@ class Bundle {
   [[nodiscard]] const fs::path& get_path() const { return path_; }
   [[nodiscard]] std::string get_id() const { return path_.filename(); }
   [[nodiscard]] bool exists() const { return ::access(path_.c_str(), F_OK) == 0; }
-  [[nodiscard]] bool is_open() const { return static_cast<bool>(directory_); }
+  [[nodiscard]] int get_descriptor() const { return directory_.get(); }
   [[nodiscard]] bool try_lock() const { return ::flock(directory_.get(), LOCK_EX | LOCK_NB) == 0; }
 
   [[nodiscard]] std::vector<std::string> get_runc_command(
@@ -86,7 +89,8 @@ Result<Bundle> create_bundle(const fs::path& containers_directory) {
     if (::mkdir(path.c_str(), 0700) != 0) return make_system_error(concatenate("create ", path));
     // Until it is locked, another process may take the bundle for abandoned and remove it.
     Bundle bundle(path);
-    if (!bundle.is_open() && errno != ENOENT) return make_system_error(concatenate("open ", path));
+    if (bundle.get_descriptor() < 0 && errno != ENOENT)
+      return make_system_error(concatenate("open ", path));
     if (bundle.try_lock() && bundle.exists()) return bundle;
   }
 }
@@ -155,31 +159,43 @@ void remove_abandoned_bundles(const fs::path& containers_directory) {
   }
 }
 
-// A child process that removes the container if this process is killed. It shares the bundle's
-// lock.
-class Watchdog {
- public:
-  Watchdog(const Bundle& bundle, pid_t runc_pid) {
-    const FileDescriptor owner = open_process(::getpid());
-    const FileDescriptor runc = open_process(runc_pid);
-    pid_ = ::fork();
-    if (pid_ != 0) return;
-    ::setsid();
-    ::close_range(STDIN_FILENO, STDERR_FILENO, 0);
-    while (!wait_until_readable(owner, std::chrono::hours(1))) {
+// Starts reading the container's program into the kernel's cache while runc sets up.
+void prefetch_program(const ContainerOptions& options) {
+  const std::string& program = options.arguments.front();
+  std::istringstream directories(program.find('/') == std::string::npos
+                                     ? get_search_path(options)
+                                     : concatenate("/", options.working_directory));
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    if (const FileDescriptor file =
+            open_in_root(options.image_directory, fs::path(directory) / program)) {
+      // The kernel limits each call to its read-ahead size.
+      for (off_t offset = 0; offset < kMaxPrefetchBytes; offset += kPrefetchStepBytes) {
+        ::posix_fadvise(file.get(), offset, kPrefetchStepBytes, POSIX_FADV_WILLNEED);
+      }
+      return;
     }
-    // runc may not have created the container yet.
-    while (!wait_until_readable(runc, kRetryInterval)) std::ignore = bundle.delete_container();
-    ::_exit(bundle.remove() ? 0 : 1);
   }
-  Watchdog(const Watchdog&) = delete;
-  ~Watchdog() {
-    if (pid_ > 0 && ::kill(pid_, SIGKILL) == 0) ::waitpid(pid_, nullptr, 0);
-  }
+}
 
- private:
-  pid_t pid_;
-};
+// Forks a process that removes the bundle once this process has ended, for whatever reason. It
+// shares the bundle's lock. Without it, the next container or `remove_containers` does that.
+void start_background_process(const Bundle& bundle, const ContainerOptions& options,
+                              pid_t runc_pid) {
+  const FileDescriptor owner = open_process(::getpid());
+  const FileDescriptor runc = open_process(runc_pid);
+  if (::fork() != 0) return;
+  ::setsid();
+  // The caller of `rackpool run` may wait for the end of any pipe that it passed in.
+  close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor()});
+  // Here, neither can delay the forwarding of a signal.
+  prefetch_program(options);
+  remove_abandoned_bundles(bundle.get_path().parent_path());
+  while (!wait_until_readable(owner, std::chrono::hours(1))) {
+  }
+  // If the owner was killed, runc may not have created the container yet.
+  while (!wait_until_readable(runc, kRetryInterval)) std::ignore = bundle.delete_container();
+  ::_exit(bundle.remove() ? 0 : 1);
+}
 
 // Returns the lock that keeps the tree attached, if `image_directory` is a tree of a mount.
 FileDescriptor lock_tree(const fs::path& image_directory) {
@@ -193,8 +209,7 @@ Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
   RACKPOOL_TRY(mount_overlay(bundle.get_path(), options.image_directory));
   const sigset_t signals = block_signals();
   RACKPOOL_ASSIGN(pid, spawn_process(bundle.get_runc_command({"run"}), {}));
-  const Watchdog watchdog(bundle, pid);
-  remove_abandoned_bundles(bundle.get_path().parent_path());
+  start_background_process(bundle, options, pid);
   return wait_for_runc(pid, signals);
 }
 
@@ -205,8 +220,7 @@ Result<int> run_container(const fs::path& containers_directory, const ContainerO
   RACKPOOL_TRY(enter_mount_namespace());
   RACKPOOL_ASSIGN(bundle, create_bundle(containers_directory));
   auto exit_code = run_bundle(bundle, options);
-  // The exit code matters more than a bundle, which the next container removes.
-  std::ignore = bundle.remove();
+  if (!exit_code) std::ignore = bundle.remove();
   return exit_code;
 }
 

@@ -12,9 +12,9 @@
 namespace rackpool::mount {
 
 // Runs a container on this process's standard streams, forwards signals to it and returns its exit
-// code, which is 128 + N after signal N. The container is removed even if this process is killed.
-// Needs root and a single-threaded process, which it moves to a new mount namespace and whose
-// signals it blocks.
+// code, which is 128 + N after signal N. A child process removes the container once this process
+// has ended, by SIGKILL too. Needs root and a single-threaded process, which it moves to a new
+// mount namespace and whose signals it blocks.
 [[nodiscard]] Result<int> run_container(const std::filesystem::path& containers_directory,
                                         const ContainerOptions& options);
 

@@ -1,9 +1,6 @@
 #include "mount/container_user.h"
 
-#include <fcntl.h>
-#include <linux/openat2.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <charconv>
@@ -12,7 +9,7 @@
 #include <string>
 
 #include "base/errors.h"
-#include "base/file_descriptor.h"
+#include "mount/image_files.h"
 
 namespace rackpool::mount {
 namespace {
@@ -44,14 +41,8 @@ std::optional<std::uint32_t> parse_id(std::string_view text) {
 }
 
 // Returns an empty text if the image has no such file.
-Result<std::string> read_image_file(const FileDescriptor& root, const char* path) {
-  // O_NONBLOCK: the file may be a FIFO.
-  const open_how how{.flags = O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY,
-                     .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_MAGICLINKS};
-  FileDescriptor file;
-  do {  // EAGAIN: a mount or a rename anywhere on the host raced with the resolution of "..".
-    file = FileDescriptor(::syscall(SYS_openat2, root.get(), path, &how, sizeof how));
-  } while (!file && errno == EAGAIN);
+Result<std::string> read_image_file(const std::filesystem::path& root, const char* path) {
+  const FileDescriptor file = open_in_root(root, path);
   if (!file && (errno == ENOENT || errno == ENOTDIR)) return std::string();
   struct stat status{};
   if (!file || ::fstat(file.get(), &status) != 0) {
@@ -69,7 +60,7 @@ Result<std::string> read_image_file(const FileDescriptor& root, const char* path
   return text;
 }
 
-Result<std::vector<Account>> read_accounts(const FileDescriptor& root, const char* path) {
+Result<std::vector<Account>> read_accounts(const std::filesystem::path& root, const char* path) {
   RACKPOOL_ASSIGN(text, read_image_file(root, path));
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
@@ -106,10 +97,8 @@ Result<Account> find_account(const std::vector<Account>& accounts, std::string_v
 
 Result<ContainerUser> resolve_container_user(const std::filesystem::path& root_directory,
                                              std::string_view user) {
-  const FileDescriptor root(::open(root_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  if (!root) return make_system_error(concatenate("open ", root_directory));
-  RACKPOOL_ASSIGN(users, read_accounts(root, "/etc/passwd"));
-  RACKPOOL_ASSIGN(groups, read_accounts(root, "/etc/group"));
+  RACKPOOL_ASSIGN(users, read_accounts(root_directory, "/etc/passwd"));
+  RACKPOOL_ASSIGN(groups, read_accounts(root_directory, "/etc/group"));
 
   const std::size_t colon = std::min(user.find(':'), user.size());
   const std::string_view group = user.substr(std::min(colon + 1, user.size()));

@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kReadAheadKibibytes = 512;
+constexpr std::size_t kReadAheadKibibytes = 2048;
 
 // INIT can only lower the kernel's default of 128 KiB. Without root this has no effect.
 void set_read_ahead(const fs::path& mount_point) {

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/errors.h"
@@ -62,6 +63,20 @@ Status run_process(const std::vector<std::string>& arguments, std::vector<int> d
   if (status == 0) return {};
   return make_error(ErrorCode::io_error, concatenate(arguments.front(), " failed on ",
                                                      arguments.back(), " with status ", status));
+}
+
+void close_descriptors_except(std::vector<int> kept) {
+  const int null_device = ::open("/dev/null", O_RDWR);
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (std::ranges::find(kept, stream) == kept.end()) ::dup2(null_device, stream);
+  }
+  std::ranges::sort(kept);
+  int first = kFirstInheritedDescriptor;
+  for (const int number : kept) {
+    if (number > first) ::close_range(first, number - 1, 0);
+    first = std::max(first, number + 1);
+  }
+  ::closefrom(first);
 }
 
 FileDescriptor open_process(pid_t pid) { return FileDescriptor(::syscall(SYS_pidfd_open, pid, 0)); }

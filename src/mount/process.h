@@ -29,6 +29,9 @@ struct SpawnOptions {
 [[nodiscard]] Status run_process(const std::vector<std::string>& arguments,
                                  std::vector<int> descriptors = {});
 
+// Redirects the standard streams to /dev/null, and closes every other descriptor but `kept`.
+void close_descriptors_except(std::vector<int> kept);
+
 // Returns a descriptor that becomes readable when the process has ended.
 [[nodiscard]] FileDescriptor open_process(pid_t pid);
 

@@ -49,7 +49,7 @@ constexpr std::array kCapabilities = {
 
 Result<Json> build_environment(const ContainerOptions& options) {
   std::map<std::string, std::string> entries_by_name = {
-      {"PATH", "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"}};
+      {"PATH", "PATH=" + get_search_path(options)}};
   if (options.has_terminal) entries_by_name["TERM"] = "TERM=xterm";
   for (const std::string& entry : options.environment) {
     const std::size_t equals_index = entry.find('=');
@@ -84,6 +84,15 @@ void configure_network(const ContainerOptions& options, Json& spec) {
 }
 
 }  // namespace
+
+std::string get_search_path(const ContainerOptions& options) {
+  constexpr std::string_view kPrefix = "PATH=";
+  std::string search_path = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+  for (const std::string& entry : options.environment) {
+    if (entry.starts_with(kPrefix)) search_path = entry.substr(kPrefix.size());
+  }
+  return search_path;
+}
 
 Result<std::string> build_runtime_spec(const ContainerOptions& options,
                                        const std::string& container_id) {

@@ -36,6 +36,9 @@ struct ContainerOptions {
   bool has_host_network = false;
 };
 
+// Returns the value of the container's $PATH.
+[[nodiscard]] std::string get_search_path(const ContainerOptions& options);
+
 [[nodiscard]] Result<std::string> build_runtime_spec(const ContainerOptions& options,
                                                      const std::string& container_id);
 

@@ -34,7 +34,7 @@ def test_streams_and_exit_code_are_passed_on(rack, registry):
     result = rack.run("run", push_shell_image(registry), "--", "sh", "-c",
                       "cat; echo problem >&2; exit 42", input=data, check=False)
     assert (result.returncode, result.stdout, result.stderr) == (42, data, "problem\n")
-    assert list_bundles(rack) == []
+    wait_until(lambda: list_bundles(rack) == [])
 
 
 def test_image_configuration_applies_unless_overridden(rack, registry):
@@ -80,7 +80,7 @@ def test_bad_input_names_the_cause_and_leaves_nothing(rack, registry):
     rack.expect_error(EXIT_USAGE, "UTF-8", "run", image, "--", "ls", b"\xff")
     rack.expect_error(EXIT_NOT_FOUND, "missing", "run", f"{registry.host}/missing", "--", "id")
     rack.expect_error(1, "missing-program", "run", image, "--", "missing-program")
-    assert list_bundles(rack) == []
+    wait_until(lambda: list_bundles(rack) == [])
 
 
 def test_writable_layer_is_private_and_temporary(rack, registry):
@@ -150,7 +150,7 @@ def test_signal_is_forwarded(rack, registry, number):
     process.send_signal(number)
     process.communicate(timeout=60)
     assert process.returncode == 7
-    assert list_bundles(rack) == []
+    wait_until(lambda: list_bundles(rack) == [])
 
 
 def test_killing_the_command_removes_its_container(rack, registry):
