@@ -21,6 +21,7 @@ class SourcePages {
  public:
   SourcePages(Session& session, const PageSource& source);
 
+  [[nodiscard]] std::uint64_t get_page_bytes() const { return page_bytes_; }
   [[nodiscard]] std::uint64_t get_extent_bytes() const { return extent_bytes_; }
 
   // Fills `output` from `offset`, inside one extent. Returns false if a page is missing.

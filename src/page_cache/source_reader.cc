@@ -40,15 +40,13 @@ class SourceReader {
     ReadOutcome outcome;
     if (output.empty()) return session.check_attached().map([&] { return outcome; });
     update_window(offset, offset + output.size(), announced_begin, announced_end);
-    for (MutableBytes rest = output; !rest.empty();) {
-      const std::size_t size = std::min(rest.size(), extent_bytes_ - offset % extent_bytes_);
-      Status status = read_from_extent(session, offset, rest.first(size), outcome);
-      if (!status) std::ranges::fill(output, std::byte{0});
-      RACKPOOL_TRY(status);
-      rest = rest.subspan(size);
-      offset += size;
-    }
-    return outcome;
+    if (offset != contiguous_end_) contiguous_begin_ = offset;
+    contiguous_end_ = offset + output.size();
+    const bool is_buffered = output.size() < pages_.get_page_bytes() / 2 && offset != contiguous_begin_;
+    Status status = is_buffered ? read_through_buffer(session, offset, output, outcome)
+                                : read_from_extents(session, offset, output, outcome);
+    if (!status) std::ranges::fill(output, std::byte{0});
+    return status.map([&] { return outcome; });
   }
 
  private:
@@ -84,6 +82,40 @@ class SourceReader {
     const std::uint64_t speculative_count = run_bytes / tuning_.read_ahead_divisor / extent_bytes_;
     last_window_extent_ =
         std::min((end - 1) / extent_bytes_ + speculative_count, (source_.size - 1) / extent_bytes_);
+  }
+
+  // Small contiguous reads share one lookup and one streamed copy. The buffer grows with the bytes
+  // read so far and ends with the page, so it never causes a load.
+  Status read_through_buffer(Session& session, std::uint64_t offset, MutableBytes output,
+                             ReadOutcome& outcome) {
+    const std::uint64_t page_bytes = pages_.get_page_bytes();
+    if (!buffer_) buffer_ = std::make_unique_for_overwrite<std::byte[]>(page_bytes);
+    while (!output.empty()) {
+      if (offset - buffered_.offset >= buffered_.bytes.size()) {
+        const std::uint64_t size = std::min({page_bytes - offset % page_bytes, source_.size - offset,
+                                             output.size() + offset - contiguous_begin_});
+        buffered_ = {};
+        RACKPOOL_TRY(read_from_extent(session, offset, {buffer_.get(), size}, outcome));
+        buffered_ = {offset, {buffer_.get(), size}};
+      }
+      const Bytes available = buffered_.bytes.subspan(offset - buffered_.offset);
+      const std::size_t size = std::min(available.size(), output.size());
+      std::memcpy(output.data(), available.data(), size);
+      output = output.subspan(size);
+      offset += size;
+    }
+    return session.check_attached();
+  }
+
+  Status read_from_extents(Session& session, std::uint64_t offset, MutableBytes output,
+                           ReadOutcome& outcome) {
+    while (!output.empty()) {
+      const std::size_t size = std::min(output.size(), extent_bytes_ - offset % extent_bytes_);
+      RACKPOOL_TRY(read_from_extent(session, offset, output.first(size), outcome));
+      output = output.subspan(size);
+      offset += size;
+    }
+    return {};
   }
 
   Status read_from_extent(Session& session, std::uint64_t offset, MutableBytes output,
@@ -171,6 +203,11 @@ class SourceReader {
   SourcePages pages_;
   const std::uint64_t extent_bytes_;
   const Tuning tuning_;
+  // The reads that have followed each other without any gap, and the bytes after them.
+  std::uint64_t contiguous_begin_ = 0;
+  std::uint64_t contiguous_end_ = 0;
+  std::unique_ptr<std::byte[]> buffer_;
+  LoadedRange buffered_;
   // The current sequential run: its first byte and its last extent so far.
   std::uint64_t run_begin_ = 0;
   std::uint64_t last_extent_ = UINT64_MAX / 2;

@@ -7,30 +7,34 @@
 namespace rackpool::replay {
 namespace {
 
-constexpr std::size_t kVectorBytes = 64;
+constexpr std::size_t kLineBytes = 64;
 // Each block of a layer has a 64-bit key of its own, so no sequence of words repeats.
 constexpr std::size_t kBlockBytes = 4096;
 constexpr std::uint64_t kWriteIdMask = (std::uint64_t{1} << 48) - 1;
 
-using Vector32 = std::uint32_t __attribute__((vector_size(kVectorBytes)));
-using Vector64 = std::uint64_t __attribute__((vector_size(kVectorBytes)));
+template <typename Element, std::size_t kBytes>
+struct VectorOf {
+  // NOLINTNEXTLINE(modernize-use-using): GCC drops this attribute from a dependent alias.
+  typedef Element Type __attribute__((vector_size(kBytes)));
+};
 
-// Compiles `Kernel`, which is always inlined, for each instruction set and selects one at run time.
-// target_clones is not used because its resolvers run before ThreadSanitizer is initialised.
-template <auto Kernel, typename... Arguments>
-[[gnu::target("avx512f,avx512bw,avx512dq")]] auto run_with_avx512(Arguments... arguments) {
-  return Kernel(arguments...);
+// Compiles `Kernel::run`, which is always inlined, for each vector width and selects one at run
+// time. GCC compiles a vector that is wider than the registers to slow code, so the width is a
+// parameter.
+template <typename Kernel, typename... Arguments>
+[[gnu::target("avx512f,avx512bw,avx512dq")]] bool run_with_avx512(Arguments... arguments) {
+  return Kernel::template run<64>(arguments...);
 }
-template <auto Kernel, typename... Arguments>
-[[gnu::target("avx2")]] auto run_with_avx2(Arguments... arguments) {
-  return Kernel(arguments...);
+template <typename Kernel, typename... Arguments>
+[[gnu::target("avx2")]] bool run_with_avx2(Arguments... arguments) {
+  return Kernel::template run<32>(arguments...);
 }
-template <auto Kernel, typename... Arguments>
-[[gnu::noinline]] auto run_with_sse2(Arguments... arguments) {
-  return Kernel(arguments...);
+template <typename Kernel, typename... Arguments>
+[[gnu::noinline]] bool run_with_sse2(Arguments... arguments) {
+  return Kernel::template run<16>(arguments...);
 }
-template <auto Kernel, typename... Arguments>
-auto run_kernel(Arguments... arguments) {
+template <typename Kernel, typename... Arguments>
+bool run_kernel(Arguments... arguments) {
   if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq")) {
     return run_with_avx512<Kernel>(arguments...);
   }
@@ -38,59 +42,72 @@ auto run_kernel(Arguments... arguments) {
   return run_with_sse2<Kernel>(arguments...);
 }
 
-[[gnu::always_inline]] inline bool is_zero(const Vector64& vector) {
-  using Half = std::uint64_t __attribute__((vector_size(32)));
-  const Half half = __builtin_shufflevector(vector, vector, 0, 1, 2, 3) |
-                    __builtin_shufflevector(vector, vector, 4, 5, 6, 7);
-  const auto quarter =
-      __builtin_shufflevector(half, half, 0, 1) | __builtin_shufflevector(half, half, 2, 3);
-  return (quarter[0] | quarter[1]) == 0;
+template <std::size_t kBytes>
+[[gnu::always_inline]] inline bool is_zero(const void* vector) {
+  using Half = typename VectorOf<std::uint64_t, kBytes / 2>::Type;
+  Half halves[2];
+  std::memcpy(halves, vector, kBytes);
+  const Half merged = halves[0] | halves[1];
+  if constexpr (kBytes == 16) {
+    return merged[0] == 0;
+  } else {
+    return is_zero<kBytes / 2>(&merged);
+  }
 }
 
-// Writes the layer's bytes to `data`, or compares them with it if `Byte` is const. `offset` and
-// `size` are multiples of kVectorBytes.
-template <typename Byte>
-[[gnu::always_inline]] inline bool process_layer_vectors(std::uint64_t seed, std::uint64_t offset,
-                                                         Byte* data, std::size_t size) {
-  constexpr std::uint32_t kStep = 0x9e3779b9;
-  constexpr Vector32 kLanes{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-  const std::uint64_t layer_key = mix_bits(seed + kGoldenRatio);
-  Vector32 difference{};
-  for (const std::uint64_t end = offset + size; offset < end;) {
-    const std::uint64_t key = mix_bits(layer_key + offset / kBlockBytes * kGoldenRatio);
-    const auto first_word = static_cast<std::uint32_t>(offset % kBlockBytes / 4);
-    Vector32 counter = (kLanes + first_word) * kStep + static_cast<std::uint32_t>(key);
-    const std::uint64_t block_end = std::min(end, (offset | (kBlockBytes - 1)) + 1);
-    for (; offset < block_end; offset += kVectorBytes, data += kVectorBytes) {
-      Vector32 words = (counter ^ counter >> 16 ^ static_cast<std::uint32_t>(key >> 32)) *
-                       std::uint32_t{0x7feb352d};
-      words ^= words >> 15;
-      counter += 16 * kStep;
-      if constexpr (std::is_const_v<Byte>) {
-        Vector32 actual;
-        std::memcpy(&actual, data, kVectorBytes);
-        difference |= actual ^ words;
-      } else {
-        std::memcpy(data, &words, kVectorBytes);
+// Stores `expected` at `data`, or adds how they differ to `difference` if `Byte` is const.
+template <typename Byte, typename Vector>
+[[gnu::always_inline]] inline void process_vector(Byte* data, const Vector& expected,
+                                                  Vector& difference) {
+  if constexpr (std::is_const_v<Byte>) {
+    Vector actual;
+    std::memcpy(&actual, data, sizeof actual);
+    difference |= actual ^ expected;
+  } else {
+    std::memcpy(data, &expected, sizeof expected);
+  }
+}
+
+// Writes or compares a range of a layer. `offset` and `size` are multiples of kLineBytes.
+struct LayerKernel {
+  template <std::size_t kBytes, typename Byte>
+  [[gnu::always_inline]] static bool run(std::uint64_t seed, std::uint64_t offset, Byte* data,
+                                         std::size_t size) {
+    using Vector = typename VectorOf<std::uint32_t, kBytes>::Type;
+    constexpr std::uint32_t kStep = 0x9e3779b9;
+    constexpr std::uint32_t kLaneCount = kBytes / 4;
+    Vector lanes{};
+    for (std::uint32_t lane = 0; lane < kLaneCount; ++lane) lanes[lane] = lane * kStep;
+    const std::uint64_t layer_key = mix_bits(seed + kGoldenRatio);
+    Vector difference{};
+    for (const std::uint64_t end = offset + size; offset < end;) {
+      const std::uint64_t key = mix_bits(layer_key + offset / kBlockBytes * kGoldenRatio);
+      Vector counter = lanes + static_cast<std::uint32_t>(offset % kBlockBytes / 4 * kStep + key);
+      const std::uint64_t block_end = std::min(end, (offset | (kBlockBytes - 1)) + 1);
+#pragma GCC unroll 2
+      for (; offset < block_end; offset += kBytes, data += kBytes, counter += kLaneCount * kStep) {
+        const Vector words = (counter ^ counter >> 16 ^ static_cast<std::uint32_t>(key >> 32)) *
+                             std::uint32_t{0x7feb352d};
+        process_vector<Byte, Vector>(data, words ^ words >> 15, difference);
       }
     }
+    return is_zero<kBytes>(&difference);
   }
-  return is_zero(reinterpret_cast<Vector64>(difference));
-}
+};
 
 template <typename Byte>
 bool process_layer_bytes(std::uint64_t seed, std::uint64_t offset, std::span<Byte> bytes) {
   bool is_equal = true;
   while (!bytes.empty()) {
-    const std::size_t misalignment = offset % kVectorBytes;
-    std::size_t size = bytes.size() / kVectorBytes * kVectorBytes;
+    const std::size_t misalignment = offset % kLineBytes;
+    std::size_t size = bytes.size() / kLineBytes * kLineBytes;
     if (misalignment == 0 && size != 0) {
-      is_equal &= run_kernel<process_layer_vectors<Byte>>(seed, offset, bytes.data(), size);
+      is_equal &= run_kernel<LayerKernel>(seed, offset, bytes.data(), size);
     } else {
-      std::array<std::byte, kVectorBytes> vector;
-      run_kernel<process_layer_vectors<std::byte>>(seed, offset - misalignment, vector.data(),
-                                                   kVectorBytes);
-      size = std::min(bytes.size(), kVectorBytes - misalignment);
+      std::array<std::byte, kLineBytes> vector;
+      run_kernel<LayerKernel>(seed, offset - misalignment, vector.data(),
+                                                   kLineBytes);
+      size = std::min(bytes.size(), kLineBytes - misalignment);
       if constexpr (std::is_const_v<Byte>) {
         is_equal &= std::memcmp(bytes.data(), &vector[misalignment], size) == 0;
       } else {
@@ -103,42 +120,39 @@ bool process_layer_bytes(std::uint64_t seed, std::uint64_t offset, std::span<Byt
   return is_equal;
 }
 
-// A value's words are an arithmetic sequence, whose first word holds the write id in its low bits.
-// Writes it to `data`, or compares it with `data` if `Byte` is const.
-template <typename Byte>
-[[gnu::always_inline]] inline bool process_value(std::uint64_t key_hash, std::uint64_t write_id,
-                                                 Byte* data, std::size_t size) {
-  constexpr Vector64 kLanes{0, 1, 2, 3, 4, 5, 6, 7};
-  const std::uint64_t hash = mix_bits(key_hash + (write_id ^ size << 43) * kGoldenRatio);
-  const std::uint64_t first_word =
-      size < kMinIdentifiedValueBytes ? hash : (hash & ~kWriteIdMask) | write_id;
-  const std::uint64_t step = hash | 1;
-  Vector64 words = kLanes * step + first_word;
-  Vector64 difference{};
-  Vector64 actual;
-  for (; size > kVectorBytes; size -= kVectorBytes, data += kVectorBytes, words += 8 * step) {
-    if constexpr (std::is_const_v<Byte>) {
-      std::memcpy(&actual, data, kVectorBytes);
-      difference |= actual ^ words;
-    } else {
-      std::memcpy(data, &words, kVectorBytes);
+// Writes or compares a value. Its words are an arithmetic sequence, whose first word holds the
+// write id in its low bits.
+struct ValueKernel {
+  static constexpr auto kMaskBytes = [] {
+    std::array<std::uint8_t, 2 * kLineBytes> bytes{};
+    std::fill_n(bytes.begin(), kLineBytes, 0xff);
+    return bytes;
+  }();
+
+  template <std::size_t kBytes, typename Byte>
+  [[gnu::always_inline]] static bool run(std::uint64_t key_hash, std::uint64_t write_id, Byte* data,
+                                         std::size_t size) {
+    using Vector = typename VectorOf<std::uint64_t, kBytes>::Type;
+    constexpr std::size_t kLaneCount = kBytes / 8;
+    Vector lanes{};
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) lanes[lane] = lane;
+    const std::uint64_t hash = mix_bits(key_hash + (write_id ^ size << 43) * kGoldenRatio);
+    const std::uint64_t first_word =
+        size < kMinIdentifiedValueBytes ? hash : (hash & ~kWriteIdMask) | write_id;
+    const std::uint64_t step = hash | 1;
+    Vector words = lanes * step + first_word;
+    Vector difference{};
+    for (; size > kBytes; size -= kBytes, data += kBytes, words += kLaneCount * step) {
+      process_vector(data, words, difference);
     }
+    Vector last_difference{};
+    process_vector(data, words, last_difference);
+    Vector mask;
+    std::memcpy(&mask, &kMaskBytes[kLineBytes - size], kBytes);
+    difference |= last_difference & mask;
+    return is_zero<kBytes>(&difference);
   }
-  if constexpr (std::is_const_v<Byte>) {
-    static constexpr auto kMaskBytes = [] {
-      std::array<std::uint8_t, 2 * kVectorBytes> bytes{};
-      std::fill_n(bytes.begin(), kVectorBytes, 0xff);
-      return bytes;
-    }();
-    Vector64 mask;
-    std::memcpy(&mask, &kMaskBytes[kVectorBytes - size], kVectorBytes);
-    std::memcpy(&actual, data, kVectorBytes);
-    difference |= (actual ^ words) & mask;
-  } else {
-    std::memcpy(data, &words, kVectorBytes);
-  }
-  return is_zero(difference);
-}
+};
 
 std::uint64_t load_write_id(Bytes value) {
   std::uint64_t word = 0;
@@ -160,11 +174,11 @@ void generate_value(std::uint64_t key_hash, WriteId write_id, MutableBytes value
   const std::uint64_t word = value.size() < kMinIdentifiedValueBytes
                                  ? 0
                                  : std::uint64_t{write_id.writer} << 32 | write_id.sequence;
-  run_kernel<process_value<std::byte>>(key_hash, word, value.data(), value.size());
+  run_kernel<ValueKernel>(key_hash, word, value.data(), value.size());
 }
 
 bool matches_value(std::uint64_t key_hash, Bytes value) {
-  return run_kernel<process_value<const std::byte>>(key_hash, load_write_id(value), value.data(),
+  return run_kernel<ValueKernel>(key_hash, load_write_id(value), value.data(),
                                                     value.size());
 }
 

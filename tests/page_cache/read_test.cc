@@ -180,6 +180,21 @@ TEST_F(ReadAheadTest, SpeculationContinuesOverASmallGap) {
   EXPECT_LE(source_.loaded_bytes, 52 * kMebibyte);
 }
 
+TEST_F(ReadAheadTest, SmallContiguousReadsShareLookupsAndStillNoticeAFence) {
+  source_.read_in_parts(*session_, 0, 2 * kMebibyte);
+  const std::uint64_t initial_hit_count = node_->get_counters().page_hit_count;
+  std::mt19937 random(1);
+  std::uint64_t offset = 3;
+  for (int index = 0; index < 600; ++index) {
+    const std::size_t size = random() % (index % 100 == 0 ? 100'000 : 4000);
+    unwrap(source_.read_range(*session_, offset, size, &*reader_));
+    offset += size;
+  }
+  EXPECT_LT(node_->get_counters().page_hit_count - initial_hit_count, 60);
+  ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::cut), IsOk());
+  EXPECT_THAT(source_.read_range(*session_, offset, 1, &*reader_), FailsWith(ErrorCode::fenced));
+}
+
 TEST_F(ReadAheadTest, ScatteredAndBackwardReadsCauseNoSpeculation) {
   for (std::uint64_t index = 0; index < 64; index += 4) {
     unwrap(source_.read_range(*session_, index * kMebibyte, 10, &*reader_));
