@@ -10,9 +10,11 @@ list(TRANSFORM core_layers APPEND /*.cc OUTPUT_VARIABLE core_patterns)
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS ${core_patterns})
 list(FILTER core_sources EXCLUDE REGEX /fabric/pool_process/)
 
-# Its pointer arithmetic leaves the hashed object on purpose, for prefetches only.
-set_source_files_properties(base/prefetching_hash.cc PROPERTIES COMPILE_OPTIONS
-                            "-mavx512f;-fno-sanitize=pointer-overflow;-Wno-uninitialized")
+# Their pointer arithmetic leaves the hashed object on purpose, for prefetches only.
+set(hash_options -fno-sanitize=pointer-overflow -Wno-uninitialized)
+set_property(SOURCE base/prefetching_hash_avx2.cc PROPERTY COMPILE_OPTIONS -mavx2 ${hash_options})
+set_property(SOURCE base/prefetching_hash_avx512.cc
+             PROPERTY COMPILE_OPTIONS -mavx512f ${hash_options})
 
 function(rackpool_add_core_library name)
   add_library(${name} STATIC ${ARGN} ${core_sources})

@@ -42,10 +42,21 @@ namespace rackpool {
 // XXH3 with the widest SIMD instructions that the processor has.
 [[nodiscard]] std::uint64_t hash_long_bytes(Bytes bytes);
 
-// Equals hash_bytes, and prefetches as many bytes from `prefetch_address` while it computes.
-[[nodiscard]] std::uint64_t hash_with_prefetch(const void* data, std::size_t size,
-                                               std::uintptr_t prefetch_address);
-[[nodiscard]] inline bool has_hash_with_prefetch() { return __builtin_cpu_supports("avx512f"); }
+std::uint64_t hash_with_prefetch_avx2(const void* data, std::size_t size,
+                                      std::uintptr_t prefetch_address);
+std::uint64_t hash_with_prefetch_avx512(const void* data, std::size_t size,
+                                        std::uintptr_t prefetch_address);
+
+// Equals hash_bytes. With AVX2, also prefetches as many bytes from `prefetch_address` meanwhile.
+[[nodiscard]] inline std::uint64_t hash_with_prefetch(Bytes bytes,
+                                                      std::uintptr_t prefetch_address) {
+  if (__builtin_cpu_supports("avx512f")) {
+    return hash_with_prefetch_avx512(bytes.data(), bytes.size(), prefetch_address);
+  }
+  return __builtin_cpu_supports("avx2")
+             ? hash_with_prefetch_avx2(bytes.data(), bytes.size(), prefetch_address)
+             : hash_long_bytes(bytes);
+}
 
 [[nodiscard]] inline std::uint64_t hash_bytes(Bytes bytes) {
   // XXH3 uses no SIMD up to this size, so the inline version is the faster one.

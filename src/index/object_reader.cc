@@ -77,8 +77,7 @@ void RangeReader::read(std::span<Request> requests) {
   std::byte* scratch = scratch_.data();
   for (const Request& request : requests) {
     ChunkPlan& plan = plans_.emplace_back(request, scratch);
-    plan.is_streamed = plan.middle.size() > kStreamPrefetchBytes &&
-                       port_.get_prefetch_base() != 0 && has_hash_with_prefetch();
+    plan.is_streamed = plan.middle.size() > kStreamPrefetchBytes && port_.get_prefetch_base() != 0;
     scratch += plan.scratch_bytes;
     add_loads(request, plan);
   }
@@ -147,8 +146,7 @@ bool RangeReader::stream_middle(const Request& request, const ChunkPlan& plan) {
     // The next block of a page segment is likely to be read next.
     std::uint64_t ahead = begin - object + position + kStreamPrefetchBytes;
     if (ahead >= object_bytes) ahead += request.slot.get_block_bytes() - object_bytes;
-    const std::uint64_t hash =
-        hash_with_prefetch(chunk.data(), chunk.size(), prefetch_base + ahead);
+    const std::uint64_t hash = hash_with_prefetch(chunk, prefetch_base + ahead);
     const std::size_t index = position / kChunkBytes;
     std::uint64_t expected = 0;
     std::memcpy(&expected, &plan.checksums[(skipped_count + index) * kWordBytes], kWordBytes);

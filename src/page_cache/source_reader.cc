@@ -42,7 +42,8 @@ class SourceReader {
     update_window(offset, offset + output.size(), announced_begin, announced_end);
     if (offset != contiguous_end_) contiguous_begin_ = offset;
     contiguous_end_ = offset + output.size();
-    const bool is_buffered = output.size() < pages_.get_page_bytes() / 2 && offset != contiguous_begin_;
+    const bool is_buffered =
+        output.size() < pages_.get_page_bytes() / 2 && offset != contiguous_begin_;
     Status status = is_buffered ? read_through_buffer(session, offset, output, outcome)
                                 : read_from_extents(session, offset, output, outcome);
     if (!status) std::ranges::fill(output, std::byte{0});
@@ -92,8 +93,9 @@ class SourceReader {
     if (!buffer_) buffer_ = std::make_unique_for_overwrite<std::byte[]>(page_bytes);
     while (!output.empty()) {
       if (offset - buffered_.offset >= buffered_.bytes.size()) {
-        const std::uint64_t size = std::min({page_bytes - offset % page_bytes, source_.size - offset,
-                                             output.size() + offset - contiguous_begin_});
+        const std::uint64_t size =
+            std::min({page_bytes - offset % page_bytes, source_.size - offset,
+                      output.size() + offset - contiguous_begin_});
         buffered_ = {};
         RACKPOOL_TRY(read_from_extent(session, offset, {buffer_.get(), size}, outcome));
         buffered_ = {offset, {buffer_.get(), size}};

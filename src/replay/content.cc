@@ -105,8 +105,7 @@ bool process_layer_bytes(std::uint64_t seed, std::uint64_t offset, std::span<Byt
       is_equal &= run_kernel<LayerKernel>(seed, offset, bytes.data(), size);
     } else {
       std::array<std::byte, kLineBytes> vector;
-      run_kernel<LayerKernel>(seed, offset - misalignment, vector.data(),
-                                                   kLineBytes);
+      run_kernel<LayerKernel>(seed, offset - misalignment, vector.data(), kLineBytes);
       size = std::min(bytes.size(), kLineBytes - misalignment);
       if constexpr (std::is_const_v<Byte>) {
         is_equal &= std::memcmp(bytes.data(), &vector[misalignment], size) == 0;
@@ -178,8 +177,7 @@ void generate_value(std::uint64_t key_hash, WriteId write_id, MutableBytes value
 }
 
 bool matches_value(std::uint64_t key_hash, Bytes value) {
-  return run_kernel<ValueKernel>(key_hash, load_write_id(value), value.data(),
-                                                    value.size());
+  return run_kernel<ValueKernel>(key_hash, load_write_id(value), value.data(), value.size());
 }
 
 WriteId get_write_id(Bytes value) {
