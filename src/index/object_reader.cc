@@ -9,6 +9,8 @@ namespace {
 
 // How far a streamed load prefetches ahead of the chunk that it hashes.
 constexpr std::size_t kStreamPrefetchBytes = 3 * kChunkBytes;
+// One line this much further ahead starts the host's page walk early.
+constexpr std::size_t kTranslationPrefetchBytes = 6 * kChunkBytes;
 
 }  // namespace
 
@@ -146,6 +148,7 @@ bool RangeReader::stream_middle(const Request& request, const ChunkPlan& plan) {
     // The next block of a page segment is likely to be read next.
     std::uint64_t ahead = begin - object + position + kStreamPrefetchBytes;
     if (ahead >= object_bytes) ahead += request.slot.get_block_bytes() - object_bytes;
+    port_.prefetch_line(object + ahead + kTranslationPrefetchBytes);
     const std::uint64_t hash = hash_with_prefetch(chunk, prefetch_base + ahead);
     const std::size_t index = position / kChunkBytes;
     std::uint64_t expected = 0;
