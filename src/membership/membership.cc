@@ -1,10 +1,16 @@
 #include "membership/membership.h"
 
 #include <array>
+#include <bit>
 
 #include "base/errors.h"
 
 namespace rackpool {
+namespace {
+
+constexpr std::uint64_t kMaxPromptNodeCount = 128;
+
+}  // namespace
 
 Result<std::unique_ptr<Link>> attach_node(Fabric& fabric, const Layout& layout, NodeId node_id,
                                           Incarnation predecessor) {
@@ -12,6 +18,7 @@ Result<std::unique_ptr<Link>> attach_node(Fabric& fabric, const Layout& layout, 
   WordOperation load{.offset = layout.epoch};
   inspection_link->execute({&load, 1});
   if (load.result == kAllOnes) return make_error(ErrorCode::unavailable, "the pool is unreachable");
+  inspection_link.reset();  // The attach can then reuse its connection.
   return fabric.attach({.node_id = node_id,
                         .first_record_word = encode_lease(node_id, Epoch{load.result}),
                         .link_timeout = layout.parameters.lease_duration,
@@ -62,14 +69,25 @@ bool Membership::has_grace_period_ended(Epoch epoch) const {
   return count_lag(epoch, safe_epoch_.load()) > bound;
 }
 
+WordOperation Membership::make_lease_store() const {
+  return {WordOperation::Kind::store, record_offset_,
+          encode_lease(get_node_id(port_.get_incarnation()), quiescent_epoch_)};
+}
+
 Duration Membership::run_agent() {
   if (is_detached_) return Worker::kUntilWoken;
   port_.register_thread();
   const NodeId node_id = get_node_id(port_.get_incarnation());
-  std::array<WordOperation, 3> loads{{{.offset = layout_.safe_epoch},
-                                      {.offset = layout_.epoch},
-                                      {.offset = Geometry::get_port_offset(node_id)}}};
-  port_.execute(loads);
+  std::array<WordOperation, 4> operations{{make_lease_store(),
+                                           {.offset = layout_.safe_epoch},
+                                           {.offset = layout_.epoch},
+                                           {.offset = Geometry::get_port_offset(node_id)}}};
+  const std::span loads = std::span(operations).subspan(1);
+  // A large remote rack stores each lease with the next tick's loads. That halves its round trips,
+  // and lengthens the grace period by one tick.
+  const bool defers_renewal =
+      port_.is_remote() && layout_.parameters.node_count > kMaxPromptNodeCount;
+  defers_renewal ? callbacks_.on_renewal(operations) : port_.execute(loads);
   const TimePoint now = runtime_.get_time();
   if (loads[2].result != PortWord{port_.get_incarnation(), PortState::attached}.encode()) {
     return report_detachment("its port was revoked or its link was lost");
@@ -94,8 +112,8 @@ Duration Membership::run_agent() {
   }
 
   quiescent_epoch_ = sections_.advance(epoch);
-  callbacks_.on_renewal(
-      {WordOperation::Kind::store, record_offset_, encode_lease(node_id, quiescent_epoch_)});
+  operations[0] = make_lease_store();
+  if (!defers_renewal) callbacks_.on_renewal(std::span(operations).first(1));
   renewal_time_ = now;
 
   if (ticked_epoch_ || (!RACKPOOL_MUTANT(skip_backup_scan) && is_fencing_overdue(now)))
@@ -140,10 +158,18 @@ bool Membership::is_fencing_overdue(TimePoint now) {
     backup_scan_time_.reset();
     return false;
   }
+  // A safe epoch that rises shows that some other node scans.
+  const bool has_progress =
+      std::exchange(backup_safe_epoch_, safe_epoch_.load()) != safe_epoch_.load();
+  if (has_progress) backup_scan_time_.reset();
   const bool is_overdue = backup_scan_time_ && now >= *backup_scan_time_;
   if (is_overdue || !backup_scan_time_) {
+    // Each step is half as likely as the next later one, so about one node of the rack takes the
+    // first. A uniform delay let hundreds of 1,000 nodes scan, revoke and recover at once.
+    const int step_count = std::bit_width(layout_.parameters.node_count);
+    const int early_step_count = std::min(std::countr_zero(runtime_.get_random()), step_count);
     const Duration delay = layout_.parameters.renew_deadline / 8;
-    backup_scan_time_ = now + delay + runtime_.get_random_duration(2 * delay);
+    backup_scan_time_ = now + 4 * delay - 3 * delay * early_step_count / step_count;
   }
   return is_overdue;
 }

@@ -24,8 +24,8 @@ class Membership {
  public:
   // All run on the agent or fencer thread, and must not block.
   struct Callbacks {
-    // Executes `renewal`, the store of the lease, so that the callee's loads share its round trip.
-    std::function<void(const WordOperation& renewal)> on_renewal;
+    // Executes `renewal`, which stores the lease, so that the callee's loads share its round trip.
+    std::function<void(std::span<WordOperation> renewal)> on_renewal;
     // Some incarnation may have been revoked without being recovered, and this node is responsible.
     std::function<void()> on_recovery_needed;
     std::function<void(const ExpiredLease&)> on_peer_fenced;
@@ -52,6 +52,7 @@ class Membership {
   [[nodiscard]] Epoch load_epoch() { return Epoch{port_.load_word(layout_.epoch)}; }
 
  private:
+  [[nodiscard]] WordOperation make_lease_store() const;
   Duration run_agent();
   Duration run_fencer();
   Duration report_detachment(const char* reason);
@@ -77,6 +78,7 @@ class Membership {
   TimePoint renewal_time_;
   std::optional<Epoch> ticked_epoch_;
   std::optional<TimePoint> backup_scan_time_;
+  Epoch backup_safe_epoch_{};
   std::optional<std::uint64_t> recovered_revoked_count_;
   // The wait before a takeover, in percent of a tick.
   std::int64_t takeover_percent_;

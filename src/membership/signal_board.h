@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <vector>
 
 #include "fabric/port.h"
 #include "membership/layout.h"
@@ -32,14 +34,16 @@ class SignalBoard {
 
   // Executes `renewal`, then loads the signals and `other_word`, in one round trip. Returns
   // whether any of them has changed. Agent thread only.
-  bool poll(const WordOperation& renewal, PoolOffset other_word) {
-    std::array<WordOperation, kCount + 2> operations{renewal};
-    const std::span loads = std::span(operations).subspan(1);
+  bool poll(std::span<WordOperation> renewal, PoolOffset other_word) {
+    operations_.assign(renewal.begin(), renewal.end());
+    operations_.resize(renewal.size() + kCount + 1);
+    const std::span loads = std::span(operations_).subspan(renewal.size());
     for (std::size_t index = 0; index < kCount; ++index) {
       loads[index].offset = layout_.get_signal_offset(Signal{index});
     }
     loads[kCount].offset = other_word;
-    port_.execute(operations);
+    port_.execute(operations_);
+    std::copy_n(operations_.begin(), renewal.size(), renewal.begin());
     bool is_changed = false;
     for (std::size_t index = 0; index < loads.size(); ++index) {
       if (values_[index].load() == loads[index].result) continue;
@@ -54,6 +58,8 @@ class SignalBoard {
   [[nodiscard]] std::uint64_t load_value(Signal signal) {
     return port_.load_word(layout_.get_signal_offset(signal));
   }
+  // The value of `other_word` at the last poll.
+  [[nodiscard]] std::uint64_t get_other_word() const { return values_[kCount].load(); }
   // Whether this node saw the signal change within the last `tick_count` ticks.
   [[nodiscard]] bool was_raised_within(Signal signal, std::uint64_t tick_count) const {
     const Epoch epoch = change_epochs_[to_integer(signal)].load(std::memory_order_relaxed);
@@ -75,6 +81,7 @@ class SignalBoard {
   const SectionTable& sections_;
   std::array<std::atomic<std::uint64_t>, kCount + 1> values_{};
   std::array<std::atomic<Epoch>, kCount + 1> change_epochs_{};
+  std::vector<WordOperation> operations_;
   bool has_polled_ = false;
   std::array<std::atomic<Epoch>, kCount> raised_epochs_{};
 };

@@ -44,7 +44,7 @@ void Maintenance::stop() {
   reclaimer_worker_.stop();
 }
 
-void Maintenance::poll(const WordOperation& renewal) {
+void Maintenance::poll(std::span<WordOperation> renewal) {
   const PoolOffset inbox_tail = member_.layout.get_inbox_offset(member_.get_id());
   if (member_.signals.poll(renewal, inbox_tail) || member_.caches.has_activity())
     reclaimer_worker_.wake();
@@ -107,6 +107,8 @@ void Maintenance::exchange_hints() {
     sender_.send(hints_);
     hints_.clear();
   }
+  // Over a network, an empty inbox is not worth a round trip: the agent polls its tail.
+  if (member_.port.is_remote() && inbox_.is_drained(member_.signals.get_other_word())) return;
   if (inbox_.receive(hints_)) reclaimer_.request_sweep();
   reclaimer_.process_hints(hints_);
 }

@@ -23,7 +23,7 @@ class Maintenance {
 
   // The following are thread-safe and do not block.
   // Wakes whichever thread has work. The agent calls it on each tick.
-  void poll(const WordOperation& renewal);
+  void poll(std::span<WordOperation> renewal);
   void request_recovery();
   // Whether some allocation in the rack has waited for a segment within the last lease.
   [[nodiscard]] bool has_recent_pressure() const;

@@ -40,7 +40,7 @@ Member::Member(std::unique_ptr<Link> link, const Layout& pool_layout, Runtime& r
 void Member::start(std::function<void(const char* reason)> on_detached) {
   membership.start({
       .on_renewal =
-          [this](const WordOperation& renewal) {
+          [this](std::span<WordOperation> renewal) {
             maintenance.poll(renewal);
             stamps.expire(membership.get_sections().get_node_epoch());
           },

@@ -38,6 +38,10 @@ class HintInbox {
   [[nodiscard]] bool receive(std::vector<PoolOffset>& blocks);
   // Whether `receive` should be called again although the tail has not moved.
   [[nodiscard]] bool has_unfilled_cells() const { return !unfilled_cells_.empty(); }
+  // Whether every cell before `tail` has been received.
+  [[nodiscard]] bool is_drained(std::uint64_t tail) const {
+    return tail == head_ && !has_unfilled_cells();
+  }
 
  private:
   // A cell that is reserved, but whose sender has not filled it yet.

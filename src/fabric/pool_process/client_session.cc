@@ -36,7 +36,9 @@ ClientSession::Action ClientSession::process() {
     decode_operations(request.frame);
     if (is_held_by_fault()) return Action::wait;
     service_time_.reset();
-    if (!(is_open_ ? handle_request(request.frame) : handle_open(request.frame))) {
+    const bool is_reopening =
+        request.frame.header.type == FrameType::open && incarnation_ == Incarnation::none;
+    if (!(is_open_ && !is_reopening ? handle_request(request.frame) : handle_open(request.frame))) {
       return Action::close;
     }
     input_.consume(request.frame_bytes);

@@ -5,6 +5,7 @@
 #include "fabric/pool_process/peer_user.h"
 #include "fabric/tcp/spin_policy.h"
 
+#include <boost/asio/bind_executor.hpp>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
@@ -48,19 +49,25 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection<St
         open_timer_(stream_.get_executor(), kOpenTimeout),
         session_(service, stream_.lowest_layer().native_handle()) {}
 
-  void start() {
+  // A TLS handshake runs on `handshakes`. On the event loop, a thousand joins would delay every
+  // lease.
+  void start([[maybe_unused]] asio::io_context* handshakes) {
     open_timer_.async_wait([weak = this->weak_from_this()](const SystemError& /*error*/) {
-      SystemError ignored;
       const auto self = weak.lock();
-      if (self && !self->session_.is_open()) self->stream_.lowest_layer().close(ignored);
+      if (self && !self->session_.is_open())
+        shutdown(self->stream_.lowest_layer().native_handle(), SHUT_RDWR);
     });
     if constexpr (std::is_same_v<Stream, Socket>) {
       receive();
     } else {
-      stream_.async_handshake(asio::ssl::stream_base::server,
-                              [self = this->shared_from_this()](const SystemError& error) {
-                                error ? self->close_gracefully() : self->receive();
-                              });
+      asio::post(*handshakes, [self = this->shared_from_this(), handshakes] {
+        self->stream_.async_handshake(
+            asio::ssl::stream_base::server,
+            asio::bind_executor(*handshakes, [self](const SystemError& error) {
+              asio::post(self->stream_.get_executor(),
+                         [self, error] { error ? self->close_gracefully() : self->receive(); });
+            }));
+      });
     }
   }
 
@@ -134,8 +141,15 @@ class EventLoop {
     context_.stop();
     if (thread_.joinable()) thread_.join();
   }
+  // Destroys the pending handlers of a stopped loop, and with them their connections.
+  void destroy_handlers() { context_.shutdown(); }
 
  private:
+  struct Context : asio::io_context {
+    using io_context::io_context;
+    using io_context::shutdown;
+  };
+
   void run() {
     SpinPolicy spin_policy;
     while (!context_.stopped()) {
@@ -144,7 +158,7 @@ class EventLoop {
     }
   }
 
-  asio::io_context context_{1};
+  Context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
   std::thread thread_;
 };
@@ -162,6 +176,7 @@ class AsioPoolServer final : public PoolServer {
       : service_(std::move(service)),
         tls_context_(std::move(tls_context)),
         loops_(thread_count != 0 ? thread_count : count_usable_cores()),
+        handshake_loops_(tls_context_ ? (loops_.size() + 1) / 2 : 0),
         listener_(std::make_unique<Listener>()) {}
 
   ~AsioPoolServer() override { close_connections(); }
@@ -213,26 +228,30 @@ class AsioPoolServer final : public PoolServer {
 
   void serve(Socket socket) {
     configure_socket(socket);
+    const auto socket_number = static_cast<std::size_t>(socket.native_handle());
     if (tls_context_) {
       std::make_shared<ClientConnection<asio::ssl::stream<Socket>>>(*service_, std::move(socket),
                                                                     *tls_context_)
-          ->start();
+          ->start(&handshake_loops_[socket_number % handshake_loops_.size()].get_context());
     } else if (const auto user = find_peer_user(socket); user == geteuid() || user == 0U) {
-      std::make_shared<ClientConnection<Socket>>(*service_, std::move(socket))->start();
+      std::make_shared<ClientConnection<Socket>>(*service_, std::move(socket))->start(nullptr);
     }
   }
 
-  // Destroying an event loop destroys its pending handlers, and with them their connections.
+  // A handshake refers to a loop of each kind, so all handlers go before any handshake loop does.
   void close_connections() {
     if (listener_) listener_->loop.stop();
     listener_.reset();
     for (EventLoop& loop : loops_) loop.stop();
+    for (EventLoop& loop : handshake_loops_) loop.stop();
+    for (EventLoop& loop : handshake_loops_) loop.destroy_handlers();
     loops_.clear();
   }
 
   std::unique_ptr<PoolService> service_;
   std::unique_ptr<asio::ssl::context> tls_context_;
   std::deque<EventLoop> loops_;
+  std::deque<EventLoop> handshake_loops_;
   std::unique_ptr<Listener> listener_;
   std::size_t next_loop_index_ = 0;
   std::string address_;

@@ -169,7 +169,12 @@ tl::unexpected<Error> Connection::describe_failure() const {
                                 error ? error.message() : "its response is malformed"));
 }
 
-Result<OpenResponse> Connection::open(const OpenRequest& request) {
+bool Connection::has_peer_closed() {
+  pollfd request{.fd = transport_->socket.native_handle(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+Status Connection::connect() {
   Transport& transport = *transport_;
   if (std::ranges::none_of(dialer_->endpoints,
                            [&](const Endpoint& endpoint) { return transport.connect(endpoint); })) {
@@ -180,6 +185,11 @@ Result<OpenResponse> Connection::open(const OpenRequest& request) {
     transport.tls->handshake(asio::ssl::stream_base::client, transport.error);
     if (transport.error) return describe_failure();
   }
+  return {};
+}
+
+Result<OpenResponse> Connection::open(const OpenRequest& request) {
+  if (!transport_->socket.is_open()) RACKPOOL_TRY(connect());
   OpenResponse response;
   RACKPOOL_TRY(call(FrameType::open, get_wire_bytes(request),
                     std::as_writable_bytes(std::span(&response, 1))));

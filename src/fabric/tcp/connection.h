@@ -28,8 +28,9 @@ class Connection {
 
   // Calls that would block beyond `deadline` fail.
   void set_deadline(TimePoint deadline);
-  // Connects, authenticates and sends `request`. Fails with `unavailable` if the pool process
-  // cannot be reached, and with `access_denied` if either side rejects the other's certificate.
+  // Connects and authenticates if necessary, and sends `request`. Fails with `unavailable` if the
+  // pool process cannot be reached, and with `access_denied` if either side rejects the other's
+  // certificate.
   [[nodiscard]] Result<OpenResponse> open(const OpenRequest& request);
   // Sends one request, and receives a response of exactly the size of `response`.
   [[nodiscard]] Status call(FrameType type, Bytes payload, MutableBytes response);
@@ -41,12 +42,14 @@ class Connection {
   // Receives a header, and returns whether it announces success with `payload_bytes`.
   [[nodiscard]] bool receive_success(std::size_t payload_bytes);
 
+  [[nodiscard]] bool has_peer_closed();
   // Makes the current and all later calls fail. Thread-safe.
   void shut_down();
 
  private:
   struct Transport;
 
+  [[nodiscard]] Status connect();
   [[nodiscard]] tl::unexpected<Error> describe_failure() const;
 
   std::shared_ptr<Dialer> dialer_;

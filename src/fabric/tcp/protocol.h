@@ -1,7 +1,8 @@
 // The wire protocol between a link and the pool process.
 //
-// A frame is a FrameHeader and a payload. A connection starts with one `open` request. Requests may
-// be pipelined; the pool process executes them in order and sends one response for each.
+// A frame is a FrameHeader and a payload. A connection starts with an `open` request, and may send
+// another while it has no incarnation. Requests may be pipelined; the pool process executes them in
+// order and sends one response for each.
 //
 //   request         payload                                    response payload
 //   open            OpenRequest                                OpenResponse

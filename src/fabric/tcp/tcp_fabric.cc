@@ -16,8 +16,11 @@ struct OpenConnection {
 };
 
 Result<OpenConnection> open_connection(const std::shared_ptr<Dialer>& dialer,
-                                       const OpenRequest& request, Duration timeout) {
-  auto connection = std::make_unique<Connection>(dialer);
+                                       SpareConnection& spare, const OpenRequest& request,
+                                       Duration timeout) {
+  std::unique_ptr<Connection> connection = spare.exchange(nullptr);
+  if (!connection || connection->has_peer_closed())
+    connection = std::make_unique<Connection>(dialer);
   connection->set_deadline(add_saturating(get_system_runtime().get_time(), timeout));
   RACKPOOL_ASSIGN(response, connection->open(request));
   return OpenConnection{std::move(connection), response};
@@ -25,8 +28,9 @@ Result<OpenConnection> open_connection(const std::shared_ptr<Dialer>& dialer,
 
 class TcpFabric final : public Fabric {
  public:
-  TcpFabric(std::shared_ptr<Dialer> dialer, const Geometry& geometry)
-      : dialer_(std::move(dialer)), geometry_(geometry) {}
+  TcpFabric(std::shared_ptr<Dialer> dialer, std::shared_ptr<SpareConnection> spare,
+            const Geometry& geometry)
+      : dialer_(std::move(dialer)), spare_(std::move(spare)), geometry_(geometry) {}
 
   [[nodiscard]] const Geometry& get_geometry() const override { return geometry_; }
 
@@ -38,7 +42,7 @@ class TcpFabric final : public Fabric {
                               .node_id = options.node_id};
     const Duration timeout =
         options.link_timeout > Duration::zero() ? options.link_timeout : kInspectionTimeout;
-    RACKPOOL_ASSIGN(opened, open_connection(dialer_, request, timeout));
+    RACKPOOL_ASSIGN(opened, open_connection(dialer_, *spare_, request, timeout));
     const OpenRequest join_request{.role = OpenRequest::Role::join,
                                    .pool_id = geometry_.pool_id,
                                    .incarnation = opened.response.incarnation};
@@ -48,20 +52,21 @@ class TcpFabric final : public Fabric {
 
   [[nodiscard]] Result<std::unique_ptr<Link>> open_inspection_link() override {
     const OpenRequest request{.pool_id = geometry_.pool_id};
-    RACKPOOL_ASSIGN(opened, open_connection(dialer_, request, kInspectionTimeout));
+    RACKPOOL_ASSIGN(opened, open_connection(dialer_, *spare_, request, kInspectionTimeout));
     return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), request,
-                                     kInspectionTimeout);
+                                     kInspectionTimeout, spare_);
   }
 
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
-    RACKPOOL_ASSIGN(opened,
-                    open_connection(dialer_, {.pool_id = geometry_.pool_id}, kInspectionTimeout));
+    RACKPOOL_ASSIGN(opened, open_connection(dialer_, *spare_, {.pool_id = geometry_.pool_id},
+                                            kInspectionTimeout));
     const FaultRequest request{node_id, static_cast<std::uint32_t>(fault), amount.count()};
     return opened.connection->call(FrameType::inject_fault, get_wire_bytes(request), {});
   }
 
  private:
   std::shared_ptr<Dialer> dialer_;
+  std::shared_ptr<SpareConnection> spare_;
   Geometry geometry_;
 };
 
@@ -73,9 +78,12 @@ namespace rackpool {
 Result<std::shared_ptr<Fabric>> open_tcp_fabric(
     const std::string& address, const std::filesystem::path& credentials_directory) {
   RACKPOOL_ASSIGN(dialer, tcp::create_dialer(address, credentials_directory));
-  RACKPOOL_ASSIGN(opened, tcp::open_connection(dialer, {}, tcp::kInspectionTimeout));
+  auto spare = std::make_shared<tcp::SpareConnection>();
+  RACKPOOL_ASSIGN(opened, tcp::open_connection(dialer, *spare, {}, tcp::kInspectionTimeout));
   RACKPOOL_TRY(validate_geometry(opened.response.geometry));
-  return std::make_shared<tcp::TcpFabric>(std::move(dialer), opened.response.geometry);
+  spare->exchange(std::move(opened.connection));
+  return std::make_shared<tcp::TcpFabric>(std::move(dialer), std::move(spare),
+                                          opened.response.geometry);
 }
 
 }  // namespace rackpool

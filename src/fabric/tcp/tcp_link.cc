@@ -121,12 +121,20 @@ bool run_pipeline(Connection& connection, std::span<typename Codec::Entry> entri
 }  // namespace
 
 TcpLink::TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
-                 const OpenRequest& join_request, Duration timeout)
+                 const OpenRequest& join_request, Duration timeout,
+                 std::weak_ptr<SpareConnection> spare)
     : dialer_(std::move(dialer)),
       join_request_(join_request),
       timeout_(timeout > Duration::zero() ? timeout : Duration::max()),
+      spare_(std::move(spare)),
       idle_connections_{connection.get()} {
   connections_.push_back(std::move(connection));
+}
+
+TcpLink::~TcpLink() {
+  if (const auto spare = spare_.lock(); spare && !is_detached_.load()) {
+    spare->exchange(std::move(connections_.front()));
+  }
 }
 
 Connection* TcpLink::acquire_connection(TimePoint deadline) {

@@ -14,11 +14,29 @@
 
 namespace rackpool::tcp {
 
+// Keeps one open inspection connection for its next use. A join otherwise takes three handshakes.
+// Thread-safe.
+class SpareConnection {
+ public:
+  // Returns the connection that was kept, or null, and keeps `connection` instead.
+  std::unique_ptr<Connection> exchange(std::unique_ptr<Connection> connection) {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(connection_, std::move(connection));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unique_ptr<Connection> connection_;
+};
+
 class TcpLink final : public Link {
  public:
-  // `connection` is open. `join_request` opens further ones. A zero `timeout` means none.
+  // `connection` is open. `join_request` opens further ones. A zero `timeout` means none. An
+  // inspection link leaves a connection in `spare` when it is destroyed.
   TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
-          const OpenRequest& join_request, Duration timeout);
+          const OpenRequest& join_request, Duration timeout,
+          std::weak_ptr<SpareConnection> spare = {});
+  ~TcpLink() override;
 
   [[nodiscard]] Incarnation get_incarnation() const override { return join_request_.incarnation; }
   void execute(std::span<WordOperation> operations) override;
@@ -40,6 +58,7 @@ class TcpLink final : public Link {
   std::shared_ptr<Dialer> dialer_;
   OpenRequest join_request_;
   Duration timeout_;
+  std::weak_ptr<SpareConnection> spare_;
   std::atomic<bool> is_detached_{false};
 
   std::mutex mutex_;
