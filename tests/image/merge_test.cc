@@ -37,9 +37,9 @@ class MergeTest : public ::testing::Test {
   std::string read_file(std::string_view path) const { return image_.read_file(find(path)); }
 
   std::vector<std::string> list_names(std::string_view path) const {
-    std::vector<std::string> names;
-    for (std::uint32_t index = 0; index < image_.tree.get_child_count(find(path)); ++index) {
-      names.emplace_back(image_.tree.get_child(find(path), index).name);
+    std::vector<std::string> names(image_.tree.get_child_count(find(path)));
+    for (std::uint32_t index = 0; index < names.size(); ++index) {
+      names[index] = image_.tree.get_child(find(path), index).name;
     }
     return names;
   }
@@ -129,8 +129,9 @@ TEST_F(MergeTest, HardLinkHasNoDataWhateverSizeItsHeaderStates) {
   for (const std::size_t size : {1, (1 << 20) - 2560, (1 << 20) - 2048, (1 << 20) - 1536}) {
     TarEntry file = make_file("a", make_text(size, 1));
     file.pax_records["mtime"] = "1.5";
-    const std::string blob = encode_entry(file) + link_header +
-                             encode_entry(make_file("b", "text")) + link_header + build_tar({});
+    const std::string blob =
+        concatenate(encode_entry(file), link_header, encode_entry(make_file("b", "text")),
+                    link_header, build_tar({}));
     image_.layers.clear();
     ASSERT_THAT(image_.add_layer(blob).and_then([&] { return image_.merge_layers(); }), succeeds());
     EXPECT_EQ(find("link"), find("a"));
