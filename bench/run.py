@@ -23,14 +23,15 @@ from report.results import Json, get_result_path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 # Seconds after which a benchmark is stopped, in the order of the run.
-TIMEOUTS = {"replay": 420, "page_cache": 60, "space": 60, "index": 255, "containers": 255,
-            "containerd": 225, "tcp": 120, "images": 180, "commands": 60}
+TIMEOUTS = {"replay": 360, "page_cache": 60, "space": 60, "index": 255, "containers": 255,
+            "containerd": 225, "tcp": 120, "commands": 60, "images": 180}
+SOAK_TOPICS = ["replay", "containers"]
 SOAK_TIMEOUT = 1800
-# What is rerun with the programs of bench/BASELINE, and with which arguments.
-BASELINE_ARGUMENTS = {
-    "replay": ["tundra_1", "tundra_2", "tundra_3", "starts_10x", "lookups_10x", "paused_node",
-               "paused_node_100ms", "nodes_1000", "nodes_1000_idle", "nodes_1000_failures"],
-    "index": [], "containers": []}
+# What the programs of bench/BASELINE can run, and with which arguments.
+BASELINE_ARGUMENTS = {"replay": ["tundra_1", "starts_10x", "lookups_10x", "nodes_1000"],
+                      "containers": []}
+# No benchmark is started with fewer seconds of --time-limit left.
+MIN_REMAINING_SECONDS = 20
 
 
 @dataclass(frozen=True)
@@ -39,12 +40,20 @@ class Build:
     commit: str
 
 
+@dataclass(frozen=True)
+class Step:
+    topic: str
+    # "", "soak" or "baseline".
+    variant: str
+    arguments: list[str]
+
+
 def run_git(*arguments: str) -> str:
     return subprocess.run(["git", "-C", REPOSITORY, *arguments], capture_output=True, text=True,
                           check=False).stdout.strip()
 
 
-def build_baseline() -> Build:
+def build_baseline(topic: str) -> Build:
     commit = (REPOSITORY / "bench/BASELINE").read_text().split()[0]
     source_directory = REPOSITORY / f"build-baseline-{commit[:8]}"
     if not source_directory.exists():
@@ -55,7 +64,9 @@ def build_baseline() -> Build:
     subprocess.run(["cmake", "-S", source_directory, "-B", build_directory, "-G", "Ninja",
                     *(["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"] if shutil.which("ccache") else [])],
                    stdout=subprocess.DEVNULL, check=True)
-    subprocess.run(["cmake", "--build", build_directory], check=True)
+    subprocess.run(["cmake", "--build", build_directory,
+                    *(["--target", "rackpool_cli"] if topic == "replay" else [])],
+                   stdout=subprocess.DEVNULL, check=True)
     return Build(build_directory, commit[:7])
 
 
@@ -133,6 +144,8 @@ def parse_arguments() -> argparse.Namespace:
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("topics", nargs="*", metavar="TOPIC",
                         help=f"default: all of {', '.join(TIMEOUTS)}")
+    parser.add_argument("--time-limit", type=float, default=float("inf"), metavar="MINUTES",
+                        help="stop after this long; what has not run keeps its stored results")
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--quick", action="store_true",
                       help="run small versions, and write to the build directory's bench-quick/")
@@ -148,36 +161,59 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def list_steps(arguments: argparse.Namespace) -> list[Step]:
+    topics = arguments.topics
+    if arguments.render_only:
+        return []
+    if arguments.soak:
+        return [Step(topic, "soak", ["--soak"]) for topic in topics or SOAK_TOPICS]
+    if arguments.baseline:
+        return [Step(topic, "baseline", BASELINE_ARGUMENTS.get(topic, []))
+                for topic in topics or BASELINE_ARGUMENTS]
+    flags = ["--quick"] if arguments.quick else []
+    steps = [Step(topic, "", flags) for topic in topics or TIMEOUTS]
+    if not topics:
+        steps.insert(-1, Step("replay", "baseline", flags + BASELINE_ARGUMENTS["replay"]))
+    return steps
+
+
+def run_step(step: Step, build: Build, deadline: float, results_directory: Path) -> bool:
+    if deadline - time.monotonic() < MIN_REMAINING_SECONDS:
+        print(f"=== {step.topic} {step.variant}: skipped, because of --time-limit")
+        return False
+    if step.variant == "baseline":
+        try:
+            build = build_baseline(step.topic)
+        except subprocess.CalledProcessError as error:
+            print(f"=== cannot build the baseline: {error}")
+            return False
+    timeout = SOAK_TIMEOUT if step.variant == "soak" else TIMEOUTS[step.topic]
+    return run_benchmark(step.topic, step.arguments, build,
+                         min(timeout, deadline - time.monotonic()),
+                         get_result_path(results_directory, step.topic, step.variant))
+
+
 def main() -> int:
     arguments = parse_arguments()
+    deadline = time.monotonic() + 60 * arguments.time_limit
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     build = Build(REPOSITORY / os.environ.get("RACKPOOL_BUILD_DIRECTORY", "build"),
                   run_git("rev-parse", "--short=7", "HEAD") or "unknown")
     output_root = build.directory / "bench-quick" if arguments.quick else REPOSITORY
     results_directory = output_root / "bench/results"
-    variant = "soak" if arguments.soak else "baseline" if arguments.baseline else ""
-    default_topics = {"soak": ["replay", "containers"], "baseline": list(BASELINE_ARGUMENTS),
-                      "": list(TIMEOUTS)}[variant]
-    flags = [flag for flag in ("--quick", "--soak") if getattr(arguments, flag[2:])]
-    if arguments.baseline:
-        build = build_baseline()
-    elif not arguments.render_only and "RACKPOOL_BUILD_DIRECTORY" not in os.environ:
+    steps = list_steps(arguments)
+    if "RACKPOOL_BUILD_DIRECTORY" not in os.environ and any(
+            step.variant != "baseline" for step in steps):
         subprocess.run(["cmake", "--build", build.directory], check=True)
-
-    failed_topics = []
     try:
-        for topic in [] if arguments.render_only else arguments.topics or default_topics:
-            if not run_benchmark(
-                    topic, BASELINE_ARGUMENTS.get(topic, []) if arguments.baseline else flags,
-                    build, SOAK_TIMEOUT if arguments.soak else TIMEOUTS[topic],
-                    get_result_path(results_directory, topic, variant)):
-                failed_topics.append(topic)
+        failed_steps = [step for step in steps
+                        if not run_step(step, build, deadline, results_directory)]
     finally:
         write_document(list(TIMEOUTS), results_directory, output_root / "docs")
         print(f"wrote {output_root / 'docs/performance.md'}")
-    if failed_topics:
-        print(f"failed: {', '.join(failed_topics)}", file=sys.stderr)
-    return 1 if failed_topics else 0
+    for step in failed_steps:
+        print(f"failed or skipped: {step.topic} {step.variant}", file=sys.stderr)
+    return 1 if failed_steps else 0
 
 
 if __name__ == "__main__":

@@ -28,26 +28,27 @@ class Scenario:
 
 
 SCENARIOS = [
-    *(Scenario(f"tundra_{seed}", "tundra", Settings(seed=seed), PEER) for seed in (1, 2, 3)),
-    Scenario("starts_10x", "tundra", Settings(duration_ms=12_000, start_factor=10)),
-    Scenario("lookups_10x", "tundra", Settings(duration_ms=15_000, lookup_factor=10)),
-    Scenario("paused_node", "paused_node", Settings(duration_ms=8000)),
-    Scenario("paused_node_100ms", "paused_node", Settings(duration_ms=8000), SHORT_DEADLINE),
-    Scenario("nodes_1000", "tundra", Settings(1000, 12_000)),
-    Scenario("nodes_1000_idle", "idle", Settings(1000, 4000)),
-    Scenario("nodes_1000_overload", "steady", Settings(1000, 8000, lookup_factor=100)),
-    Scenario("nodes_1000_failures", "correlated_failures", Settings(1000, 10_000)),
-    Scenario("latency_750ns", "tundra", Settings(duration_ms=12_000),
+    *(Scenario(f"tundra_{seed}", "tundra", Settings(duration_ms=15_000, seed=seed), PEER)
+      for seed in (1, 2, 3)),
+    Scenario("starts_10x", "tundra", Settings(duration_ms=10_000, start_factor=10)),
+    Scenario("lookups_10x", "tundra", Settings(duration_ms=10_000, lookup_factor=10)),
+    Scenario("paused_node", "paused_node", Settings(duration_ms=6000)),
+    Scenario("paused_node_100ms", "paused_node", Settings(duration_ms=6000), SHORT_DEADLINE),
+    Scenario("nodes_1000", "tundra", Settings(1000, 10_000)),
+    Scenario("nodes_1000_idle", "idle", Settings(1000, 3000)),
+    Scenario("nodes_1000_overload", "steady", Settings(1000, 5000, lookup_factor=100)),
+    Scenario("nodes_1000_failures", "correlated_failures", Settings(1000, 6000)),
+    Scenario("latency_750ns", "tundra", Settings(duration_ms=8000),
              (*PEER, "--round-trip-latency", "750ns")),
-    Scenario("starts_3x", "tundra", Settings(duration_ms=8000, start_factor=3)),
-    Scenario("starts_20x", "tundra", Settings(duration_ms=6000, start_factor=20)),
-    Scenario("cold_stream", "cold_stream", Settings(duration_ms=4000)),
-    Scenario("scan", "scan", Settings(duration_ms=14_000)),
-    *(Scenario(name, name, Settings(duration_ms=8000), PEER) for name in ("small_reads", "bursts")),
-    *(Scenario(name, name, Settings(duration_ms=6000))
-      for name in ("skewed_popularity", "hot_keys", "changing_sizes")),
-    *(Scenario(name, name, Settings(duration_ms=8000))
-      for name in ("overlapping_pauses", "correlated_failures")),
+    *(Scenario(f"starts_{factor}x", "tundra", Settings(duration_ms=6000, start_factor=factor))
+      for factor in (3, 6)),
+    Scenario("cold_stream", "cold_stream", Settings(duration_ms=3000)),
+    Scenario("scan", "scan", Settings(duration_ms=13_000)),
+    Scenario("small_reads", "small_reads", Settings(duration_ms=6000), PEER),
+    Scenario("bursts", "bursts", Settings(duration_ms=5000), PEER),
+    *(Scenario(name, name, Settings(duration_ms=5000))
+      for name in ("skewed_popularity", "hot_keys", "changing_sizes", "overlapping_pauses",
+                   "correlated_failures")),
 ]
 SOAK_SCENARIOS = [
     Scenario("paused_node_100ms_soak", "paused_node", Settings(duration_ms=600_000),

@@ -144,7 +144,7 @@ def build_tables(reports: Reports) -> list[Json]:
 
 
 def build_plots(reports: Reports) -> Iterator[Json]:
-    runs = [reports[name] for name in ("tundra_1", "starts_3x", "starts_10x", "starts_20x")
+    runs = [reports[name] for name in ("tundra_1", "starts_3x", "starts_6x", "starts_10x")
             if name in reports]
     if len(runs) > 1:
         yield {"name": "start_latency_by_load", "title": "Warm starts of 384 MB against their rate",

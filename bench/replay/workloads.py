@@ -176,12 +176,12 @@ def add_skewed_popularity(workload: Workload) -> None:
 
 
 def add_bursts(workload: Workload) -> None:
-    """Every 4 s, 32 containers start one image at the same instant."""
-    images = workload.add_images(2)
+    """Every 2 s, 32 containers start one image at the same instant."""
+    (image,) = workload.add_images(1)
     workload.add_index_load()
-    for burst_index, at_ms in enumerate(range(0, workload.duration_ms, 4000)):
+    for at_ms in range(0, workload.duration_ms, 2000):
         for node in range(32):
-            workload.add_start(at_ms, images[burst_index % 2], node % workload.node_count)
+            workload.add_start(at_ms, image, node % workload.node_count)
 
 
 def add_cold_stream(workload: Workload) -> None:

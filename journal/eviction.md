@@ -1,0 +1,56 @@
+# Eviction
+
+## Problem
+
+Pages are evicted by whole segments, from rack-wide usage words that readers may update only rarely.
+A scan must leave a hot set alone, and a new working set must still displace an old one.
+
+## Policies
+
+`page_cache_benchmark --part eviction`, a 512 MiB pool. Hit ratios in percent:
+
+| Policy | Idle hot set after a scan of 4 pools | Fourth pass over a new working set | Zipf 0.99, 15 of 64 images fit |
+|---|---|---|---|
+| LRU | 0 | 100 | 58.6 |
+| Segmented LRU | 100 | 0.7 | 70.0 |
+| **Segmented LRU with a load history** | 100 | 100 | 67.2 |
+
+Segmented LRU alone never adapts. The old set keeps 70% of the pool as reused, the new set cycles
+through the rest, and each of its pages is evicted before its second read, for ever.
+
+Two remedies were worked out on paper and dropped. Letting the reused flag expire after some volume
+of loads trades the two cases directly: it survives scans up to that volume and needs that volume to
+adapt. Giving a random share of new segments a longer life converges by 25% a pass, and shortens the
+life of all the others from 25% to 10% of the pool.
+
+The history tells the two cases apart: a scan's pages are never loaded again soon. It costs 16 bytes
+of control region for each MiB of pool, and two round trips for each MiB loaded. It loses 3 points on
+the Zipf case, because one reload promotes an unpopular image. An entry needs its clock: without
+one, 13% of the entries would survive a scan of four pools, and with 16 samples in a segment nearly
+every segment of a repeated scan would be promoted.
+
+`Tuning::eviction_policy` keeps the other two.
+
+## What counts as reuse
+
+At first any hit did. But a scan in small reads hits each page right after loading it, and 32 nodes
+that start one image hit it 31 times, so every scan was reused. Hits now count from 100 ms after the
+segment's last insert. A `PageReader` also serves the bytes that it loaded from its own buffer.
+
+## Running ahead of demand
+
+A marked segment is free only after a grace period, about 40 ms at 32 nodes. The first watermark
+kept 1/64 of the segments free. With 32 nodes on a pool of 80 segments that was 2, and reads in a
+10 s torture run had a p99 of 297 ms and waited 103 s in all.
+
+| Change | Reason |
+|---|---|
+| The watermark is 1/32 of the segments, or half the node count if that is more, up to 1/8 | Many nodes claim a segment at the same instant |
+| It is at most a third of the segments that values leave | On a pool full of values it evicted the segment that had just been claimed |
+| After a refused page, a node waits again only once a claim has succeeded | Each miss waited 264 ms before it was served uncached |
+
+Together (they were not measured apart): p99 15.5 ms and 3.2 s of waiting in an 8 s run. The cost is
+3 to 12% of a full pool left free.
+
+Still weak: where values leave only two small segments, a stream is cached at one segment for each
+grace period, which is slower than not caching it.

@@ -1,0 +1,59 @@
+# The warm start
+
+## Problem
+
+A warm start is one thread that reads 384 MB and checks it. The first version took twice the time of
+`memcpy` with the same checks (p50 58 against 28 ms under Tundra's load), right at the limit. Index
+lookups were about 2% of it. The rest, on one core:
+
+| Step | ms for 384 MB |
+|---|---|
+| `memcpy` from memory (`rep movsb`) | 12 |
+| Copy into the simulated cache and the output, with a lock for each 4 KiB | 23.5 |
+| XXH3 of each 4 KiB | 5.6 |
+| The runner's check | 5.4 |
+
+The three steps ran one after another for each 128 KiB, so memory was idle a third of the time.
+
+## Options
+
+From a standalone model of the loop, with all variants interleaved; medians in ms. The machine was
+loaded, so the rows come from two runs, each with its own reference.
+
+| Variant | Run 1 | Run 2 |
+|---|---|---|
+| `memcpy` and the check | 30.6 | 24.5 |
+| Copy the page, then hash it (first version) | 48.1 | 42.0 |
+| The same, with the cache in a huge page | 48.8 | |
+| `rep movsb` to the cache, then to the output | 48.2 | |
+| Take 32 locks at once, then copy | 44.8 | |
+| Do not fill the cache at all (not allowed; a bound) | 40.4 | |
+| Copy and hash 4 KiB in turn, prefetching 4 KiB ahead in the copy | 42.1 | 34.2 |
+| **Copy and hash 4 KiB in turn, prefetching inside the hash loop** | | 29.9 |
+| Hash inside the copy loop | 35.9 | 28.7 |
+
+The wrong guess was that the simulated cache's second copy is the cost. Removing it gains less than
+overlapping the hash with the memory latency. A burst of 64 prefetches before the hash gains little
+too; they have to be spread over the computation.
+
+Hashing inside the copy is 4% faster than the choice, but puts the checksum into the fabric and needs
+a hand-written hash. The choice keeps the library's XXH3: its accumulation loop already issues one
+prefetch for each line, at a distance that is a documented macro, and `base/prefetching_hash.h` points
+that distance into the pool. Where a round trip has a cost (TCP, the latency profile), the range is
+still loaded in one batch.
+
+## Gains in the library, each by itself
+
+Ratio to `memcpy` with the same checks, alternating in one process:
+
+| Change | Before | After |
+|---|---|---|
+| Streaming with prefetches in the hash | 1.91, 2.02 | 1.59, 1.67 |
+| The copy keeps prefetching across pieces | 1.67, 1.17, 1.55 | 1.38, 1.39, 1.47 |
+| Contiguous reads of 1,000 bytes share one buffered page | 2.95 | 0.78 |
+| The same, 4 KiB | 1.88 | 1.10 |
+| The same, 33,000 bytes | 1.61 | 1.38 |
+
+The second row is within the noise of a loaded machine. Buffering gains nothing from 64 KiB up, where
+it is off. Prefetch distances of 8, 20 and 32 KiB were no better than 12 KiB. Prefetching the cache's
+own frames for writing was worse (1.62 to 1.71).
