@@ -64,6 +64,8 @@ operation. That brought each to about 1 in 250 or better, against a limit of 10,
 
    The fix made the races of the insert protocol much rarer: `ignore_failed_clear` fell from 30 of 179 seeds to 11 of 3,000. Yielding is not
    needed for safety, so three of five small racks run without it.
+3. **A lost eviction mark** (seed 3747, once values waited up to five leases). A page segment that was marked between its claim and its
+   arrival in the heap was never evicted, yet counted as about to be free. Owners now read the marks for as long as any node waits.
 
 ### Limits of the design
 

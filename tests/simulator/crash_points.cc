@@ -18,14 +18,15 @@ constexpr std::size_t kValueBytes = 900;
 
 // What a scenario works with.
 struct Stage {
+  const Task& start_client(NodeId id, const std::function<void(Client&)>& body) const {
+    return rack.start_application_task(rack.get_process(id), "operator", [this, body](Node& node) {
+      Client client(world, node);
+      if (client.ensure_session(1s)) body(client);
+    });
+  }
   void run_client(NodeId id, const std::function<void(Client&)>& body) const {
-    const NodeProcess& process = rack.get_process(id);
-    const Task* task =
-        &rack.start_application_task(rack.get_process(id), "operator", [this, body](Node& node) {
-          Client client(world, node);
-          if (client.ensure_session(1s)) body(client);
-        });
-    world.wait_until([&] { return task->is_finished || process.process.is_crashed; }, "liveness",
+    const Task& task = start_client(id, body);
+    world.wait_until([&] { return task.is_finished || task.process->is_crashed; }, "liveness",
                      [] { return "the scenario's operation does not return"; });
   }
   void sleep_ticks(int count) const {
@@ -70,16 +71,22 @@ void fragment_victim(const Stage& stage) {
   stage.sleep_ticks(12);
 }
 
-// The peer's segment holds values, and its lock is held, when it crashes.
-void crash_peer_under_lock(const Stage& stage) {
+// The peer crashes with values in its segment, a lock held and an insert half done.
+void crash_peer_during_insert(const Stage& stage) {
   write_on_peer(stage);
-  stage.run_client(kPeer, [&](Client& client) {
-    client.run_under_lock(0, 0s, [&] {
-      stage.faults.start_fault(FaultKind::crash, kPeer,
-                               3 * stage.world.configuration.pool.lease_duration);
-      stage.sleep_ticks(1);
-    });
+  stage.start_client(kPeer, [](Client& client) {
+    client.run_under_lock(0, 0s, [&] { client.put_value(3, kValueBytes); });
   });
+  World& world = stage.world;
+  world.policy.wait_for_step(
+      [&](const Task&, std::uint32_t, bool) { return world.blocks.has_tentative_slots(); }, 1s);
+  stage.faults.start_fault(FaultKind::crash, kPeer, 3 * world.configuration.pool.lease_duration);
+}
+
+// The deadline holds although the recovering node fails too.
+void wait_for_rollback(const Stage& stage) {
+  stage.world.scheduler.sleep_for(stage.world.configuration.pool.lease_duration);
+  stage.world.blocks.check_rolled_back(stage.rack.get_incarnation(kPeer));
 }
 
 const std::vector<Scenario>& get_scenarios() {
@@ -139,9 +146,9 @@ const std::vector<Scenario>& get_scenarios() {
        }},
       {"recovery",
        {"pool-fencer", "pool-recovery"},
-       "adoption_started",
-       crash_peer_under_lock,
-       [](const Stage& stage) { stage.sleep_ticks(36); }},
+       "orphaned_tentative_slot_cleared",
+       crash_peer_during_insert,
+       wait_for_rollback},
   };
   return scenarios;
 }

@@ -25,6 +25,7 @@ class BlockChecker final : public PoolObserver {
   void handle_event(std::string_view name, const EventArguments& arguments);
   // Reports a tentative slot that `incarnation` has left behind.
   void check_rolled_back(Incarnation incarnation);
+  [[nodiscard]] bool has_tentative_slots() const { return !tentative_slots_.empty(); }
   [[nodiscard]] std::vector<PoolOffset> list_linked_blocks() const;
 
   void on_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) override;
