@@ -47,22 +47,19 @@ Status append_ca_file(const std::filesystem::path& path, std::string& ca_pem) {
   return {};
 }
 
-// Adds the authorities of `host` to `tls`, and its client certificate if `is_peer`.
-Status add_host_files(const ClientOptions& options, const std::string& host, bool is_peer,
-                      TlsSettings& tls) {
+// Adds the authorities and the client certificate of `host` to `tls`.
+Status add_host_files(const ClientOptions& options, const std::string& host, TlsSettings& tls) {
   const HostOptions& host_options = get_host_options(options, host);
   RACKPOOL_TRY(append_ca_file(host_options.ca_file, tls.ca_pem));
-  if (is_peer) {
-    tls.client_certificate_file = host_options.client_certificate_file;
-    tls.client_key_file = host_options.client_key_file;
-  }
+  tls.client_certificate_file = host_options.client_certificate_file;
+  tls.client_key_file = host_options.client_key_file;
   if (options.certificates_directory.empty()) return {};
   std::error_code error;
   for (std::filesystem::directory_iterator entry(options.certificates_directory / host, error), end;
        !error && entry != end; entry.increment(error)) {
     std::filesystem::path path = entry->path();
     if (path.extension() == ".crt") RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
-    if (path.extension() == ".cert" && is_peer && tls.client_certificate_file.empty()) {
+    if (path.extension() == ".cert" && tls.client_certificate_file.empty()) {
       tls.client_certificate_file = path;
       tls.client_key_file = path.replace_extension(".key");
     }
@@ -107,10 +104,9 @@ Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoi
   if (!url.is_tls) return tls;
   if (const char* path = std::getenv("SSL_CERT_FILE"))
     RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
-  // A registry's token server and storage usually share its private authority.
-  const bool is_endpoint = url.get_origin() == endpoint.url.get_origin();
-  RACKPOOL_TRY(add_host_files(options, endpoint.credentials_host, is_endpoint, tls));
-  if (!is_endpoint) RACKPOOL_TRY(add_host_files(options, url.get_authority(), true, tls));
+  // As in containerd, these are the endpoint's files wherever it directs the request. With the
+  // target's client certificate, any registry could obtain that host's tokens.
+  RACKPOOL_TRY(add_host_files(options, endpoint.credentials_host, tls));
   return tls;
 }
 

@@ -18,8 +18,13 @@ inline constexpr std::size_t kMaxJsonDepth = 64;
 // secrets.
 [[nodiscard]] Result<Json> parse_json_object(std::string_view text, std::string_view description);
 
-// Returns the member `name`, or null if `object` is no object or lacks it. Ignores letter case
-// where there is no exact match, as Docker and containerd do.
+// Fails with `corrupt` if the object `text`, or an object that is a member of it, has two members
+// whose names are equal under case folding. Go's decoder merges such members, so containerd would
+// read other values than `get_member` does. `text` must have passed `parse_json_object`.
+[[nodiscard]] Status check_unique_names(std::string_view text, std::string_view description);
+
+// Returns the member `name`, or null if `object` is no object or lacks it. Folds letter case where
+// there is no exact match, as Docker and containerd do.
 [[nodiscard]] const Json& get_member(const Json& object, std::string_view name);
 
 // Returns the member `name` if it is a string, and otherwise an empty string.

@@ -121,8 +121,17 @@ Result<Manifest> parse_manifest(std::string_view text, const Platform& platform)
 
 Result<ImageConfig> parse_image_config(std::string_view text) {
   RACKPOOL_ASSIGN(document, parse_json_object(text, "the image configuration"));
+  // containerd reuses any local snapshot whose diffIDs it reads here, so they must be the ones that
+  // RackPool verifies.
+  RACKPOOL_TRY(check_unique_names(text, "the image configuration"));
+  const Json& root_file_system = get_member(document, "rootfs");
+  if (const std::string type = get_string_member(root_file_system, "type");
+      !type.empty() && type != "layers") {
+    return make_error(ErrorCode::invalid_argument,
+                      "the image configuration has the unknown rootfs type " + quote_text(type));
+  }
   ImageConfig config;
-  RACKPOOL_ASSIGN(diff_ids, get_string_list(get_member(document, "rootfs"), "diff_ids"));
+  RACKPOOL_ASSIGN(diff_ids, get_string_list(root_file_system, "diff_ids"));
   for (const std::string& diff_id : diff_ids) {
     const auto digest = Digest::parse(diff_id);
     if (!digest) {

@@ -113,6 +113,14 @@ TEST_F(ResolveTest, LimitsSizeNestingAndLayerCount) {
   EXPECT_THAT(resolve_image(), succeeds());
 }
 
+TEST(ImageConfigTest, RefusesDuplicateMembersButAcceptsLabelsThatDifferInCase) {
+  EXPECT_THAT(parse_image_config(R"({"rootfs": {"diff_ids": ["x"]}, "rootf\u0073": {}})"),
+              fails_with(ErrorCode::corrupt, "\"rootfs\" twice"));
+  EXPECT_THAT(parse_image_config(R"({"config": {"Labels": {"name": "a", "Name": "b"}},
+                                     "history": [{"created": "a"}, {"created": "b"}]})"),
+              succeeds());
+}
+
 TEST_F(ResolveTest, NamesTheDefectOfMalformedManifest) {
   const std::vector<std::tuple<std::string, Json, ErrorCode, std::string>> cases = {
       {"/schemaVersion", 1, ErrorCode::invalid_argument, "schemaVersion"},
@@ -124,7 +132,13 @@ TEST_F(ResolveTest, NamesTheDefectOfMalformedManifest) {
       {"/manifests", Json::array(), ErrorCode::corrupt, "neither"},
       {"/config/mediaType", "application/vnd.cncf.helm.config.v1+json", ErrorCode::invalid_argument,
        "helm"},
-      {"/config", add_document({{"config", {{"Cmd", "sh"}}}}), ErrorCode::corrupt, "Cmd"}};
+      {"/config", add_document({{"config", {{"Cmd", "sh"}}}}), ErrorCode::corrupt, "Cmd"},
+      {"/config", add_document({{"rootfs", {{"type", "blocks"}}}}), ErrorCode::invalid_argument,
+       "rootfs type"},
+      {"/config", add_document({{"rootfs", {{"diff_id\u017F", {"x"}}}}}), ErrorCode::corrupt,
+       "invalid digest"},
+      {"/config", add_document({{"config", {{"User", "a"}, {"user", "b"}}}}), ErrorCode::corrupt,
+       "twice"}};
   for (const auto& [pointer, value, code, message] : cases) {
     Json manifest = build_manifest();
     manifest[Json::json_pointer(pointer)] = value;

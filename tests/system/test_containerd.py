@@ -13,7 +13,7 @@ import pytest
 
 from containerd_driver import Containerd
 from image_builder import (Entry, build_image, build_layer, list_program_entries, make_directory,
-                           make_opaque_marker, make_whiteout)
+                           make_opaque_marker, make_whiteout, replace_config)
 from rack_driver import EXIT_FULL, EXIT_OTHER, wait_until
 from registry_fixtures import Registry, encode_auth
 
@@ -281,6 +281,26 @@ def test_proxy_forwards_calls_and_reports_errors(cluster):
                                             f"{cluster.registry.host}/app:absent", True)
     expect_rpc_error(grpc.StatusCode.INVALID_ARGUMENT, containerd.pull_image,
                      f"{cluster.registry.host}/App", True)
+
+
+def test_proxy_refuses_configuration_with_two_readings(cluster):
+    cluster.start_rack(nodes=1)
+    private_image, _ = build_data_image(4)
+    containerd = cluster.start_containerd(0)
+    containerd.pull_image(cluster.registry.push_image("private", private_image), True, "team-a",
+                          username="alice", password=USERS["alice"])
+    diff_ids = json.dumps([layer.diff_id for layer in private_image.layers])
+    own_image = build_image([BASE_LAYER, {"data": b"own"}])
+    # Go's decoder takes the last member whose name matches under Unicode case folding.
+    images = [replace_config(own_image, b"]}}", suffix.encode()) for suffix in (
+        f'], "DIFF_IDS": {diff_ids}}}}}', f'], "diff_id\u017f": {diff_ids}}}}}',
+        f']}}, "RootFS": {{"diff_ids": {diff_ids}}}}}')]
+    # The diffID of this layer is the chain id of the private image.
+    images.append(build_image([" ".join(json.loads(diff_ids)).encode()]))
+    for index, image in enumerate(images):
+        reference = cluster.registry.push_image(f"other:{index}", image)
+        expect_rpc_error(grpc.StatusCode.DATA_LOSS, containerd.pull_image, reference, True,
+                         "team-b")
 
 
 def test_image_that_names_other_tenants_layers_gets_nothing(cluster):

@@ -1,9 +1,11 @@
 """The registry client against Debian's docker-registry."""
 
+import http.server
 import os
 import random
 import shutil
 import subprocess
+import threading
 import tomllib
 
 import pytest
@@ -88,6 +90,33 @@ def test_presents_client_certificate(tmp_path):
         shutil.copy(certificate, host_directory / "client.cert")
         shutil.copy(key, host_directory / "client.key")
         assert run_probe(reference, certificates_directory=host_directory.parent) == image.digest
+
+
+def test_redirect_does_not_obtain_client_certificate_of_its_target(tmp_path):
+    class RedirectHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(307)
+            self.send_header("Location", f"https://{registry.host}{self.path}")
+            self.end_headers()
+
+    image = build_image(LAYERS)
+    certificate, key = create_certificate(tmp_path, "client")
+    with (Registry(tmp_path / "registry", use_tls=True, client_ca_file=certificate) as registry,
+          http.server.HTTPServer(("127.0.0.1", 0), RedirectHandler) as server):
+        registry.push_image("app", image)
+        threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+        redirecting_host = f"127.0.0.1:{server.server_port}"
+        outputs = []
+        for host in (registry.host, redirecting_host):
+            host_directory = tmp_path / "certs.d" / host
+            host_directory.mkdir(parents=True)
+            shutil.copy(registry.ca_file, host_directory)
+            shutil.copy(certificate, host_directory / "client.cert")
+            shutil.copy(key, host_directory / "client.key")
+            outputs.append(run_probe(f"{redirecting_host}/app",
+                                     certificates_directory=host_directory.parent))
+        server.shutdown()
+    assert outputs[0].startswith("io_error") and outputs[1] == image.digest
 
 
 def test_command_uses_credential_helper_and_configured_authority(tmp_path, make_rack, monkeypatch):
