@@ -14,6 +14,9 @@ using Json = nlohmann::json;
 
 // As under Docker and Kubernetes, noNewPrivileges is off: an image's setuid programs and file
 // capabilities work, within the bounding set.
+//
+// The seccomp filter refuses the calls that need no capability and whose state no namespace
+// separates. For example, the host and all containers would share the keyring of uid 0.
 constexpr const char* kDefaultSpec = R"({
   "ociVersion": "1.0.2",
   "mounts": [
@@ -38,6 +41,14 @@ constexpr const char* kDefaultSpec = R"({
       "/proc/timer_list", "/proc/timer_stats", "/proc/sched_debug", "/proc/scsi",
       "/sys/firmware", "/sys/devices/virtual/powercap"
     ],
+    "seccomp": {
+      "defaultAction": "SCMP_ACT_ALLOW",
+      "architectures": ["SCMP_ARCH_X86_64", "SCMP_ARCH_X86"],
+      "syscalls": [{"action": "SCMP_ACT_ERRNO", "names": [
+        "add_key", "keyctl", "request_key", "syslog", "bpf", "perf_event_open", "userfaultfd",
+        "io_uring_setup"
+      ]}]
+    },
     "readonlyPaths": ["/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"]
   }
 })";
