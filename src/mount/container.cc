@@ -60,8 +60,7 @@ class Bundle {
   [[nodiscard]] Status remove() const {
     RACKPOOL_TRY(delete_container());
     ::umount2((path_ / kBundleRootName).c_str(), MNT_DETACH);
-    // std::filesystem::remove_all fails on a tree that is deeper than the descriptor limit.
-    return run_process({"rm", "-rf", "--one-file-system", path_});
+    return remove_container_files(path_);
   }
 
  private:

@@ -65,6 +65,10 @@ Status run_process(const std::vector<std::string>& arguments, std::vector<int> d
                                                      arguments.back(), " with status ", status));
 }
 
+Status remove_container_files(const std::filesystem::path& path) {
+  return run_process({"rm", "-rf", "--one-file-system", "--", path});
+}
+
 void close_descriptors_except(std::vector<int> kept) {
   const int null_device = ::open("/dev/null", O_RDWR);
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,10 @@ struct SpawnOptions {
 // Runs a detached child to its end, and fails unless its exit code is 0.
 [[nodiscard]] Status run_process(const std::vector<std::string>& arguments,
                                  std::vector<int> descriptors = {});
+
+// Removes files that a container has written. std::filesystem::remove_all would use one descriptor
+// for each level of the tree, and would enter mounts.
+[[nodiscard]] Status remove_container_files(const std::filesystem::path& path);
 
 // Redirects the standard streams to /dev/null, and closes every other descriptor but `kept`.
 void close_descriptors_except(std::vector<int> kept);

@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "daemon/files.h"
+#include "mount/process.h"
 #include "rack/memory_pool.h"
 
 namespace rackpool::rack {
@@ -112,6 +113,9 @@ Status remove_process_files(const daemon::ProcessLayout& process, bool keeps_sna
       continue;
     }
     std::error_code error;
+    if (path == process.get_snapshots_directory() && fs::exists(path, error)) {
+      RACKPOOL_TRY(mount::remove_container_files(path));
+    }
     fs::remove_all(path, error);
     if (error && error != std::errc::not_a_directory) {
       return make_error(ErrorCode::io_error,

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "mount/process.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -112,11 +113,7 @@ Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_file
 Result<std::vector<std::uint64_t>> StateDirectory::list_data_ids() const { return list_ids(data_); }
 
 Status StateDirectory::remove_data(std::uint64_t id) const {
-  std::error_code error;
-  fs::remove_all(get_data_path(id), error);
-  if (!error) return {};
-  return make_error(ErrorCode::io_error,
-                    concatenate("remove ", get_data_path(id), ": ", error.message()));
+  return mount::remove_container_files(get_data_path(id));
 }
 
 api::DiskUsage StateDirectory::measure_data(std::uint64_t id) const {

@@ -1,6 +1,7 @@
 """The contract of the snapshot service, called directly as containerd calls it."""
 
 import os
+import resource
 import socket
 import stat
 from concurrent.futures import ThreadPoolExecutor
@@ -97,6 +98,14 @@ def test_stacks_layers_and_keeps_them_across_restart(snapshots):
         snapshots.remove_snapshot(key)
     snapshots.call_method("Cleanup", "Empty")
     assert list(snapshots.directory.glob("data/*/fs")) == [Path(bottom.source)]
+
+
+def test_cleanup_removes_tree_that_is_deeper_than_the_descriptor_limit(snapshots):
+    Path(snapshots.get_mount("Prepare", "key").source, *["d"] * 600).mkdir(parents=True)
+    resource.prlimit(snapshots.rack.get_node_status(0)["pid"], resource.RLIMIT_NOFILE, (256, 256))
+    snapshots.remove_snapshot("key")
+    snapshots.call_method("Cleanup", "Empty")
+    assert list(snapshots.directory.glob("data/*")) == []
 
 
 def test_returns_the_error_codes_that_containerd_expects(snapshots):
