@@ -38,11 +38,22 @@ struct ProcessLayout {
     return directory / "snapshots";
   }
 
+  // Of a pool process that was given none.
+  [[nodiscard]] std::filesystem::path get_credentials_directory() const {
+    return directory / "credentials";
+  }
   // Every entry of `directory` that RackPool may create.
   [[nodiscard]] std::vector<std::filesystem::path> list_owned_paths() const {
-    return {get_log_file(),           get_settings_file(),        get_control_socket(),
-            get_snapshotter_socket(), get_metrics_address_file(), get_images_directory(),
-            get_mount_directory(),    get_containers_directory(), get_snapshots_directory(),
+    return {get_log_file(),
+            get_settings_file(),
+            get_control_socket(),
+            get_snapshotter_socket(),
+            get_metrics_address_file(),
+            get_images_directory(),
+            get_mount_directory(),
+            get_containers_directory(),
+            get_snapshots_directory(),
+            get_credentials_directory(),
             get_lock_file()};
   }
 };

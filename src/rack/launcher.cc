@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "daemon/client.h"
 #include "daemon/files.h"
+#include "fabric/tcp/credentials.h"
 #include "fabric/tcp/endpoint.h"
 #include "rack/memory_pool.h"
 #include "rack/process.h"
@@ -104,6 +105,20 @@ Status check_listen_settings(const Settings& settings) {
   return {};
 }
 
+// Uses TLS on loopback too. A container in the host's network has uid 0 and CAP_NET_RAW, so it
+// could open or capture a plaintext connection.
+Status create_pool_process_files(const RackLayout& rack, Settings& settings) {
+  const ProcessLayout layout = rack.get_pool_process();
+  RACKPOOL_TRY(create_process_files(layout, settings));
+  if (!settings.credentials_directory.empty()) return {};
+  settings.credentials_directory = layout.get_credentials_directory();
+  if (tcp::create_tls_context(settings.credentials_directory, tcp::TlsRole::node)) return {};
+  // A crash may have left some of the files.
+  std::error_code error;
+  fs::remove_all(settings.credentials_directory, error);
+  return create_credentials(settings.credentials_directory);
+}
+
 Status record_pool_process(const RackLayout& rack, const Settings& settings) {
   RACKPOOL_TRY(daemon::save_settings(rack.get_pool_process().get_settings_file(), settings));
   return publish_pool_address(rack, settings.listen_address, settings.credentials_directory);
@@ -148,7 +163,7 @@ Status start_all_processes(const RackLayout& rack, Settings settings) {
   if (settings.transport == daemon::Transport::tcp) {
     if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
     RACKPOOL_TRY(check_listen_settings(settings));
-    RACKPOOL_TRY(create_process_files(rack.get_pool_process(), settings));
+    RACKPOOL_TRY(create_pool_process_files(rack, settings));
     RACKPOOL_TRY(spawn_pool_process(rack, settings));
   }
   // The settings file may be that of a rack on several machines.
@@ -164,7 +179,7 @@ Status start_all_processes(const RackLayout& rack, Settings settings) {
   return spawn_nodes(rack, node_ids);
 }
 
-Status launch_pool_process(const RackLayout& rack, const Settings& settings, StartMode mode) {
+Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode mode) {
   const ProcessLayout layout = rack.get_pool_process();
   RACKPOOL_TRY(check_not_running(layout, "the pool process"));
   if (!settings.pool_file.empty() || !fs::exists(rack.directory / "pool")) {
@@ -172,7 +187,7 @@ Status launch_pool_process(const RackLayout& rack, const Settings& settings, Sta
     if (settings.pool_file.empty()) RACKPOOL_TRY(remove_memory_pool(rack.directory));
     RACKPOOL_TRY(provide_pool(rack, settings));
   }
-  RACKPOOL_TRY(create_process_files(layout, settings));
+  RACKPOOL_TRY(create_pool_process_files(rack, settings));
   if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
   RACKPOOL_TRY(record_pool_process(rack, settings));
   return replace_this_process(layout, make_pool_arguments(rack, settings));

@@ -1,6 +1,7 @@
 """rackpool pool, node and credentials. Each rack directory stands for one machine."""
 
 import json
+import shutil
 
 import pytest
 
@@ -14,17 +15,20 @@ def start_pool_process(machine, listen="127.0.0.1:0", **options):
     return (machine.directory / "pool.address").read_text().strip()
 
 
-@pytest.mark.parametrize("uses_tls", [False, True])
-def test_nodes_on_separate_machines_share_one_pool(create_rack, tmp_path, uses_tls):
+@pytest.mark.parametrize("has_own_credentials", [False, True])
+def test_nodes_on_separate_machines_share_one_pool(create_rack, tmp_path, has_own_credentials):
     pool, first, second, operator = (create_rack() for _ in range(4))
-    credentials = tmp_path / "credentials" if uses_tls else None
-    if uses_tls:
+    credentials = tmp_path / "credentials"
+    if has_own_credentials:
         pool.run("credentials", credentials)
-    address = start_pool_process(pool, credentials=credentials)
+        address = start_pool_process(pool, credentials=credentials)
+    else:
+        address = start_pool_process(pool)
+        shutil.copytree(pool.directory / "credentials", credentials)
     first.run("node", "--detach", node=0, pool_address=address, credentials=credentials)
     settings = tmp_path / "node.toml"
     settings.write_text(f'node.id = 1\npool.address = "{address}"\n'
-                        + ('pool.credentials = "credentials"' if uses_tls else ""))
+                        'pool.credentials = "credentials"')
     foreground_node = second.spawn("node", config=settings)
     pool.wait_for_state(1, "live")
     first.put_value("key", b"value")
@@ -46,7 +50,7 @@ def test_nodes_on_separate_machines_share_one_pool(create_rack, tmp_path, uses_t
     for machine in (first, second, pool):
         machine.run("down")
         machine.assert_removed()
-    assert not uses_tls or any(credentials.iterdir())
+    assert any(credentials.iterdir())
 
 
 def test_values_survive_a_restart_of_the_pool_process(make_rack):
@@ -64,7 +68,7 @@ def test_values_survive_a_restart_of_the_pool_process(make_rack):
 def test_foreground_pool_process_reuses_the_pool_until_its_memory_is_gone(create_rack):
     machine = create_rack()
     address = start_pool_process(machine)
-    machine.run("node", "--detach", pool_address=address)
+    machine.run("node", "--detach")
     machine.put_value("key", b"value")
     machine.run("fault", "kill", "--pool")
     for expected in ((0, b"value"), (EXIT_NOT_FOUND, b"")):
@@ -79,15 +83,16 @@ def test_foreground_pool_process_reuses_the_pool_until_its_memory_is_gone(create
         (machine.directory / "pool").resolve().unlink()
 
 
-def test_node_waits_for_the_pool_and_joins_its_replacement(create_rack):
-    pool, machine = create_rack(), create_rack()
-    address = start_pool_process(pool)
-    machine.run("node", "--detach", pool_address=address)
+def test_node_waits_for_the_pool_and_joins_its_replacement(create_rack, tmp_path):
+    pool, machine, credentials = create_rack(), create_rack(), tmp_path / "credentials"
+    pool.run("credentials", credentials)
+    address = start_pool_process(pool, credentials=credentials)
+    machine.run("node", "--detach", pool_address=address, credentials=credentials)
     machine.put_value("key", b"of the first pool")
     pool.run("down")
-    second_node = machine.spawn("node", node=1, pool_address=address)
+    second_node = machine.spawn("node", node=1, pool_address=address, credentials=credentials)
     assert b"cannot join yet" in second_node.stderr.readline()
-    start_pool_process(pool, listen=address)
+    start_pool_process(pool, listen=address, credentials=credentials)
     for node in range(2):
         wait_until(lambda: machine.run("get", "key", node=node, check=False).returncode
                    == EXIT_NOT_FOUND)
@@ -103,6 +108,7 @@ def test_bad_process_arguments_are_refused(create_rack, tmp_path):
     pool.assert_removed()
     address = start_pool_process(pool)
     pool.expect_error(EXIT_OTHER, "already running", "pool", "--detach", listen="127.0.0.1:0")
-    machine.expect_error(EXIT_USAGE, "unknown node 2", "node", node=2, pool_address=address)
+    machine.expect_error(EXIT_USAGE, "unknown node 2", "node", node=2, pool_address=address,
+                         credentials=pool.directory / "credentials")
     machine.expect_error(EXIT_USAGE, "HOST:PORT", "node", pool_address="127.0.0.1")
     machine.assert_removed()
