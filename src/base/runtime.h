@@ -60,6 +60,9 @@ class Runtime {
   }
 };
 
+// Whether the system runtime started the calling thread with ThreadPriority::lease.
+[[nodiscard]] bool is_lease_thread();
+
 // The operating system's clock and threads.
 [[nodiscard]] Runtime& get_system_runtime();
 

@@ -12,10 +12,15 @@
 namespace rackpool {
 namespace {
 
+constinit thread_local ThreadPriority current_priority = ThreadPriority::normal;
+
 class SystemThread final : public Thread {
  public:
   SystemThread(const char* name, ThreadPriority priority, std::function<void()> body)
-      : thread_(std::move(body)) {
+      : thread_([priority, run = std::move(body)] {
+          current_priority = priority;
+          run();
+        }) {
     pthread_setname_np(thread_.native_handle(), name);
     // Set explicitly for normal threads too, since a thread inherits its creator's policy. Without
     // CAP_SYS_NICE or RLIMIT_RTPRIO the call fails and the thread keeps normal priority.
@@ -62,6 +67,8 @@ class SystemRuntime final : public Runtime {
 };
 
 }  // namespace
+
+bool is_lease_thread() { return current_priority == ThreadPriority::lease; }
 
 Runtime& get_system_runtime() {
   // Never destroyed: a node with static storage duration may outlive any static runtime.

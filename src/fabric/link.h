@@ -48,6 +48,9 @@ class Link {
   // Null if the link is silent. Otherwise the pool acknowledges each round trip after checking the
   // port, and the link sets this flag before it returns from one that was not acknowledged.
   [[nodiscard]] virtual const std::atomic<bool>* get_loss_flag() const { return nullptr; }
+  // From now on, threads with ThreadPriority::lease never wait for other threads' round trips.
+  // Called at most once, before any of them starts.
+  virtual void reserve_lease_channel() {}
   // Prepares the calling thread for revocation. Idempotent.
   virtual void register_thread() {}
   // Port passes a function that lists its cache's dirty lines, without locking or switching

@@ -36,6 +36,7 @@ class Port {
 
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
+  void reserve_lease_channel() { link_->reserve_lease_channel(); }
 
   // Cached access to segments. A batch of loads takes at most one round trip, and its outputs
   // must not overlap.

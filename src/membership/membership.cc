@@ -45,6 +45,7 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
 
 void Membership::start(Callbacks callbacks) {
   callbacks_ = std::move(callbacks);
+  port_.reserve_lease_channel();
   agent_.start("pool-agent", ThreadPriority::lease, [this] { return run_agent(); });
   fencer_.start("pool-fencer", ThreadPriority::lease, [this] { return run_fencer(); });
 }

@@ -224,6 +224,25 @@ TEST_F(TcpTest, SilentPoolProcessBlocksNoCallerPastTheTimeout) {
   EXPECT_FALSE(port.is_attached()) << "detachment is latched";
 }
 
+TEST_F(TcpTest, LeaseThreadsKeepAConnectionOfTheirOwn) {
+  start_server();
+  TestPort port(*connect_fabric().value(), runtime_, 0);
+  port.reserve_lease_channel();
+  {
+    std::vector<std::unique_ptr<Thread>> threads;
+    for (const auto priority :
+         {ThreadPriority::lease, ThreadPriority::lease, ThreadPriority::normal}) {
+      threads.push_back(runtime_.start_thread("adder", priority, [&] {
+        for (int round = 0; round < 200; ++round) port.fetch_add(control_, 1);
+      }));
+    }
+  }
+  EXPECT_EQ(port.load_word(control_), 600U);
+  port.detach();
+  const auto late = runtime_.start_thread("late", ThreadPriority::lease,
+                                          [&] { EXPECT_FALSE(port.is_attached()); });
+}
+
 TEST_F(TcpTest, KilledPoolProcessRestartsOnItsFile) {
   start_server_process();
   const auto fabric = connect_fabric().value();

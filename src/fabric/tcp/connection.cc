@@ -27,13 +27,17 @@ namespace {
 
 // A read of at least this size goes straight to its destination.
 constexpr std::size_t kInputBufferBytes = 16384;
+constexpr Duration kMaxExtension = std::chrono::seconds(10);
 
 // A synchronous stream whose operations end at a deadline, which Asio's own do not.
 class DeadlineSocket : public Socket {
  public:
   using Socket::Socket;
 
-  void set_deadline(TimePoint deadline) { deadline_ = deadline; }
+  void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension) {
+    deadline_ = deadline;
+    extension_ = extension;
+  }
 
   template <typename Buffers>
   std::size_t read_some(const Buffers& buffers, SystemError& error) {
@@ -59,7 +63,11 @@ class DeadlineSocket : public Socket {
  private:
   void block_until_ready(pollfd& request) const {
     while (true) {
-      const Duration remaining = std::max(deadline_ - get_system_runtime().get_time(), Duration{});
+      const TimePoint deadline =
+          extension_ == nullptr
+              ? deadline_
+              : std::clamp(extension_->load(), deadline_, add_saturating(deadline_, kMaxExtension));
+      const Duration remaining = std::max(deadline - get_system_runtime().get_time(), Duration{});
       const timespec timeout{.tv_sec = remaining.count() / std::nano::den,
                              .tv_nsec = remaining.count() % std::nano::den};
       if (ppoll(&request, 1, &timeout, nullptr) > 0 || remaining == Duration::zero()) return;
@@ -75,6 +83,7 @@ class DeadlineSocket : public Socket {
   }
 
   TimePoint deadline_;
+  const std::atomic<TimePoint>* extension_ = nullptr;
   SpinPolicy spin_policy_;
   bool has_written_ = false;
 };
@@ -143,7 +152,9 @@ Connection::Connection(std::shared_ptr<Dialer> dialer)
 
 Connection::~Connection() = default;
 
-void Connection::set_deadline(TimePoint deadline) { transport_->socket.set_deadline(deadline); }
+void Connection::set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension) {
+  transport_->socket.set_deadline(deadline, extension);
+}
 
 void Connection::shut_down() {
   const std::scoped_lock lock(transport_->mutex);

@@ -26,8 +26,8 @@ class Connection {
   Connection& operator=(const Connection&) = delete;
   ~Connection();
 
-  // Calls that would block beyond `deadline` fail.
-  void set_deadline(TimePoint deadline);
+  // Calls that would block beyond `deadline` fail. `extension` may postpone it by up to 10 s.
+  void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension = nullptr);
   // Connects and authenticates if necessary, and sends `request`. Fails with `unavailable` if the
   // pool process cannot be reached, and with `access_denied` if either side rejects the other's
   // certificate.

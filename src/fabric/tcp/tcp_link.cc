@@ -152,8 +152,20 @@ Connection* TcpLink::acquire_connection(TimePoint deadline) {
   }
   Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(dialer_));
   lock.unlock();
-  connection.set_deadline(deadline);
-  return connection.open(join_request_) ? &connection : nullptr;
+  // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
+  connection.set_deadline(deadline, &silence_deadline_);
+  if (!connection.open(join_request_)) return nullptr;
+  connection.set_deadline(std::max(deadline, silence_deadline_.load()));
+  return &connection;
+}
+
+TimePoint TcpLink::compute_deadline() const {
+  return add_saturating(get_system_runtime().get_time(), timeout_);
+}
+
+void TcpLink::reserve_lease_channel() {
+  lease_connection_ = acquire_connection(compute_deadline());
+  if (lease_connection_ == nullptr) detach();
 }
 
 void TcpLink::release_connection(Connection* connection) {
@@ -164,14 +176,21 @@ void TcpLink::release_connection(Connection* connection) {
 
 template <typename Codec>
 bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries) {
-  Connection* const connection =
-      acquire_connection(add_saturating(get_system_runtime().get_time(), timeout_));
-  if (connection == nullptr || !run_pipeline<Codec>(*connection, entries, timeout_)) {
-    detach();
-    return false;
+  const TimePoint deadline = compute_deadline();
+  bool has_succeeded = false;
+  if (is_lease_thread() && lease_connection_ != nullptr) {
+    const std::scoped_lock lock(lease_mutex_);
+    lease_connection_->set_deadline(deadline);
+    has_succeeded =
+        !is_detached_.load() && run_pipeline<Codec>(*lease_connection_, entries, timeout_);
+    // Before the unlock, because a failed connection must not be used again.
+    has_succeeded ? silence_deadline_.store(compute_deadline()) : detach();
+  } else {
+    Connection* const connection = acquire_connection(deadline);
+    has_succeeded = connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_);
+    has_succeeded ? release_connection(connection) : detach();
   }
-  release_connection(connection);
-  return true;
+  return has_succeeded;
 }
 
 void TcpLink::execute(std::span<WordOperation> operations) {

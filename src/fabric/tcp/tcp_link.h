@@ -1,8 +1,9 @@
 // One incarnation's link to the pool process.
 //
 // Each round trip borrows a connection, and the link opens another when all are in use. So many
-// threads have round trips in flight, a lease renewal never queues behind a page read, and one node
-// can use many cores of the pool process. Any failure detaches the link and closes them all.
+// threads have round trips in flight, and one node can use many cores of the pool process. The
+// lease threads share a connection of their own, so a renewal never waits for a page read, a
+// handshake or a preempted thread. Any failure detaches the link and closes all connections.
 #pragma once
 
 #include <condition_variable>
@@ -44,9 +45,11 @@ class TcpLink final : public Link {
   void write_lines(std::span<const LineWrite> writes) override;
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
+  void reserve_lease_channel() override;
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
 
  private:
+  [[nodiscard]] TimePoint compute_deadline() const;
   // Returns null if the link is or becomes detached.
   [[nodiscard]] Connection* acquire_connection(TimePoint deadline);
   void release_connection(Connection* connection);
@@ -60,6 +63,12 @@ class TcpLink final : public Link {
   Duration timeout_;
   std::weak_ptr<SpareConnection> spare_;
   std::atomic<bool> is_detached_{false};
+
+  // Guards the use of `lease_connection_`.
+  std::mutex lease_mutex_;
+  Connection* lease_connection_ = nullptr;
+  // `timeout_` after the latest answer on the lease connection. Until then the link is not silent.
+  std::atomic<TimePoint> silence_deadline_;
 
   std::mutex mutex_;
   std::condition_variable connection_released_;
