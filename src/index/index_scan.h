@@ -8,6 +8,12 @@
 
 namespace rackpool {
 
+// Returns an operation that empties `slot` if it still holds `word`. A scan collects them, so that
+// a recovery takes one round trip for all that it clears.
+[[nodiscard]] inline WordOperation make_slot_clear(PoolOffset slot, std::uint64_t word) {
+  return {.kind = WordOperation::Kind::compare_exchange, .offset = slot, .expected = word};
+}
+
 // Calls `visit(slot_offset, word)` for each non-zero word of `buckets`, in order, until it returns
 // false. Returns whether the scan reached the end. It reads each word once, at an unspecified time.
 template <typename Visitor>

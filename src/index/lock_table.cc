@@ -88,10 +88,12 @@ bool LockTable::erase_if_revoked(const LockEntry& entry) {
 }
 
 void LockTable::erase_revoked(std::span<const PortWord> ports) {
+  std::vector<WordOperation> clears;
   scan_buckets(port_, buckets_, [&](PoolOffset slot, std::uint64_t word) {
-    if (is_revoked(get_holder(word), ports)) erase({slot, word});
+    if (is_revoked(get_holder(word), ports)) clears.push_back(make_slot_clear(slot, word));
     return true;
   });
+  port_.execute(clears);
 }
 
 }  // namespace rackpool

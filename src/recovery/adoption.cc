@@ -60,6 +60,8 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
   std::vector<AdoptedSegment*> by_id(layout.geometry.segment_count);
   for (AdoptedSegment& segment : segments) by_id[to_integer(segment.id)] = &segment;
 
+  // The clears of tentative slots, then the permission changes that mark the segments as scanned.
+  std::vector<WordOperation> changes;
   std::uint16_t visit_count = 0;
   const bool is_complete =
       scan_buckets(port, layout.index, [&](PoolOffset slot_offset, std::uint64_t word) {
@@ -73,7 +75,7 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
         } else if (needs_rollback(permissions[id]) &&
                    !RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) {
           RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
-          static_cast<void>(port.compare_exchange(slot_offset, word, 0));
+          changes.push_back(make_slot_clear(slot_offset, word));
         }
         return true;
       });
@@ -83,8 +85,6 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
                       std::back_inserter(segments));
   }
 
-  std::vector<WordOperation> changes;
-  changes.reserve(segments.size());
   for (const AdoptedSegment& segment : segments) {
     changes.push_back(make_permission_change(
         layout, segment.id, get_sealed_permission(port, segment.kind, kUnscannedLabel),
