@@ -52,6 +52,7 @@ void Membership::start(Callbacks callbacks) {
 
 void Membership::stop() {
   agent_.stop();
+  sections_.boost_sections_before(Epoch{0});
   fencer_.stop();
 }
 
@@ -116,6 +117,9 @@ Duration Membership::run_agent() {
   operations[0] = make_lease_store();
   if (!defers_renewal) callbacks_.on_renewal(std::span(operations).first(1));
   renewal_time_ = now;
+  const std::uint64_t boost_lag =
+      layout_.parameters.renew_deadline / layout_.parameters.tick_interval / 5;
+  sections_.boost_sections_before(Epoch{count_lag(Epoch{boost_lag}, epoch)});
 
   if (ticked_epoch_ || (!RACKPOOL_MUTANT(skip_backup_scan) && is_fencing_overdue(now)))
     scan_leases(epoch);
@@ -127,6 +131,7 @@ Duration Membership::run_agent() {
 
 Duration Membership::report_detachment(const char* reason) {
   port_.detach();
+  sections_.boost_sections_before(Epoch{0});
   is_detached_ = true;
   is_ticker_.store(false);
   callbacks_.on_detached(reason);

@@ -35,4 +35,23 @@ Epoch SectionTable::advance(Epoch epoch) {
   return quiescent_epoch_;
 }
 
+void SectionTable::boost_sections_before(Epoch epoch) {
+  // A thread that left its section while it was being boosted has not ended that boost itself.
+  std::erase_if(boosts_, [epoch](const Boost& boost) {
+    if (boost.epoch < epoch && boost.slot->epoch.load() == boost.epoch) return false;
+    boost.slot->is_boosted.store(false);
+    set_priority_boost(boost.thread_id, false);
+    return true;
+  });
+  if (quiescent_epoch_ >= epoch) return;
+  for (Slot& slot : std::span(slots_).first(used_slot_count_.load())) {
+    const Boost boost{&slot, slot.epoch.load(), slot.thread_id.load()};
+    if (boost.epoch >= epoch || slot.is_boosted.load() || !has_default_priority(boost.thread_id))
+      continue;
+    slot.is_boosted.store(true);
+    set_priority_boost(boost.thread_id, true);
+    boosts_.push_back(boost);
+  }
+}
+
 }  // namespace rackpool

@@ -7,7 +7,9 @@
 
 #include <array>
 #include <atomic>
+#include <vector>
 
+#include "base/priority_boost.h"
 #include "base/runtime.h"
 #include "membership/node_record.h"
 
@@ -22,7 +24,10 @@ class SectionTable {
   struct alignas(kLineBytes) Slot {
     // Written by the slot's thread, read by the agent.
     std::atomic<Epoch> epoch{kIdle};
+    std::atomic<pid_t> thread_id{0};
     std::atomic<bool> is_claimed{false};
+    // Set by the agent, cleared by whichever of the two ends the boost.
+    std::atomic<bool> is_boosted{false};
   };
 
   explicit SectionTable(Epoch epoch) : node_epoch_(epoch), quiescent_epoch_(epoch) {}
@@ -32,6 +37,7 @@ class SectionTable {
 
   // Opens a section in `slot` and returns its epoch.
   [[nodiscard]] Epoch enter(Slot& slot) {
+    slot.thread_id.store(get_current_thread_id(), std::memory_order_relaxed);
     const Epoch announced = node_epoch_.load(std::memory_order_relaxed);
     RACKPOOL_SCHEDULE_POINT();
     // Orders the announcement before the reload and before the section's loads from the pool.
@@ -42,18 +48,37 @@ class SectionTable {
   }
 
   // Orders the section's loads from the pool before the agent's next record store.
-  static void leave(Slot& slot) { slot.epoch.store(kIdle, std::memory_order_release); }
+  static void leave(Slot& slot) {
+    slot.epoch.store(kIdle, std::memory_order_release);
+    if (slot.is_boosted.load(std::memory_order_relaxed) && slot.is_boosted.exchange(false))
+        [[unlikely]] {
+      set_priority_boost(slot.thread_id.load(std::memory_order_relaxed), false);
+    }
+  }
 
   // Makes `epoch` the node's epoch and returns its quiescent epoch. Agent thread only.
   [[nodiscard]] Epoch advance(Epoch epoch);
+
+  // Gives the thread of each section that opened before `epoch` real-time priority until it leaves,
+  // and ends every other boost. On an overloaded machine, a preempted reader would otherwise wait
+  // for a processor until its node is fenced. Agent thread only.
+  void boost_sections_before(Epoch epoch);
 
   // Thread-safe.
   [[nodiscard]] Epoch get_node_epoch() const { return node_epoch_.load(std::memory_order_relaxed); }
 
  private:
+  struct Boost {
+    Slot* slot;
+    Epoch epoch;
+    pid_t thread_id;
+  };
+
   // Written by the agent, read by every section.
   alignas(kLineBytes) std::atomic<Epoch> node_epoch_;
   Epoch quiescent_epoch_;
+  // Agent thread only.
+  std::vector<Boost> boosts_;
   // No slot at or above this index has ever been claimed.
   std::atomic<std::size_t> used_slot_count_{0};
   std::array<Slot, kMaxSessionCount> slots_;

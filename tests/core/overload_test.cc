@@ -1,0 +1,50 @@
+#include <sched.h>
+
+#include "core/rack_fixture.h"
+
+namespace rackpool::test {
+namespace {
+
+using OverloadTest = RackFixture;
+
+bool can_use_real_time_priority() {
+  bool is_permitted = false;
+  std::jthread([&] {
+    const sched_param parameters{.sched_priority = 1};
+    is_permitted = sched_setscheduler(0, SCHED_RR, &parameters) == 0;
+  }).join();
+  return is_permitted;
+}
+
+// One round of the scheduler over these threads takes longer than `renew_deadline`.
+TEST_F(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
+  if (!can_use_real_time_priority()) GTEST_SKIP() << "needs CAP_SYS_NICE";
+  constexpr int kThreadCount = 600;
+  create();
+  Node node = join(0);
+  cpu_set_t processors;
+  CPU_ZERO(&processors);
+  CPU_SET(sched_getcpu(), &processors);
+  std::atomic<int> wrong_policy_count = 0;
+  const auto deadline = std::chrono::steady_clock::now() + 4s;
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (int index = 0; index < kThreadCount; ++index) {
+    threads.emplace_back([&, session = unwrap(node.open_session())]() mutable {
+      sched_setaffinity(0, sizeof processors, &processors);
+      while (std::chrono::steady_clock::now() < deadline) {
+        const ReadSection section = session.begin_read();
+        const auto section_end = std::chrono::steady_clock::now() + 20us;
+        while (std::chrono::steady_clock::now() < section_end) {
+        }
+      }
+      if (!wait_until([] { return sched_getscheduler(0) == SCHED_OTHER; })) ++wrong_policy_count;
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(node.get_counters().fence_count, 0);
+  EXPECT_EQ(wrong_policy_count, 0);
+}
+
+}  // namespace
+}  // namespace rackpool::test
