@@ -28,8 +28,9 @@ TIMEOUTS = {"replay": 360, "page_cache": 60, "space": 60, "index": 255, "contain
 SOAK_TOPICS = ["replay", "containers"]
 SOAK_TIMEOUT = 1800
 # What the programs of bench/BASELINE can run, and with which arguments.
-BASELINE_ARGUMENTS = {"replay": ["tundra_1", "starts_10x", "lookups_10x", "nodes_1000"],
-                      "containers": []}
+BASELINE_ARGUMENTS: dict[str, list[str]] = {
+    "replay": ["tundra_1", "starts_10x", "lookups_10x", "nodes_1000"],
+    "containers": []}
 # No benchmark is started with fewer seconds of --time-limit left.
 MIN_REMAINING_SECONDS = 20
 

@@ -4,7 +4,7 @@
 
 A warm start is one thread that reads 384 MB and checks it. The first version took twice the time of
 `memcpy` with the same checks (p50 58 against 28 ms under Tundra's load), right at the limit. Index
-lookups were about 2% of it. The rest, on one core:
+lookups were under 5% of it. The rest, on one core:
 
 | Step | ms for 384 MB |
 |---|---|

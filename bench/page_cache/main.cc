@@ -58,7 +58,7 @@ void add_table(Json& result, std::string_view title, std::string_view note,
     for (const Json& cell : row) {
       cell.is_number() ? std::cout << '\t' << cell.get<double>() : std::cout << '\t' << cell;
     }
-    std::cout << std::endl;
+    std::cout << '\n';
   }
 }
 
@@ -95,7 +95,7 @@ int main(int argc, char** argv) {
     for (const auto& [name, measure] : parts) {
       if (!selected_part.empty() && selected_part != name) continue;
       measure(result, is_quick ? 8 : 1);
-      if (!(std::ofstream(output_path) << result << std::endl)) {
+      if (!(std::ofstream(output_path) << result << '\n' << std::flush)) {
         throw std::runtime_error("cannot write " + output_path);
       }
     }

@@ -72,6 +72,7 @@ void measure_roofline(Json& result, const replay::MemcpyPeer& peer, std::uint64_
   const std::uint32_t core_count = replay::get_core_count();
   const double seconds = measure_seconds([&] {
     std::vector<std::jthread> threads;
+    threads.reserve(core_count);
     for (std::uint32_t core = 0; core < core_count; ++core) {
       threads.emplace_back([&, core] {
         const std::uint64_t part_count = layer_bytes / kPartBytes;

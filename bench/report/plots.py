@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from matplotlib.figure import Figure  # type: ignore
-from matplotlib.ticker import FormatStrFormatter  # type: ignore
+from matplotlib.figure import Figure
+from matplotlib.ticker import FormatStrFormatter
 
 from report.results import Json
 

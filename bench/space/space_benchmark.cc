@@ -148,5 +148,5 @@ int main(int argc, char** argv) {
     std::cerr << result.error().describe() << '\n';
     return 1;
   }
-  return std::ofstream(output_path) << *result << std::endl ? 0 : 1;
+  return std::ofstream(output_path) << *result << '\n' << std::flush ? 0 : 1;
 }

@@ -146,7 +146,7 @@ bool IndexWorker::run_step(LoadShare& share, double due_seconds) {
   if (backlog_seconds <= 0 || rate == 0) return false;
   // Large values make short steps, so that a step takes about the same time.
   const double operation_count =
-      std::max(1.0, kStepOperationCount / (1 + load.max_value_bytes / 2048));
+      std::max(1.0, kStepOperationCount / (1 + load.max_value_bytes / 2048.0));
   const double step_seconds = std::min(backlog_seconds, operation_count / rate);
   share.cursor_seconds += step_seconds;
   share.due_lookups += load.lookups_per_s * share.fraction * step_seconds;

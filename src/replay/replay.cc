@@ -41,7 +41,7 @@ std::uint64_t get_index_capacity(const Workload& workload) {
     const Tenant& tenant = workload.tenants[index];
     key_count += std::min<double>(tenant.key_count, tenant.initial_key_count + write_counts[index]);
   }
-  return std::min<double>(key_count, workload.pool_bytes / kMinValueBlockBytes) +
+  return std::min<std::uint64_t>(key_count, workload.pool_bytes / kMinValueBlockBytes) +
          workload.pool_bytes / kMinPageBytes + workload.layers.size() + 4096;
 }
 

@@ -50,7 +50,8 @@ StartRunner::StartRunner(Context& context, Node& node, std::size_t first_start_i
     tasks_.push_back({starts[index].time, index, false});
     if (context.memcpy_peer) tasks_.push_back({starts[index].time + kMemcpyPeerDelay, index, true});
   }
-  std::ranges::stable_sort(tasks_, {}, &Task::time);
+  std::ranges::sort(tasks_, {},
+                    [](const Task& task) { return std::pair(task.time, task.start_index); });
   const std::lock_guard lock(leader_mutex_);
   if (!tasks_.empty()) add_thread();
 }

@@ -13,6 +13,7 @@ TEST_F(PageReadTest, UnalignedRangesAreLoadedOnceForAllNodes) {
   create();
   CountingSource source("s", 5 * kMebibyte + 17);
   std::vector<std::jthread> threads;
+  threads.reserve(4);
   for (std::uint32_t id = 0; id < 4; ++id) {
     threads.emplace_back([&, id] {
       Node node = join(id);
