@@ -93,17 +93,20 @@ void FuseChannel::request_worker() {
   }
 }
 
-void FuseChannel::defer_request(const std::string& tenant, std::function<void()> reply) {
+bool FuseChannel::defer_request(const std::string& tenant, std::function<void()> reply) {
   const auto buffer = journal_->store_deferred_request(current_request);
   if (!buffer) {
     request_worker();
     reply();
-    return;
+    return true;
   }
-  executor_.submit(tenant, [this, buffer = *buffer, reply = std::move(reply)] {
-    reply();
-    journal_->release_deferred_request(buffer);
-  });
+  const bool is_queued =
+      executor_.submit(tenant, [this, buffer = *buffer, reply = std::move(reply)] {
+        reply();
+        journal_->release_deferred_request(buffer);
+      });
+  if (!is_queued) journal_->release_deferred_request(*buffer);
+  return is_queued;
 }
 
 void FuseChannel::dispatch_request(RequestBuffer buffer) {

@@ -162,8 +162,11 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
     return reply_with_data(request, buffer.first(*byte_count));
   }
   ++file_system.deferred_read_count;
-  file_system.channel->defer_request(file->tree->tenant,
-                                     [=] { read_blocking(request, *file, size, offset); });
+  const auto reply = [=] { read_blocking(request, *file, size, offset); };
+  if (file_system.channel->defer_request(file->tree->tenant, reply)) return;
+  // If this was read-ahead, the kernel requests the pages again when a process needs them.
+  ++file_system.failed_read_count;
+  ::fuse_reply_err(request, EIO);
 }
 
 // An entry's position is its index after the dot entries, so a listing continues across a restart.

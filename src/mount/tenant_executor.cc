@@ -10,11 +10,12 @@ TenantExecutor::~TenantExecutor() {
   queue_removed_.wait(lock, [&] { return queues_.empty(); });
 }
 
-void TenantExecutor::submit(const std::string& tenant, std::function<void()> task) {
+bool TenantExecutor::submit(const std::string& tenant, std::function<void()> task) {
   std::unique_lock lock(mutex_);
   const auto entry = queues_.try_emplace(tenant).first;
+  if (entry->second.tasks.size() == kMaxQueuedTasksPerTenant) return false;
   entry->second.tasks.push_back(std::move(task));
-  if (entry->second.thread_count == kMaxThreadsPerTenant) return;
+  if (entry->second.thread_count == kMaxThreadsPerTenant) return true;
   ++entry->second.thread_count;
   lock.unlock();
   try {
@@ -22,6 +23,7 @@ void TenantExecutor::submit(const std::string& tenant, std::function<void()> tas
   } catch (const std::system_error&) {
     drain_queue(entry);  // The process is at its thread limit.
   }
+  return true;
 }
 
 void TenantExecutor::drain_queue(QueueMap::iterator entry) {

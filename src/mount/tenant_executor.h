@@ -15,11 +15,15 @@ namespace rackpool::mount {
 class TenantExecutor {
  public:
   static constexpr std::size_t kMaxThreadsPerTenant = 16;
+  // The kernel blocks every tenant's read-ahead once the mount has `max_background` such requests
+  // unanswered, so one tenant must not have them all.
+  static constexpr std::size_t kMaxQueuedTasksPerTenant = 4096;
 
   // Waits for every submitted task.
   ~TenantExecutor();
 
-  void submit(const std::string& tenant, std::function<void()> task);
+  // Returns false, and drops `task`, if the tenant's queue is full.
+  [[nodiscard]] bool submit(const std::string& tenant, std::function<void()> task);
 
  private:
   struct Queue {

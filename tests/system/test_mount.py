@@ -202,6 +202,29 @@ def test_deferred_reads_block_no_other_request_and_survive_a_restart(rack, regis
             rack.run("down")
 
 
+def test_waiting_read_ahead_of_one_tenant_blocks_no_other_tenant(make_rack, registry, tmp_path):
+    rack, page_count = make_rack(nodes=2, pool_size="128MiB", cache_mode="fast"), 25_000
+    with Registry(tmp_path / "stopped") as stopped_registry:
+        image = push_data_image(stopped_registry, data=generate_bytes(page_count * 4096))
+        root = rack.mount_image(image, tenant="first")
+        evict_pages(rack)
+    other_root = rack.mount_image(push_data_image(registry, data=DATA[:100_000]), tenant="second")
+
+    def request_read_ahead():
+        with open(root / "data", "rb") as file:
+            for index in range(page_count):
+                os.posix_fadvise(file.fileno(), index * 4096, 4096, os.POSIX_FADV_WILLNEED)
+
+    with ThreadPoolExecutor(2) as executor:
+        try:
+            executor.submit(request_read_ahead)
+            # The mount's `max_background`.
+            wait_until(lambda: rack.get_metrics()["rackpool_mount_deferred_reads_total"] >= 16384)
+            assert executor.submit((other_root / "data").read_bytes).result(60) == DATA[:100_000]
+        finally:
+            rack.run("down")
+
+
 def test_directory_listing_continues_across_a_restart_without_the_registry(rack, registry):
     names = [f"file-{index:05}" for index in range(5000)]
     root = rack.mount_image(push_data_image(registry, **{name: name.encode() for name in names}))
