@@ -78,3 +78,10 @@ first allocations in a new page segment each load one line of another of its hug
 touched. With another process taking that memory before each run, alternating, on a machine with a load
 average near 80: 7.7, 7.2, 5.9 s without and 5.4, 4.9, 4.2 s with it. A pool with 2 MiB segments gains
 nothing.
+
+## 6 GB
+
+With that change, on a quiet machine, 5.82 GB in 17 layers (1.90 GB compressed) took 4.85 s as the first
+pull after the machine started, and then 2.23 and 2.25 s, with 35 processor seconds and a peak of 437 MiB.
+A new node was ready in a median of 16 and 17 ms in the later runs. In the first run it took 71 ms,
+probably because the page cache for the tree's file was untouched memory too.
