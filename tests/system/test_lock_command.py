@@ -5,12 +5,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from rack_driver import EXIT_OTHER, EXIT_UNAVAILABLE, EXIT_USAGE, is_running, wait_until
+from rack_driver import EXIT_OTHER, EXIT_UNAVAILABLE, EXIT_USAGE, is_running
 
 
-def start_holder(rack, *flags, **options):
-    """Returns the command and its child's pid. The child ends with its standard input."""
-    holder = rack.spawn("lock", "name", *flags, "--", "sh", "-c", "echo $$; exec cat", **options)
+def start_holder(rack, **options):
+    """Returns the client and the pid of a process that ends with the client's standard input.
+
+    That process is a grandchild of the command, in a session of its own.
+    """
+    script = "(setsid sh -c 'echo $$; exec cat'; true); true"
+    holder = rack.spawn("lock", "name", "--", "sh", "-c", script, **options)
     return holder, int(holder.stdout.readline())
 
 
@@ -49,7 +53,7 @@ def test_death_of_the_client_ends_its_command_and_releases_the_lock(rack, signal
     holder, child_pid = start_holder(rack)
     holder.send_signal(signal_number)
     rack.run("lock", "name", "--", "true", node=1, timeout="30s")
-    wait_until(lambda: not is_running(child_pid))
+    assert not is_running(child_pid)
     holder.communicate()
 
 
@@ -67,9 +71,10 @@ def test_lost_lock_is_free_and_fails_its_command(rack, fault, repair):
     assert successor.returncode == 0
 
 
-def test_terminate_on_loss_ends_the_command(rack):
-    holder, child_pid = start_holder(rack, "--terminate-on-loss", node=1)
-    rack.inject_fault("cut", 1)
+@pytest.mark.parametrize("fault", ["kill", "pause", "cut"])
+def test_loss_of_the_lock_kills_the_descendants_of_the_command(rack, fault):
+    holder, child_pid = start_holder(rack, node=1)
+    rack.inject_fault(fault, 1)
     assert holder.wait(timeout=30) == EXIT_UNAVAILABLE
     assert not is_running(child_pid)
     holder.communicate()
