@@ -9,10 +9,31 @@ while read -r package; do
   fi
 done < <(grep --no-filename --invert-match --extended-regexp '^\s*(#|$)' "$@" | sort --unique)
 ((${#missing[@]} > 0)) || exit 0
+((EUID == 0)) || exec sudo "$0" "$@"
+
+# Only the programs of these packages are used, but Debian also starts and enables their services.
+service_packages=(containerd docker-registry memcached prometheus)
+policy_script=/usr/sbin/policy-rc.d
+creates_policy=false
+
+disable_new_services() {
+  for package in "${service_packages[@]}"; do
+    [[ " ${missing[*]} " == *" $package "* ]] || continue
+    rm -f /etc/systemd/system/*.wants/"$package.service"
+    if [[ -x /etc/init.d/$package ]]; then update-rc.d "$package" disable >/dev/null 2>&1; fi
+  done
+  if $creates_policy; then rm -f "$policy_script"; fi
+}
+trap disable_new_services EXIT
+
+# Exit code 101 forbids the start of a service. An administrator's own policy stays in force.
+if [[ ! -e $policy_script ]]; then
+  creates_policy=true
+  printf '#!/bin/sh\nexit 101\n' >"$policy_script"
+  chmod 755 "$policy_script"
+fi
 
 echo "Installing ${missing[*]}"
-as_root=()
-((EUID == 0)) || as_root=(sudo)
-"${as_root[@]}" apt-get update -qq
-"${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+apt-get update -qq
+DEBIAN_FRONTEND=noninteractive \
   apt-get install --yes -qq --no-install-recommends "${missing[@]}" >/dev/null
