@@ -115,7 +115,11 @@ class Inspector {
   Inspector& operator=(Inspector&&) noexcept;
   ~Inspector();
 
+  // Does not wait. Only a running node fences others, so the last nodes to fail still read as live.
   [[nodiscard]] Result<PoolStatus> get_status();
+  // Waits for the next epoch, which proves that some node runs. If none begins within
+  // `lease_duration`, every lease has expired, and the nodes that held one are reported as fenced.
+  [[nodiscard]] Result<PoolStatus> get_verified_status();
   // Verifies the index, every object and segment ownership. Safe while nodes write.
   [[nodiscard]] Result<CheckReport> check();
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount = {});

@@ -9,34 +9,9 @@
 #include "cli/settings_options.h"
 #include "cli/status_report.h"
 #include "daemon/client.h"
-#include "rack/process.h"
 
 namespace rackpool::cli {
 namespace {
-
-constexpr Duration kMaxPollInterval = std::chrono::milliseconds(10);
-
-// With no node running, nobody revokes the dead or paused ones, and their ports stay attached.
-// Their leases have expired all the same if the epoch stands still for `lease_duration`.
-Result<PoolStatus> get_current_status(const daemon::RackLayout& rack, Inspector& inspector) {
-  const auto is_running = [&](const NodeStatus& node) {
-    return node.state == NodeState::live && (!daemon::check_node_exists(rack, node.id) ||
-                                             rack::find_process_id(rack.get_node(node.id)));
-  };
-  RACKPOOL_ASSIGN(status, inspector.get_status());
-  const auto deadline = std::chrono::steady_clock::now() + status.options.lease_duration;
-  while (std::ranges::any_of(status.nodes, is_running) &&
-         std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(std::min<Duration>(status.options.tick_interval, kMaxPollInterval));
-    RACKPOOL_ASSIGN(later_status, inspector.get_status());
-    if (later_status.epoch != status.epoch) return std::move(later_status);
-    status = std::move(later_status);
-  }
-  for (NodeStatus& node : status.nodes) {
-    if (node.state == NodeState::live) node.state = NodeState::fenced;
-  }
-  return std::move(status);
-}
 
 class StatusCommand : public Command {
  public:
@@ -48,7 +23,7 @@ class StatusCommand : public Command {
   Result<int> execute(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
     const daemon::RackLayout rack{options.rack_directory};
-    RACKPOOL_ASSIGN(status, get_current_status(rack, inspector));
+    RACKPOOL_ASSIGN(status, inspector.get_verified_status());
     if (prints_json_) {
       std::cout << format_status_json(rack, status);
     } else {
@@ -106,7 +81,7 @@ class TopCommand : public Command {
     for (std::uint64_t frame = 0; frame < frame_count_ && std::cout; ++frame) {
       if (frame > 0) std::this_thread::sleep_for(interval_);
       RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
-      RACKPOOL_ASSIGN(status, get_current_status({options.rack_directory}, inspector));
+      RACKPOOL_ASSIGN(status, inspector.get_verified_status());
       subtract_page_counts(status.nodes, std::exchange(previous_nodes, status.nodes));
       print_top_frame({options.rack_directory}, std::move(status));
     }

@@ -88,7 +88,7 @@ void write_mount_counters(const mount::MountCounters& counters, MetricWriter& wr
 
 void write_core_metrics(const Node& node, const PoolLocation& location, MetricWriter& writer) {
   const Result<PoolStatus> status = Inspector::open(location).and_then(
-      [](Inspector inspector) { return inspector.get_status(); });
+      [](Inspector inspector) { return inspector.get_verified_status(); });
   write_node_counters(node.get_counters(), writer);
   NodeStatus node_status{.id = node.get_id(), .state = NodeState::absent};
   if (status) {

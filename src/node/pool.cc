@@ -154,6 +154,24 @@ Result<PoolStatus> Inspector::get_status() {
       [this](Port& port) { return read_status(port, state_->layout, state_->runtime); });
 }
 
+Result<PoolStatus> Inspector::get_verified_status() {
+  constexpr Duration kMaxPollInterval = std::chrono::milliseconds(10);
+  Runtime& runtime = state_->runtime;
+  RACKPOOL_ASSIGN(status, get_status());
+  const TimePoint deadline = runtime.get_time() + status.options.lease_duration;
+  while (std::ranges::count(status.nodes, NodeState::live, &NodeStatus::state) > 0) {
+    const bool has_expired = runtime.get_time() >= deadline;
+    runtime.sleep_for(std::min(status.options.tick_interval, kMaxPollInterval));
+    RACKPOOL_ASSIGN(later_status, get_status());
+    if (later_status.epoch != status.epoch) return std::move(later_status);
+    status = std::move(later_status);
+    for (NodeStatus& node : status.nodes) {
+      if (has_expired && node.state == NodeState::live) node.state = NodeState::fenced;
+    }
+  }
+  return std::move(status);
+}
+
 Result<CheckReport> Inspector::check() {
   return state_->read_pool([this](Port& port) { return check_consistency(port, state_->layout); });
 }

@@ -98,3 +98,9 @@ def test_shell_completion(line, expected):
     output = subprocess.check_output(
         ["bash", "-c", script, "bash", PACKAGING / "completion.bash", RACKPOOL, *line.split()])
     assert output.decode().strip() == expected
+
+
+def test_metrics_show_no_live_node_when_all_are_cut_off(rack):
+    rack.run("fault", "cut", "--all")
+    metrics = rack.get_metrics()
+    assert (metrics["rackpool_node_live"], metrics['rackpool_pool_nodes{state="live"}']) == (0, 0)
