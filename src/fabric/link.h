@@ -51,6 +51,8 @@ class Link {
   // From now on, threads with ThreadPriority::lease never wait for other threads' round trips.
   // Called at most once, before any of them starts.
   virtual void reserve_lease_channel() {}
+  // By how much queues in the network currently lengthen a round trip.
+  [[nodiscard]] virtual Duration get_queueing_delay() const { return {}; }
   // Prepares the calling thread for revocation. Idempotent.
   virtual void register_thread() {}
   // Port passes a function that lists its cache's dirty lines, without locking or switching

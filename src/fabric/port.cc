@@ -21,6 +21,7 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
       incarnation_(link->get_incarnation()),
       storage_(cache_bytes, end_offset_),
       geometry_(geometry),
+      runtime_(runtime),
       link_(std::move(link)),
       metered_link_(*link_),
       link_cache_(storage_, metered_link_, runtime, geometry, cache_mode) {
@@ -38,6 +39,15 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
 }
 
 Port::~Port() = default;
+
+void Port::yield_to_leases() {
+  using namespace std::chrono_literals;
+  // An attempt is several round trips, so this leaves a poller idle for most of the time.
+  constexpr int kDelayFactor = 12;
+  constexpr Duration kToleratedDelay = 10ms;
+  const Duration excess = link_->get_queueing_delay() - kToleratedDelay;
+  if (excess > 0ms) runtime_.sleep_for(std::min<Duration>(kDelayFactor * excess, 1s));
+}
 
 void Port::load_batch_through_link(std::span<const CachedLoad> loads) {
   RACKPOOL_SCHEDULE_POINT();

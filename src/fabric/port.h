@@ -37,6 +37,9 @@ class Port {
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
   void reserve_lease_channel() { link_->reserve_lease_channel(); }
+  // Polling loops and background work call this between attempts, outside any read section. It
+  // sleeps while the network is congested, so that they do not delay the leases further.
+  void yield_to_leases();
 
   // Cached access to segments. A batch of loads takes at most one round trip, and its outputs
   // must not overlap.
@@ -134,6 +137,7 @@ class Port {
   std::optional<DirectCache> direct_cache_;
 
   Geometry geometry_;
+  Runtime& runtime_;
   std::unique_ptr<Link> link_;
   MeteredLink metered_link_;
   LinkCache link_cache_;

@@ -79,6 +79,7 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
     }
     lock.unlock();
     member_.runtime.sleep_for(parameters.tick_interval / 2);
+    member_.port.yield_to_leases();
     waited += std::max(parameters.tick_interval / 2, member_.runtime.get_time() - attempt_time);
   }
 }

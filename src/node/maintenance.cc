@@ -61,6 +61,8 @@ void Maintenance::request_recovery() {
 
 Duration Maintenance::run_reclaimer() {
   member_.port.register_thread();
+  // The ticker frees what fenced nodes owned, which is what the others wait for.
+  if (!member_.membership.is_ticker()) member_.port.yield_to_leases();
   const PoolParameters& parameters = member_.layout.parameters;
   const TimePoint now = member_.runtime.get_time();
   exchange_hints();

@@ -163,6 +163,15 @@ TimePoint TcpLink::compute_deadline() const {
   return add_saturating(get_system_runtime().get_time(), timeout_);
 }
 
+void TcpLink::record_lease_round_trip(TimePoint start) {
+  const TimePoint now = get_system_runtime().get_time();
+  silence_deadline_.store(add_saturating(now, timeout_));
+  shortest_round_trip_ = std::min(shortest_round_trip_, now - start);
+  // A node that joins a congested rack has seen no short round trip.
+  const Duration baseline = std::min<Duration>(shortest_round_trip_, std::chrono::milliseconds(10));
+  queueing_delay_.store((3 * queueing_delay_.load() + (now - start - baseline)) / 4);
+}
+
 void TcpLink::reserve_lease_channel() {
   lease_connection_ = acquire_connection(compute_deadline());
   if (lease_connection_ == nullptr) detach();
@@ -180,11 +189,12 @@ bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries) {
   bool has_succeeded = false;
   if (is_lease_thread() && lease_connection_ != nullptr) {
     const std::scoped_lock lock(lease_mutex_);
+    const TimePoint start = get_system_runtime().get_time();
     lease_connection_->set_deadline(deadline);
     has_succeeded =
         !is_detached_.load() && run_pipeline<Codec>(*lease_connection_, entries, timeout_);
     // Before the unlock, because a failed connection must not be used again.
-    has_succeeded ? silence_deadline_.store(compute_deadline()) : detach();
+    has_succeeded ? record_lease_round_trip(start) : detach();
   } else {
     Connection* const connection = acquire_connection(deadline);
     has_succeeded = connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_);

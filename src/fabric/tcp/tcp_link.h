@@ -46,10 +46,15 @@ class TcpLink final : public Link {
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
   void reserve_lease_channel() override;
+  [[nodiscard]] Duration get_queueing_delay() const override {
+    return is_detached_.load() ? Duration{} : queueing_delay_.load();
+  }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
 
  private:
   [[nodiscard]] TimePoint compute_deadline() const;
+  // The caller holds `lease_mutex_`.
+  void record_lease_round_trip(TimePoint start);
   // Returns null if the link is or becomes detached.
   [[nodiscard]] Connection* acquire_connection(TimePoint deadline);
   void release_connection(Connection* connection);
@@ -67,6 +72,9 @@ class TcpLink final : public Link {
   // Guards the use of `lease_connection_`.
   std::mutex lease_mutex_;
   Connection* lease_connection_ = nullptr;
+  Duration shortest_round_trip_ = Duration::max();
+  // A moving average of how far its round trips exceed the shortest.
+  std::atomic<Duration> queueing_delay_;
   // `timeout_` after the latest answer on the lease connection. Until then the link is not silent.
   std::atomic<TimePoint> silence_deadline_;
 
