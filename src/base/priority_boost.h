@@ -27,4 +27,19 @@ void set_priority_boost(pid_t thread_id, bool is_boosted);
 
 #endif
 
+// Boosts the calling thread until the end of the scope.
+class ScopedPriorityBoost {
+ public:
+  ScopedPriorityBoost() {
+    if (is_boosted_) set_priority_boost(get_current_thread_id(), true);
+  }
+  ScopedPriorityBoost(const ScopedPriorityBoost&) = delete;
+  ~ScopedPriorityBoost() {
+    if (is_boosted_) set_priority_boost(get_current_thread_id(), false);
+  }
+
+ private:
+  bool is_boosted_ = has_default_priority(get_current_thread_id());
+};
+
 }  // namespace rackpool

@@ -120,7 +120,11 @@ class CacheStorage {
   // Returns the first chunk of a non-empty range.
   [[nodiscard]] CacheChunk get_chunk(PoolOffset offset, std::uint64_t size) const {
     const std::uint64_t begin = to_integer(offset) & (get_frame_bytes() - 1);
-    const std::uint64_t position = (to_integer(offset) - begin) & (capacity_bytes_ - 1);
+    // Each cache-sized part of the pool is rotated by its own number of frames. Segments are
+    // aligned, so the first objects of all of them would otherwise compete for the same lines.
+    const std::uint64_t part = to_integer(offset) >> std::countr_zero(capacity_bytes_);
+    const std::uint64_t rotation = part * 0x9e3779b1 >> 12 << frame_shift_;
+    const std::uint64_t position = (to_integer(offset) - begin + rotation) & (capacity_bytes_ - 1);
     return {&groups_[position >> frame_shift_], lines_.get() + position,
             static_cast<std::uint32_t>((to_integer(offset) >> frame_shift_) + 1),
             static_cast<std::uint32_t>(begin),

@@ -52,6 +52,16 @@ void Maintenance::poll(std::span<WordOperation> renewal) {
       member_.membership.is_ticker()) {
     request_recovery();
   }
+  // A waiting allocation must not be refused just because this node's reclaimer has had no
+  // processor, or is in the middle of a long evacuation.
+  constexpr std::uint64_t kMaxPassLagEpochs = 4;
+  const Epoch epoch = member_.membership.get_sections().get_node_epoch();
+  if (!member_.signals.is_active(Signal::pressure)) {
+    pressure_free_epoch_ = epoch;
+  } else if (count_lag(std::max(pressure_free_epoch_, pressure_pass_epoch_.load()), epoch) >
+             kMaxPassLagEpochs) {
+    member_.signals.raise_once_per_tick(Signal::relief);
+  }
 }
 
 void Maintenance::request_recovery() {
@@ -159,7 +169,7 @@ bool Maintenance::relieve_pressure() {
   }
   const Epoch epoch = member_.membership.get_sections().get_node_epoch();
   if (outcome == Evacuator::Outcome::evacuated) return true;
-  if (std::exchange(pressure_pass_epoch_, epoch) != epoch) pressure_pass_count_.fetch_add(1);
+  if (pressure_pass_epoch_.exchange(epoch) != epoch) pressure_pass_count_.fetch_add(1);
   return false;
 }
 

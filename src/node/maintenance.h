@@ -56,7 +56,6 @@ class Maintenance {
   std::uint64_t seen_eviction_ = 0;
   TimePoint housekeeping_time_{};
   TimePoint sweep_time_;
-  Epoch pressure_pass_epoch_{};
   bool is_eviction_pending_ = false;
   // Whether blocks were allocated or freed since the last housekeeping.
   bool has_heap_changed_ = false;
@@ -64,7 +63,10 @@ class Maintenance {
 
   // Agent thread only.
   std::uint64_t seen_abandonment_ = 0;
+  Epoch pressure_free_epoch_{};
 
+  // Written by the reclaimer's thread, read by the agent and by waiting allocations.
+  std::atomic<Epoch> pressure_pass_epoch_{};
   std::atomic<std::uint64_t> pressure_pass_count_{0};
   std::atomic<bool> is_recovery_requested_{false};
   // Written by the recovery thread, taken by the reclaimer's.

@@ -1,6 +1,7 @@
 #include "node/node_core.h"
 
 #include "base/errors.h"
+#include "base/priority_boost.h"
 
 namespace rackpool::detail {
 
@@ -72,6 +73,8 @@ Status NodeCore::join() {
     predecessor_ = Incarnation::none;
   }
   pool_id_ = layout.geometry.pool_id;
+  // The lease runs from the attach, and no agent renews it before `start`.
+  std::optional<ScopedPriorityBoost> boost(std::in_place);
   const TimePoint attach_time = runtime_.get_time();
   RACKPOOL_ASSIGN(link, attach(*fabric, layout));
 
@@ -85,6 +88,7 @@ Status NodeCore::join() {
     detachment_reason_.store(reason);
     supervisor_.wake();
   });
+  boost.reset();
   member->report_event(NodeEvent::Kind::joined, predecessor_, {});
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);
