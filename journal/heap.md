@@ -52,6 +52,10 @@ and evacuation code that exists anyway. 20 nodes can each store a value in a poo
   ordinary refusal. A page segment marked between its claim and its arrival in the heap was never
   evicted, yet every node counted it as about to be free. Owners now reread their marks while any
   node waits.
+- On a machine with a load average above 100, the fill tests were refused at 69% and 73%. The wait
+  had counted wall time while the waiter, or the reclaimer of the node with the sparse segments, had
+  no processor. It now counts passes of the reclaimer, and an agent whose reclaimer has not answered
+  the pressure reports progress on its behalf.
 
 ## Drafts
 

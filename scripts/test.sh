@@ -24,7 +24,7 @@ run_with_sanitizers() {
   cmake -S . -B "$build" -G Ninja --log-level=WARNING -DCMAKE_C_COMPILER=clang-19 \
     -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DRACKPOOL_SANITIZER="$2"
   cmake --build "$build"
-  run_ctest "$build" --label-exclude models
+  run_ctest "$build" --label-exclude models "${@:3}"
 }
 
 stages=("$@")
@@ -36,7 +36,8 @@ for stage in "${stages[@]}"; do
     unit) run_ctest build ;;
     system) /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" tests/system ;;
     address) run_with_sanitizers address address,undefined ;;
-    thread) run_with_sanitizers thread thread ;;
+    # This sanitizer can neither map 4 TB nor renew the leases of 32 busy nodes in one process.
+    thread) run_with_sanitizers thread thread --exclude-regex 'FourTerabytes|ThirtyTwoNodes' ;;
     fuzz) tests/fuzz/run.sh ;;
     *)
       echo "unknown stage '$stage'; the stages are unit, system, address, thread and fuzz" >&2
