@@ -39,6 +39,16 @@ class PoolMemory {
     return memory_.subspan(to_integer(geometry_.get_record_offset(node)), kRecordBytes);
   }
 
+  [[nodiscard]] std::uint64_t get_offset(Bytes bytes) const {
+    return bytes.data() - memory_.data();
+  }
+
+  [[nodiscard]] std::span<std::atomic<std::uint64_t>> get_control_words() const {
+    std::byte* first = &memory_[to_integer(geometry_.get_control_offset())];
+    return {reinterpret_cast<std::atomic<std::uint64_t>*>(first),
+            geometry_.control_bytes / kWordBytes};
+  }
+
   // Returns the object that holds the value which put_value wrote, from its header to its end.
   [[nodiscard]] MutableBytes find_object(std::uint32_t key, std::uint64_t id) const {
     std::vector<std::byte> value(kValueBytes);
@@ -186,6 +196,70 @@ TEST_P(FaultBoxTest, ForgedRecordOfPausedNodeIsFenced) {
     victims.push_back(nullptr);
   }
   EXPECT_EQ(count_corrupt_values(), 0);
+  expect_no_other_damage();
+}
+
+// The word is well-formed, because it is the same node's lease in a pool with a far higher epoch.
+TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
+  const std::filesystem::path other_path = directory_ / "other" / "pool";
+  std::filesystem::create_directory(other_path.parent_path());
+  unwrap(create_pool(other_path, {.pool_bytes = kPoolBytes}));
+  const PoolMemory other_memory(other_path);
+  other_memory.get_control_words()[0] += std::uint64_t{1} << 42;
+  get_reader().run([](NodeContext& context) {
+    const PoolLocation location{.rack_directory = context.location.rack_directory / "other"};
+    EXPECT_EQ(get_outcome(Node::join({.location = location, .node_id = NodeId{0}})), "ok");
+    EXPECT_GE(unwrap(unwrap(Inspector::open(location)).get_status()).epoch, 1U << 30);
+  });
+
+  write_values(get_victim(), 0);
+  get_victim().pause();
+  std::ranges::copy(other_memory.get_record(NodeId{0}).first(kWordBytes),
+                    PoolMemory(get_pool_path()).get_record(NodeId{0}).begin());
+  wait_for_recovery(get_victim());
+  EXPECT_LT(get_status().safe_epoch, 1U << 30);
+  EXPECT_EQ(count_corrupt_values(), 0);
+  expect_no_other_damage();
+}
+
+TEST_P(FaultBoxTest, HintsThatNameLiveBlocksFreeNothing) {
+  constexpr std::size_t kWordsFromTailToCells = 2 * kLineBytes / kWordBytes;
+  const PoolMemory memory(get_pool_path());
+  write_values(get_victim(), 0);
+  // A true hint shows where the healthy node's inbox is: its first cell is that block's offset.
+  const std::uint64_t erased_offset =
+      memory.get_offset(memory.find_object(kKeyCount, kKeyCount + 1));
+  const auto words = memory.get_control_words();
+  auto first_cell = words.end();
+  get_healthy_node().pause();
+  get_victim().run([](NodeContext& context) { unwrap(erase_value(*context.session, kKeyCount)); });
+  wait_until("the hint",
+             [&] { return (first_cell = std::find(words.begin(), words.end(), erased_offset)) != words.end(); });
+  get_healthy_node().resume();
+  std::atomic<std::uint64_t>& tail = *(first_cell - kWordsFromTailToCells);
+  ASSERT_EQ(tail, 1);
+  get_healthy_node().run([](NodeContext& context) {
+    unwrap(put_value(*context.session, kKeyCount, kKeyCount + 1, kValueBytes));
+  });
+
+  std::vector<std::uint64_t> hints{erased_offset, erased_offset, 1, UINT64_MAX, UINT64_MAX << 6};
+  for (std::uint32_t key = 0; key < 2 * kKeyCount; key += 3) {
+    const std::uint64_t offset = memory.get_offset(memory.find_object(key, key + 1));
+    hints.insert(hints.end(), {offset, offset + kLineBytes, offset + (64 << 10)});
+  }
+  for (const std::uint64_t hint : hints) first_cell[static_cast<std::ptrdiff_t>(tail++)] = hint;
+  wait_until("the hints to be consumed", [&] { return first_cell[std::ssize(hints)] == 0; });
+
+  // Blocks of the same size are allocated next, so they would land on any that was freed.
+  std::this_thread::sleep_for(200ms);
+  write_values(get_healthy_node(), 2 * kKeyCount);
+  EXPECT_EQ(count_corrupt_values(), 0);
+  get_reader().run([](NodeContext& context) {
+    for (std::uint32_t key = 2 * kKeyCount; key < 3 * kKeyCount; ++key) {
+      EXPECT_EQ(unwrap(get_value_id(*context.session, key)), key + 1);
+      unwrap(erase_value(*context.session, key));
+    }
+  });
   expect_no_other_damage();
 }
 

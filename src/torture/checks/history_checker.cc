@@ -18,15 +18,16 @@ bool is_documented(RecordKind kind, Outcome outcome) {
   const bool is_write = is_publish || kind == RecordKind::erase;
   switch (outcome) {
     case Outcome::not_found:
-      return kind == RecordKind::read || kind == RecordKind::erase;
+      return kind == RecordKind::read || kind == RecordKind::erase ||
+             kind == RecordKind::single_page;
     case Outcome::conflict:
       return kind == RecordKind::insert || kind == RecordKind::replace;
     case Outcome::corrupt:
       return kind <= RecordKind::erase;
     case Outcome::unknown:
-      return is_write;
+      return is_write || kind == RecordKind::single_page;
     case Outcome::full:
-      return is_publish;
+      return is_publish || kind == RecordKind::single_page;
     case Outcome::timeout:
       return kind == RecordKind::lock_acquire;
     case Outcome::undocumented_error:
@@ -37,7 +38,7 @@ bool is_documented(RecordKind kind, Outcome outcome) {
 }
 
 Check get_content_check(RecordKind kind) {
-  if (kind == RecordKind::page_read) return Check::page_bytes;
+  if (kind >= RecordKind::page_read) return Check::page_bytes;
   return kind == RecordKind::view_load ? Check::view_stability : Check::value_bytes;
 }
 
@@ -181,7 +182,7 @@ void HistoryChecker::dispatch_call(const Record& call) {
   }
 }
 
-// Both loads belong to reads that succeeded, so neither loader was fenced while it ran.
+// Neither loader was fenced while it ran.
 void HistoryChecker::check_load(const Record& load) {
   report_.count_cases(Check::single_flight);
   std::vector<Record>& loads = running_loads_[load.subject];

@@ -8,13 +8,28 @@
 namespace rackpool::torture {
 namespace {
 
-constexpr std::array kKindNames{"read",           "view_load",       "put",
-                                "insert",         "replace",         "erase",
-                                "lock_acquire",   "lock_check",      "lock_release",
-                                "page_read",      "page_load",       "attachment_check",
-                                "progress",       "client_finished", "joined",
-                                "revoked",        "fault_began",     "fault_ended",
-                                "process_exited", "pool_sample",     "header",
+constexpr std::array kKindNames{"read",
+                                "view_load",
+                                "put",
+                                "insert",
+                                "replace",
+                                "erase",
+                                "lock_acquire",
+                                "lock_check",
+                                "lock_release",
+                                "page_read",
+                                "page_load",
+                                "single_page",
+                                "attachment_check",
+                                "progress",
+                                "client_finished",
+                                "joined",
+                                "revoked",
+                                "fault_began",
+                                "fault_ended",
+                                "process_exited",
+                                "pool_sample",
+                                "header",
                                 "audit"};
 static_assert(kKindNames.size() == static_cast<std::size_t>(RecordKind::audit) + 1);
 

@@ -40,8 +40,10 @@ enum class RecordKind : std::uint8_t {
 
   // Page cache. subject: source index. value: offset. expected: byte count.
   page_read,
-  // One call of the loader. outcome: that of the page_read that made it.
+  // One call of the loader. outcome: `ok` if its incarnation was still attached afterwards.
   page_load,
+  // A read, insert, protection or erase of a page that the client names itself.
+  single_page,
 
   // variant: 1 once the client has ended its load.
   attachment_check,
