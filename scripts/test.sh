@@ -18,6 +18,13 @@ run_ctest() {
   ctest --test-dir "$1" --parallel "$job_count" --output-on-failure --no-tests=error "${@:2}"
 }
 
+# Torture sizes its racks for the whole machine, so nothing runs beside it.
+run_system_tests() {
+  local torture=tests/system/test_torture.py
+  /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" --ignore $torture tests/system
+  /usr/bin/python3 -m pytest $torture
+}
+
 # Clang builds these, so its warnings are errors too.
 run_with_sanitizers() {
   local build=build/$1
@@ -34,7 +41,7 @@ for stage in "${stages[@]}"; do
   echo "== Stage $stage, after $SECONDS s"
   case $stage in
     unit) run_ctest build ;;
-    system) /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" tests/system ;;
+    system) run_system_tests ;;
     address) run_with_sanitizers address address,undefined ;;
     # This sanitizer can neither map 4 TB nor renew the leases of 32 busy nodes in one process.
     thread) run_with_sanitizers thread thread --exclude-regex 'FourTerabytes|ThirtyTwoNodes' ;;
