@@ -37,6 +37,10 @@ At first any hit did. But a scan in small reads hits each page right after loadi
 that start one image hit it 31 times, so every scan was reused. Hits now count from 100 ms after the
 segment's last insert. A `PageReader` also serves the bytes that it loaded from its own buffer.
 
+A time limit alone was wrong. Under ThreadSanitizer the scan test failed, because the reader took
+more than 100 ms for one extent and so promoted it; any slow consumer would. The node now remembers
+the offset at which each first pass stands, and a read that continues there is no hit at any speed.
+
 ## Running ahead of demand
 
 A marked segment is free only after a grace period, about 40 ms at 32 nodes. The first watermark

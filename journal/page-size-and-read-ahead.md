@@ -23,7 +23,9 @@ with one load lock and one call of the loader. Only its missing pages are fetche
 These are from a loaded machine, where `memcpy` took 22 to 27 ms, and before the change in
 `warm-start.md`; from 64 KiB up the differences are noise. Checksums are for each 4 KiB, so a small
 read does not pay for a large page, and registry traffic depends on the extent only. 128 KiB is the
-largest page that packs well into the 2 MiB segments of a rack of 1,000 nodes. Most of the overhead
+largest page that packs well into the 2 MiB segments of a rack of 1,000 nodes. With streaming,
+and the sizes alternating in one process, 128, 256 and 512 KiB took 33.0, 32.0 and 41.5 ms; 3% did
+not justify a page size that depends on the segment size. Most of the overhead
 is the size class: the header pushes 128 KiB into a block of 136 KiB.
 
 ## Read-ahead

@@ -84,6 +84,18 @@ void Evictor::report_hit(SegmentId segment) {
   });
 }
 
+void Evictor::note_first_pass(std::uint64_t position_hash) {
+  first_passes_[mix_bits(position_hash) % first_passes_.size()].store(position_hash,
+                                                                      std::memory_order_relaxed);
+}
+
+bool Evictor::take_first_pass(std::uint64_t position_hash) {
+  auto& entry = first_passes_[mix_bits(position_hash) % first_passes_.size()];
+  if (entry.load(std::memory_order_relaxed) != position_hash) return false;
+  entry.store(0, std::memory_order_relaxed);
+  return true;
+}
+
 void Evictor::protect(SegmentId segment, Duration duration) {
   const std::uint64_t end_epoch =
       get_epoch() + std::max(duration, Duration{}) / member_.layout.parameters.tick_interval;

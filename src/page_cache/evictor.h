@@ -28,6 +28,10 @@ class Evictor final : public PageService {
   void report_insert(SegmentId segment, std::uint64_t key_hash, std::size_t page_bytes);
   // Loads the usage word at most once per correlation period, and changes it less often.
   void report_hit(SegmentId segment);
+  // A lossy set of the positions at which a reader may continue its first pass over loaded bytes.
+  void note_first_pass(std::uint64_t position_hash);
+  // Removes the position, and returns whether it was in the set.
+  [[nodiscard]] bool take_first_pass(std::uint64_t position_hash);
   void protect(SegmentId segment, Duration duration);
   void mark_all_segments();
 
@@ -60,6 +64,7 @@ class Evictor final : public PageService {
   std::atomic<std::uint64_t> page_segment_count_{0};
   // Lossy: a segment id under the epoch of its last report.
   std::array<std::atomic<std::uint64_t>, 1024> reports_{};
+  std::array<std::atomic<std::uint64_t>, 256> first_passes_{};
 };
 
 [[nodiscard]] inline Evictor& get_evictor(Member& member) {

@@ -31,7 +31,8 @@ Key SourcePages::make_key(std::size_t name_index, std::uint64_t offset, std::uin
   return {source_.key.tenant, {name, name_size}};
 }
 
-Result<bool> SourcePages::read_range(Session& session, std::uint64_t offset, MutableBytes output) {
+Result<bool> SourcePages::read_range(Session& session, std::uint64_t offset, MutableBytes output,
+                                     PageAccess access) {
   std::size_t count = 0;
   for (; !output.empty(); ++count) {
     Lookup& lookup = lookups_[count];
@@ -44,7 +45,7 @@ Result<bool> SourcePages::read_range(Session& session, std::uint64_t offset, Mut
     offset += lookup.output.size();
   }
   const std::span lookups = std::span(lookups_).first(count);
-  RACKPOOL_TRY(look_up_pages(session, lookups, PageAccess::read));
+  RACKPOOL_TRY(look_up_pages(session, lookups, access));
   return std::ranges::all_of(lookups, [](const Lookup& lookup) {
     return lookup.result && lookup.result->size >= lookup.offset + lookup.output.size();
   });

@@ -25,8 +25,8 @@ class SourcePages {
   [[nodiscard]] std::uint64_t get_extent_bytes() const { return extent_bytes_; }
 
   // Fills `output` from `offset`, inside one extent. Returns false if a page is missing.
-  [[nodiscard]] Result<bool> read_range(Session& session, std::uint64_t offset,
-                                        MutableBytes output);
+  [[nodiscard]] Result<bool> read_range(Session& session, std::uint64_t offset, MutableBytes output,
+                                        PageAccess access);
   [[nodiscard]] Result<bool> contains_extent(Session& session, std::uint64_t extent_index);
   // Returns nullopt once the extent is present.
   [[nodiscard]] Result<std::optional<LoadLock>> lock_extent(Session& session,

@@ -9,8 +9,10 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/hash.h"
 #include "node/access.h"
 #include "node/session_state.h"
+#include "page_cache/evictor.h"
 #include "page_cache/source_pages.h"
 
 namespace rackpool {
@@ -18,12 +20,14 @@ namespace {
 
 using detail::Access;
 using page_cache::LoadedRange;
+using page_cache::PageAccess;
 using page_cache::SourcePages;
 
 class SourceReader {
  public:
   SourceReader(Session& session, const PageSource& source, bool reads_ahead)
       : source_(source),
+        source_hash_(hash_text(source.key.name, hash_text(source.key.tenant, 0))),
         pages_(session, source),
         extent_bytes_(pages_.get_extent_bytes()),
         tuning_(Access::get_state(session).get_member().tuning),
@@ -120,8 +124,20 @@ class SourceReader {
     return {};
   }
 
+  // A reader that continues through an extent that it had to wait for is not reusing it, however
+  // slowly it reads. The node remembers where, since page_cache::read has no state of its own.
   Status read_from_extent(Session& session, std::uint64_t offset, MutableBytes output,
                           ReadOutcome& outcome) {
+    Evictor& evictor = get_evictor(Access::get_state(session).get_member());
+    bool is_first_pass = evictor.take_first_pass(source_hash_ + offset);
+    RACKPOOL_TRY(copy_or_load(session, offset, output, is_first_pass, outcome));
+    const std::uint64_t end = offset + output.size();
+    if (is_first_pass && end % extent_bytes_ != 0) evictor.note_first_pass(source_hash_ + end);
+    return {};
+  }
+
+  Status copy_or_load(Session& session, std::uint64_t offset, MutableBytes output,
+                      bool& is_first_pass, ReadOutcome& outcome) {
     const std::uint64_t extent_index = offset / extent_bytes_;
     Slot& slot = slots_[extent_index % slots_.size()];
     // A warm stream has no recent miss, and so probes nothing.
@@ -137,10 +153,12 @@ class SourceReader {
           return session.check_attached();
         }
       }
-      RACKPOOL_ASSIGN(is_present, pages_.read_range(session, offset, output));
+      RACKPOOL_ASSIGN(is_present,
+                      pages_.read_range(session, offset, output,
+                                        is_first_pass ? PageAccess::probe : PageAccess::read));
       if (is_present) return {};
 
-      outcome.waited_for_load = true;
+      outcome.waited_for_load = is_first_pass = true;
       note_missing_extent(extent_index);
       read_ahead(session, extent_index);
       RACKPOOL_ASSIGN(lock, pages_.lock_extent(session, extent_index, Duration::max()));
@@ -202,6 +220,7 @@ class SourceReader {
   }
 
   const PageSource& source_;
+  const std::uint64_t source_hash_;
   SourcePages pages_;
   const std::uint64_t extent_bytes_;
   const Tuning tuning_;

@@ -35,6 +35,14 @@ TEST_F(EvictionTest, ScanOfThreePoolsLeavesTheHotSet) {
   expect_consistent();
 }
 
+TEST_F(EvictionTest, OnlyASecondPassCountsAsHits) {
+  CountingSource source("s", 3 * kMebibyte);
+  source.read_all(sessions_[0]);
+  EXPECT_EQ(nodes_[0].get_counters().page_hit_count, 0);
+  source.read_all(sessions_[0]);
+  EXPECT_GE(nodes_[0].get_counters().page_hit_count, 3 * kMebibyte / kPartBytes);
+}
+
 TEST_F(EvictionTest, NewWorkingSetDisplacesAnOldOne) {
   CountingSource old_source("old", kPoolBytes * 5 / 8);
   make_hot(old_source);
