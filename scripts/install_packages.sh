@@ -9,7 +9,10 @@ while read -r package; do
   fi
 done < <(grep --no-filename --invert-match --extended-regexp '^\s*(#|$)' "$@" | sort --unique)
 ((${#missing[@]} > 0)) || exit 0
-((EUID == 0)) || exec sudo "$0" "$@"
+if ((EUID != 0)); then
+  echo "Running sudo, because root must install ${missing[*]}"
+  exec sudo "$0" "$@"
+fi
 
 # Only the programs of these packages are used, but Debian also starts and enables their services.
 service_packages=(containerd docker-registry memcached prometheus)
