@@ -39,7 +39,8 @@ TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls
   get_or_throw(rack::create_memory_pool(
       directory_.path, {.pool_bytes = 2 * settings.content_bytes + (std::uint64_t{1} << 30),
                         .node_count = static_cast<std::uint32_t>(node_count),
-                        .index_capacity = 2 * settings.key_count}));
+                        .index_capacity = 2 * settings.key_count,
+                        .is_remote = true}));
   PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port())};
   std::vector<std::string> arguments{rack::get_sibling_program("rackpool-pool"), "--pool-file",
                                      directory_.path / "pool", "--listen", location.address};

@@ -35,6 +35,9 @@ struct PoolOptions {
   // Default: twice `renew_deadline`, and at least 2 s.
   Duration lease_duration{};
   Duration tick_interval{};
+  // Whether a pool process will serve the pool. A tick then costs each node a network round trip,
+  // so the default is longer.
+  bool is_remote = false;
   // For how many epochs a cached object is trusted without another invalidation.
   std::uint32_t incoherence_bound = 4;
   CacheMode cache_mode = CacheMode::fast;

@@ -45,7 +45,8 @@ PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_
   const std::uint64_t pool_bytes = options.pool_bytes;
   const std::uint64_t node_count = std::max<std::uint64_t>(options.node_count, 1);
   // Every node wakes once per tick, so larger racks tick more slowly.
-  const Duration tick = std::clamp<Duration>(node_count * 32us, 4ms, 32ms);
+  const Duration tick = options.is_remote ? std::clamp<Duration>(node_count * 100us, 16ms, 100ms)
+                                          : std::clamp<Duration>(node_count * 32us, 4ms, 32ms);
   const Duration renew_deadline = std::min<Duration>(options.renew_deadline, 24h);
   return {
       .node_count = options.node_count,

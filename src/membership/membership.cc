@@ -80,15 +80,17 @@ Duration Membership::run_agent() {
   if (is_detached_) return Worker::kUntilWoken;
   port_.register_thread();
   const NodeId node_id = get_node_id(port_.get_incarnation());
+  // A large remote rack stores each lease with the next tick's loads. That halves its round trips,
+  // and lengthens the grace period by one tick.
+  const bool defers_renewal =
+      port_.is_remote() && layout_.parameters.node_count > kMaxPromptNodeCount;
+  // Sections that have ended since the last tick no longer hold the lease back.
+  if (defers_renewal) quiescent_epoch_ = sections_.advance(sections_.get_node_epoch());
   std::array<WordOperation, 4> operations{{make_lease_store(),
                                            {.offset = layout_.safe_epoch},
                                            {.offset = layout_.epoch},
                                            {.offset = Geometry::get_port_offset(node_id)}}};
   const std::span loads = std::span(operations).subspan(1);
-  // A large remote rack stores each lease with the next tick's loads. That halves its round trips,
-  // and lengthens the grace period by one tick.
-  const bool defers_renewal =
-      port_.is_remote() && layout_.parameters.node_count > kMaxPromptNodeCount;
   defers_renewal ? callbacks_.on_renewal(operations) : port_.execute(loads);
   const TimePoint now = runtime_.get_time();
   if (loads[2].result != PortWord{port_.get_incarnation(), PortState::attached}.encode()) {

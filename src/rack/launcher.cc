@@ -143,8 +143,10 @@ Status spawn_pool_process(const RackLayout& rack, Settings settings) {
 }
 
 Status provide_pool(const RackLayout& rack, const Settings& settings) {
-  if (settings.pool_file.empty()) return create_memory_pool(rack.directory, settings.pool);
-  if (!fs::exists(settings.pool_file)) RACKPOOL_TRY(create_pool(settings.pool_file, settings.pool));
+  PoolOptions options = settings.pool;
+  options.is_remote = settings.transport == daemon::Transport::tcp;
+  if (settings.pool_file.empty()) return create_memory_pool(rack.directory, options);
+  if (!fs::exists(settings.pool_file)) RACKPOOL_TRY(create_pool(settings.pool_file, options));
   return publish_pool_file(rack, settings.pool_file);
 }
 
@@ -185,6 +187,7 @@ Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode 
   if (!settings.pool_file.empty() || !fs::exists(rack.directory / "pool")) {
     // After a reboot, the link to a pool in memory remains without its target.
     if (settings.pool_file.empty()) RACKPOOL_TRY(remove_memory_pool(rack.directory));
+    settings.transport = daemon::Transport::tcp;
     RACKPOOL_TRY(provide_pool(rack, settings));
   }
   RACKPOOL_TRY(create_pool_process_files(rack, settings));
