@@ -24,7 +24,8 @@ def run_torture(*arguments):
 
 def expect_pass(report_path, *arguments):
     result = run_torture(*arguments, "--report", report_path)
-    assert result.returncode == 0 and result.stdout.endswith("PASSED\n"), result
+    print(result.stderr, result.stdout)
+    assert result.returncode == 0 and result.stdout.endswith("PASSED\n")
     return json.loads(report_path.read_text())
 
 
