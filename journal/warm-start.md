@@ -49,11 +49,20 @@ Ratio to `memcpy` with the same checks, alternating in one process:
 | Change | Before | After |
 |---|---|---|
 | Streaming with prefetches in the hash | 1.91, 2.02 | 1.59, 1.67 |
-| The copy keeps prefetching across pieces | 1.67, 1.17, 1.55 | 1.38, 1.39, 1.47 |
 | Contiguous reads of 1,000 bytes share one buffered page | 2.95 | 0.78 |
 | The same, 4 KiB | 1.88 | 1.10 |
 | The same, 33,000 bytes | 1.61 | 1.38 |
 
-The second row is within the noise of a loaded machine. Buffering gains nothing from 64 KiB up, where
-it is off. Prefetch distances of 8, 20 and 32 KiB were no better than 12 KiB. Prefetching the cache's
+Buffering gains nothing from 64 KiB up, where it is off. Prefetch distances of 8, 20 and 32 KiB were no better than 12 KiB. Prefetching the cache's
 own frames for writing was worse (1.62 to 1.71).
+
+Two smaller steps, switched on and off in turn inside one process; tenth percentile in ms, three runs:
+
+| Variant | ms for 384 MB |
+|---|---|
+| Prefetches in the hash only | 31.9, 36.4, 34.8 |
+| The copy also prefetches, across pieces (the processor may drop a prefetch) | 29.2, 34.0, 32.5 |
+| One more line 24 KiB further ahead, to start the page walk of the virtual machine early | 29.2, 33.5, 32.1 |
+| **The same, 72 KiB ahead** | 28.6, 33.2, 31.3 |
+
+The early page walk gains 2 to 4% here, and nothing in the medians of a heavily loaded machine.

@@ -10,7 +10,7 @@ namespace {
 // How far a streamed load prefetches ahead of the chunk that it hashes.
 constexpr std::size_t kStreamPrefetchBytes = 3 * kChunkBytes;
 // One line this much further ahead starts the host's page walk early.
-constexpr std::size_t kTranslationPrefetchBytes = 6 * kChunkBytes;
+constexpr std::size_t kTranslationPrefetchBytes = 18 * kChunkBytes;
 
 }  // namespace
 
