@@ -7,6 +7,11 @@ cd "$(dirname "$0")/.."
 # clang-tidy needs the compilation database and the generated protocol headers.
 scripts/build.sh --with-tests
 
+# Every tool runs, so that one pass shows all findings.
+set +e
+exit_code=0
+trap 'exit_code=1' ERR
+
 git ls-files -z '*.h' '*.cc' '*.c' | xargs -0 clang-format-19 --dry-run --Werror
 git ls-files -z '*.sh' '*.bash' .ci/run | xargs -0 shellcheck
 git ls-files -z '*.py' | xargs -0 /usr/bin/python3 -m flake8
@@ -16,4 +21,5 @@ git ls-files -z '*.py' ':!tests' ':!bench/report' |
     xargs -0 -n 1 -P "$(nproc)" /usr/bin/python3 -m mypy --no-error-summary
 run-clang-tidy-19 -quiet -p build -j "$(nproc)" "^$PWD/(src|tests|bench|examples|demo)/" |
   { grep -vE '^(\[ *[0-9]+/[0-9]+\]|[0-9]+ warnings? generated|$)' || true; }
-echo "All linters passed."
+((exit_code != 0)) || echo "All linters passed."
+exit $exit_code
