@@ -46,8 +46,7 @@ install(FILES ${packaging}/completion.bash
 install(FILES ${packaging}/alerts.yml ${packaging}/rackpool.toml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/rackpool)
 install(DIRECTORY docs/ TYPE DOC)
-install(DIRECTORY examples/python DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples
-        USE_SOURCE_PERMISSIONS FILES_MATCHING PATTERN *.py)
+install(DIRECTORY examples TYPE DOC USE_SOURCE_PERMISSIONS FILES_MATCHING REGEX "\\.(cc|h|py)$")
 
 # These lie outside the install prefix, so only the Debian package has them.
 install(DIRECTORY ${packaging}/systemd/ DESTINATION /lib/systemd/system COMPONENT system

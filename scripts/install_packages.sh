@@ -32,7 +32,7 @@ trap disable_new_services EXIT
 # Exit code 101 forbids the start of a service. An administrator's own policy stays in force.
 if [[ ! -e $policy_script ]]; then
   creates_policy=true
-  printf '#!/bin/sh\nexit 101\n' >"$policy_script"
+  printf '#!/bin/sh\n# Temporary, while RackPool installs packages.\nexit 101\n' >"$policy_script"
   chmod 755 "$policy_script"
 fi
 
