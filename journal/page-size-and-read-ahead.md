@@ -2,10 +2,10 @@
 
 ## Problem
 
-The first version loaded one 256 KiB page at a time. Each load waits 5 ms for the registry, so a cold
-read of 384 MB took 8.0 s where the bandwidth allows 0.31 s. In a 12 s run of Tundra's load, 75 of
-113 starts were cold. The registry's bandwidth-delay product is 6.25 MB, and the cache may not fetch
-much that nobody reads.
+The first version loaded one 256 KiB page at a time. Each load waits 5 ms for the registry, so a
+cold read of 384 MB took 8.0 s where the bandwidth allows 0.31 s. In a 12 s run of Tundra's load, 75
+of 113 starts were cold. The registry's bandwidth-delay product is 6.25 MB, and the cache may not
+fetch much that nobody reads.
 
 ## Two sizes
 
@@ -23,10 +23,10 @@ with one load lock and one call of the loader. Only its missing pages are fetche
 These are from a loaded machine, where `memcpy` took 22 to 27 ms, and before the change in
 `warm-start.md`; from 64 KiB up the differences are noise. Checksums are for each 4 KiB, so a small
 read does not pay for a large page, and registry traffic depends on the extent only. 128 KiB is the
-largest page that packs well into the 2 MiB segments of a rack of 1,000 nodes. With streaming,
-and the sizes alternating in one process, 128, 256 and 512 KiB took 33.0, 32.0 and 41.5 ms; 3% did
-not justify a page size that depends on the segment size. Most of the overhead
-is the size class: the header pushes 128 KiB into a block of 136 KiB.
+largest page that packs well into the 2 MiB segments of a rack of 1,000 nodes. With streaming, and
+the sizes alternating in one process, 128, 256 and 512 KiB took 33.0, 32.0 and 41.5 ms; 3% did not
+justify a page size that depends on the segment size. Most of the overhead is the size class: the
+header pushes 128 KiB into a block of 136 KiB.
 
 ## Read-ahead
 
@@ -48,8 +48,8 @@ same bytes start 12 threads in all.
 | 12 loads of 256 KiB, 1/8 | 219, 1.00 | 333, 1.01 | 83, 1.11 |
 | 12 loads of 2 MiB, 1/8 | 661, 1.00 | 471, 1.12 | 205, 1.11 |
 
-The usual doubling window fetches 89% too much on medium runs. 1/8 was the first choice, until the
-9 MiB runs showed 11% of waste and no gain; 1/16 bounds the waste at 6% and is 14% slower on one long
+The usual doubling window fetches 89% too much on medium runs. 1/8 was the first choice, until the 9
+MiB runs showed 11% of waste and no gain; 1/16 bounds the waste at 6% and is 14% slower on one long
 run. 2 MiB extents are faster, but double the bytes fetched for scattered small reads. In a replay,
 the cold read of 384 MB now takes 325 to 340 ms, and 4 of 114 starts are cold.
 

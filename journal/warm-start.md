@@ -36,11 +36,11 @@ The wrong guess was that the simulated cache's second copy is the cost. Removing
 overlapping the hash with the memory latency. A burst of 64 prefetches before the hash gains little
 too; they have to be spread over the computation.
 
-Hashing inside the copy is 4% faster than the choice, but puts the checksum into the fabric and needs
-a hand-written hash. The choice keeps the library's XXH3: its accumulation loop already issues one
-prefetch for each line, at a distance that is a documented macro, and `base/prefetching_hash.h` points
-that distance into the pool. Where a round trip has a cost (TCP, the latency profile), the range is
-still loaded in one batch.
+Hashing inside the copy is 4% faster than the choice, but puts the checksum into the fabric and
+needs a hand-written hash. The choice keeps the library's XXH3: its accumulation loop already issues
+one prefetch for each line, at a distance that is a documented macro, and `base/prefetching_hash.h`
+points that distance into the pool. Where a round trip has a cost (TCP, the latency profile), the
+range is still loaded in one batch.
 
 ## Gains in the library, each by itself
 
@@ -53,10 +53,11 @@ Ratio to `memcpy` with the same checks, alternating in one process:
 | The same, 4 KiB | 1.88 | 1.10 |
 | The same, 33,000 bytes | 1.61 | 1.38 |
 
-Buffering gains nothing from 64 KiB up, where it is off. Prefetch distances of 8, 20 and 32 KiB were no better than 12 KiB. Prefetching the cache's
-own frames for writing was worse (1.62 to 1.71).
+Buffering gains nothing from 64 KiB up, where it is off. Prefetch distances of 8, 20 and 32 KiB were
+no better than 12 KiB. Prefetching the cache's own frames for writing was worse (1.62 to 1.71).
 
-Two smaller steps, switched on and off in turn inside one process; tenth percentile in ms, three runs:
+Two smaller steps, switched on and off in turn inside one process; tenth percentile in ms, three
+runs:
 
 | Variant | ms for 384 MB |
 |---|---|
