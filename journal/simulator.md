@@ -89,3 +89,13 @@ operation. That brought each to about 1 in 250 or better, against a limit of 10,
   seeds). They are now attributed by thread.
 - The timeout of one call was applied to a burst of eight (seed 443543). With one page segment for four readers, each page waited for a
   grace period and one read took 20 renew deadlines, but calls kept returning. The timeout now restarts with each call.
+
+## Coverage
+
+With `gcov`, 1,500 seeds reached 91% of the lines of the `.cc` files from `membership` to `page_cache`. The rest was argument checks, mutants, joins without a
+node id, a replaced pool, thread priorities and the direct path's streamed reads. Reading the report also showed that the simulated link never
+claimed to be remote, so a lookup's shortcut for acknowledged round trips, which replaces its attachment check, had not run at all. Two in five seeds now use such a link;
+30,000 of them found nothing.
+
+Builds with g++ 12 and with clang 19 under the sanitizers gave the same step count and history hash for each of three seeds. That needs every random draw in a
+statement of its own, since the order in which arguments are evaluated differs.

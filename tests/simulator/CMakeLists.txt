@@ -34,7 +34,8 @@ foreach(first_seed 0 1200 2400 3600)
   add_simulator_test(seeds.${first_seed} --first-seed ${first_seed} ${shard_options})
 endforeach()
 add_simulator_test(regression_seeds --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)
-add_simulator_test(large_rack --node-count 128 --seed-count 4)
+add_simulator_test(large_rack --node-count 160 --seed-count 3)
+add_simulator_test(large_remote_rack --node-count 160 --seed-count 3 --features remote)
 
 foreach(scenario insert replace erase lock page_load eviction evacuation recovery)
   add_simulator_test(crash_points.${scenario} --crash-points ${scenario}

@@ -57,6 +57,12 @@ bool SimulatedLink::begin_round_trip(std::uint32_t site) {
   return is_issued;
 }
 
+void SimulatedLink::finish_round_trip(std::uint32_t site) {
+  const bool is_acknowledged = is_attached();
+  take_step(site | kResponseSite);
+  if (!is_acknowledged) has_lost_round_trip_.store(true);
+}
+
 void SimulatedLink::execute(std::span<WordOperation> operations) {
   if (operations.empty()) return;
   const std::uint32_t site = get_site(to_integer(operations[0].kind), operations[0].offset);
@@ -69,7 +75,7 @@ void SimulatedLink::execute(std::span<WordOperation> operations) {
     if (is_issued) pool_.apply_word_operation(incarnation_, operation);
     if (!is_attached()) operation.result = kAllOnes;
   }
-  take_step(site | kResponseSite);
+  finish_round_trip(site);
 }
 
 void SimulatedLink::read_lines(std::span<const LineRead> reads) {
@@ -90,7 +96,7 @@ void SimulatedLink::read_lines(std::span<const LineRead> reads) {
     }
     if (!is_attached()) std::ranges::fill(read.bytes, std::byte{0xff});
   }
-  take_step(site | kResponseSite);
+  finish_round_trip(site);
 }
 
 // Reads a random subset of the words, lets other tasks run, and reads the remaining words.
@@ -135,27 +141,28 @@ void SimulatedLink::write_lines(std::span<const LineWrite> writes) {
       }
     }
   }
-  take_step(site | kResponseSite);
+  finish_round_trip(site);
 }
 
 void SimulatedLink::revoke(std::span<const Incarnation> incarnations) {
   const std::uint32_t site = get_site(kRevokeKind, PoolOffset{});
   begin_round_trip(site);
-  if (!is_attached() || incarnation_ == Incarnation::none) return;
+  if (!is_attached() || incarnation_ == Incarnation::none) return finish_round_trip(site);
   for (const Incarnation target : incarnations) pool_.begin_revocation(target, incarnation_);
   pool_.scheduler_.sleep_for(pool_.random_.draw_duration(pool_.options_.max_revocation_time));
   for (const Incarnation target : incarnations) {
     take_step(site | kInsideBatchSite | kRoundTripSite);
     pool_.finish_revocation(target, incarnation_);
   }
-  take_step(site | kResponseSite);
+  finish_round_trip(site);
 }
 
 void SimulatedLink::detach() {
   if (incarnation_ == Incarnation::none) return;
   const bool was_attached = is_attached();
   is_latched_ = true;
-  if (!pool_.options_.is_detachment_silent) pool_.device_.detach(incarnation_);
+  has_lost_round_trip_.store(true);
+  if (!pool_.options_.is_remote) pool_.device_.detach(incarnation_);
   if (was_attached) pool_.notify_port_change(incarnation_, PortState::detached, incarnation_);
 }
 

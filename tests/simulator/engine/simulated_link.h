@@ -17,6 +17,9 @@ class SimulatedLink final : public Link {
   void write_lines(std::span<const LineWrite> writes) override;
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
+  [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
+    return pool_.options_.is_remote ? &has_lost_round_trip_ : nullptr;
+  }
   void set_dirty_line_source(const std::function<std::vector<LineWrite>()>& source) override {
     list_dirty_lines_ = source;
   }
@@ -30,6 +33,7 @@ class SimulatedLink final : public Link {
  private:
   // Waits for the link. Returns whether it was attached when the round trip was issued.
   bool begin_round_trip(std::uint32_t site);
+  void finish_round_trip(std::uint32_t site);
   void take_step(std::uint32_t site) { pool_.scheduler_.take_step(site); }
   [[nodiscard]] std::uint32_t get_site(std::uint32_t operation_kind, PoolOffset offset) const;
   void read_uncached_lines(const LineRead& read, std::uint32_t site);
@@ -40,6 +44,7 @@ class SimulatedLink final : public Link {
   Incarnation incarnation_;
   Duration timeout_;
   bool is_latched_ = false;
+  std::atomic<bool> has_lost_round_trip_{false};
   std::function<std::vector<LineWrite>()> list_dirty_lines_;
 };
 

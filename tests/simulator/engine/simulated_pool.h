@@ -33,9 +33,9 @@ class PoolObserver {
 };
 
 struct LinkOptions {
-  // As over a network, the pool does not learn that a link was cut or has detached itself: its port
-  // reads as attached until it is revoked.
-  bool is_detachment_silent = false;
+  // As over TCP: the pool acknowledges each round trip, and does not learn that a link was cut or
+  // has detached itself, so that its port reads as attached until it is revoked.
+  bool is_remote = false;
   // For how long a port may stay in the state `revoking` while its revoker runs.
   Duration max_revocation_time{};
 };

@@ -44,7 +44,7 @@ void draw_pool(Random& random, Configuration& configuration) {
   const std::uint64_t boundary = std::uint64_t{1} << random.draw_between(8, 43);
   configuration.initial_epoch = random.draw_percent(25) ? 0 : boundary - random.draw_below(200);
   configuration.initial_attach_count = random.draw_from({0, 0, 254, 65534, (1 << 25) - 5000});
-  configuration.links.is_detachment_silent = random.draw_percent(30);
+  configuration.links.is_remote = random.draw_percent(40);
   configuration.links.max_revocation_time = pool.tick_interval * random.draw_below(3);
 }
 
@@ -162,6 +162,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
   std::vector<std::string_view> features{configuration.has_deadlines() ? "deadlines"
                                                                        : "no_deadlines"};
   features.emplace_back(configuration.has_damage() ? "damage" : "no_damage");
+  if (configuration.links.is_remote) features.emplace_back("remote");
   if (configuration.pool.node_count == 1) features.emplace_back("one_node");
   append_frequent_kinds(configuration.workload.operations, kOperationNames, features);
   if (configuration.fault_count != 0)
@@ -174,13 +175,14 @@ std::string describe_configuration(const Configuration& configuration) {
   const ScheduleOptions& schedule = configuration.schedule;
   const WorkloadOptions& workload = configuration.workload;
   return concatenate(
-      "seed ", configuration.seed,                                                             //
-      "\n  pool: ", pool.node_count, " nodes, ", pool.pool_bytes / pool.segment_bytes,         //
-      " segments of ", pool.segment_bytes, " bytes, index_capacity ", pool.index_capacity,     //
-      ", fingerprint_bits ", configuration.format.fingerprint_bits,                            //
-      ", inbox_word_count ", configuration.format.inbox_word_count,                            //
-      ", tenant_quota_percent ", pool.tenant_quota_percent,                                    //
-      ", checksums ", configuration.has_checksums ? "on" : "off",                              //
+      "seed ", configuration.seed,                                                          //
+      "\n  pool: ", pool.node_count, " nodes, ", pool.pool_bytes / pool.segment_bytes,      //
+      " segments of ", pool.segment_bytes, " bytes, index_capacity ", pool.index_capacity,  //
+      ", fingerprint_bits ", configuration.format.fingerprint_bits,                         //
+      ", inbox_word_count ", configuration.format.inbox_word_count,                         //
+      ", tenant_quota_percent ", pool.tenant_quota_percent,                                 //
+      configuration.links.is_remote ? ", remote" : ", mapped", ", checksums ",
+      configuration.has_checksums ? "on" : "off",                                              //
       "\n  time: renew_deadline ", format_duration(pool.renew_deadline),                       //
       ", tick_interval ", format_duration(pool.tick_interval),                                 //
       ", incoherence_bound ", pool.incoherence_bound,                                          //

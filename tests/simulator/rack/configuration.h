@@ -122,7 +122,7 @@ struct Configuration {
 // A `node_count` of 0 lets the seed choose.
 [[nodiscard]] Configuration draw_configuration(std::uint64_t seed, std::uint32_t node_count = 0);
 // Returns the operations and faults that make up at least a quarter of their kind, "deadlines" or
-// "no_deadlines", "damage" or "no_damage", and "one_node" if that applies.
+// "no_deadlines", "damage" or "no_damage", and "remote" and "one_node" if they apply.
 [[nodiscard]] std::vector<std::string_view> list_features(const Configuration& configuration);
 [[nodiscard]] std::string describe_configuration(const Configuration& configuration);
 
