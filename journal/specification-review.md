@@ -12,7 +12,7 @@ about them rest on the existing tests against the real programs.
 
 ## Faults
 
-Each of 1 to 6 has a test that failed before its fix.
+Each but 7 was reproduced against the running system before its fix.
 
 | # | Fault | Effect | Test |
 |---|---|---|---|
@@ -23,6 +23,7 @@ Each of 1 to 6 has a test that failed before its fix.
 | 5 | One tenant could hold all of the mount's background requests | Other tenants' reads hung | `test_waiting_read_ahead_of_one_tenant_blocks_no_other_tenant` |
 | 6 | A writable layer deeper than the descriptor limit could not be removed | Disk space lost, descriptors exhausted in each cleanup | `test_cleanup_removes_tree_that_is_deeper_than_the_descriptor_limit` |
 | 7 | An unknown `rootfs.type` was accepted; the specification requires an error | None known | `ResolveTest.NamesTheDefectOfMalformedManifest` |
+| 8 | containerd resolved a tag again after the proxy had verified it | Another tenant's files, through a race | `test_containerd_gets_only_the_image_that_the_proxy_verified` |
 
 ### 1. Two readings of one configuration
 
@@ -89,6 +90,26 @@ resident pages then did not return in 20 s.
 `std::filesystem::remove_all` holds one descriptor for each level. `rackpool run` already used
 `rm -rf --one-file-system` for that reason; the snapshotter and `down` now share that function.
 
+### 8. The tag was resolved twice
+
+A registry can answer RackPool and containerd differently for one tag. The proxy noticed and failed
+the pull, but containerd had by then stored the unverified image under the tag. The first guess was
+that `AlwaysPullImages` made this harmless, because the kubelet starts a container by the id of a
+successful pull. But CRI finds an id's root file system through one of its names, and for a moment the
+tag is still listed under the old id. With containers being created from the verified id while such
+pulls ran, one of 37 got the other tenant's snapshot, in the third attempt.
+
+| Option | Verdict |
+|---|---|
+| Remove the image after a mismatch | Too late for the race, and its id may be the other tenant's real image |
+| Pull by digest, and keep tags in the proxy | Every other call of the image service would need rewriting, and the tags storing |
+| Pull by the digest of the platform's manifest | The pod's status would no longer show the index digest |
+| Pull by the digest that the tag resolved to, then copy the record to the tag through containerd's own API | Chosen |
+
+The same experiment then created 288 containers in 25 attempts, all on the right snapshot. The earlier
+test expected the mismatch error; its replacement asserts that containerd never asks for the tag, and
+a second one keeps the error covered with an index that the two read differently.
+
 ## Suspected, and harmless
 
 | Suspicion | Why it does not hold |
@@ -109,11 +130,6 @@ resident pages then did not return in 20 s.
 
 ## Known, and left
 
-- **The proxy cannot undo containerd's pull.** A registry can answer RackPool and containerd
-  differently for one tag. The proxy fails that pull, but containerd keeps the image, which may name
-  another tenant's snapshots. `AlwaysPullImages` keeps pods from starting it, except possibly a
-  container of that tag that is being created at that moment; this race was not reproduced. The remedy
-  is to forward pulls by digest and to keep the tags in the proxy.
 - **An opaque marker in a layer's root directory hides nothing,** although the specification says that
   it hides all siblings. overlayfs ignores the attribute on a layer's root, and one chain id must give
   one tree whether the pool or containerd's fallback serves it.

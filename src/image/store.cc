@@ -72,6 +72,7 @@ Result<Image> pull_image(StoreState& state, const PullRequest& request) {
   std::uint64_t size_bytes = 0;
   for (const PageRecord& page : tree.tree.get_pages()) size_bytes += page.size;
   return Image{.reference = request.reference,
+               .resolved_digest = resolved->resolved_digest,
                .manifest_digest = record.manifest_digest,
                .config_digest = resolved->config_digest,
                .layers = record.layers,

@@ -85,6 +85,8 @@ struct ImageLayer {
 
 struct Image {
   registry::Reference reference;
+  // Of the index or manifest that `reference` names.
+  Digest resolved_digest;
   Digest manifest_digest;
   Digest config_digest;
   // Bottom layer first.

@@ -103,6 +103,7 @@ struct Client::State {
                                            stop_token));
       auto manifest = parse_manifest(text, options.platform);
       if (!manifest) return reject_image(image, manifest.error());
+      if (depth == 0) image.resolved_digest = compute_digest(to_bytes(text));
       if (!manifest->is_index) {
         image.manifest_digest = compute_digest(to_bytes(text));
         return manifest;

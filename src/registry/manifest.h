@@ -48,6 +48,8 @@ struct RuntimeConfig {
 // A manifest and its configuration, both verified against their digests.
 struct ResolvedImage {
   Reference reference;
+  // The digest of the index or manifest that `reference` names.
+  Digest resolved_digest;
   // The digest of the platform's manifest, not of an index.
   Digest manifest_digest;
   Digest config_digest;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
+#include "snapshotter/image_tagger.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -82,21 +83,36 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(
   if (!image) return refuse_pull(get_grpc_code(image.error().code), image.error().describe());
 
   // containerd's calls of Prepare find `pull` while this call waits.
-  cri::PullImageResponse response;
-  const grpc::Status status = forward_request(&Stub::PullImage, context, request, &response);
-  if (!status.ok()) return tl::unexpected(status);
-  // containerd resolved the reference again. Its image id is the configuration's digest.
-  if (response.image_ref() != image->config_digest.to_string()) {
-    return refuse_pull(
-        grpc::ABORTED,
-        concatenate(image->reference.to_string(), " resolved to image ",
-                    image->config_digest.to_string(), " for RackPool but to ", response.image_ref(),
-                    " for containerd: the tag has moved, or their mirrors differ"));
-  }
+  RACKPOOL_ASSIGN(response, forward_by_digest(context, request, *image));
   // containerd may have reused another tenant's snapshot. The pod that follows this pull should
   // depend on its own tenant's credentials and quota.
   RACKPOOL_TRY(snapshots_.reassign_pool_snapshots(
       {(*pull)->tenant, image->chain_id, image->manifest_digest}));
+  return response;
+}
+
+RpcResult<cri::PullImageResponse> ImageProxy::forward_by_digest(const Context& context,
+                                                                cri::PullImageRequest request,
+                                                                const image::Image& image) {
+  const std::string digest_name =
+      registry::Reference{image.reference.repository, "", image.resolved_digest}.to_string();
+  const bool is_by_tag = !image.reference.digest;
+  if (is_by_tag) request.mutable_image()->set_image(digest_name);
+  cri::PullImageResponse response;
+  grpc::Status status = forward_request(&Stub::PullImage, context, request, &response);
+  if (!status.ok()) return tl::unexpected(status);
+  // containerd's image id is the configuration's digest.
+  if (response.image_ref() != image.config_digest.to_string()) {
+    return refuse_pull(grpc::ABORTED,
+                       concatenate(digest_name, " is image ", image.config_digest.to_string(),
+                                   " for RackPool but ", response.image_ref(),
+                                   " for containerd: they select different manifests"));
+  }
+  if (is_by_tag) {
+    status = tag_image(channel_, context, digest_name, image.reference.to_string(),
+                       response.image_ref());
+  }
+  if (!status.ok()) return tl::unexpected(status);
   return response;
 }
 

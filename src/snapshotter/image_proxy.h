@@ -3,7 +3,8 @@
 //
 // A pull succeeds only for an image whose every layer RackPool has verified for the tenant. There
 // is no fallback after an error: containerd reuses the node's snapshots by the diffIDs that an
-// image claims, so it would give an unverified image another tenant's layers.
+// image claims, so it would give an unverified image another tenant's layers. For the same
+// reason containerd pulls by digest: a registry could give it another image for the tag.
 #pragma once
 
 #include <grpcpp/channel.h>
@@ -31,7 +32,8 @@ class ImageProxy final : public cri::ImageService::Service {
   grpc::Status ListImages(Context* context, const Message* request, Message* response) override {
     return forward_request(&Stub::ListImages, *context, *request, response);
   }
-  grpc::Status ImageStatus(Context* context, const Message* request, Message* response) override {
+  grpc::Status ImageStatus(Context* context, const cri::ImageStatusRequest* request,
+                           cri::ImageStatusResponse* response) override {
     return forward_request(&Stub::ImageStatus, *context, *request, response);
   }
   grpc::Status RemoveImage(Context* context, const Message* request, Message* response) override {
@@ -54,6 +56,9 @@ class ImageProxy final : public cri::ImageService::Service {
   void wait_for_containerd();
   RpcResult<cri::PullImageResponse> pull_and_forward(const Context& context,
                                                      const cri::PullImageRequest& request);
+  RpcResult<cri::PullImageResponse> forward_by_digest(const Context& context,
+                                                      cri::PullImageRequest request,
+                                                      const image::Image& image);
   tl::unexpected<grpc::Status> refuse_pull(grpc::StatusCode code, const std::string& message);
   Result<std::shared_ptr<const Pull>> pull_into_pool(const Context& context,
                                                      const cri::PullImageRequest& request);

@@ -12,8 +12,8 @@ import grpc
 import pytest
 
 from containerd_driver import Containerd
-from image_builder import (Entry, build_image, build_layer, list_program_entries, make_directory,
-                           make_opaque_marker, make_whiteout, replace_config)
+from image_builder import (Entry, build_image, build_index, build_layer, list_program_entries,
+                           make_directory, make_opaque_marker, make_whiteout, replace_config)
 from rack_driver import EXIT_FULL, EXIT_OTHER, wait_until
 from registry_fixtures import Registry, encode_auth
 
@@ -327,15 +327,36 @@ def test_image_that_names_other_tenants_layers_gets_nothing(cluster):
             expect_rpc_error(None, containerd.pull_image, reference)
 
 
-def test_proxy_refuses_pull_that_containerd_resolves_to_other_image(cluster, tmp_path):
+def test_containerd_gets_only_the_image_that_the_proxy_verified(cluster, tmp_path):
+    """containerd's registry has another image under the tag than RackPool's mirror."""
     with Registry(tmp_path / "mirror") as mirror:
-        mirror.push_image("app", build_data_image(14)[0])
-        reference = cluster.registry.push_image("app", build_data_image(15)[0])
         cluster.start_rack(f'[registry.hosts."{cluster.registry.host}"]\n'
                            f'mirrors = ["{mirror.host}"]')
         containerd = cluster.start_containerd(0)
-        assert "mirrors differ" in expect_rpc_error(grpc.StatusCode.ABORTED, containerd.pull_image,
-                                                    reference, True)
+        reference = cluster.registry.push_image("app", build_data_image(14)[0])
+        for seed in (15, 16):
+            image, expected = build_data_image(seed)
+            index = build_index([image])
+            mirror.push_image("app", index)
+            assert "not found" in expect_rpc_error(None, containerd.pull_image, reference, True)
+            cluster.registry.push_image("app:other", index)
+            containerd.pull_image(reference, True)
+            assert hash_data(containerd, reference) == expected
+            assert index.digest in containerd.run_ctr("images", "list", f'name=="{reference}"')
+        assert not any(request.path.endswith("/app/manifests/latest")
+                       for request in cluster.registry.list_requests())
+
+
+def test_proxy_refuses_index_from_which_containerd_selects_other_image(cluster):
+    cluster.start_rack()
+    index = build_index([build_data_image(17)[0], build_data_image(18)[0]])
+    # For Go's decoder, the first entry is for Windows.
+    index.manifest = index.manifest.replace(b'"linux"', b'"linux", "OS": "windows"', 1)
+    reference = cluster.registry.push_image("app", index)
+    containerd = cluster.start_containerd(0)
+    assert "different manifests" in expect_rpc_error(grpc.StatusCode.ABORTED,
+                                                     containerd.pull_image, reference, True)
+    assert reference not in containerd.run_ctr("images", "list")
 
 
 def test_labels_from_annotations_replace_no_content(cluster):
