@@ -74,6 +74,8 @@ tenant's diffIDs and a configuration nested 99 levels deep exceeds our limit, no
 would have been forwarded unverified. Now every error is returned, and containerd's image id must
 equal the one that we verified, which also covers a tag that moves between the two resolutions. The
 cost is that mirrors and authorities must be configured for RackPool too.
+That comparison later proved insufficient, twice: see faults 1 and 8 in
+[the specification review](specification-review.md).
 
 **"A snapshot belongs to the tenant that created it."** A second tenant's pull of the same image
 creates nothing, so its containers refetched with the first tenant's credentials and counted against
