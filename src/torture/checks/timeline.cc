@@ -19,6 +19,11 @@ void Timeline::add_record(const Record& record) {
     case RecordKind::fault_ended:
       add_fault_record(record);
       break;
+    case RecordKind::adopted: {
+      IncarnationFacts& facts = get_facts(record);
+      facts.last_adoption = std::max(facts.last_adoption, record.end);
+      break;
+    }
     case RecordKind::pool_sample:
       if (record.variant != 0) pool_samples_.push_back(record);
       break;
@@ -34,13 +39,12 @@ Timestamp Timeline::get_revocation_time(Incarnation incarnation) const {
   return found == incarnations_.end() ? kMaxTimestamp : found->second.revoked_by;
 }
 
-bool Timeline::is_damage_possible(Incarnation writer, Timestamp time) const {
-  const auto found = incarnations_.find(writer);
-  if (found == incarnations_.end()) return false;
-  if (found->second.first_scribble <= time) return true;
-  const auto next = scribble_index_by_start_.upper_bound(time);
-  return next != scribble_index_by_start_.begin() && found->second.revoked_by <= time &&
-         found->second.last_answer.start < faults_[std::prev(next)->second].heal_end;
+bool Timeline::is_damage_possible(Incarnation writer, Timestamp write_start, Timestamp time) const {
+  return std::any_of(std::make_reverse_iterator(scribblers_by_start_.upper_bound(time)),
+                     scribblers_by_start_.rend(), [&](const auto& entry) {
+                       return entry.second == writer ||
+                              incarnations_.at(entry.second).last_adoption > write_start;
+                     });
 }
 
 void Timeline::add_call(const Record& record) {
@@ -76,13 +80,10 @@ void Timeline::add_fault_record(const Record& record) {
   fault.incarnation = record.incarnation;
   fault.injection_start = record.start;
   fault.injection_end = record.end;
-  if (fault.kind == FaultKind::scribble) {
-    scribble_index_by_start_.emplace(record.start, entry->second);
-  }
   // A fenced node may rejoin while it issues wild stores, so each incarnation has its own record.
-  if (fault.kind == FaultKind::scribble && record.incarnation != Incarnation::none) {
-    IncarnationFacts& facts = get_facts(record);
-    facts.first_scribble = std::min(facts.first_scribble, record.start);
+  if (fault.kind == FaultKind::scribble) {
+    get_facts(record);
+    scribblers_by_start_.emplace(record.start, record.incarnation);
   }
 }
 

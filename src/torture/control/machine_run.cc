@@ -112,8 +112,13 @@ Status MachineRun::run_part_of_rack() {
   // The last nodes may have failed instead of leaving, with nobody left to fence them.
   Result<Node> fencing_node = Node::join({.location = *options_.location});
   RACKPOOL_TRY(fencing_node);
-  RACKPOOL_TRY(wait_until("the nodes of the other machines to leave",
-                          [&] { return count_live_nodes() == 0; }));
+  // A node that is only absent because of a fault is back before this.
+  const std::int64_t quiet_ns = 3 * workload_.lease_duration_ns;
+  Timestamp last_live_time = get_timestamp();
+  RACKPOOL_TRY(wait_until("the nodes of the other machines to leave", [&] {
+    if (count_live_nodes() != 0) last_live_time = get_timestamp();
+    return get_timestamp() - last_live_time > quiet_ns;
+  }));
   return audit_pool(workload_, history_);
 }
 
