@@ -62,3 +62,10 @@ and evacuation code that exists anyway. 20 nodes can each store a value in a poo
 A draft is staged in private memory and stored at publish. Storing through at unaligned offsets would
 need read-modify-write of lines and a second pass for the checksums, and an abandoned draft would
 leave dirty lines. The cost is one copy, which `put` avoids.
+
+## A thousand waiting nodes over TCP
+
+With 1,000 nodes and one pool process on one machine, a pool full of pages made puts block for 20 to
+30 s: every waiter retried twice a tick at about ten round trips each, and starved the eviction. A
+waiter now idles 16 times as long as its attempt took, and only keeps the pressure signal alive
+meanwhile. On the mapped file an attempt takes microseconds, so nothing changes there.

@@ -51,16 +51,16 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
   while (true) {
     const TimePoint attempt_time = member_.runtime.get_time();
     std::unique_lock lock(claim_mutex_);
+    const TimePoint locked_time = member_.runtime.get_time();
     if (const std::optional<Block> block = take_block(cache, request)) return *block;
     const Shortage shortage = claim_segment(request);
     if (!member_.port.is_attached()) return member_.make_fenced_error();
     if (shortage == Shortage::none) continue;
 
     RACKPOOL_EVENT(allocation_under_pressure);
-    signals.raise_once_per_tick(Signal::pressure);
     // Values are within their limits, so the pool is not full: it holds pages that can be evicted.
     const bool awaits_eviction = is_value && shortage == Shortage::no_free_segment;
-    if (awaits_eviction) signals.raise_once_per_tick(Signal::value_priority);
+    signal_shortage(awaits_eviction);
     const Refusal refusal{
         request.kind, shortage, member_.runtime.get_time(),
         signals.load_value(Signal::relief) + signals.load_value(Signal::reclamation)};
@@ -78,9 +78,31 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
       return refuse(request, shortage);
     }
     lock.unlock();
-    member_.runtime.sleep_for(parameters.tick_interval / 2);
+    const Duration slept = back_off(refusal.time - locked_time, awaits_eviction);
+    waited += std::max(slept, member_.runtime.get_time() - attempt_time);
+  }
+}
+
+void Allocator::signal_shortage(bool awaits_eviction) {
+  const auto keep_active = [this](Signal signal) {
+    if (!member_.signals.was_raised_within(signal, 0)) member_.signals.raise_once_per_tick(signal);
+  };
+  keep_active(Signal::pressure);
+  if (awaits_eviction) keep_active(Signal::value_priority);
+}
+
+// An attempt takes about ten round trips. Where those are slow, a rack of waiting nodes would
+// saturate the pool and starve the eviction that they wait for.
+Duration Allocator::back_off(Duration attempt_duration, bool awaits_eviction) {
+  constexpr int kIdleFactor = 16;
+  const PoolParameters& parameters = member_.layout.parameters;
+  const Duration delay = std::min(kIdleFactor * attempt_duration, parameters.renew_deadline / 4);
+  const Duration step = parameters.tick_interval / 2;
+  for (Duration slept = step;; slept += step) {
+    member_.runtime.sleep_for(step);
     member_.port.yield_to_leases();
-    waited += std::max(parameters.tick_interval / 2, member_.runtime.get_time() - attempt_time);
+    if (slept >= delay) return slept;
+    signal_shortage(awaits_eviction);
   }
 }
 

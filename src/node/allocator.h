@@ -43,6 +43,9 @@ class Allocator {
 
   std::optional<Block> take_block(ThreadCache& cache, const AllocationRequest& request);
   Result<Block> allocate_with_claim(ThreadCache& cache, const AllocationRequest& request);
+  void signal_shortage(bool awaits_eviction);
+  // Returns how long it asked to sleep.
+  Duration back_off(Duration attempt_duration, bool awaits_eviction);
   Shortage claim_segment(const AllocationRequest& request);
   Shortage check_value_limits(std::string_view tenant, bool is_claimed);
   bool repeats_refusal(const Refusal& refusal);
