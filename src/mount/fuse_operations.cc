@@ -123,6 +123,7 @@ void handle_getattr(fuse_req_t request, fuse_ino_t inode_number, fuse_file_info*
 
 void handle_readlink(fuse_req_t request, fuse_ino_t inode_number) {
   if (const auto inode = find_inode(request, inode_number)) {
+    // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): a zero byte follows the target.
     ::fuse_reply_readlink(request, inode->get_files().get_link_target(inode->number).data());
   }
 }
@@ -189,13 +190,15 @@ void handle_readdir(fuse_req_t request, fuse_ino_t inode_number, std::size_t siz
   auto rest = buffer;
   const off_t end = kDotEntryCount + directory->get_files().get_child_count(directory->number);
   for (; position >= 0 && position < end; ++position) {
-    const auto [name, number] = get_directory_entry(*directory, position);
+    const auto [name_view, number] = get_directory_entry(*directory, position);
+    // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): a zero byte follows the name.
+    const char* const name = name_view.data();
     const fuse_entry_param entry = build_entry(*directory->tree, number);
     const std::size_t entry_bytes =
-        kHasAttributes ? ::fuse_add_direntry_plus(request, rest.data(), rest.size(), name.data(),
-                                                  &entry, position + 1)
-                       : ::fuse_add_direntry(request, rest.data(), rest.size(), name.data(),
-                                             &entry.attr, position + 1);
+        kHasAttributes ? ::fuse_add_direntry_plus(request, rest.data(), rest.size(), name, &entry,
+                                                  position + 1)
+                       : ::fuse_add_direntry(request, rest.data(), rest.size(), name, &entry.attr,
+                                             position + 1);
     if (entry_bytes > rest.size()) break;
     rest = rest.subspan(entry_bytes);
   }

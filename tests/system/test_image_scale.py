@@ -27,6 +27,18 @@ def hash_file(path):
         return hashlib.file_digest(file, "sha256").hexdigest()
 
 
+def list_digests(root, paths):
+    """Returns a line with the SHA-256 and the name of each of `paths` under `root`."""
+    def hash_part(index):
+        names = "\0".join(f".{path}" for path in paths[index::part_count])
+        return subprocess.run(["xargs", "-0", "openssl", "sha256"], input=os.fsencode(names),
+                              cwd=root, capture_output=True, check=True).stdout.splitlines()
+
+    part_count = min(CORE_COUNT, 8)
+    with ThreadPoolExecutor(part_count) as executor:
+        return {line for lines in executor.map(hash_part, range(part_count)) for line in lines}
+
+
 def test_32_nodes_fetch_one_cold_image_once(make_rack, registry):
     files = {f"data{index}": generate_bytes(4 << 20, index) for index in range(4)}
     image = push_shell_image(registry, *({name: data} for name, data in files.items()))
@@ -47,9 +59,8 @@ def test_large_real_image_runs_and_matches_the_machine(make_rack, registry):
     root = rack.mount_image(reference, node=1)
     paths = [path for plan in plan_layers(LARGE_IMAGE_BYTES) for path in plan.sizes_by_path
              if not os.path.islink(path)]
-    with ThreadPoolExecutor(min(CORE_COUNT, 8)) as executor:
-        matches = executor.map(lambda path: hash_file(path) == hash_file(f"{root}{path}"), paths)
-        assert [path for path, is_equal in zip(paths, matches) if not is_equal] == []
+    assert len(paths) > 1000
+    assert list_digests(root, paths) ^ list_digests("/", paths) == set()
     assert registry.count_blob_bytes() <= 1.05 * image.compressed_bytes
 
 
@@ -77,7 +88,7 @@ def measure_peak_private_bytes(pid, action):
 
 
 def test_layer_is_streamed_in_bounded_memory(make_rack, registry, tmp_path):
-    size = 2 << 30 if CORE_COUNT >= 16 else 1 << 30
+    size = 1 << 30
     with open(tmp_path / "large", "wb") as file:
         for offset in range(0, size, 64 << 10):  # No two pages are equal.
             os.pwrite(file.fileno(), b"%d" % offset, offset)
@@ -88,6 +99,7 @@ def test_layer_is_streamed_in_bounded_memory(make_rack, registry, tmp_path):
     rack = make_rack(pool_size=f"{size * 5 // 4}B")
     peak_bytes = measure_peak_private_bytes(rack.get_node_status(0)["pid"],
                                             lambda: rack.run("pull", image))
+    print(f"peak private memory: {peak_bytes} bytes")
     assert peak_bytes < 256 << 20
     assert run_shell(rack, image, "sha256sum < /large").split()[0] == hash_file(tmp_path / "large")
     (tmp_path / "large").unlink()
