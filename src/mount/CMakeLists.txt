@@ -11,8 +11,9 @@ target_link_libraries(rackpool_container PUBLIC rackpool_core PRIVATE nlohmann_j
 add_executable(rackpool-mount-keeper keeper_main.cc)
 target_link_libraries(rackpool-mount-keeper PRIVATE rackpool_container)
 
-add_library(rackpool_mount STATIC fuse_channel.cc fuse_mount.cc fuse_operations.cc mount_server.cc
-                                  request_journal.cc tenant_executor.cc tree_record.cc)
+add_library(rackpool_mount STATIC file_read_ahead.cc fuse_channel.cc fuse_mount.cc
+                                  fuse_operations.cc mount_server.cc request_journal.cc
+                                  tenant_executor.cc tree_record.cc)
 target_compile_definitions(rackpool_mount PRIVATE FUSE_USE_VERSION=312)
 target_link_libraries(rackpool_mount PUBLIC rackpool_container $<TARGET_NAME_IF_EXISTS:rackpool_image>
                       PRIVATE PkgConfig::fuse3 spdlog::spdlog)

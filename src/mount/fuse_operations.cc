@@ -157,6 +157,7 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
   // The kernel takes a short reply for the end of the file.
   RACKPOOL_ASSERT(buffer.size() == size);
   FileSystem& file_system = get_file_system(request);
+  if (offset == 0) file_system.read_ahead.record_read(*file->tree, file->number);
   if (size >= kLongReadBytes) file_system.channel->request_worker();
   if (const auto byte_count =
           file->tree->chain.read_cached(file->number, offset, std::as_writable_bytes(buffer))) {

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "mount/file_read_ahead.h"
 #include "mount/fuse_channel.h"
 #include "mount/tree_table.h"
 
@@ -11,6 +12,7 @@ namespace rackpool::mount {
 
 // The user data of the handlers.
 struct FileSystem {
+  FileReadAhead read_ahead;
   TreeTable trees;
   FuseChannel* channel = nullptr;
 

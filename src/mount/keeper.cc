@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 constexpr auto kKeeperTimeout = std::chrono::seconds(10);
 // The keeper cannot sleep on the device, because each request would wake it.
 constexpr auto kAbortCheckInterval = std::chrono::seconds(1);
+constexpr off_t kReadAheadBytesPerFile = 256 << 10;
 
 // The keeper's only message: its pid, with the device and the journal as SCM_RIGHTS.
 struct KeeperMessage {
@@ -151,6 +152,21 @@ void send_invalidation(const std::string& name) {
                                     {const_cast<char*>(name.c_str()), name.size() + 1}}};
   // It fails if the kernel has no such entry.
   std::ignore = ::writev(kFirstInheritedDescriptor, parts.data(), parts.size());
+}
+
+// Opening by handle would be shorter, but FUSE then expires the file's cached directory entry.
+void run_read_ahead(const char* mount_point) {
+  std::vector<char> paths(kMaxReadAheadMessageBytes + 1);
+  while (true) {
+    const ssize_t size = ::read(kFirstInheritedDescriptor, paths.data(), paths.size() - 1);
+    if (size <= 0) return;
+    // Opened each time, so that an idle process does not keep the mount busy.
+    const FileDescriptor root(::open(mount_point, O_PATH | O_DIRECTORY));
+    for (const char* path = paths.data(); path < &paths[size]; path += std::strlen(path) + 1) {
+      const FileDescriptor file(::openat(root.get(), path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
+      ::posix_fadvise(file.get(), 0, kReadAheadBytesPerFile, POSIX_FADV_WILLNEED);
+    }
+  }
 }
 
 Status remove_mount(const fs::path& directory) {

@@ -55,6 +55,12 @@ void run_keeper();
 void send_invalidation(const std::string& name);
 inline constexpr const char* kInvalidateArgument = "--invalidate";
 
+// The keeper program's part of FileReadAhead, after the argument kReadAheadArgument. Each message
+// on its inherited socket has paths under `mount_point`, each ended by a zero byte.
+void run_read_ahead(const char* mount_point);
+inline constexpr const char* kReadAheadArgument = "--read-ahead";
+inline constexpr std::size_t kMaxReadAheadMessageBytes = 64 << 10;
+
 // Ends the keeper and unmounts, if there is either. No server may be running. Every request to the
 // mount fails from then on.
 [[nodiscard]] Status remove_mount(const std::filesystem::path& directory);

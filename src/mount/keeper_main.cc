@@ -5,13 +5,16 @@
 #include "mount/keeper.h"
 
 int main(int argument_count, char** arguments) {
-  if (argument_count == 3 &&
-      std::string_view(arguments[1]) == rackpool::mount::kInvalidateArgument) {
-    rackpool::mount::send_invalidation(arguments[2]);
-    return 0;
-  }
-  // The keeper must not keep the daemon's working directory busy.
+  using namespace rackpool::mount;
+  // The process must not keep the daemon's working directory busy.
   if (::chdir("/") != 0) return 1;
-  rackpool::mount::run_keeper();
+  const std::string_view mode = argument_count == 3 ? arguments[1] : "";
+  if (mode == kInvalidateArgument) {
+    send_invalidation(arguments[2]);
+  } else if (mode == kReadAheadArgument) {
+    run_read_ahead(arguments[2]);
+  } else {
+    run_keeper();
+  }
   return 0;
 }

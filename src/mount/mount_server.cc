@@ -171,7 +171,7 @@ class MountServer::State {
 
   image::Store& store_;
   const MountOptions options_;
-  FileSystem file_system_;
+  FileSystem file_system_{{options_.keeper_program, options_.directory / kMountPointName}};
 
   // Guards the members below. No FUSE handler takes it.
   mutable std::mutex mutex_;

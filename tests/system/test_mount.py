@@ -69,6 +69,23 @@ def test_reads_at_any_offset_and_through_mmap(rack, registry):
         assert mapping[:] == DATA
 
 
+def test_files_are_read_ahead_only_for_a_sequential_reader(rack, registry):
+    files = {f"file-{index:03}": generate_bytes(5000, index) for index in range(400)}
+    root = rack.mount_image(push_data_image(registry, **files))
+    names = sorted(os.listdir(root))
+
+    def read_files(some_names):
+        assert all((root / name).read_bytes() == files[name] for name in some_names)
+        return rack.get_metrics()["rackpool_mount_read_bytes_total"] / 5000
+
+    assert read_files(names[300::2]) == 50
+    read_files(names[:4])
+    wait_until(lambda: read_files([]) == 50 + 4 + 64)
+    assert read_files(names) == len(names)
+    rack.run("down")
+    assert list_processes(rack.directory) == []
+
+
 def test_system_calls_fail_as_on_a_read_only_directory(rack, registry):
     root = rack.mount_image(registry.push_image("app", build_image([
         [Entry("file", b"x", xattrs={"user.a": b"1" * 3000})]])))
