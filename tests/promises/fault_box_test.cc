@@ -233,8 +233,9 @@ TEST_P(FaultBoxTest, HintsThatNameLiveBlocksFreeNothing) {
   auto first_cell = words.end();
   get_healthy_node().pause();
   get_victim().run([](NodeContext& context) { unwrap(erase_value(*context.session, kKeyCount)); });
-  wait_until("the hint",
-             [&] { return (first_cell = std::find(words.begin(), words.end(), erased_offset)) != words.end(); });
+  wait_until("the hint", [&] {
+    return (first_cell = std::find(words.begin(), words.end(), erased_offset)) != words.end();
+  });
   get_healthy_node().resume();
   std::atomic<std::uint64_t>& tail = *(first_cell - kWordsFromTailToCells);
   ASSERT_EQ(tail, 1);

@@ -101,18 +101,22 @@ TEST_P(FencingTest, CallThatWasPausedAfterItsLeaseCheckHasNoEffect) {
     get_node(victim).start([victim](NodeContext& context) {
       std::vector<std::jthread> threads;
       for (std::uint32_t key = victim * kThreadCount; threads.size() < kThreadCount; ++key) {
-        threads.emplace_back(
-            [&context, key, session = unwrap(context.node->open_session())]() mutable {
-              while (session.check_attached()) {
-                std::ignore = put_value(session, key, 1, 2000);
-                EXPECT_NE(get_value_id(session, key).value_or(1), 2);
-                std::ignore = erase_value(session, key);
-                ++context.shared.counters[key];
-              }
-            });
+        Session session = unwrap(context.node->open_session());
+        EXPECT_EQ(session.get_incarnation(), context.session->get_incarnation());
+        threads.emplace_back([&context, key, session = std::move(session)]() mutable {
+          while (session.check_attached()) {
+            std::ignore = put_value(session, key, 1, 2000);
+            EXPECT_NE(get_value_id(session, key).value_or(1), 2);
+            std::ignore = erase_value(session, key);
+            ++context.shared.counters[key];
+          }
+        });
       }
     });
-    wait_until("the threads", [&] { return shared_->counters[victim * kThreadCount] > 50; });
+    // A session that was opened after the pause would belong to the next incarnation.
+    for (std::uint32_t key = victim * kThreadCount; key < (victim + 1) * kThreadCount; ++key) {
+      wait_until("the threads", [&] { return shared_->counters[key] > 50; });
+    }
     get_node(victim).pause();
   }
   for (std::uint32_t victim = 0; victim < kVictimCount; ++victim)
