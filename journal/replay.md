@@ -49,6 +49,12 @@ a read section gets its node fenced, and at 10 starts for each core the wait wou
 false fences in 5 s. With the rack's scheduling group at nice -10 on the same busy machine there was
 none in 10 minutes.
 
+The limit was found with 1,000 nodes. On 32 idle cores, 100 times the lookups caused no false fence
+in six runs. With ten times the starts and ten times the lookups on 11.5 cores there were 4, and none
+on 19 cores. On about 2 cores there were hundreds. A 500 µs time slice for the index threads was
+meant to bring a preempted one back sooner. In one pair of runs it showed no gain and a worse p99
+(191 against 106 ms at ten times the lookups), and was not kept.
+
 ## The peer
 
 `--memcpy-peer` repeats each start 250 ms later on the same node, from huge pages of the same kind

@@ -67,3 +67,17 @@ runs:
 | **The same, 72 KiB ahead** | 28.6, 33.2, 31.3 |
 
 The early page walk gains 2 to 4% here, and nothing in the medians of a heavily loaded machine.
+
+## In the whole system
+
+On an idle machine of an older generation (32 virtual cores, AVX2 only), Tundra's load with one node
+paused and one killed; three alternating runs of 8 s:
+
+| Commit | Warm p99 (ms) | `memcpy` p99 (ms) | Warm p99 at ten times the starts (ms) |
+|---|---|---|---|
+| `3ab7da6`, which streams with AVX-512 only | 110, 104, 105 | 64, 81, 62 | 648, 596, 428 |
+| `5b0f16e`, which streams there too and has other changes to the index | 103, 101, 88 | 67, 63, 60 | 428, 357, 254 |
+
+Ten times the starts does not fit that machine. A start takes over 70 ms of a core, 111 a second take
+8 cores or more beside the index load's 11 to 13, and every thread slows down as the memory system
+and the sibling hardware threads fill.
