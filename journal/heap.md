@@ -69,3 +69,12 @@ With 1,000 nodes and one pool process on one machine, a pool full of pages made 
 30 s: every waiter retried twice a tick at about ten round trips each, and starved the eviction. A
 waiter now idles 16 times as long as its attempt took, and only keeps the pressure signal alive
 meanwhile. On the mapped file an attempt takes microseconds, so nothing changes there.
+
+## Adopted values and the fault box
+
+Evacuation first moved adopted objects into the adopter's ordinary slabs. Torture then saw a healthy
+node's value become corrupt: the node had given up a sparse segment, the ticking node had merged it into
+a writable segment, and issued wild stores 450 ms later. Excusing that in the checker was tried, and
+withdrawn: it is damage that spreads. Adopted objects now go to a segment of their own, which is sealed
+and read back before the first compare-exchange. The price is that the adopter's own writes cannot use
+the rest of that segment.

@@ -22,7 +22,6 @@ void Heap::add_empty_segment(SegmentId id, ObjectKind kind) {
     slabs_.add_segment(segment);
   } else {
     page_segment_ = &segment;
-    page_position_ = 0;
   }
 }
 
@@ -49,13 +48,7 @@ void Heap::allocate_values(SizeClass size_class, std::size_t count, std::vector<
 
 std::optional<Block> Heap::allocate_page(SizeClass size_class) {
   const std::lock_guard lock(mutex_);
-  const std::uint64_t end = page_position_ + get_block_bytes(size_class);
-  if (page_segment_ == nullptr || end > layout_.geometry.get_segment_bytes()) return std::nullopt;
-  const auto position = static_cast<std::uint32_t>(std::exchange(page_position_, end));
-  const Block block =
-      page_segment_->get_block(page_segment_->blocks.emplace_back(position, size_class));
-  begin_draft(block);
-  return block;
+  return page_segment_ == nullptr ? std::nullopt : append_block(*page_segment_, size_class);
 }
 
 bool Heap::mark_published(const Block& block, PoolOffset slot) {
@@ -155,6 +148,23 @@ void Heap::end_grace_period(SegmentId id) {
   empty_candidates_.insert(id);
 }
 
+void Heap::add_merge_segment(SegmentId id) {
+  const std::lock_guard lock(mutex_);
+  create_segment(id, ObjectKind::value).is_writable = true;
+}
+
+std::optional<Block> Heap::append_to_merge_segment(SegmentId id, SizeClass size_class) {
+  const std::lock_guard lock(mutex_);
+  return append_block(*segments_[to_integer(id)], size_class);
+}
+
+void Heap::seal_merge_segment(SegmentId id, bool is_full) {
+  const std::lock_guard lock(mutex_);
+  OwnedSegment& segment = *segments_[to_integer(id)];
+  if (!is_full) segment.peak_bytes = layout_.geometry.get_segment_bytes();
+  set_writable(segment, false);
+}
+
 bool Heap::begin_drain(SegmentId id) {
   const std::lock_guard lock(mutex_);
   OwnedSegment& segment = *segments_[to_integer(id)];
@@ -215,8 +225,8 @@ std::vector<SegmentSummary> Heap::list_segments(ObjectKind kind) const {
   for (const SegmentId id : owned_ids_) {
     const OwnedSegment& segment = *segments_[to_integer(id)];
     if (segment.kind != kind) continue;
-    summaries.push_back(
-        {id, segment.used_bytes, segment.peak_bytes, segment.is_writable, segment.is_draining});
+    summaries.push_back({id, segment.used_bytes - segment.retired_bytes, segment.peak_bytes,
+                         segment.is_writable, segment.is_draining, segment.has_slabs()});
   }
   return summaries;
 }
@@ -278,6 +288,18 @@ void Heap::stop_allocation(OwnedSegment& segment) {
   if (!std::exchange(segment.is_draining, true) && segment.has_slabs()) {
     slabs_.exclude_segment(segment);
   }
+}
+
+std::optional<Block> Heap::append_block(OwnedSegment& segment, SizeClass size_class) {
+  const std::uint32_t position =
+      segment.blocks.empty()
+          ? 0
+          : segment.blocks.back().position + get_block_bytes(segment.blocks.back().size_class);
+  if (position + get_block_bytes(size_class) > layout_.geometry.get_segment_bytes())
+    return std::nullopt;
+  const Block block = segment.get_block(segment.blocks.emplace_back(position, size_class));
+  begin_draft(block);
+  return block;
 }
 
 void Heap::begin_draft(const Block& block) {

@@ -2,7 +2,8 @@
 //
 // Invariants:
 // 1. All block state is private, so no other node's damage can cause a double allocation.
-// 2. A segment with a draft is writable. An adopted segment is never writable.
+// 2. A segment is writable while its drafts are stored. None that holds another incarnation's
+//    published objects is ever writable.
 // 3. Only the reclaimer's thread retires blocks or removes segments, so the handle of a published
 //    block stays valid on that thread.
 #pragma once
@@ -19,10 +20,12 @@ namespace rackpool {
 
 struct SegmentSummary {
   SegmentId id;
+  // Without retired blocks.
   std::uint64_t used_bytes;
   std::uint64_t peak_bytes;
   bool is_writable;
   bool is_draining;
+  bool has_slabs;
 };
 
 // A block that the index references, as recovery found it.
@@ -61,6 +64,12 @@ class Heap {
   void retire(std::vector<Block>& blocks);
   void end_grace_period(SegmentId id);
 
+  // A merge fills one newly claimed segment with drafts for adopted values, and seals it for good
+  // before it publishes any. `is_full` says that the rest of the segment is an unusable remnant.
+  void add_merge_segment(SegmentId id);
+  [[nodiscard]] std::optional<Block> append_to_merge_segment(SegmentId id, SizeClass size_class);
+  void seal_merge_segment(SegmentId id, bool is_full);
+
   // Stops allocation from a segment. Fails if it has drafts.
   [[nodiscard]] bool begin_drain(SegmentId id);
   void cancel_drain(SegmentId id);
@@ -83,6 +92,7 @@ class Heap {
   OwnedSegment& create_segment(SegmentId id, ObjectKind kind);
   void remove_segment(OwnedSegment& segment, Permission next_permission);
   void stop_allocation(OwnedSegment& segment);
+  std::optional<Block> append_block(OwnedSegment& segment, SizeClass size_class);
   void begin_draft(const Block& block);
   void set_writable(OwnedSegment& segment, bool is_writable);
   [[nodiscard]] Permission get_permission(const OwnedSegment& segment) const;
@@ -100,9 +110,8 @@ class Heap {
   // Segments that were empty at some time since the last `release_empty_segments`.
   std::set<SegmentId> empty_candidates_;
   SlabAllocator slabs_;
-  // The segment that new pages are appended to, and how much of it is used.
+  // The segment that new pages are appended to.
   OwnedSegment* page_segment_ = nullptr;
-  std::uint64_t page_position_ = 0;
 };
 
 }  // namespace rackpool

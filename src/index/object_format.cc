@@ -54,7 +54,7 @@ void write_object(Port& port, PoolOffset offset, const Probe& probe, ObjectHeade
   write_back(port, offset, total_bytes);
 }
 
-void copy_object(Port& port, Slot source, PoolOffset destination, std::vector<std::byte>& buffer) {
+Bytes copy_object(Port& port, Slot source, PoolOffset destination, std::vector<std::byte>& buffer) {
   buffer.resize(source.get_block_bytes());
   const CachedLoad load{source.get_offset(), buffer, !RACKPOOL_MUTANT(skip_evacuation_invalidate)};
   port.load_batch({&load, 1});
@@ -66,6 +66,7 @@ void copy_object(Port& port, Slot source, PoolOffset destination, std::vector<st
   const std::size_t size = std::min(buffer.size(), round_up(header.get_object_bytes(), kLineBytes));
   port.store(destination, {buffer.data(), size});
   write_back(port, destination, size);
+  return {buffer.data(), size};
 }
 
 }  // namespace rackpool

@@ -100,6 +100,7 @@ void write_object(Port& port, PoolOffset offset, const Probe& probe, ObjectHeade
 
 // Copies a block byte for byte and adjusts the header's check to its new address. A damaged object
 // stays damaged. The caller must own the source, so that it cannot be reused meanwhile.
-void copy_object(Port& port, Slot source, PoolOffset destination, std::vector<std::byte>& buffer);
+// Returns the bytes that it stored, which are in `buffer`.
+Bytes copy_object(Port& port, Slot source, PoolOffset destination, std::vector<std::byte>& buffer);
 
 }  // namespace rackpool

@@ -231,6 +231,8 @@ Duration Membership::run_fencer() {
   }
   if (incarnations.empty() || !port_.is_attached()) return Worker::kUntilWoken;
   port_.revoke(incarnations);
+  // A detached port revokes nothing.
+  if (!port_.is_attached()) return Worker::kUntilWoken;
   for (const ExpiredLease& lease : expired) {
     if (lease.incarnation != Incarnation::none) callbacks_.on_peer_fenced(lease);
   }

@@ -21,25 +21,48 @@ std::vector<SegmentSummary> list_by_density(const Heap& heap) {
 
 }  // namespace
 
+// No read section is needed: only this thread can free the source block.
+template <typename Allocate>
+bool Evacuator::copy_block(const PublishedBlock& source, Allocate allocate) {
+  const Slot current(port_.load_word(source.slot));
+  if (current.get_offset() != source.block.offset) return true;
+  const std::optional<Block> destination = allocate(source.block.size_class);
+  if (!destination) return false;
+  const Bytes bytes = copy_object(port_, current, destination->offset, buffer_);
+  copies_.push_back({source.slot, current, *destination, bytes.size(), hash_bytes(bytes)});
+  return true;
+}
+
 Evacuator::Outcome Evacuator::evacuate_segment() {
+  std::vector<SegmentSummary> segments = list_by_density(heap_);
+  const auto adopted = std::ranges::stable_partition(segments, &SegmentSummary::has_slabs);
+  const Outcome outcome = evacuate_own_segment({segments.begin(), adopted.begin()});
+  if (outcome == Outcome::evacuated) return outcome;
+  const Outcome merge_outcome = merge_adopted_segments({adopted.begin(), adopted.end()});
+  return merge_outcome == Outcome::nothing_to_do ? outcome : merge_outcome;
+}
+
+Evacuator::Outcome Evacuator::evacuate_own_segment(std::span<const SegmentSummary> segments) {
   const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
-  const std::vector<SegmentSummary> segments = list_by_density(heap_);
   std::uint64_t unused_bytes = 0;
   for (const SegmentSummary& segment : segments) unused_bytes += segment_bytes - segment.used_bytes;
-
   if (unused_bytes < segment_bytes) return Outcome::nothing_to_do;
 
   Outcome outcome = Outcome::nothing_to_do;
   for (const SegmentSummary& victim : segments) {
-    if (victim.peak_bytes - victim.used_bytes < segment_bytes / kMinGainDivisor) continue;
+    if (!is_worth_moving(victim)) continue;
     if (!heap_.begin_drain(victim.id)) {
       outcome = Outcome::busy;
       continue;
     }
     RACKPOOL_EVENT(evacuation_started, to_integer(victim.id));
     const std::vector<PublishedBlock> blocks = heap_.list_published_blocks(victim.id);
-    const bool is_complete = std::ranges::all_of(
-        blocks, [this](const PublishedBlock& block) { return move_object(block); });
+    copies_.clear();
+    const bool is_complete = std::ranges::all_of(blocks, [this](const PublishedBlock& block) {
+      return copy_block(block,
+                        [this](SizeClass size_class) { return allocate_destination(size_class); });
+    });
+    for (const Copy& copy : copies_) commit_copy(copy);
     reclaimer_.retire_unlinked(blocks);
     if (is_complete) return Outcome::evacuated;
     heap_.cancel_drain(victim.id);
@@ -48,26 +71,66 @@ Evacuator::Outcome Evacuator::evacuate_segment() {
   return outcome;
 }
 
-// No read section is needed: only this thread can free the source block.
-bool Evacuator::move_object(const PublishedBlock& source) {
-  const Slot current(port_.load_word(source.slot));
-  if (current.get_offset() != source.block.offset) return true;
-  const std::optional<Block> destination = allocate_destination(source.block.size_class);
-  if (!destination) return false;
+// Other incarnations wrote these values, so they must never enter this node's fault box. They go to
+// a segment of their own, which is sealed and read back before any of them is published.
+Evacuator::Outcome Evacuator::merge_adopted_segments(std::span<const SegmentSummary> segments) {
+  std::vector<SegmentId> victims;
+  std::uint64_t gain_bytes = 0;
+  for (const SegmentSummary& segment : segments) {
+    if (segment.used_bytes == 0 || !is_worth_moving(segment)) continue;
+    victims.push_back(segment.id);
+    gain_bytes += segment.peak_bytes - segment.used_bytes;
+  }
+  if (gain_bytes < layout_.geometry.get_segment_bytes()) return Outcome::nothing_to_do;
+  const std::optional<SegmentId> target = table_.claim(ObjectKind::value);
+  if (!target) return Outcome::needs_segment;
+  heap_.add_merge_segment(*target);
 
-  copy_object(port_, current, destination->offset, buffer_);
-  const std::uint64_t expected =
-      RACKPOOL_MUTANT(evacuate_replaced_object) ? port_.load_word(source.slot) : current.get_word();
-  const Slot moved(current.get_tag(), destination->offset, destination->size_class);
-  if (port_.compare_exchange(source.slot, expected, moved.get_word()) != expected) {
-    heap_.release({&*destination, 1});
-    return true;
+  copies_.clear();
+  std::vector<PublishedBlock> blocks;
+  bool is_full = false;
+  for (auto victim = victims.begin(); victim != victims.end() && !is_full; ++victim) {
+    RACKPOOL_EVENT(evacuation_started, to_integer(*victim));
+    for (const PublishedBlock& block : heap_.list_published_blocks(*victim)) {
+      is_full = !copy_block(block, [&](SizeClass size_class) {
+        return heap_.append_to_merge_segment(*target, size_class);
+      });
+      if (is_full) break;
+      blocks.push_back(block);
+    }
+  }
+  heap_.seal_merge_segment(*target, is_full);
+  for (const Copy& copy : copies_) {
+    is_intact(copy) ? commit_copy(copy) : heap_.release({&copy.destination, 1});
+  }
+  reclaimer_.retire_unlinked(blocks);
+  return Outcome::evacuated;
+}
+
+bool Evacuator::is_worth_moving(const SegmentSummary& segment) const {
+  return segment.peak_bytes - segment.used_bytes >=
+         layout_.geometry.get_segment_bytes() / kMinGainDivisor;
+}
+
+bool Evacuator::is_intact(const Copy& copy) {
+  buffer_.resize(copy.size);
+  const CachedLoad load{copy.destination.offset, buffer_, true};
+  port_.load_batch({&load, 1});
+  return hash_bytes(buffer_) == copy.hash;
+}
+
+void Evacuator::commit_copy(const Copy& copy) {
+  const Slot moved(copy.source.get_tag(), copy.destination.offset, copy.destination.size_class);
+  const std::uint64_t expected = RACKPOOL_MUTANT(evacuate_replaced_object)
+                                     ? port_.load_word(copy.slot)
+                                     : copy.source.get_word();
+  if (port_.compare_exchange(copy.slot, expected, moved.get_word()) != expected) {
+    return heap_.release({&copy.destination, 1});
   }
   RACKPOOL_EVENT(object_evacuated);
   // Hints are processed on this thread, so none can have arrived for the draft.
-  static_cast<void>(Heap::mark_published(*destination, source.slot));
-  evacuated_bytes_ += current.get_block_bytes();
-  return true;
+  static_cast<void>(Heap::mark_published(copy.destination, copy.slot));
+  evacuated_bytes_ += copy.source.get_block_bytes();
 }
 
 // Evacuation may claim the segments that values otherwise leave alone, since it frees one in turn.

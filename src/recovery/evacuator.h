@@ -2,6 +2,7 @@
 // version.
 #pragma once
 
+#include "index/slot.h"
 #include "recovery/reclaimer.h"
 
 namespace rackpool {
@@ -22,7 +23,8 @@ class Evacuator {
     needs_segment,
   };
 
-  // Evacuates the sparsest segment if the node's unused bytes add up to a whole segment.
+  // Takes one step towards freeing a segment, if the unused bytes of the node's own segments, or of
+  // its adopted ones, add up to a whole segment.
   [[nodiscard]] Outcome evacuate_segment();
   // Gives up an idle segment that is less than half full, so that its adopter can merge it with
   // those of other nodes. Returns whether there was one.
@@ -31,7 +33,25 @@ class Evacuator {
   [[nodiscard]] std::uint64_t get_evacuated_bytes() const { return evacuated_bytes_; }
 
  private:
-  bool move_object(const PublishedBlock& source);
+  // A copy of an object that is not published yet.
+  struct Copy {
+    PoolOffset slot;
+    Slot source;
+    Block destination;
+    std::size_t size;
+    std::uint64_t hash;
+  };
+
+  Outcome evacuate_own_segment(std::span<const SegmentSummary> segments);
+  Outcome merge_adopted_segments(std::span<const SegmentSummary> segments);
+  bool is_worth_moving(const SegmentSummary& segment) const;
+  // Copies `source` into the block that `allocate` returns, and appends it to `copies_` if it is
+  // still linked. Returns false if there was no block.
+  template <typename Allocate>
+  bool copy_block(const PublishedBlock& source, Allocate allocate);
+  bool is_intact(const Copy& copy);
+  // Publishes the destination, or frees it if the source has been replaced.
+  void commit_copy(const Copy& copy);
   std::optional<Block> allocate_destination(SizeClass size_class);
 
   Port& port_;
@@ -43,6 +63,7 @@ class Evacuator {
   // Scratch.
   std::vector<std::byte> buffer_;
   std::vector<Block> destinations_;
+  std::vector<Copy> copies_;
 };
 
 }  // namespace rackpool
