@@ -74,7 +74,8 @@ std::optional<SegmentId> SegmentTable::claim(ObjectKind kind) {
 bool SegmentTable::has_segments_without(std::uint16_t labels, std::uint64_t count) {
   return count == 0 || find(runtime_.get_random() % layout_.geometry.segment_count,
                             [&](SegmentId, const Permission& permission) {
-                              return (permission.label & labels) == 0 && --count == 0;
+                              if ((permission.label & labels) == 0) --count;
+                              return count == 0;
                             });
 }
 

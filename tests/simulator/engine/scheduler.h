@@ -100,7 +100,9 @@ class Scheduler {
   };
 
   static void run_current_task();
-  std::vector<Task*>& get_waiters(const void* channel) { return channel_waiters_[reinterpret_cast<std::uintptr_t>(channel) % channel_waiters_.size()]; }
+  std::vector<Task*>& get_waiters(const void* channel) {
+    return channel_waiters_[reinterpret_cast<std::uintptr_t>(channel) % channel_waiters_.size()];
+  }
   void enqueue_task(Task& task, Duration delay);
   void release_mutex_waiters(Process& process);
   // Returns null if no task can ever run.
