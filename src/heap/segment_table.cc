@@ -72,11 +72,12 @@ std::optional<SegmentId> SegmentTable::claim(ObjectKind kind) {
 }
 
 bool SegmentTable::has_segments_without(std::uint16_t labels, std::uint64_t count) {
-  return count == 0 || find(runtime_.get_random() % layout_.geometry.segment_count,
-                            [&](SegmentId, const Permission& permission) {
-                              if ((permission.label & labels) == 0) --count;
-                              return count == 0;
-                            });
+  if (count == 0) return true;
+  const std::uint64_t first = runtime_.get_random() % layout_.geometry.segment_count;
+  return find(first, [&](SegmentId, const Permission& permission) {
+    if ((permission.label & labels) == 0) --count;
+    return count == 0;
+  });
 }
 
 std::uint64_t SegmentTable::get_reserved_count() const {
