@@ -171,16 +171,12 @@ TEST_F(RegisterTest, AcceptsCorruptionOnlyInTheScribblingNodesValues) {
   expect_violation(Check::damage_containment);
 }
 
-TEST_F(RegisterTest, AcceptsCorruptionOfValueThatScribblingNodeMayHaveMoved) {
-  add_record(RecordKind::adopted, 1, 1, 3);
+TEST_F(RegisterTest, RejectsCorruptionOfRevokedWritersValueByAnotherNode) {
   add_put(2, 3, 1);
   add_revocation(0, 4);
-  add_record(RecordKind::adopted, 5, 5, 4);
   add_fault(FaultKind::scribble, 3, 10, 11);
   add_record(RecordKind::read, 20, 21, 2, Outcome::corrupt);
   expect_violation(Check::damage_containment);
-  add_record(RecordKind::adopted, 6, 6, 3);
-  expect_no_violation();
 }
 
 TEST_F(RegisterTest, FindsStaleReadLongAfterItsValueWasForgotten) {

@@ -162,8 +162,7 @@ void HistoryChecker::dispatch_call(const Record& call) {
     if (call.outcome == Outcome::ok) check_load(call);
   } else if (call.kind == RecordKind::view_load) {
     if (call.outcome == Outcome::corrupt &&
-        !timeline_.is_damage_possible(static_cast<Incarnation>(call.expected), kMinTimestamp,
-                                      call.end)) {
+        !timeline_.is_damage_possible(static_cast<Incarnation>(call.expected), call.end)) {
       report_.add_violation(Check::view_stability,
                             "an open view became corrupt: " + describe_record(call));
     }

@@ -297,7 +297,7 @@ std::optional<Violation> RegisterChecker::check_causes(const Timeline& timeline)
       const Period& period = entry.second;
       return period.is_value() && period.write.start <= call.end &&
              period.get_last_time() >= threshold &&
-             timeline.is_damage_possible(period.write.incarnation, period.write.start, call.end);
+             timeline.is_damage_possible(period.write.incarnation, call.end);
     };
     if (call.outcome == Outcome::corrupt && std::ranges::none_of(periods_, is_damaged_cause)) {
       return Violation{Check::damage_containment,

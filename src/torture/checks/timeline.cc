@@ -19,11 +19,6 @@ void Timeline::add_record(const Record& record) {
     case RecordKind::fault_ended:
       add_fault_record(record);
       break;
-    case RecordKind::adopted: {
-      IncarnationFacts& facts = get_facts(record);
-      facts.last_adoption = std::max(facts.last_adoption, record.end);
-      break;
-    }
     case RecordKind::pool_sample:
       if (record.variant != 0) pool_samples_.push_back(record);
       break;
@@ -39,12 +34,9 @@ Timestamp Timeline::get_revocation_time(Incarnation incarnation) const {
   return found == incarnations_.end() ? kMaxTimestamp : found->second.revoked_by;
 }
 
-bool Timeline::is_damage_possible(Incarnation writer, Timestamp write_start, Timestamp time) const {
-  return std::any_of(std::make_reverse_iterator(scribblers_by_start_.upper_bound(time)),
-                     scribblers_by_start_.rend(), [&](const auto& entry) {
-                       return entry.second == writer ||
-                              incarnations_.at(entry.second).last_adoption > write_start;
-                     });
+bool Timeline::is_damage_possible(Incarnation writer, Timestamp time) const {
+  const auto found = incarnations_.find(writer);
+  return found != incarnations_.end() && found->second.first_scribble <= time;
 }
 
 void Timeline::add_call(const Record& record) {
@@ -82,8 +74,8 @@ void Timeline::add_fault_record(const Record& record) {
   fault.injection_end = record.end;
   // A fenced node may rejoin while it issues wild stores, so each incarnation has its own record.
   if (fault.kind == FaultKind::scribble) {
-    get_facts(record);
-    scribblers_by_start_.emplace(record.start, record.incarnation);
+    IncarnationFacts& facts = get_facts(record);
+    facts.first_scribble = std::min(facts.first_scribble, record.start);
   }
 }
 

@@ -2,7 +2,7 @@
 // faults, not to the number of calls.
 #pragma once
 
-#include <map>
+#include <algorithm>
 #include <unordered_map>
 #include <vector>
 
@@ -24,7 +24,7 @@ struct IncarnationFacts {
   // Of the calls that reported the fence, the one that ended first, and their number.
   Record first_fenced_call{.end = kMaxTimestamp};
   std::uint64_t fenced_call_count = 0;
-  Timestamp last_adoption = kMinTimestamp;
+  Timestamp first_scribble = kMaxTimestamp;
 
   // Returns a time by which it was revoked or had reported a fence, or kMaxTimestamp.
   [[nodiscard]] Timestamp get_fence_time() const {
@@ -52,11 +52,8 @@ class Timeline {
 
   // Returns a time by which `incarnation` was revoked, or kMaxTimestamp.
   [[nodiscard]] Timestamp get_revocation_time(Incarnation incarnation) const;
-  // Whether, by `time`, wild stores could have reached a value that `writer` published after
-  // `write_start`: if it issued them itself, or if an incarnation did that had adopted segments
-  // since.
-  [[nodiscard]] bool is_damage_possible(Incarnation writer, Timestamp write_start,
-                                        Timestamp time) const;
+  // Whether `writer` had issued wild stores by `time`. Nothing else may damage its values.
+  [[nodiscard]] bool is_damage_possible(Incarnation writer, Timestamp time) const;
 
   [[nodiscard]] const auto& get_incarnations() const { return incarnations_; }
   [[nodiscard]] const std::vector<Fault>& get_faults() const { return faults_; }
@@ -72,7 +69,6 @@ class Timeline {
   std::unordered_map<std::uint16_t, Record> last_joins_;
   std::vector<Fault> faults_;
   std::unordered_map<std::uint64_t, std::size_t> fault_index_by_id_;
-  std::multimap<Timestamp, Incarnation> scribblers_by_start_;
   // Of the reference machine, in time order.
   std::vector<Record> pool_samples_;
 };

@@ -30,9 +30,8 @@ constexpr std::array kKindNames{"read",
                                 "process_exited",
                                 "pool_sample",
                                 "header",
-                                "audit",
-                                "adopted"};
-static_assert(kKindNames.size() == static_cast<std::size_t>(RecordKind::adopted) + 1);
+                                "audit"};
+static_assert(kKindNames.size() == static_cast<std::size_t>(RecordKind::audit) + 1);
 
 constexpr std::array kOutcomeNames{
     "ok",          "not_found",    "conflict",         "corrupt",       "fenced",

@@ -69,8 +69,6 @@ enum class RecordKind : std::uint8_t {
   header,
   // A check that ran on the pool itself. variant: Check. value: its number of cases.
   audit,
-  // `incarnation` adopted segments, whose values it may move into its own fault box.
-  adopted,
 };
 
 enum class Outcome : std::uint8_t {

@@ -82,9 +82,6 @@ class NodeProcess {
       record.start = kMinTimestamp;
       history_.append(record);
       requests_.add_revoked_incarnation(event.incarnation);
-    } else if (event.kind == NodeEvent::Kind::recovered) {
-      record.kind = RecordKind::adopted;
-      history_.append(record);
     }
     fmt::print(stderr, "{} event {} node {} incarnation {}: {}\n", format_timestamp(now),
                kEventNames.at(static_cast<std::size_t>(event.kind)), record.node,
