@@ -10,6 +10,9 @@ namespace {
 // A segment is worth moving once 1 / kMinGainDivisor of it has been freed. Bytes that were never in
 // use do not count: they are remnants that no block fitted in, and a copy would have them too.
 constexpr std::uint64_t kMinGainDivisor = 16;
+// A move takes four round trips. Over a network, a whole segment would keep this thread from
+// evicting and freeing for many seconds, so the next call continues it.
+constexpr std::size_t kMaxRemoteMoveCount = 16;
 
 // Returns the value segments that are not being drained, sparsest first.
 std::vector<SegmentSummary> list_by_density(const Heap& heap) {
@@ -57,16 +60,18 @@ Evacuator::Outcome Evacuator::evacuate_own_segment(std::span<const SegmentSummar
     }
     RACKPOOL_EVENT(evacuation_started, to_integer(victim.id));
     const std::vector<PublishedBlock> blocks = heap_.list_published_blocks(victim.id);
+    const std::size_t count =
+        port_.is_remote() ? std::min(blocks.size(), kMaxRemoteMoveCount) : blocks.size();
     copies_.clear();
-    const bool is_complete = std::ranges::all_of(blocks, [this](const PublishedBlock& block) {
-      return copy_block(block,
-                        [this](SizeClass size_class) { return allocate_destination(size_class); });
-    });
+    const bool has_moved_all =
+        std::ranges::all_of(std::span(blocks).first(count), [this](const PublishedBlock& block) {
+          return copy_block(
+              block, [this](SizeClass size_class) { return allocate_destination(size_class); });
+        });
     for (const Copy& copy : copies_) commit_copy(copy);
     reclaimer_.retire_unlinked(blocks);
-    if (is_complete) return Outcome::evacuated;
-    heap_.cancel_drain(victim.id);
-    return Outcome::needs_segment;
+    if (!has_moved_all || count < blocks.size()) heap_.cancel_drain(victim.id);
+    return has_moved_all ? Outcome::evacuated : Outcome::needs_segment;
   }
   return outcome;
 }
@@ -81,7 +86,8 @@ Evacuator::Outcome Evacuator::merge_adopted_segments(std::span<const SegmentSumm
     victims.push_back(segment.id);
     gain_bytes += segment.peak_bytes - segment.used_bytes;
   }
-  if (gain_bytes < layout_.geometry.get_segment_bytes()) return Outcome::nothing_to_do;
+  if (gain_bytes < layout_.geometry.get_segment_bytes() || should_defer_merges())
+    return Outcome::nothing_to_do;
   const std::optional<SegmentId> target = table_.claim(ObjectKind::value);
   if (!target) return Outcome::needs_segment;
   heap_.add_merge_segment(*target);
@@ -105,6 +111,15 @@ Evacuator::Outcome Evacuator::merge_adopted_segments(std::span<const SegmentSumm
   }
   reclaimer_.retire_unlinked(blocks);
   return Outcome::evacuated;
+}
+
+// A merge cannot be continued later, and over a network it keeps this thread from evicting for many
+// seconds. It therefore waits until values hold three quarters of a tenant's quota.
+bool Evacuator::should_defer_merges() {
+  const std::uint64_t segment_count = layout_.geometry.segment_count;
+  const std::uint64_t value_count =
+      segment_count * layout_.parameters.tenant_quota_percent * 3 / 400;
+  return port_.is_remote() && table_.has_segments_without(kValueLabel, segment_count - value_count);
 }
 
 bool Evacuator::is_worth_moving(const SegmentSummary& segment) const {
@@ -149,7 +164,9 @@ std::optional<Block> Evacuator::allocate_destination(SizeClass size_class) {
 bool Evacuator::abandon_sparse_segment() {
   for (const SegmentSummary& segment : list_by_density(heap_)) {
     if (segment.used_bytes > layout_.geometry.get_segment_bytes() / 2) break;
-    if (segment.used_bytes != 0 && heap_.abandon_segment(segment.id)) return true;
+    if (segment.used_bytes == 0) continue;
+    if (should_defer_merges()) break;
+    if (heap_.abandon_segment(segment.id)) return true;
   }
   return false;
 }

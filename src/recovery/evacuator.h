@@ -44,6 +44,7 @@ class Evacuator {
 
   Outcome evacuate_own_segment(std::span<const SegmentSummary> segments);
   Outcome merge_adopted_segments(std::span<const SegmentSummary> segments);
+  [[nodiscard]] bool should_defer_merges();
   bool is_worth_moving(const SegmentSummary& segment) const;
   // Copies `source` into the block that `allocate` returns, and appends it to `copies_` if it is
   // still linked. Returns false if there was no block.
