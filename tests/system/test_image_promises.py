@@ -13,7 +13,7 @@ from registry_fixtures import Registry
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
 
-NODE_COUNT = 4
+RACK_NODE_COUNT = 4
 TENANTS = ("a", "b")
 FAULTS = [("kill", "restart"), ("pause", "resume"), ("stall", "heal"), ("cut", "heal"),
           ("scribble", "heal")]
@@ -44,13 +44,13 @@ def read_until_stopped(root, tenant, stop_path):
 @pytest.mark.parametrize("pool_size, fits", [("256MiB", True), ("24MiB", False)])
 def test_tenants_read_their_own_bytes_while_nodes_fail(make_rack, tmp_path, transport, pool_size,
                                                        fits):
-    rack = make_rack(nodes=NODE_COUNT, pool_size=pool_size, transport=transport)
+    rack = make_rack(nodes=RACK_NODE_COUNT, pool_size=pool_size, transport=transport)
     with Registry(tmp_path, users={tenant: "secret" for tenant in TENANTS},
                   permissions={tenant: [tenant] for tenant in TENANTS}) as registry:
         images = {tenant: build_image([make_files(tenant)]) for tenant in TENANTS}
         references = {tenant: registry.push_image(tenant, images[tenant]) for tenant in TENANTS}
         auth_files = {tenant: registry.write_auth_file(tenant) for tenant in TENANTS}
-        readers = [(tenant, node) for tenant in TENANTS for node in range(NODE_COUNT)]
+        readers = [(tenant, node) for tenant in TENANTS for node in range(RACK_NODE_COUNT)]
         stop_path = tmp_path / "stop"
 
         def mount_image(reader):
@@ -68,10 +68,10 @@ def test_tenants_read_their_own_bytes_while_nodes_fail(make_rack, tmp_path, tran
                 for index, (fault, repair) in enumerate(FAULTS):
                     if fault == "scribble":
                         bytes_before_damage = registry.count_blob_bytes()
-                    rack.inject_fault(fault, index % NODE_COUNT)
+                    rack.inject_fault(fault, index % RACK_NODE_COUNT)
                     time.sleep(1.5)
-                    rack.inject_fault(repair, index % NODE_COUNT)
-                    rack.wait_for_state(index % NODE_COUNT, "live")
+                    rack.inject_fault(repair, index % RACK_NODE_COUNT)
+                    rack.wait_for_state(index % RACK_NODE_COUNT, "live")
             finally:
                 stop_path.touch()
             assert min(result.result(timeout=200) for result in results) > 0
