@@ -53,7 +53,7 @@ class Link {
   virtual void reserve_lease_channel() {}
   // By how much queues in the network currently lengthen a round trip.
   [[nodiscard]] virtual Duration get_queueing_delay() const { return {}; }
-  // Prepares the calling thread for revocation. Idempotent.
+  // Prepares the calling thread for its first access. Repeating it is harmless.
   virtual void register_thread() {}
   // Port passes a function that lists its cache's dirty lines, without locking or switching
   // threads, so that a simulated crash can write back any subset. It is valid until ~Link.

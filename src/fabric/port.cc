@@ -27,6 +27,7 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
       link_cache_(storage_, metered_link_, runtime, geometry, cache_mode) {
   link_->set_dirty_line_source([this] { return storage_.list_dirty_lines(); });
   const DirectAccess direct = link_->get_direct_access();
+  if (direct.device != nullptr || is_remote()) serial_ = last_port_serial.fetch_add(1) + 1;
   if (direct.device == nullptr) return;
   device_ = direct.device;
   fault_word_ = direct.fault_word;
@@ -34,7 +35,6 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
   port_word_ = reinterpret_cast<std::uint64_t*>(
       device_->get_address(Geometry::get_port_offset(get_node_id(incarnation_))));
   attached_word_ = PortWord{incarnation_, PortState::attached}.encode();
-  serial_ = last_port_serial.fetch_add(1) + 1;
   if (cache_mode == CacheMode::fast) direct_cache_.emplace(storage_, *device_, incarnation_);
 }
 

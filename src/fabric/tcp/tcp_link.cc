@@ -7,6 +7,7 @@ namespace rackpool::tcp {
 namespace {
 
 constexpr std::size_t kMaxConnectionCount = 256;
+constexpr std::size_t kMaxEagerConnectionCount = 8;
 // Frames in flight on one connection. Either their requests or their responses total at most
 // 64 KiB, which socket buffers hold, so the two sides never both block in a write.
 constexpr std::size_t kPipelineDepth = 8;
@@ -150,6 +151,22 @@ Connection* TcpLink::acquire_connection(TimePoint deadline) {
     connection->set_deadline(deadline);
     return connection;
   }
+  return add_connection(lock, deadline);
+}
+
+// A handshake inside a read section would hold back the lease, for seconds if the whole rack is
+// joining. So each of a node's first threads opens a connection beforehand.
+void TcpLink::register_thread() {
+  if (is_lease_thread() || lease_connection_ == nullptr) return;
+  std::unique_lock lock(mutex_);
+  const std::size_t required_count =
+      1 + std::min(++registered_thread_count_, kMaxEagerConnectionCount);
+  if (is_detached_.load() || connections_.size() >= required_count) return;
+  Connection* const connection = add_connection(lock, compute_deadline());
+  connection != nullptr ? release_connection(connection) : detach();
+}
+
+Connection* TcpLink::add_connection(std::unique_lock<std::mutex>& lock, TimePoint deadline) {
   Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(dialer_));
   lock.unlock();
   // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.

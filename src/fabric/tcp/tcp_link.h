@@ -46,6 +46,7 @@ class TcpLink final : public Link {
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
   void reserve_lease_channel() override;
+  void register_thread() override;
   [[nodiscard]] Duration get_queueing_delay() const override {
     return is_detached_.load() ? Duration{} : queueing_delay_.load();
   }
@@ -57,6 +58,8 @@ class TcpLink final : public Link {
   void record_lease_round_trip(TimePoint start);
   // Returns null if the link is or becomes detached.
   [[nodiscard]] Connection* acquire_connection(TimePoint deadline);
+  // Opens another connection, and unlocks `lock` first. Returns null on failure.
+  [[nodiscard]] Connection* add_connection(std::unique_lock<std::mutex>& lock, TimePoint deadline);
   void release_connection(Connection* connection);
   // Sends `entries` as a pipeline of frames and receives their responses. Returns false, with the
   // link detached, unless all of them succeeded.
@@ -82,6 +85,7 @@ class TcpLink final : public Link {
   std::condition_variable connection_released_;
   std::vector<std::unique_ptr<Connection>> connections_;
   std::vector<Connection*> idle_connections_;
+  std::size_t registered_thread_count_ = 0;
 };
 
 }  // namespace rackpool::tcp
