@@ -78,4 +78,7 @@ A trace of the requests explained the failure: 755 files were read ahead, and th
 755 lookups. Opening a FUSE file by handle expires its cached directory entry, so each saved read
 cost a lookup. The test of the feature had passed, because it counted bytes and not requests.
 
-The stat walk stays at 3x. It waits for one `READDIRPLUS` after another and creates an inode per file.
+The gain is for small files only. On the idle machine, reading all 122,595 files of a 6 GB image still
+takes 14.6 s against 3.3 s, of which 3.3 s is the listing. The rest has not been profiled.
+
+The stat walk stays at 3x to 4x. It waits for one `READDIRPLUS` after another and creates an inode per file.

@@ -24,7 +24,9 @@ from runners import (LocalBundle, PushedImage, Rack, run_command, start_rack,  #
 from sustained_load import run_sustained_load  # noqa: E402
 
 RACK_NODE_COUNT = 32
-SCENARIOS = ("cold", "warm", "walk", "sustained")
+DEFAULT_SCENARIOS = ("warm", "cold", "sustained", "walk")
+# The 6 GB image takes minutes to push, to unpack and to pull with containerd.
+SOAK_SCENARIOS = ("sustained", "large_cold", "large_walk")
 LIST_FILES = "find usr -type f -print0 | sort -z"
 # Each prints the same on the mount and on the local directory.
 WALK_SCRIPTS = {
@@ -107,16 +109,21 @@ class Benchmark:
             list(executor.map(lambda node: rack.time_start(image, node), range(node_count)))
             return time.monotonic() - start_time
 
-    def measure_cold(self) -> None:
-        for image in map(self.get_image, (self.medium_bytes, self.large_bytes)):
-            one_s, all_s = zip(*[(self.time_cold_start(image, 1),
-                                  self.time_cold_start(image, RACK_NODE_COUNT))
-                                 for _ in range(1 if self.options.quick else 3)])
-            name = f"Container from a {image.name} image that is not in the pool"
-            self.add_ratio(f"{name}, {RACK_NODE_COUNT} nodes at once", all_s, "one node", one_s,
-                           1.5)
-            if peer_s := self.get_containerd_times(image):
-                self.add_ratio(name, one_s, "containerd", peer_s, 5, is_speedup=True)
+    def measure_large_cold(self) -> None:
+        self.measure_cold(self.large_bytes)
+
+    def measure_large_walk(self) -> None:
+        self.measure_walk(self.large_bytes)
+
+    def measure_cold(self, size_bytes: float = 0) -> None:
+        image = self.get_image(size_bytes or self.medium_bytes)
+        one_s, all_s = zip(*[(self.time_cold_start(image, 1),
+                              self.time_cold_start(image, RACK_NODE_COUNT))
+                             for _ in range(1 if self.options.quick else 3)])
+        name = f"Container from a {image.name} image that is not in the pool"
+        self.add_ratio(f"{name}, {RACK_NODE_COUNT} nodes at once", all_s, "one node", one_s, 1.5)
+        if peer_s := self.get_containerd_times(image):
+            self.add_ratio(name, one_s, "containerd", peer_s, 5, is_speedup=True)
 
     def measure_warm(self) -> None:
         image = self.get_image(self.medium_bytes)
@@ -132,8 +139,8 @@ class Benchmark:
             self.add_ratio(f"{name}, first on its node, against a pull", first_s, "containerd",
                            peer_s, 50, is_speedup=True)
 
-    def measure_walk(self) -> None:
-        image, rows = self.get_image(self.options.walk_bytes or self.large_bytes), []
+    def measure_walk(self, size_bytes: float = 0) -> None:
+        image, rows = self.get_image(size_bytes or self.medium_bytes), []
         with self.start_rack(image) as rack:
             local_root = self.get_bundle(rack, image).root
             nodes = iter(range(1, RACK_NODE_COUNT))
@@ -201,12 +208,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, required=True, metavar="FILE")
     parser.add_argument("--quick", action="store_true", help="small images and few runs")
-    parser.add_argument("--soak", action="store_true", help="only 'sustained', for 5 minutes")
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
+    parser.add_argument("--soak", action="store_true", help="5 minutes of load, and the 6 GB image")
+    parser.add_argument("--scenarios", nargs="+", choices={*DEFAULT_SCENARIOS, *SOAK_SCENARIOS})
     parser.add_argument("--duration", type=float, metavar="SECONDS", help="of 'sustained'")
     parser.add_argument("--containerd-runs", type=int, default=1, metavar="N")
     parser.add_argument("--walk-runs", type=int, default=1, choices=range(1, 11), metavar="N")
-    parser.add_argument("--walk-bytes", type=float, default=0, help="the walked image's size")
     options = parser.parse_args()
     options.duration = options.duration or (300 if options.soak else 5 if options.quick else 20)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -214,7 +220,8 @@ def main() -> None:
           tempfile.TemporaryDirectory(prefix="rackpool-bench-", dir="/dev/shm") as state_directory,
           start_registry(Path(directory, "registry")) as registry):
         benchmark = Benchmark(options, Path(directory), Path(state_directory), registry)
-        for scenario in ["sustained"] if options.soak else options.scenarios:
+        default_scenarios = SOAK_SCENARIOS if options.soak else DEFAULT_SCENARIOS
+        for scenario in options.scenarios or default_scenarios:
             getattr(benchmark, f"measure_{scenario}")()
 
 
