@@ -19,6 +19,7 @@ round trips, and the loader had one thread per core. With 48 threads for a remot
 | 2 | 1,087 ms | 1,641 ms | 0 | One reported success after a fence. The raw history showed a defect of the recorder, which gave a failed load the end time of the lookup before it |
 | 3 | 1,694 ms | 2,002 ms | 1 | A new node got no segment for 36 s. Evacuation takes four round trips an object on the thread that also evicts. It now moves 16 objects a pass |
 | 4 | 849 ms | 1,359 ms | 0 | Passed. Refused updates fell from 21 to 0 |
+| 5 | 878 ms | 1,846 ms | 0 | Passed, with deferred merges. It achieved 9,013 lookups/s against 30,310 in run 4; the cause was not found |
 
 Merging adopted segments was added afterwards and cannot stop halfway, so over a network it waits
 until values hold most of the pool. A pool that is nearly full of values still meets that stall.
@@ -36,6 +37,7 @@ saturate the tunnel. Round trips then take 50 to 100 ms.
 | 4 | 5 | 1.4 s | Pollers and the reclaimer sleep for 12 times the lease connection's queueing delay |
 | 5 | 4 | 1.3 s | A deferred lease counts only sections that are still open |
 | 6 | 0 | 1.5 s | A thread opens its connection before its first read section. Waiting allocations back off further |
+| 7 | 1 | 2.8 s | Deferred merges |
 
 Run 3 was the surprise: two sound changes made it worse. In run 2 the handshakes had fenced half the
 rack at the start, which throttled it. In run 3 the nodes that survived filled the pool and polled
@@ -46,4 +48,7 @@ I first blamed the last false fences on the load. Half the load still gave one, 
 start, which pointed to handshakes inside read sections instead.
 
 In run 6, three puts of nodes that had just rejoined waited 20 to 25 s for a segment and then
-succeeded. Waiting nodes race for each freed segment, and nothing makes that race fair.
+succeeded. Waiting nodes race for each freed segment, and nothing makes that race fair. In run 7, two
+page reads waited as long, and six recoveries missed 2 s; their causes were not examined. No run at
+1,000 nodes passed every check. The next steps would be a queue for freed segments, and pacing of all
+traffic other than leases and recovery.
