@@ -58,3 +58,11 @@ Together (they were not measured apart): p99 15.5 ms and 3.2 s of waiting in an 
 
 Still weak: where values leave only two small segments, a stream is cached at one segment for each
 grace period, which is slower than not caching it.
+
+## A convoy on a page that cannot be stored
+
+Torture at 1,000 nodes had reads of the hottest source block for 22 s. The pool was full of pages and a
+quarter of the rack had failed, so no page could be stored. Each waiter in turn took the load lock,
+loaded, and waited 0.7 s for space while holding it; the changes of holder counted as progress, so no
+takeover fired. Letting waiters load without the lock would give up single flight. Instead, a reader
+that waited long for the lock stores the page only if there is space at once.

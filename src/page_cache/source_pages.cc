@@ -79,10 +79,15 @@ Result<bool> SourcePages::contains_extent(Session& session, std::uint64_t extent
 Result<std::optional<LoadLock>> SourcePages::lock_extent(Session& session,
                                                          std::uint64_t extent_index,
                                                          Duration timeout) {
-  return acquire_load_lock(
+  const Member& member = detail::Access::get_state(session).get_member();
+  const TimePoint start_time = member.runtime.get_time();
+  auto lock = acquire_load_lock(
       session, make_key(kMaxPageBatchSize, extent_index * extent_bytes_, extent_bytes_),
       {.timeout = timeout,
        .is_loaded = [&] { return contains_extent(session, extent_index).value_or(false); }});
+  is_in_convoy_ =
+      member.runtime.get_time() - start_time > member.layout.parameters.renew_deadline / 4;
+  return lock;
 }
 
 Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t extent_index,
@@ -101,6 +106,9 @@ Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t ext
   RACKPOOL_TRY(source_.load(begin, bytes));
   for (std::uint64_t offset = begin; offset < end; offset += page_bytes_) {
     const Bytes page = bytes.subspan(offset - begin, get_page_size(offset));
+    // Inside a section, the allocation does not wait for space.
+    std::optional<SectionGuard> section;
+    if (is_in_convoy_) section.emplace(detail::Access::get_state(session).get_sections());
     Result<bool> is_stored = insert_page(session, make_key(0, offset, page.size()), page);
     if (has_error(is_stored, ErrorCode::full)) break;
     RACKPOOL_TRY(is_stored);

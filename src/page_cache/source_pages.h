@@ -55,6 +55,9 @@ class SourcePages {
   // One name for each lookup, and one for the lock.
   std::string names_;
   std::array<Lookup, kMaxPageBatchSize> lookups_;
+  // Whether the last load lock came after a long wait. Its earlier holders then failed to store the
+  // extent, and if each of the other waiters also waited for space, the last would wait for all.
+  bool is_in_convoy_ = false;
 };
 
 }  // namespace rackpool::page_cache
