@@ -29,7 +29,8 @@ void FenceChecker::check_error(const Call& call, const Error* error,
                        error == nullptr ? "success" : to_string(error->code),
                        error == nullptr || error->message.empty() ? "" : ": " + error->message);
   };
-  RACKPOOL_TRACE(recorder_, describe(), " [", call.invoked, ", ", time_ + 1, "]");
+  const LogicalTime returned = advance_time();
+  RACKPOOL_TRACE(recorder_, describe(), " [", call.invoked, ", ", returned, "]");
   const bool is_fenced = error != nullptr && error->code == ErrorCode::fenced;
   if (error != nullptr && !is_fenced && std::ranges::count(allowed_errors, error->code) == 0) {
     recorder_.report_violation("error_codes", describe());
