@@ -102,6 +102,7 @@ statement of its own, since the order in which arguments are evaluated differs.
 
 ## The campaign on the final core
 
+It ran 900,000 of the planned 1,000,000 seeds: at idle priority, beside the torture runs, it got about nine cores, and the benchmarks then needed the machine.
 One of its seeds failed: 10800567, with `liveness`. Page reads were returning every 3 s, but only the start of a call advanced the checkers' clock, so the
 timeout of seed 443543 never restarted. Returns now advance it too, which changes no schedule, and the seed passes. Both seeds show a real cost, although no promise covers it: when
 an extent is larger than the space left for pages, its readers take turns under its load lock, and each waits for evictions. With 20 readers and a tick of 42 ms, one read took more than 20 s.
