@@ -1,0 +1,37 @@
+# What the independent check found
+
+The check was written from the promises and the public headers ([torture-checker.md](torture-checker.md)).
+No run has returned a stale, torn or foreign byte. These are the findings, in the order found. Most
+runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
+
+## In the system
+
+| # | Symptom | Found by | Outcome |
+|---|---|---|---|
+| 1 | A node that joins right after its predecessor was killed and reaped gets `conflict`, 30 times of 30 | `SuccessorOfKilledNodeDoesNotInheritItsLock` | Fixed. The port's file lock was held by the mapping, and Linux 7.3 released a multi-threaded process's address space 20 to 55 ms after `waitpid` (0.1 ms with one thread) |
+| 2 | With 256 KiB segments every page cache read fails: the page does not fit | `SourceLargerThanPoolReadsCorrectlyBesideValues` | Fixed |
+| 3 | On a pool full of values, reading 20 MiB takes 49 s, because each miss waits for an allocation | The same test | Fixed |
+| 4 | On a pool full of pages, page reads have a p99 of 470 ms with no fault, and block for 3.3 s while another node is paused | Latencies in a kept history | Eviction now runs ahead of demand. Not measured again here |
+| 5 | `put` returns `full` although values take under 1% of the pool: 16,329 times in 60 s at 1,000 nodes | The count of refusals | Fixed: values have priority over pages and wait for eviction |
+| 6 | A conditional publish on a damaged value returns `conflict` although nobody wrote | `linearizability`, once in about 60 scribbles | Fixed: it returns `corrupt` |
+| 7 | Recovery takes 2.02 s if the revoking node fails before it adopts: nobody else adopted until that node was fenced too | `recovery_deadline`, in 2 of 3 failures of a quarter of the rack | Fixed: the next ticking node finishes it |
+| 8 | Over TCP at 1,000 nodes, a node's first allocation takes about 1,000 round trips (20 s) and a recovery 5 s | `liveness`, `recovery_deadline` | Fixed; see 11 for what remains |
+| 9 | A joining node is fenced before its lease thread has run | `false_fence`, under the thread sanitizer and overload | The joining thread now gets a priority boost |
+| 10 | A healthy node's value becomes `corrupt` through another node's wild stores. It had given up a sparse segment, and the ticking node had merged that into a writable one | `damage_containment`: 8 values in 437 scribbles at 256 nodes | Fixed: such values move into a segment that is sealed and verified before the commit. 1,032 scribbles in the long runs then damaged no other node's value |
+| 11 | Over TCP at 1,000 nodes on one machine that other jobs also load, the rack collapses: calls block for 20 to 80 s, and up to 582 healthy nodes are fenced | `liveness`, `false_fence` | **Open.** Waiting allocations now back off and remote racks tick more slowly, but the run was not repeated after the last of those changes |
+| 12 | A node that is detached during a revocation still reports `fenced_peer`, although the peer lives on | `failure_after_fence`, twice during 11 | Fixed. Not reproduced again, because it needs the overload of 11 |
+| 13 | The docs promised that lost memory is always detected, while a hole in the index alone reads as absent keys | Reading the docs against each other | The limit is now stated with the promise |
+| 14 | At 1,000 nodes, reads of the hottest source block for 22 s. Two of two long runs ended on a blocked call, after 29 s and 218 s; runs of 60 s and less had passed | `liveness` | A convoy: each holder of the load lock waited 0.7 s for space, and each handover counted as progress. Changed in `28fc6f8`. The second run's call was not identified, and one false fence during the first run's teardown is unexplained |
+
+## In the check itself
+
+| Symptom | Cause and change |
+|---|---|
+| `check_attached` succeeded 0.2 ms after another thread's read returned `fenced`. I reported it as a defect, with three guesses about the library, all wrong | A section read took its end from `find` and its outcome from the later `load`. A failure now has its own end; a success keeps the tight one |
+| The rule for `corrupt` did not match the system | It excused any wild store for a revoked writer and none for a live one. For ten minutes it followed the documented limit instead (the scribbler wrote the value or adopted segments since), which would have hidden finding 10. With the system fixed, only the writer's own wild stores are excused |
+| 984 false fences after an aborted run | The controller killed and reaped the nodes one by one, and the remaining ones fenced them |
+| The audit on several machines found values that it had not read | It began at the first moment with no live node, which a fault can cause. It now waits for three leases |
+| Two threads of a paused node read a newer value | The test paused the node before they had opened their sessions, so they belonged to the next incarnation |
+| Tests with an open section took 60 s and ended in a fence | The writer waited for the reader, as designed. It now allocates inside a section, where nothing waits |
+| The test of images under faults hung | It started `rackpool fault restart` from a process with open files in the dead node's mount, and the child blocked in closing them. The readers are now processes of their own |
+| Half of the offered load was dropped | Clients blocked in page reads (finding 4). The first client of each node no longer reads pages |
