@@ -100,9 +100,10 @@ claimed to be remote, so a lookup's shortcut for acknowledged round trips, which
 Builds with g++ 12 and with clang 19 under the sanitizers gave the same step count and history hash for each of three seeds. That needs every random draw in a
 statement of its own, since the order in which arguments are evaluated differs.
 
-## The campaign on the final core
+## The last campaigns
 
-It ran 900,000 of the planned 1,000,000 seeds: at idle priority, beside the torture runs, it got about nine cores, and the benchmarks then needed the machine.
-One of its seeds failed: 10800567, with `liveness`. Page reads were returning every 3 s, but only the start of a call advanced the checkers' clock, so the
+The first ran 900,000 of the planned 1,000,000 seeds: at idle priority, beside the torture runs, it got about nine cores. The core was fixed again meanwhile, and
+there was time for 320,000 seeds on the result, none of which failed.
+One seed of the first failed: 10800567, with `liveness`. Page reads were returning every 3 s, but only the start of a call advanced the checkers' clock, so the
 timeout of seed 443543 never restarted. Returns now advance it too, which changes no schedule, and the seed passes. Both seeds show a real cost, although no promise covers it: when
 an extent is larger than the space left for pages, its readers take turns under its load lock, and each waits for evictions. With 20 readers and a tick of 42 ms, one read took more than 20 s.
