@@ -10,7 +10,7 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 |---|---|---|---|
 | 1 | A node that joins right after its predecessor was killed and reaped gets `conflict`, 30 times of 30 | `SuccessorOfKilledNodeDoesNotInheritItsLock` | Fixed. The port's file lock was held by the mapping, and Linux 7.3 released a multi-threaded process's address space 20 to 55 ms after `waitpid` (0.1 ms with one thread) |
 | 2 | With 256 KiB segments every page cache read fails: the page does not fit | `SourceLargerThanPoolReadsCorrectlyBesideValues` | Fixed |
-| 3 | On a pool full of values, reading 20 MiB takes 49 s, because each miss waits for an allocation | The same test | Fixed |
+| 3 | A test that reads 20 MiB twice and fills an 8 MiB pool takes 49 s; my guess was that each miss waits for an allocation | The same test | **Open.** It passes, but takes 18 s on the file and 90 s over TCP. Which step is slow has not been measured |
 | 4 | On a pool full of pages, page reads have a p99 of 470 ms with no fault, and block for 3.3 s while another node is paused | Latencies in a kept history | Eviction now runs ahead of demand. Not measured again here |
 | 5 | `put` returns `full` although values take under 1% of the pool: 16,329 times in 60 s at 1,000 nodes | The count of refusals | Fixed: values have priority over pages and wait for eviction |
 | 6 | A conditional publish on a damaged value returns `conflict` although nobody wrote | `linearizability`, once in about 60 scribbles | Fixed: it returns `corrupt` |
