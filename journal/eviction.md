@@ -66,3 +66,8 @@ quarter of the rack had failed, so no page could be stored. Each waiter in turn 
 loaded, and waited 0.7 s for space while holding it; the changes of holder counted as progress, so no
 takeover fired. Letting waiters load without the lock would give up single flight. Instead, a reader
 that waited long for the lock stores the page only if there is space at once.
+
+In a pool with room for only three pages, each page of an extent waited a grace period to evict its
+predecessor. An extent now waits once: reading 40 MiB through such a pool went from 18 to 7 s on the
+mapped file, and from 89 to 32 s over TCP. With default segments an extent needs at most one claim, so
+nothing changes there.
