@@ -90,6 +90,10 @@ def list_blocks(topics: list[str], results_directory: Path,
             yield partial(format_plot, plot, topic, docs_directory)
         for table in result.get("tables", []):
             yield partial(format_result_table, table)
+        for table in results[topic, "soak"].get("tables", []):
+            if table["rows"]:
+                title = f"Long run: {table['title']}"
+                yield partial(format_result_table, {**table, "title": title})
     yield "## Projection to 4,096 cores and 4 TB"
     yield partial(format_projection, results["index", ""], results["page_cache", ""])
     yield "## Runs"
