@@ -47,3 +47,11 @@ commits it without a valid reread. Attempts with one fingerprint now take turns 
 The first versions let inserters retry and readers loop, under breadth-first search, and did not finish
 in 100 s. A retry is only another inserter, and two readers of one read each already cover a stamp that
 one leaves for the other, so both loops went.
+
+## Three ticking nodes in a row
+
+One simulator seed in a million (40711270) missed the recovery deadline. With a tick of 42 ms, the
+ticking node was cut off with the victim, its successor's clock stopped before it was cut off too, and
+the third crashed just after the revocation. The three takeovers, of 3 to 6 ticks each, cost 200, 240 and
+270 ms of the one second of slack. Long ticks now wait 2 to 3 intervals. No delay bounds an unlimited
+series of such failures; promises.md says so.

@@ -144,10 +144,15 @@ std::optional<Epoch> Membership::try_tick(Epoch epoch, TimePoint now) {
   // Where round trips are slow, the ticker's iteration takes about twice as long as this node's.
   // Taking over sooner would change the ticker constantly, and each new one starts a recovery.
   const PoolParameters& parameters = layout_.parameters;
-  const Duration period = std::max(parameters.tick_interval,
-                                   std::min(iteration_duration_, parameters.renew_deadline / 24));
+  const Duration slow_link_delay =
+      std::min(iteration_duration_, parameters.renew_deadline / 24) * takeover_percent_ / 100;
+  // Each takeover adds to the time of a recovery, so long ticks wait 2 to 3 intervals, not 3 to 6.
+  const Duration tick = parameters.tick_interval;
+  const Duration tick_delay =
+      std::min(tick * takeover_percent_ / 100, std::max(2 * tick, parameters.renew_deadline / 16) +
+                                                   tick * (takeover_percent_ - 300) / 300);
   if (ticked_epoch_ != epoch &&
-      now - history_.get_last_change_time() < period * takeover_percent_ / 100) {
+      now - history_.get_last_change_time() < std::max(tick_delay, slow_link_delay)) {
     return std::nullopt;
   }
   const std::uint64_t current = to_integer(epoch);
