@@ -43,8 +43,9 @@ for stage in "${stages[@]}"; do
     unit) run_ctest build ;;
     system) run_system_tests ;;
     address) run_with_sanitizers address address,undefined ;;
-    # This sanitizer can neither map 4 TB nor renew the leases of 32 busy nodes in one process.
-    thread) run_with_sanitizers thread thread --exclude-regex 'FourTerabytes|ThirtyTwoNodes' ;;
+    # This sanitizer cannot map 4 TB, and its own locks delay the lease threads of a process with
+    # hundreds of busy threads.
+    thread) run_with_sanitizers thread thread -E 'FourTerabytes|ThirtyTwoNodes|OverloadTest' ;;
     fuzz) tests/fuzz/run.sh ;;
     *)
       echo "unknown stage '$stage'; the stages are unit, system, address, thread and fuzz" >&2
