@@ -71,3 +71,7 @@ In a pool with room for only three pages, each page of an extent waited a grace 
 predecessor. An extent now waits once: reading 40 MiB through such a pool went from 18 to 7 s on the
 mapped file, and from 89 to 32 s over TCP. With default segments an extent needs at most one claim, so
 nothing changes there.
+
+The first version suppressed the wait by opening a read section around the insert. That also put the
+insert's retries and backoff inside the section, and simulator seed 50056068, with an index of 16 slots,
+got a healthy node fenced. The allocation now takes an explicit flag.

@@ -67,14 +67,14 @@ Status SessionState::load(const FoundObject& object, std::size_t offset, Mutable
   return member_->make_fenced_error();
 }
 
-Result<Block> SessionState::allocate(const Probe& probe, std::size_t value_size) {
+Result<Block> SessionState::allocate(const Probe& probe, std::size_t value_size, bool may_wait) {
   member_->port.register_thread();
   RACKPOOL_TRY(check_key(probe.get_kind(), probe.key));
   RACKPOOL_TRY(check_value_size(member_->layout, probe.key, value_size));
   const SizeClass size_class =
       get_size_class(make_header(probe.key, value_size).get_object_bytes());
   return member_->allocator.allocate(
-      cache_, {probe.get_kind(), size_class, probe.key.tenant, !sections_.is_open()});
+      cache_, {probe.get_kind(), size_class, probe.key.tenant, may_wait && !sections_.is_open()});
 }
 
 Result<Version> SessionState::publish(const Probe& probe, const Block& block, Bytes value,
@@ -104,10 +104,10 @@ Result<Version> SessionState::publish(const Probe& probe, const Block& block, By
 }
 
 Result<Version> SessionState::put(ObjectKind kind, Key key, Bytes value,
-                                  const std::optional<Version>& expected) {
+                                  const std::optional<Version>& expected, bool may_wait) {
   const Probe probe(member_->layout, kind, key);
   for (const PoolOffset line : probe.buckets.lines) member_->port.prefetch_line(line);
-  RACKPOOL_ASSIGN(block, allocate(probe, value.size()));
+  RACKPOOL_ASSIGN(block, allocate(probe, value.size(), may_wait));
   return publish(probe, block, value, expected);
 }
 

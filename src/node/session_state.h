@@ -26,13 +26,15 @@ class SessionState {
   // Reads a range of an object that the open section has found.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
-  // Validates the key and the size, and returns a draft block that holds them.
-  [[nodiscard]] Result<Block> allocate(const Probe& probe, std::size_t value_size);
+  // Validates the key and the size, and returns a draft block that holds them. It waits for space
+  // only if `may_wait`, and never inside a read section.
+  [[nodiscard]] Result<Block> allocate(const Probe& probe, std::size_t value_size,
+                                       bool may_wait = true);
   // Writes the object into `block` and commits it. The block is consumed in every case.
   [[nodiscard]] Result<Version> publish(const Probe& probe, const Block& block, Bytes value,
                                         const std::optional<Version>& expected);
   [[nodiscard]] Result<Version> put(ObjectKind kind, Key key, Bytes value,
-                                    const std::optional<Version>& expected);
+                                    const std::optional<Version>& expected, bool may_wait = true);
   [[nodiscard]] Status erase(ObjectKind kind, Key key);
 
  private:

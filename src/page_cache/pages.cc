@@ -6,6 +6,7 @@
 #include "node/access.h"
 #include "node/session_state.h"
 #include "page_cache/evictor.h"
+#include "page_cache/source_pages.h"
 #include "rackpool/page_cache.h"
 
 namespace rackpool::page_cache {
@@ -50,6 +51,10 @@ Result<std::size_t> read_page(Session& session, Key key, std::size_t offset, Mut
 }
 
 Result<bool> insert_page(Session& session, Key key, Bytes page) {
+  return store_page(session, key, page, true);
+}
+
+Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
   // Page space returns only with its whole segment, so a duplicate is not even allocated.
   RACKPOOL_ASSIGN(is_present, contains_page(session, key));
   if (is_present) return false;
@@ -59,7 +64,7 @@ Result<bool> insert_page(Session& session, Key key, Bytes page) {
   RACKPOOL_ASSIGN(block, state.allocate(probe, page.size()));
   get_evictor(member).report_insert(member.layout.get_segment_id(block.offset), probe.hash,
                                     page.size());
-  Result<Version> version = state.publish(probe, block, page, kAbsent);
+  Result<Version> version = state.publish(probe, block, page, kAbsent, may_wait);
   if (has_error(version, ErrorCode::conflict)) return false;
   // A second insert of the same bytes is harmless, so the caller need not know the outcome.
   if (has_error(version, ErrorCode::outcome_unknown)) version.error().code = ErrorCode::fenced;

@@ -104,18 +104,14 @@ Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t ext
   }
   const MutableBytes bytes = buffer.first(end - begin);
   RACKPOOL_TRY(source_.load(begin, bytes));
-  detail::SessionState& state = detail::Access::get_state(session);
-  const Member& member = state.get_member();
+  const Member& member = detail::Access::get_state(session).get_member();
   // An extent waits for space once. Further waits would only evict its own first pages.
   const TimePoint wait_deadline =
       member.runtime.get_time() + 4 * member.layout.parameters.tick_interval;
   for (std::uint64_t offset = begin; offset < end; offset += page_bytes_) {
     const Bytes page = bytes.subspan(offset - begin, get_page_size(offset));
-    // Inside a section, the allocation does not wait for space.
-    std::optional<SectionGuard> section;
-    if (is_in_convoy_ || member.runtime.get_time() > wait_deadline)
-      section.emplace(state.get_sections());
-    Result<bool> is_stored = insert_page(session, make_key(0, offset, page.size()), page);
+    const bool may_wait = !is_in_convoy_ && member.runtime.get_time() <= wait_deadline;
+    Result<bool> is_stored = store_page(session, make_key(0, offset, page.size()), page, may_wait);
     if (has_error(is_stored, ErrorCode::full)) break;
     RACKPOOL_TRY(is_stored);
   }

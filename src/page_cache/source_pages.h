@@ -10,6 +10,9 @@
 
 namespace rackpool::page_cache {
 
+// As insert_page, but it waits for space only if `may_wait`.
+[[nodiscard]] Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait);
+
 // Bytes of a source, in private memory.
 struct LoadedRange {
   std::uint64_t offset = 0;
