@@ -104,10 +104,10 @@ Result<Version> SessionState::publish(const Probe& probe, const Block& block, By
 }
 
 Result<Version> SessionState::put(ObjectKind kind, Key key, Bytes value,
-                                  const std::optional<Version>& expected, bool may_wait) {
+                                  const std::optional<Version>& expected) {
   const Probe probe(member_->layout, kind, key);
   for (const PoolOffset line : probe.buckets.lines) member_->port.prefetch_line(line);
-  RACKPOOL_ASSIGN(block, allocate(probe, value.size(), may_wait));
+  RACKPOOL_ASSIGN(block, allocate(probe, value.size()));
   return publish(probe, block, value, expected);
 }
 

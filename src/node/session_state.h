@@ -34,7 +34,7 @@ class SessionState {
   [[nodiscard]] Result<Version> publish(const Probe& probe, const Block& block, Bytes value,
                                         const std::optional<Version>& expected);
   [[nodiscard]] Result<Version> put(ObjectKind kind, Key key, Bytes value,
-                                    const std::optional<Version>& expected, bool may_wait = true);
+                                    const std::optional<Version>& expected);
   [[nodiscard]] Status erase(ObjectKind kind, Key key);
 
  private:
