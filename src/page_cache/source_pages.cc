@@ -105,9 +105,12 @@ Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t ext
   const MutableBytes bytes = buffer.first(end - begin);
   RACKPOOL_TRY(source_.load(begin, bytes));
   const Member& member = detail::Access::get_state(session).get_member();
-  // An extent waits for space once. Further waits would only evict its own first pages.
+  // An extent that spans several segments waits for space once. Further waits could only evict its
+  // own first pages.
   const TimePoint wait_deadline =
-      member.runtime.get_time() + 4 * member.layout.parameters.tick_interval;
+      bytes.size() < member.layout.geometry.get_segment_bytes()
+          ? TimePoint::max()
+          : member.runtime.get_time() + 4 * member.layout.parameters.tick_interval;
   for (std::uint64_t offset = begin; offset < end; offset += page_bytes_) {
     const Bytes page = bytes.subspan(offset - begin, get_page_size(offset));
     const bool may_wait = !is_in_convoy_ && member.runtime.get_time() <= wait_deadline;
