@@ -35,3 +35,10 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 | Tests with an open section took 60 s and ended in a fence | The writer waited for the reader, as designed. It now allocates inside a section, where nothing waits |
 | The test of images under faults hung | It started `rackpool fault restart` from a process with open files in the dead node's mount, and the child blocked in closing them. The readers are now processes of their own |
 | Half of the offered load was dropped | Clients blocked in page reads (finding 4). The first client of each node no longer reads pages |
+
+## The runs at 1,000 nodes
+
+At `d123618` both 10-minute runs failed: after 29 s, three page reads had blocked for 20 to 22 s, with one
+false fence while the run was being ended; after 218 s, one unidentified call had blocked for 20 s. The
+first was a convoy under a load lock ([eviction.md](eviction.md)). The one run after that fix, at
+`fc9e882`, passed with 24,712 faults.

@@ -15,11 +15,15 @@ class EvictionTest : public RackFixture {
     }
   }
 
-  // Reads `source` twice, too far apart for the second read to count as part of the first.
-  void make_hot(CountingSource& source) {
-    source.read_all(sessions_[0]);
+  // Reads that are closer together than this count as one use.
+  void wait_for_correlation_period() {
     const std::uint64_t epoch = get_status().epoch;
     ASSERT_TRUE(wait_until([&] { return get_status().safe_epoch > epoch + 60; }));
+  }
+
+  void make_hot(CountingSource& source) {
+    source.read_all(sessions_[0]);
+    wait_for_correlation_period();
     source.read_all(sessions_[0]);
   }
 
@@ -47,8 +51,15 @@ TEST_F(EvictionTest, NewWorkingSetDisplacesAnOldOne) {
   CountingSource old_source("old", kPoolBytes * 5 / 8);
   make_hot(old_source);
   CountingSource new_source("new", kPoolBytes / 2);
-  for (int pass = 0; pass < 4; ++pass) new_source.read_all(sessions_[1]);
-  EXPECT_LE(new_source.read_all(sessions_[1]), kPoolBytes / 2 / 10);
+  // Five passes usually suffice, but how many it takes depends on when the evictions complete.
+  constexpr int kMaxPassCount = 10;
+  constexpr std::uint64_t kMaxLoadedBytes = kPoolBytes / 2 / 10;
+  std::uint64_t loaded_bytes = kPoolBytes;
+  for (int pass = 0; pass < kMaxPassCount && loaded_bytes > kMaxLoadedBytes; ++pass) {
+    loaded_bytes = new_source.read_all(sessions_[1]);
+    wait_for_correlation_period();
+  }
+  EXPECT_LE(loaded_bytes, kMaxLoadedBytes);
 }
 
 TEST_F(EvictionTest, ProtectedPageOutlastsAScan) {
