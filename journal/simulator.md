@@ -107,3 +107,13 @@ there was time for 320,000 seeds on the result, none of which failed.
 One seed of the first failed: 10800567, with `liveness`. Page reads were returning every 3 s, but only the start of a call advanced the checkers' clock, so the
 timeout of seed 443543 never restarted. Returns now advance it too, which changes no schedule, and the seed passes. Both seeds show a real cost, although no promise covers it: when
 an extent is larger than the space left for pages, its readers take turns under its load lock, and each waits for evictions. With 20 readers and a tick of 42 ms, one read took more than 20 s.
+
+## The last campaigns
+
+| Commit | Seeds | Result |
+|---|---|---|
+| `9873f56` | 900,000, with 39 billion steps and 2.8 million faults | One false `liveness` alarm (10800567), a defect of that checker |
+| `c866b99` | 320,000 | No violation |
+| `60d86b0` | 1,000,000 | A recovery past its deadline (40711270); see [recovery-and-models.md](recovery-and-models.md) |
+| `b3e0f0e` | 800,000 | A false fence (50056068); see [eviction.md](eviction.md) |
+| `d1aaefb` | 1,000,000 | No violation |
