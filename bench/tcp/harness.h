@@ -19,8 +19,6 @@
 namespace rackpool::tcp_benchmark {
 
 inline constexpr std::size_t kKeyBytes = 12;
-inline constexpr std::size_t kValueBytes = 64;
-inline constexpr std::size_t kReadBytes = std::size_t{1} << 20;
 
 struct Settings {
   // Every server runs on `server_cores`, and every client on `client_cores`.
@@ -28,6 +26,9 @@ struct Settings {
   cpu_set_t client_cores;
   int cores_per_side;
   std::uint64_t key_count;
+  // Both are multiples of 8.
+  std::size_t value_bytes = 64;
+  std::size_t read_bytes = std::size_t{1} << 20;
   // The size of the content that page reads and the stream deliver.
   std::uint64_t content_bytes;
   Duration run_duration;
@@ -46,7 +47,7 @@ using Step = std::function<std::uint64_t(std::mt19937_64& generator)>;
 [[nodiscard]] double measure_rate(const Settings& settings, const std::vector<Step>& steps);
 
 [[nodiscard]] std::array<char, kKeyBytes> make_key(std::uint64_t key_index);
-// The content is one sequence of words, and a key's value is the range at key_index * kValueBytes.
+// The content is one sequence of words, and a key's value is the range at key_index * value_bytes.
 void fill_content(std::uint64_t offset, MutableBytes output);
 void check_content(std::uint64_t offset, Bytes bytes);
 

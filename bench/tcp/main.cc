@@ -21,10 +21,29 @@ using StepFactory = std::function<Step(std::size_t client_index)>;
 constexpr std::size_t kRepeatCount = 3;
 constexpr std::size_t kTargetBatchSize = 16;
 
+struct Options {
+  std::filesystem::path output;
+  bool is_quick = false;
+  std::vector<std::string> parts{"lookups", "reads"};
+  std::vector<std::size_t> batch_sizes{1, 4, 16, 64, 256};
+  std::size_t value_bytes = Settings{}.value_bytes;
+  std::size_t read_bytes = Settings{}.read_bytes;
+
+  [[nodiscard]] bool has_part(std::string_view name) const {
+    return std::ranges::find(parts, name) != parts.end();
+  }
+};
+
 // Servers get the first quarter of the cores, and clients the third.
-Settings make_settings(bool is_quick) {
-  Settings settings{.key_count = is_quick ? 50'000U : 500'000U,
-                    .content_bytes = std::uint64_t{is_quick ? 128U : 1024U} << 20,
+Settings make_settings(const Options& options) {
+  const bool is_quick = options.is_quick;
+  const std::uint64_t content_bytes = std::uint64_t{is_quick ? 128U : 1024U} << 20;
+  const std::uint64_t key_count =
+      std::min<std::uint64_t>(is_quick ? 50'000 : 500'000, content_bytes / 4 / options.value_bytes);
+  Settings settings{.key_count = options.has_part("lookups") ? key_count : 1000,
+                    .value_bytes = options.value_bytes,
+                    .read_bytes = options.read_bytes,
+                    .content_bytes = options.has_part("reads") ? content_bytes : 0,
                     .run_duration = is_quick ? 150ms : 600ms};
   cpu_set_t usable;
   sched_getaffinity(0, sizeof usable, &usable);
@@ -96,12 +115,12 @@ Comparison compare_systems(const Settings& settings, std::size_t client_count, d
 
 class Benchmark {
  public:
-  explicit Benchmark(bool is_quick) : settings_(make_settings(is_quick)) {}
+  explicit Benchmark(const Options& options) : settings_(make_settings(options)) {}
 
-  void compare_lookups(Json& report) {
+  void compare_lookups(Json& report, std::span<const std::size_t> batch_sizes) {
     const Memcached memcached(settings_);
     Json rows;
-    for (const std::size_t batch_size : {1, 16, 64, 256}) {
+    for (const std::size_t batch_size : batch_sizes) {
       const Comparison comparison = compare_systems(
           settings_, client_count_, 1e6,
           {[&](std::size_t) { return memcached.make_lookup_step(batch_size); },
@@ -114,8 +133,8 @@ class Benchmark {
           concatenate("Lookups over TCP, batches of ", batch_size), "1x memcached", 1, "M/s"));
     }
     add_table(report, "Lookups over TCP, M/s", "Batch size", "memcached", rows,
-              concatenate(settings_.key_count, " uniform keys, 64-byte values, ", client_count_,
-                          " client threads."));
+              concatenate(settings_.key_count, " uniform keys, ", settings_.value_bytes,
+                          "-byte values, ", client_count_, " client threads."));
   }
 
   void compare_reads(Json& report) {
@@ -135,7 +154,8 @@ class Benchmark {
                                  "0.7x plain TCP streams", 0.7, "GB/s"));
     }
     add_table(report, "Page reads over TCP, GB/s", "Client threads", "Plain streams", rows,
-              "Reads of 1 MiB at random offsets, against one stream per thread.");
+              concatenate("Reads of ", settings_.read_bytes >> 10,
+                          " KiB at random offsets, against one stream per thread."));
   }
 
  private:
@@ -162,21 +182,28 @@ class Benchmark {
 
 int main(int argc, char** argv) {
   using namespace rackpool::tcp_benchmark;
-  std::filesystem::path output;
-  bool is_quick = false;
+  Options options;
   CLI::App parser("Compares the TCP back end with memcached and a plain TCP stream.");
-  parser.add_option("--output", output, "The JSON file to write")->required();
-  parser.add_flag("--quick", is_quick, "Use less data and shorter runs");
+  parser.add_option("--output", options.output, "The JSON file to write")->required();
+  parser.add_flag("--quick", options.is_quick, "Use less data and shorter runs");
+  parser.add_option("--parts", options.parts, "The comparisons to run")
+      ->check(CLI::IsMember({"lookups", "reads"}));
+  parser.add_option("--batch-sizes", options.batch_sizes, "The keys in one lookup request")
+      ->check(CLI::Range(1, 4096));
+  parser.add_option("--value-bytes", options.value_bytes, "The size of each value")
+      ->check(CLI::IsMember({8, 64, 256, 1024, 4096, 16384, 65536}));
+  parser.add_option("--read-bytes", options.read_bytes, "The size of each page read")
+      ->check(CLI::IsMember({4096, 16384, 131072, 1048576, 8388608}));
   CLI11_PARSE(parser, argc, argv);
   // With a private mount namespace, the pools' tmpfs mounts end with this process however it ends.
   if (unshare(CLONE_NEWNS) == 0) mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr);
   try {
-    Benchmark benchmark(is_quick);
+    Benchmark benchmark(options);
     Json report;
-    benchmark.compare_lookups(report);
-    std::ofstream(output) << report.dump(2) << '\n';
-    benchmark.compare_reads(report);
-    std::ofstream(output) << report.dump(2) << '\n';
+    if (options.has_part("lookups")) benchmark.compare_lookups(report, options.batch_sizes);
+    std::ofstream(options.output) << report.dump(2) << '\n';
+    if (options.has_part("reads")) benchmark.compare_reads(report);
+    std::ofstream(options.output) << report.dump(2) << '\n';
   } catch (const std::exception& error) {
     std::cerr << "tcp_benchmark: " << error.what() << '\n';
     return 1;

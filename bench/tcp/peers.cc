@@ -33,6 +33,8 @@ std::shared_ptr<Tcp::socket> connect_to(std::uint16_t port) {
   return socket;
 }
 
+constexpr std::size_t kSendBytes = std::size_t{1} << 20;
+
 // Lifts Asio's default limit of 64 KiB per system call.
 std::size_t transfer_all(const boost::system::error_code& error, std::size_t /*size*/) {
   return error ? 0 : SIZE_MAX;
@@ -49,11 +51,12 @@ Memcached::Memcached(const Settings& settings)
                           "--max-reqs-per-event=1000", "--user=root"}) {
   const auto socket = connect_to(port_);
   std::string request;
+  std::string value(settings.value_bytes, ' ');
+  const std::string attributes = concatenate(" 0 0 ", value.size(), " noreply\r\n");
   for (std::uint64_t index = 0; index < settings.key_count; ++index) {
-    std::array<char, kValueBytes> value{};
-    fill_content(index * kValueBytes, std::as_writable_bytes(std::span(value)));
-    request.append("set ").append(make_key(index).data(), kKeyBytes).append(" 0 0 64 noreply\r\n");
-    request.append(value.data(), value.size()).append("\r\n");
+    fill_content(index * value.size(), std::as_writable_bytes(std::span(value)));
+    request.append("set ").append(make_key(index).data(), kKeyBytes).append(attributes);
+    request.append(value).append("\r\n");
   }
   asio::write(*socket, asio::buffer(request.append("mn\r\n")));
   std::array<char, 4> response{};
@@ -61,13 +64,14 @@ Memcached::Memcached(const Settings& settings)
 }
 
 Step Memcached::make_lookup_step(std::size_t batch_size) const {
-  // "VALUE <key> 0 64\r\n<value>\r\n" for each key, then "END\r\n".
-  constexpr std::size_t kValuePosition = 6 + kKeyBytes + 7;
-  constexpr std::size_t kItemBytes = kValuePosition + kValueBytes + 2;
-  return [socket = connect_to(port_), key_count = settings_.key_count, request = std::string(),
+  // "VALUE <key> 0 <size>\r\n<value>\r\n" for each key, then "END\r\n".
+  const std::size_t value_bytes = settings_.value_bytes;
+  const std::size_t value_position = 6 + kKeyBytes + 5 + std::to_string(value_bytes).size();
+  const std::size_t item_bytes = value_position + value_bytes + 2;
+  return [=, socket = connect_to(port_), key_count = settings_.key_count, request = std::string(),
           indexes = std::vector<std::uint64_t>(batch_size),
           response =
-              std::string(batch_size * kItemBytes + 5, ' ')](std::mt19937_64& generator) mutable {
+              std::string(batch_size * item_bytes + 5, ' ')](std::mt19937_64& generator) mutable {
     request = "get";
     for (std::uint64_t& index : indexes) {
       index = generator() % key_count;
@@ -81,8 +85,8 @@ Step Memcached::make_lookup_step(std::size_t batch_size) const {
       }
     }
     for (std::size_t item = 0; item < indexes.size(); ++item) {
-      check_content(indexes[item] * kValueBytes,
-                    to_bytes(response).subspan(item * kItemBytes + kValuePosition, kValueBytes));
+      check_content(indexes[item] * value_bytes,
+                    to_bytes(response).subspan(item * item_bytes + value_position, value_bytes));
     }
     return indexes.size();
   };
@@ -96,20 +100,21 @@ PlainStream::PlainStream(const Settings& settings)
 Step PlainStream::make_read_step() {
   Tcp::acceptor acceptor(get_io_context(), make_endpoint(0));
   const auto receiver = connect_to(acceptor.local_endpoint().port());
-  const std::uint64_t first = senders_.size() * 37 * kReadBytes % content_.size();
+  const std::uint64_t first = senders_.size() * 37 * kSendBytes % content_.size();
   // The sender ends when the step, and with it the receiving socket, is destroyed.
   senders_.emplace_back([this, first, sender = acceptor.accept()]() mutable {
     pin_thread(settings_.server_cores);
     boost::system::error_code error;
-    for (std::uint64_t offset = first; !error; offset = (offset + kReadBytes) % content_.size()) {
-      asio::write(sender, asio::buffer(&content_[offset], kReadBytes), transfer_all, error);
+    for (std::uint64_t offset = first; !error; offset = (offset + kSendBytes) % content_.size()) {
+      asio::write(sender, asio::buffer(&content_[offset], kSendBytes), transfer_all, error);
     }
   });
   return [receiver, offset = first, size = content_.size(),
-          output = std::vector<std::byte>(kReadBytes)](std::mt19937_64& /*generator*/) mutable {
+          output = std::vector<std::byte>(settings_.read_bytes)](
+             std::mt19937_64& /*generator*/) mutable {
     asio::read(*receiver, asio::buffer(output.data(), output.size()), transfer_all);
-    check_content(std::exchange(offset, (offset + kReadBytes) % size), output);
-    return kReadBytes;
+    check_content(std::exchange(offset, (offset + output.size()) % size), output);
+    return output.size();
   };
 }
 

@@ -30,7 +30,7 @@ class PlainStream {
  public:
   explicit PlainStream(const Settings& settings);
 
-  // Receives the next kReadBytes.
+  // Receives the next `read_bytes`.
   [[nodiscard]] Step make_read_step();
 
  private:
@@ -46,7 +46,7 @@ class TcpRack {
 
   // One get_batch of `batch_size` random keys.
   [[nodiscard]] Step make_lookup_step(std::size_t node_index, std::size_t batch_size);
-  // One page_cache::read of kReadBytes at a random aligned offset.
+  // One page_cache::read of `read_bytes` at a random aligned offset.
   [[nodiscard]] Step make_read_step(std::size_t node_index);
 
  private:

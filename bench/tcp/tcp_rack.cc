@@ -37,10 +37,12 @@ TcpRack::RackDirectory::~RackDirectory() {
 TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls)
     : settings_(settings) {
   get_or_throw(rack::create_memory_pool(
-      directory_.path, {.pool_bytes = 2 * settings.content_bytes + (std::uint64_t{1} << 30),
-                        .node_count = static_cast<std::uint32_t>(node_count),
-                        .index_capacity = 2 * settings.key_count,
-                        .is_remote = true}));
+      directory_.path,
+      {.pool_bytes = 2 * settings.content_bytes + 2 * settings.key_count * settings.value_bytes +
+                     (std::uint64_t{1} << 30),
+       .node_count = static_cast<std::uint32_t>(node_count),
+       .index_capacity = 2 * settings.key_count,
+       .is_remote = true}));
   PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port())};
   std::vector<std::string> arguments{rack::get_sibling_program("rackpool-pool"), "--pool-file",
                                      directory_.path / "pool", "--listen", location.address};
@@ -64,17 +66,18 @@ TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls
 
 void TcpRack::load_data(std::size_t node_index) {
   Session session = get_or_throw(nodes_[node_index].open_session());
-  std::vector<std::byte> buffer(kValueBytes);
+  std::vector<std::byte> buffer(settings_.value_bytes);
   for (std::uint64_t index = node_index; index < settings_.key_count; index += nodes_.size()) {
-    fill_content(index * kValueBytes, buffer);
+    fill_content(index * settings_.value_bytes, buffer);
     get_or_throw(session.put({kTenant, {make_key(index).data(), kKeyBytes}}, buffer));
   }
-  buffer.resize(kReadBytes);
-  const std::uint64_t read_count = settings_.content_bytes / kReadBytes;
+  constexpr std::size_t kLoadBytes = std::size_t{1} << 20;
+  buffer.resize(kLoadBytes);
+  const std::uint64_t read_count = settings_.content_bytes / kLoadBytes;
   for (std::uint64_t index = read_count * node_index / nodes_.size();
        index < read_count * (node_index + 1) / nodes_.size(); ++index) {
     get_or_throw(
-        page_cache::read(session, make_page_source(settings_), index * kReadBytes, buffer));
+        page_cache::read(session, make_page_source(settings_), index * kLoadBytes, buffer));
   }
 }
 
@@ -82,22 +85,23 @@ Step TcpRack::make_lookup_step(std::size_t node_index, std::size_t batch_size) {
   struct Request {
     std::uint64_t key_index;
     std::array<char, kKeyBytes> key;
-    std::array<std::byte, kValueBytes> value;
   };
   return [session = std::make_shared<Session>(get_or_throw(nodes_[node_index].open_session())),
-          key_count = settings_.key_count, requests = std::vector<Request>(batch_size),
+          key_count = settings_.key_count, value_bytes = settings_.value_bytes,
+          values = std::vector<std::byte>(batch_size * settings_.value_bytes),
+          requests = std::vector<Request>(batch_size),
           lookups = std::vector<Lookup>(batch_size)](std::mt19937_64& generator) mutable {
     for (std::size_t index = 0; index < requests.size(); ++index) {
       Request& request = requests[index];
       request.key_index = generator() % key_count;
       request.key = make_key(request.key_index);
       lookups[index].key = {kTenant, {request.key.data(), kKeyBytes}};
-      lookups[index].output = request.value;
+      lookups[index].output = std::span(values).subspan(index * value_bytes, value_bytes);
     }
     get_or_throw(session->get_batch(lookups));
     for (std::size_t index = 0; index < requests.size(); ++index) {
       if (!lookups[index].result) get_or_throw(lookups[index].result);
-      check_content(requests[index].key_index * kValueBytes, requests[index].value);
+      check_content(requests[index].key_index * value_bytes, lookups[index].output);
     }
     return requests.size();
   };
@@ -106,13 +110,14 @@ Step TcpRack::make_lookup_step(std::size_t node_index, std::size_t batch_size) {
 Step TcpRack::make_read_step(std::size_t node_index) {
   return [session = std::make_shared<Session>(get_or_throw(nodes_[node_index].open_session())),
           source = make_page_source(settings_),
-          output = std::vector<std::byte>(kReadBytes)](std::mt19937_64& generator) mutable {
-    const std::uint64_t offset = generator() % (source.size / kReadBytes) * kReadBytes;
+          output =
+              std::vector<std::byte>(settings_.read_bytes)](std::mt19937_64& generator) mutable {
+    const std::uint64_t offset = generator() % (source.size / output.size()) * output.size();
     if (get_or_throw(page_cache::read(*session, source, offset, output)).waited_for_load) {
       throw std::runtime_error(concatenate("the page at offset ", offset, " was not in the pool"));
     }
     check_content(offset, output);
-    return kReadBytes;
+    return output.size();
   };
 }
 
