@@ -41,7 +41,7 @@ TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls
       {.pool_bytes = 2 * settings.content_bytes + 2 * settings.key_count * settings.value_bytes +
                      (std::uint64_t{1} << 30),
        .node_count = static_cast<std::uint32_t>(node_count),
-       .index_capacity = 2 * settings.key_count,
+       .index_capacity = 2 * settings.key_count + settings.content_bytes / 65536,
        .is_remote = true}));
   PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port())};
   std::vector<std::string> arguments{rack::get_sibling_program("rackpool-pool"), "--pool-file",
