@@ -24,7 +24,7 @@ adapt. Giving a random share of new segments a longer life converges by 25% a pa
 life of all the others from 25% to 10% of the pool.
 
 The history tells the two cases apart: a scan's pages are never loaded again soon. It costs 16 bytes
-of control region for each MiB of pool, and two round trips for each MiB loaded. It loses 3 points on
+of control region for each MiB of pool, and one round trip for each MiB loaded. It loses 3 points on
 the Zipf case, because one reload promotes an unpopular image. An entry needs its clock: without
 one, 13% of the entries would survive a scan of four pools, and with 16 samples in a segment nearly
 every segment of a repeated scan would be promoted.
@@ -78,7 +78,32 @@ got a healthy node fenced. The allocation now takes an explicit flag.
 
 ## How fast a new working set takes over
 
-The test of this expected a 90% hit ratio in the fifth pass. With 30 to 40 copies running at once it
-missed that in 9 of 300 runs, and in 4 of 360 with the passes a correlation period apart; the fifth pass
-then reloaded 12 to 60% of the set. The cause was not found. The test now allows ten passes, so it
-shows that the set takes over, but not how soon.
+The test of this expects a 90% hit ratio in the fifth pass, and missed that in 1 to 3% of runs. The
+first guess was timing, because it was seen with 30 to 40 copies running at once: the passes were moved
+a correlation period apart (4 of 360 still failed), and then ten passes were allowed. Both were wrong.
+
+A trace of each ranking showed a fixed point, not slow progress: 32, 31, 15, 15, 15, 15 MiB loaded per
+pass, with 15 segments of the old set untouched. The variable was the pool's random hash seed. With the
+seed fixed, 5 of the seeds 1 to 400 failed, and four of them in 6 of 6 repeats without any load.
+
+The history sampled pages by key hash, two per 2 MiB on average. So e^-2 = 13% of the segments held no
+sample, more lost theirs to a collision, and they were the same pages in every pass. Once those pages
+needed more than the quarter of the pool that competes by age, they evicted each other for ever.
+
+| Option | Verdict |
+|---|---|
+| More samples | Needs a larger control region, so another pool format, and only makes the fixed point rarer |
+| Record a random sample, look up every load | No fixed point, but 13% of the segments still miss each pass. Not built |
+| **Record the block at each multiple of 1 MiB in the pool, look up every load** | Every segment has at least two samples |
+
+The lookup shares the round trip that loads the usage word, so a sampled insert has one round trip less
+than before and the others have as many.
+
+| | Before | After |
+|---|---|---|
+| Seeds 1 to 400 that fail the fifth pass | 5 | 0, with 36 copies on 12 cores |
+| Latest pass that loaded anything | never converged | the second |
+| Hit ratio after a scan, and of a new set (%) | 100, 100 | 100, 100 |
+| Zipf hit ratio (%), three runs | 67.3, 68.6, 66.8 | 67.8, 67.2, 67.8 |
+
+The test has its five passes again, and also runs with the four seeds.

@@ -26,7 +26,11 @@ Evictor::Evictor(Member& member)
 
 template <typename Update>
 void Evictor::update_word(PoolOffset offset, Update update) {
-  std::uint64_t word = member_.port.load_word(offset);
+  update_word(offset, member_.port.load_word(offset), update);
+}
+
+template <typename Update>
+void Evictor::update_word(PoolOffset offset, std::uint64_t word, Update update) {
   while (word != kAllOnes && update(word) != word) {
     const std::uint64_t seen = member_.port.compare_exchange(offset, word, update(word));
     if (std::exchange(word, seen) == seen) return;
@@ -40,34 +44,44 @@ void Evictor::initialize_segment(SegmentId segment) {
   update_word(get_usage_offset(segment) + kWordBytes, [](std::uint64_t) { return 0ULL; });
 }
 
-void Evictor::report_insert(SegmentId segment, std::uint64_t key_hash, std::size_t page_bytes) {
+// The load history is lossy and direct-mapped. An entry is a fingerprint under the clock, which
+// counts the page segments that the rack has claimed. Every load consults it, in the round trip
+// that loads the usage word.
+void Evictor::report_insert(const Block& block, std::uint64_t key_hash) {
+  const Layout& layout = member_.layout;
+  const std::uint64_t entry_index = reduce_to_range(key_hash, layout.load_history_entry_count);
+  std::array<WordOperation, 3> loads{
+      {{.offset = get_usage_offset(layout.get_segment_id(block.offset))},
+       {.offset = layout.load_history},
+       {.offset = layout.load_history + kLineBytes + entry_index * kWordBytes}}};
+  member_.port.execute(loads);
+  const auto& [usage, clock, previous_entry] = loads;
+  const std::uint64_t entry = clock.result << 32 | static_cast<std::uint32_t>(key_hash);
+  if (is_history_sample(block)) {
+    static_cast<void>(
+        member_.port.compare_exchange(previous_entry.offset, previous_entry.result, entry));
+  }
+  const std::uint64_t reused_bit = is_reload(previous_entry.result, entry) ? kReusedBit : 0;
   const std::uint64_t epoch = get_epoch();
-  const std::uint64_t reused_bit = record_load(key_hash, page_bytes) ? kReusedBit : 0;
-  update_word(get_usage_offset(segment), [=](std::uint64_t word) {
+  update_word(usage.offset, usage.result, [=](std::uint64_t word) {
     return (word & (kMarkedBit | kReusedBit)) | reused_bit | std::max(epoch, word & kEpochMask);
   });
 }
 
-// The history is lossy and direct-mapped. An entry is a fingerprint under the clock, which counts
-// the page segments that the rack has claimed. Pages are sampled in proportion to their size, so
-// that the entries span twice the pool's size.
-bool Evictor::record_load(std::uint64_t key_hash, std::size_t page_bytes) {
+// Samples are evenly spaced in the pool, so that the entries span twice its size and every segment
+// has at least two. A sample by key hash would leave the same pages out of every pass.
+bool Evictor::is_history_sample(const Block& block) const {
   const Layout& layout = member_.layout;
-  const std::uint64_t sample_bytes =
+  const std::uint64_t interval_bytes =
       2 * (layout.data_end - layout.data_begin) / layout.load_history_entry_count;
-  if (member_.tuning.eviction_policy != EvictionPolicy::segmented_lru_with_history ||
-      reduce_to_range(mix_bits(key_hash), sample_bytes) >= page_bytes) {
-    return false;
-  }
-  const std::uint64_t entry_index = reduce_to_range(key_hash, layout.load_history_entry_count);
-  const PoolOffset entry_offset = layout.load_history + kLineBytes + entry_index * kWordBytes;
-  std::array<WordOperation, 2> loads{{{.offset = layout.load_history}, {.offset = entry_offset}}};
-  member_.port.execute(loads);
-  const std::uint64_t previous_entry = loads[1].result;
-  const std::uint64_t entry = loads[0].result << 32 | static_cast<std::uint32_t>(key_hash);
-  static_cast<void>(member_.port.compare_exchange(entry_offset, previous_entry, entry));
+  const std::uint64_t begin = to_integer(block.offset);
+  return round_up(begin, interval_bytes) < begin + get_block_bytes(block.size_class);
+}
+
+bool Evictor::is_reload(std::uint64_t previous_entry, std::uint64_t entry) const {
   const std::uint64_t difference = entry - previous_entry;
-  return static_cast<std::uint32_t>(difference) == 0 &&
+  return member_.tuning.eviction_policy == EvictionPolicy::segmented_lru_with_history &&
+         static_cast<std::uint32_t>(difference) == 0 &&
          difference >> 32 < page_segment_count_.load(std::memory_order_relaxed);
 }
 

@@ -24,8 +24,8 @@ class Evictor final : public PageService {
   void request_eviction(bool is_waiting) override;
   bool evict_marked_segments(Reclaimer& reclaimer) override;
 
-  // A page with this key hash and size is about to be published in `segment`.
-  void report_insert(SegmentId segment, std::uint64_t key_hash, std::size_t page_bytes);
+  // A page with this key hash is about to be published in `block`.
+  void report_insert(const Block& block, std::uint64_t key_hash);
   // Loads the usage word at most once per correlation period, and changes it less often.
   void report_hit(SegmentId segment);
   // A lossy set of the positions at which a reader may continue its first pass over loaded bytes.
@@ -47,13 +47,18 @@ class Evictor final : public PageService {
   // Returns the page segments, and adds the number of free segments to `free_count`.
   std::vector<Candidate> list_candidates(std::uint64_t& free_count);
   void rank_candidates(std::span<Candidate> candidates) const;
+  // Returns whether the load history records the page in `block`.
+  [[nodiscard]] bool is_history_sample(const Block& block) const;
   // Returns whether the page was last loaded so recently that a cache which evicted its oldest
   // reused segments too would still hold it.
-  [[nodiscard]] bool record_load(std::uint64_t key_hash, std::size_t page_bytes);
+  [[nodiscard]] bool is_reload(std::uint64_t previous_entry, std::uint64_t entry) const;
   void mark(std::span<const Candidate> victims);
   // Replaces the word at `offset` with `update(word)`, atomically.
   template <typename Update>
   void update_word(PoolOffset offset, Update update);
+  // The same, when `word` was just loaded from `offset`.
+  template <typename Update>
+  void update_word(PoolOffset offset, std::uint64_t word, Update update);
 
   Member& member_;
   // The rack refreshes a reused segment's epoch at most this often.

@@ -62,8 +62,7 @@ Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
   Member& member = state.get_member();
   const Probe probe(member.layout, ObjectKind::page, key);
   RACKPOOL_ASSIGN(block, state.allocate(probe, page.size(), may_wait));
-  get_evictor(member).report_insert(member.layout.get_segment_id(block.offset), probe.hash,
-                                    page.size());
+  get_evictor(member).report_insert(block, probe.hash);
   Result<Version> version = state.publish(probe, block, page, kAbsent);
   if (has_error(version, ErrorCode::conflict)) return false;
   // A second insert of the same bytes is harmless, so the caller need not know the outcome.

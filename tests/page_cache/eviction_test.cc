@@ -1,3 +1,5 @@
+#include "fabric/link.h"
+#include "membership/layout.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {
@@ -9,22 +11,30 @@ class EvictionTest : public RackFixture {
  protected:
   void SetUp() override {
     create({.pool_bytes = kPoolBytes, .segment_bytes = 2 * kMebibyte});
+    join_nodes();
+  }
+
+  void join_nodes() {
     for (std::uint32_t id = 0; id < 2; ++id) {
       nodes_.push_back(join(id));
       sessions_.push_back(unwrap(nodes_.back().open_session()));
     }
   }
 
-  // Reads that are closer together than this count as one use.
-  void wait_for_correlation_period() {
-    const std::uint64_t epoch = get_status().epoch;
-    ASSERT_TRUE(wait_until([&] { return get_status().safe_epoch > epoch + 60; }));
-  }
-
+  // Reads `source` twice, too far apart for the second read to count as part of the first.
   void make_hot(CountingSource& source) {
     source.read_all(sessions_[0]);
-    wait_for_correlation_period();
+    const std::uint64_t epoch = get_status().epoch;
+    ASSERT_TRUE(wait_until([&] { return get_status().safe_epoch > epoch + 60; }));
     source.read_all(sessions_[0]);
+  }
+
+  void expect_new_working_set_is_cached() {
+    CountingSource old_source("old", kPoolBytes * 5 / 8);
+    make_hot(old_source);
+    CountingSource new_source("new", kPoolBytes / 2);
+    for (int pass = 0; pass < 4; ++pass) new_source.read_all(sessions_[1]);
+    EXPECT_LE(new_source.read_all(sessions_[1]), kPoolBytes / 2 / 10);
   }
 
   std::vector<Node> nodes_;
@@ -47,20 +57,24 @@ TEST_F(EvictionTest, OnlyASecondPassCountsAsHits) {
   EXPECT_GE(nodes_[0].get_counters().page_hit_count, 3 * kMebibyte / kPartBytes);
 }
 
-TEST_F(EvictionTest, NewWorkingSetDisplacesAnOldOne) {
-  CountingSource old_source("old", kPoolBytes * 5 / 8);
-  make_hot(old_source);
-  CountingSource new_source("new", kPoolBytes / 2);
-  // Five passes usually suffice, but how many it takes depends on when the evictions complete.
-  constexpr int kMaxPassCount = 10;
-  constexpr std::uint64_t kMaxLoadedBytes = kPoolBytes / 2 / 10;
-  std::uint64_t loaded_bytes = kPoolBytes;
-  for (int pass = 0; pass < kMaxPassCount && loaded_bytes > kMaxLoadedBytes; ++pass) {
-    loaded_bytes = new_source.read_all(sessions_[1]);
-    wait_for_correlation_period();
+TEST_F(EvictionTest, NewWorkingSetDisplacesAnOldOne) { expect_new_working_set_is_cached(); }
+
+// With these seeds, a load history that samples pages by key hash misses half of the new set.
+class HashSeedEvictionTest : public EvictionTest,
+                             public testing::WithParamInterface<std::uint64_t> {
+  void SetUp() override {
+    const PoolOptions options{.pool_bytes = kPoolBytes,
+                              .node_count = 4,
+                              .segment_bytes = 2 * kMebibyte,
+                              .cache_mode = CacheMode::adversarial};
+    const Geometry geometry = unwrap(plan_pool(options, /*pool_id=*/1, GetParam()));
+    ASSERT_THAT(create_pool_file(directory_ / "pool", geometry), IsOk());
+    join_nodes();
   }
-  EXPECT_LE(loaded_bytes, kMaxLoadedBytes);
-}
+};
+
+TEST_P(HashSeedEvictionTest, NewWorkingSetDisplacesAnOldOne) { expect_new_working_set_is_cached(); }
+INSTANTIATE_TEST_SUITE_P(Seeds, HashSeedEvictionTest, testing::Values(11, 162, 190, 308));
 
 TEST_F(EvictionTest, ProtectedPageOutlastsAScan) {
   const std::string page = make_value(1, 5000);
