@@ -90,6 +90,22 @@ operation. That brought each to about 1 in 250 or better, against a limit of 10,
 - The timeout of one call was applied to a burst of eight (seed 443543). With one page segment for four readers, each page waited for a
   grace period and one read took 20 renew deadlines, but calls kept returning. The timeout now restarts with each call.
 
+### Review of those changes
+
+Each was read again against its promise, separately from the work that made it. Three were weaker than their false alarms required.
+
+| Change | Verdict | Now |
+|---|---|---|
+| A fault in the preceding `lease_duration` excuses a fence | Too wide: it also excused a second fence of the incarnation that joined after the fault had ended | The fault must overlap the incarnation's lease, which begins with the attempt to join, not at the attach |
+| Wild stores are attributed by thread | Right. But one wild store excused any later fence of that incarnation, for ever | No such excuse: the fault's own window suffices |
+| The timeout restarts with each call | Too wide: any call or port change on any node restarted it, so it only detected a rack in which everything hung. The 20 s read of seed 10800567 was the convoy that torture found later ([eviction.md](eviction.md)) | Each task has its own timeout, which only its own calls restart |
+| Unobserved values are merged in the search | As strict: no precondition can tell them apart, and a pruned order can only raise an alarm | Unchanged |
+
+A wild store also excused `corrupt` whichever node had written the value, so P6 was not checked for adopted values. The block checker now remembers each
+object's first writer. No object may be linked in a writable segment of another incarnation, and only the writer's own wild stores excuse `corrupt`.
+`adopt_as_writable` and `publish_merge_before_sealing` fail in the first five seeds. `skip_merge_read_back` took about 7,000 seeds with wild stores, 56 s, since a copy
+is exposed for a few steps; a fault that waits for an evacuation's next line brought that to 0.4 s.
+
 ## Coverage
 
 With `gcov`, 1,500 seeds reached 91% of the lines of the `.cc` files from `membership` to `page_cache`. The rest was argument checks, mutants, joins without a
@@ -107,8 +123,6 @@ there was time for 320,000 seeds on the result, none of which failed.
 One seed of the first failed: 10800567, with `liveness`. Page reads were returning every 3 s, but only the start of a call advanced the checkers' clock, so the
 timeout of seed 443543 never restarted. Returns now advance it too, which changes no schedule, and the seed passes. Both seeds show a real cost, although no promise covers it: when
 an extent is larger than the space left for pages, its readers take turns under its load lock, and each waits for evictions. With 20 readers and a tick of 42 ms, one read took more than 20 s.
-
-## The last campaigns
 
 | Commit | Seeds | Result |
 |---|---|---|

@@ -162,7 +162,7 @@ void Heap::seal_merge_segment(SegmentId id, bool is_full) {
   const std::lock_guard lock(mutex_);
   OwnedSegment& segment = *segments_[to_integer(id)];
   if (!is_full) segment.peak_bytes = layout_.geometry.get_segment_bytes();
-  set_writable(segment, false);
+  if (!RACKPOOL_MUTANT(publish_merge_before_sealing)) set_writable(segment, false);
 }
 
 bool Heap::begin_drain(SegmentId id) {

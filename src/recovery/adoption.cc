@@ -15,7 +15,8 @@ WordOperation make_permission_change(const Layout& layout, SegmentId segment, Pe
 }
 
 Permission get_sealed_permission(const Port& port, ObjectKind kind, std::uint16_t extra_label) {
-  return {port.get_incarnation(), false, static_cast<std::uint16_t>(get_label(kind) | extra_label)};
+  return {port.get_incarnation(), RACKPOOL_MUTANT(adopt_as_writable),
+          static_cast<std::uint16_t>(get_label(kind) | extra_label)};
 }
 
 std::vector<AdoptedSegment> claim_orphans(Port& port, const Layout& layout,

@@ -131,7 +131,7 @@ bool Evacuator::is_intact(const Copy& copy) {
   buffer_.resize(copy.size);
   const CachedLoad load{copy.destination.offset, buffer_, true};
   port_.load_batch({&load, 1});
-  return hash_bytes(buffer_) == copy.hash;
+  return hash_bytes(buffer_) == copy.hash || RACKPOOL_MUTANT(skip_merge_read_back);
 }
 
 void Evacuator::commit_copy(const Copy& copy) {

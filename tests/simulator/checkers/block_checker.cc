@@ -56,11 +56,10 @@ std::span<BlockChecker::Line> BlockChecker::get_lines(LineRange range) {
   return std::span(lines_).subspan(range.begin, range.end - range.begin);
 }
 
-Incarnation BlockChecker::get_owner(std::uint64_t line) const {
+Permission BlockChecker::get_permission(std::uint64_t line) const {
   const Geometry& geometry = pool_.get_geometry();
   const SegmentId segment{static_cast<std::uint32_t>(line * kLineBytes >> geometry.segment_shift)};
-  return Permission::decode(pool_.get_device().get_word(geometry.get_permission_offset(segment)))
-      .owner;
+  return Permission::decode(pool_.get_device().get_word(geometry.get_permission_offset(segment)));
 }
 
 void BlockChecker::check_unreferenced(LineRange range, const char* action) {
@@ -86,6 +85,17 @@ void BlockChecker::check_unreferenced(LineRange range, const char* action) {
   }
 }
 
+// `permission` is that of the segment that holds `range`.
+void BlockChecker::check_fault_box(LineRange range, Permission permission) {
+  for (const Line& line : get_lines(range)) {
+    if (!line.is_linked || line.writer == permission.owner) continue;
+    if (!permission.is_writable) return RACKPOOL_COUNT_CASE("fault_box.sealed_foreign_object");
+    recorder_.report_violation("fault_box", "an object of ", format_incarnation(line.writer),
+                               " lies in a writable segment of ",
+                               format_incarnation(permission.owner));
+  }
+}
+
 void BlockChecker::handle_event(std::string_view name, const EventArguments& arguments) {
   TaskState& task = get_task_state(scheduler_.get_current_task());
   if (name == "section_opened") {
@@ -98,7 +108,7 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
     // A detached incarnation's heap runs on for a while, without any effect.
     if (!fences_.is_attached(Incarnation{incarnation})) return;
     const LineRange range = get_range(offset, size);
-    if (get_owner(range.begin) != Incarnation{incarnation}) {
+    if (get_permission(range.begin).owner != Incarnation{incarnation}) {
       recorder_.report_violation("overlap", name, " at ", format_hex(offset), " by ",
                                  format_incarnation(Incarnation{incarnation}), ", not its owner");
     }
@@ -185,6 +195,7 @@ void BlockChecker::on_word_change(Incarnation issuer, const WordOperation& opera
   const std::uint64_t line_count = geometry.get_segment_bytes() / kLineBytes;
   const LineRange range{segment * line_count, (segment + 1) * line_count};
   if (current == 0) check_unreferenced(range, "returned to the pool");
+  check_fault_box(range, Permission::decode(current));
   if (Permission::decode(previous).owner == Permission::decode(current).owner) return;
   for (Line& line : get_lines(range)) line.is_allocated = line.is_linked;
 }
@@ -195,14 +206,18 @@ void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_
   if (is_tentative(current)) tentative_slots_[slot] = issuer;
   // A task that is not publishing a value moves the one that the slot referenced.
   ValueId value = values_.get_pending_value(scheduler_.get_current_task());
+  Incarnation writer = issuer;
   if (is_committed(previous)) {
     const std::span<Line> lines = get_lines(decode_slot(previous));
-    if (value == kNoValue) value = lines[0].value;
+    if (value == kNoValue) {
+      value = lines[0].value;
+      writer = lines[0].writer;
+    }
     for (Line& line : lines) line.is_linked = false;
   }
   if (!is_committed(current)) return;
   const LineRange range = decode_slot(current);
-  if (get_owner(range.begin) != issuer) {
+  if (get_permission(range.begin).owner != issuer) {
     recorder_.report_violation("overlap", format_incarnation(issuer), " linked the block at ",
                                format_hex(decode_offset(current)), ", which it does not own");
   }
@@ -210,18 +225,21 @@ void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_
   for (Line& line : get_lines(range)) {
     line.is_linked = true;
     line.value = value;
-    if (line.is_damaged) values_.mark_damaged(value);
+    line.writer = writer;
+    if (line.is_damaged && writer == issuer) values_.mark_damaged(value);
   }
+  if (writer != issuer) RACKPOOL_COUNT_CASE("fault_box.moved_foreign_value");
+  check_fault_box(range, get_permission(range.begin));
 }
 
-void BlockChecker::on_line_change(Incarnation, PoolOffset offset, Bytes) {
+void BlockChecker::on_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
   const LineRange range = get_range(to_integer(offset), kLineBytes);
   Line& line = lines_[range.begin];
   line.is_damaged = fences_.is_task_wild();
   if (!line.is_damaged) return check_unreferenced(range, "overwritten");
   RACKPOOL_COUNT_CASE("fault_box.damaged_line");
-  // An unlinked version may still have readers.
-  values_.mark_damaged(line.value);
+  // An unlinked version may still have readers. Only its writer's wild stores excuse `corrupt`.
+  if (line.writer == issuer) values_.mark_damaged(line.value);
 }
 
 void BlockChecker::check_rolled_back(Incarnation incarnation) {

@@ -1,7 +1,8 @@
 // Checks P2 and P5 on a shadow of the segments. It follows the index words that reach the pool, so
 // it knows which lines are linked, and which an open section could hold a reference to: those of
 // every committed slot that the section has loaded. Such a line must not be allocated or changed,
-// and its segment must not be freed.
+// and its segment must not be freed. For P6, a linked line may lie in the fault box of the
+// incarnation that first published its object, and in no other.
 #pragma once
 
 #include "membership/layout.h"
@@ -42,6 +43,8 @@ class BlockChecker final : public PoolObserver {
     bool is_damaged = false;
     // The value that the line belongs to while it is linked.
     ValueId value = kNoValue;
+    // The incarnation that first published the line's object. Moving the object keeps it.
+    Incarnation writer = Incarnation::none;
     std::uint32_t hold_count = 0;
     Duration free_time{};
   };
@@ -61,9 +64,10 @@ class BlockChecker final : public PoolObserver {
   [[nodiscard]] LineRange get_range(std::uint64_t offset, std::uint64_t size) const;
   [[nodiscard]] LineRange decode_slot(std::uint64_t word) const;
   [[nodiscard]] std::span<Line> get_lines(LineRange range);
-  [[nodiscard]] Incarnation get_owner(std::uint64_t line) const;
+  [[nodiscard]] Permission get_permission(std::uint64_t line) const;
   // `action` completes the sentence "the line was ...".
   void check_unreferenced(LineRange range, const char* action);
+  void check_fault_box(LineRange range, Permission permission);
   void check_section_epoch(const TaskState& task);
   void allocate_block(LineRange range);
   void end_section(TaskState& task);

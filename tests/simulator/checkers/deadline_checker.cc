@@ -29,6 +29,10 @@ void DeadlineChecker::end_impairment(NodeId node_id) {
   }
 }
 
+void DeadlineChecker::begin_join(NodeId node_id) {
+  nodes_[to_integer(node_id)].last_join_start = scheduler_.get_time();
+}
+
 bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_time) {
   const bool has_witness = std::ranges::any_of(nodes_, [&](const NodeHealth& node) {
     return node.is_attached && node.attach_time <= failure_time &&
@@ -66,7 +70,8 @@ void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_ti
 
 bool DeadlineChecker::is_fence_justified(const NodeHealth& victim, Incarnation actor) const {
   const Duration window_start = scheduler_.get_time() - lease_duration_;
-  if (!victim.is_healthy_since(window_start)) return true;
+  // A fault that ended before an incarnation's first lease began is no reason to fence it.
+  if (!victim.is_healthy_since(std::max(window_start, victim.lease_start))) return true;
   if (actor == Incarnation::none) return false;
   const NodeHealth& revoker = nodes_[to_integer(get_node_id(actor))];
   if (revoker.has_clock_fault || revoker.last_clock_fault_end > revoker.attach_time) return true;
@@ -80,10 +85,11 @@ void DeadlineChecker::on_port_change(Incarnation incarnation, PortState state, I
     node.incarnation = incarnation;
     node.is_attached = true;
     node.attach_time = scheduler_.get_time();
+    node.lease_start = node.last_join_start;
     return;
   }
   if (node.incarnation != incarnation || !std::exchange(node.is_attached, false)) return;
-  if (!is_enabled_ || fences_.is_damaged(incarnation)) return;
+  if (!is_enabled_) return;
   RACKPOOL_COUNT_CASE("deadlines.justified_fence");
   if (is_fence_justified(node, actor)) return;
   recorder_.report_violation("false_fence", "the healthy ", format_incarnation(incarnation),

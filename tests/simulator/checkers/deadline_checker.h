@@ -17,6 +17,9 @@ class DeadlineChecker final : public PoolObserver {
   void begin_impairment(NodeId node_id, bool affects_clock = false);
   void end_impairment(NodeId node_id);
 
+  // The node's next incarnation counts its first lease from now, which is before its attach.
+  void begin_join(NodeId node_id);
+
   // Called `lease_duration` after `failure_time`, when `incarnation` has been unable to renew its
   // lease ever since. Returns whether a healthy node was there to meet the deadline, and no other
   // node has failed since, so that the recovery must be complete too.
@@ -38,6 +41,9 @@ class DeadlineChecker final : public PoolObserver {
     Incarnation incarnation = Incarnation::none;
     bool is_attached = false;
     Duration attach_time{};
+    // When the latest attempt to join began, and when the one that created `incarnation` did.
+    Duration last_join_start{};
+    Duration lease_start{};
 
     [[nodiscard]] bool is_healthy_since(Duration time) const {
       return impairment_count == 0 && last_impairment_end <= time;

@@ -17,11 +17,6 @@ LogicalTime FenceChecker::get_revocation_time(Incarnation incarnation) const {
   return found == lifetimes_.end() ? kNever : found->second.revoked;
 }
 
-bool FenceChecker::is_damaged(Incarnation incarnation) const {
-  const auto found = lifetimes_.find(incarnation);
-  return found != lifetimes_.end() && found->second.is_damaged;
-}
-
 void FenceChecker::check_error(const Call& call, const Error* error,
                                std::initializer_list<ErrorCode> allowed_errors, Bytes output) {
   const auto describe = [&] {
@@ -30,6 +25,7 @@ void FenceChecker::check_error(const Call& call, const Error* error,
                        error == nullptr || error->message.empty() ? "" : ": " + error->message);
   };
   const LogicalTime returned = advance_time();
+  scheduler_.get_current_task().progress_time = scheduler_.get_time();
   RACKPOOL_TRACE(recorder_, describe(), " [", call.invoked, ", ", returned, "]");
   const bool is_fenced = error != nullptr && error->code == ErrorCode::fenced;
   if (error != nullptr && !is_fenced && std::ranges::count(allowed_errors, error->code) == 0) {
@@ -63,14 +59,12 @@ void FenceChecker::on_port_change(Incarnation incarnation, PortState state, Inca
 
 void FenceChecker::on_denial(Incarnation issuer, PoolOffset offset) {
   RACKPOOL_COUNT_CASE("fault_box.denied_store");
-  lifetimes_[issuer].is_damaged |= is_task_wild();
   if (is_task_wild() || !is_attached(issuer)) return;
   recorder_.report_violation("fault_box", "the fabric denied an access of the undamaged ",
                              format_incarnation(issuer), " at ", format_hex(to_integer(offset)));
 }
 
 void FenceChecker::check_issuer(Incarnation issuer, PoolOffset offset) {
-  if (is_task_wild()) lifetimes_[issuer].is_damaged = true;
   if (!is_revoked(issuer)) return;
   recorder_.report_violation("fencing", "the revoked ", format_incarnation(issuer), " changed ",
                              format_hex(to_integer(offset)));

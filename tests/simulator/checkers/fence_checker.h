@@ -22,7 +22,6 @@ class FenceChecker final : public PoolObserver {
   FenceChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder);
 
   [[nodiscard]] LogicalTime advance_time() { return ++time_; }
-  [[nodiscard]] LogicalTime get_time() const { return time_; }
   // Both return kNever if that has not happened.
   [[nodiscard]] LogicalTime get_detachment_time(Incarnation incarnation) const;
   [[nodiscard]] LogicalTime get_revocation_time(Incarnation incarnation) const;
@@ -33,14 +32,14 @@ class FenceChecker final : public PoolObserver {
     return get_revocation_time(incarnation) != kNever;
   }
 
-  // Every store of the current task is a wild store, and damages the incarnation that issues it.
+  // Every store of the current task is a wild store.
   void mark_task_wild() { wild_tasks_.push_back(&scheduler_.get_current_task()); }
   [[nodiscard]] bool is_task_wild() const {
     return std::ranges::count(wild_tasks_, &scheduler_.get_current_task()) != 0;
   }
-  [[nodiscard]] bool is_damaged(Incarnation incarnation) const;
 
   [[nodiscard]] Call begin_call(const char* name, Incarnation incarnation) {
+    scheduler_.get_current_task().progress_time = scheduler_.get_time();
     return {name, incarnation, advance_time()};
   }
   // `allowed_errors` lists what the call may return apart from `fenced`. `output` is what a read
@@ -61,7 +60,6 @@ class FenceChecker final : public PoolObserver {
   struct Lifetime {
     LogicalTime detached = kNever;
     LogicalTime revoked = kNever;
-    bool is_damaged = false;
   };
 
   void check_error(const Call& call, const Error* error,

@@ -49,6 +49,8 @@ struct Task {
   std::uint32_t previous_site = 0;
   // Distinguishes the same site in different calls of the public API.
   std::uint32_t activity = 0;
+  // When the task last began or finished a call of the public API.
+  Duration progress_time{};
   bool is_finished = false;
 };
 

@@ -51,6 +51,10 @@ void FaultInjector::on_word_change(Incarnation issuer, const WordOperation& oper
   }
 }
 
+void FaultInjector::on_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
+  if (world_.scheduler.get_current_task().name == "pool-reclaimer") last_copy_ = {issuer, offset};
+}
+
 NodeId FaultInjector::wait_for_victim() {
   const Task* task = nullptr;
   if (random_.draw_percent(25)) {
@@ -246,10 +250,23 @@ void FaultInjector::block_reader(NodeId id, Duration duration) {
   });
 }
 
+// A copy of an object is exposed only between its flush and its commit, which chance seldom hits.
+void FaultInjector::damage_next_copy(NodeId id) {
+  last_copy_.reset();
+  const auto has_copied = [&](const Task&, std::uint32_t, bool) {
+    return last_copy_ && get_node_id(last_copy_->first) == id;
+  };
+  if (world_.policy.wait_for_step(has_copied, options_.lease_duration) == nullptr) return;
+  overwrite_line(world_, last_copy_->first, last_copy_->second);
+}
+
 void FaultInjector::damage_node(FaultKind kind, NodeId id, Duration duration) {
   rack_.run_on_node(id, [&](Node& node) {
     world_.fences.mark_task_wild();
-    if (kind == FaultKind::plausible_damage) return inject_plausible_damage(world_, id, random_);
+    if (kind == FaultKind::plausible_damage) {
+      if (random_.draw_percent(50)) damage_next_copy(id);
+      return inject_plausible_damage(world_, id, random_);
+    }
     const std::uint64_t seed = random_.draw_bits();
     detail::Access::inject_wild_stores(node, seed, random_.draw_logarithmic(1, 32));
   });

@@ -19,6 +19,7 @@ class FaultInjector final : public PoolObserver {
   void on_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
   void on_word_change(Incarnation issuer, const WordOperation& operation, std::uint64_t previous,
                       std::uint64_t current) override;
+  void on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
 
  private:
   void start_task(std::function<void()> body);
@@ -38,6 +39,7 @@ class FaultInjector final : public PoolObserver {
   void change_clock(bool is_stopped, NodeId id, Duration duration);
   void advance_epoch();
   void block_reader(NodeId id, Duration duration);
+  void damage_next_copy(NodeId id);
   void damage_node(FaultKind kind, NodeId id, Duration duration);
 
   World& world_;
@@ -51,6 +53,8 @@ class FaultInjector final : public PoolObserver {
   // The node that ticked last, and the task that last revoked a peer or adopted a segment.
   NodeId ticker_{};
   const Task* recovering_task_ = nullptr;
+  // The line that an evacuation wrote last, and its writer.
+  std::optional<std::pair<Incarnation, PoolOffset>> last_copy_;
 };
 
 }  // namespace rackpool::simulation

@@ -100,6 +100,14 @@ class Forger {
 
 }  // namespace
 
+void overwrite_line(World& world, Incarnation issuer, PoolOffset offset) {
+  RACKPOOL_COUNT_CASE("fault_box.damaged_copy");
+  std::array<std::byte, kLineBytes> line{};
+  line.fill(std::byte{0x77});
+  const LineWrite write{offset, line};
+  SimulatedLink(world.pool, issuer, Duration::zero()).write_lines({&write, 1});
+}
+
 void inject_plausible_damage(World& world, NodeId id, Random& random) {
   Forger forger(world, id, random);
   for (std::uint64_t count = random.draw_below(8); count > 0; --count) forger.forge_hint();

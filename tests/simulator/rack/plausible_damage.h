@@ -8,5 +8,7 @@ namespace rackpool::simulation {
 // well-formed lease with a future epoch, extreme statistics, hints that name live blocks, and
 // forged headers in the node's writable segments.
 void inject_plausible_damage(World& world, NodeId id, Random& random);
+// Stores garbage to the line at `offset`, as `issuer`.
+void overwrite_line(World& world, Incarnation issuer, PoolOffset offset);
 
 }  // namespace rackpool::simulation

@@ -47,19 +47,24 @@ const Task& Rack::start_application_task(NodeProcess& process, std::string name,
                                    [node = process.node, body = std::move(body)] { body(*node); }));
 }
 
-// A task may still have many calls to make, so the timeout restarts whenever any call begins or
-// ends.
+// A task may still have many calls to make, so each of its calls has the timeout to itself. The
+// progress of other tasks does not restart it.
 void Rack::wait_for_application_tasks() {
-  for (const NodeProcess* process : processes_) {
-    const auto is_finished = [&] {
-      return std::ranges::all_of(process->application_tasks, &Task::is_finished);
-    };
-    while (!is_finished()) {
-      const LogicalTime start = world_.fences.get_time();
-      world_.wait_until(
-          [&] { return is_finished() || world_.fences.get_time() != start; }, "liveness",
-          [&] { return concatenate("a call on ", process->process.name, " does not return"); });
+  const Duration start_time = world_.scheduler.get_time();
+  const PoolOptions& pool = world_.configuration.pool;
+  for (bool is_running = true; std::exchange(is_running, false);) {
+    for (const NodeProcess* process : processes_) {
+      for (const Task* task : process->application_tasks) {
+        if (task->is_finished) continue;
+        is_running = true;
+        if (world_.scheduler.get_time() >
+            std::max(start_time, task->progress_time) + world_.get_timeout()) {
+          world_.recorder.report_violation("liveness", "a call of ", task->name, " on ",
+                                           process->process.name, " does not return");
+        }
+      }
     }
+    if (is_running) world_.scheduler.sleep_for(pool.tick_interval);
   }
 }
 
@@ -78,7 +83,8 @@ void Rack::run_node(NodeProcess& process) {
                                              " for ", format_incarnation(event.incarnation), ": ",
                                              event.reason);
                             }};
-  const auto open_fabric = [this]() -> Result<std::shared_ptr<Fabric>> {
+  const auto open_fabric = [this, id = process.id]() -> Result<std::shared_ptr<Fabric>> {
+    world_.deadlines.begin_join(id);
     return world_.pool.open_fabric();
   };
   while (!process.is_leaving) {

@@ -66,7 +66,7 @@ void World::check_consistency() {
 
 void World::wait_until(const std::function<bool()>& condition, const char* checker,
                        const std::function<std::string()>& description) {
-  const Duration deadline = scheduler.get_time() + 10 * configuration.pool.lease_duration;
+  const Duration deadline = scheduler.get_time() + get_timeout();
   while (!condition()) {
     if (scheduler.get_time() > deadline) recorder.report_violation(checker, description());
     scheduler.sleep_for(configuration.pool.tick_interval);

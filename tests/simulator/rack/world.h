@@ -15,7 +15,8 @@ struct World {
   World(const Configuration& configuration, std::ostream* trace_stream);
   ~World();
 
-  // Polls `condition` until it holds. After ten lease durations, reports a violation of `checker`
+  [[nodiscard]] Duration get_timeout() const { return 10 * configuration.pool.lease_duration; }
+  // Polls `condition` until it holds. After the timeout, reports a violation of `checker`
   // with the text that `description` returns.
   void wait_until(const std::function<bool()>& condition, const char* checker,
                   const std::function<std::string()>& description);
