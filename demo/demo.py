@@ -16,12 +16,11 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+from built_programs import PROGRAM_DIRECTORY
 from demo_image import ExpectedImage, copy_image, drop_hidden_files, load_expected_image
 from loopback_registry import Registry, start_registry
 from real_image import build_real_image, push_image
 
-PROGRAM_DIRECTORY = Path(os.environ.get("RACKPOOL_BUILD_DIRECTORY")
-                         or Path(__file__).parents[1] / "build").resolve() / "bin"
 IMAGE_BYTES = 200_000_000
 FAULTS_BY_NODE = {1: "pause", 2: "kill"}
 FENCE_TIMEOUT_S = 60
@@ -38,7 +37,7 @@ def get_node_status(node_id: int) -> dict[str, Any]:
     return next((node for node in nodes if node["id"] == node_id), {})
 
 
-def find_container_obstacle() -> str | None:
+def find_missing_container_requirement() -> str | None:
     """Returns why this process cannot run containers, if it cannot."""
     if os.geteuid() != 0:
         return "Not running as root"
@@ -130,7 +129,7 @@ class Reader:
             elif self.is_container:
                 run_rackpool("fault", "restart", "--node", self.node_id)
 
-    def kill(self) -> None:
+    def kill_process(self) -> None:
         if self.process:
             self.process.kill()
 
@@ -143,7 +142,7 @@ def run_readers(readers: list[Reader], action: Callable[[int, Reader], None],
         except BaseException:
             executor.shutdown(wait=False, cancel_futures=True)
             for reader in readers:
-                reader.kill()
+                reader.kill_process()
             raise
 
 
@@ -192,9 +191,9 @@ def run_job(readers: list[Reader], expected: ExpectedImage, registry: Registry) 
 
 
 def run_demo(image_name: str | None, node_count: int, stack: ExitStack) -> None:
-    obstacle = find_container_obstacle()
-    if obstacle:
-        print(f"{obstacle}: reading the same files through the library, without containers.")
+    reason = find_missing_container_requirement()
+    if reason:
+        print(f"{reason}: reading the same files through the library, without containers.")
     # Not /tmp, which is often small or cannot hold a writable layer of overlayfs.
     directory = Path(stack.enter_context(
         tempfile.TemporaryDirectory(prefix="rackpool-demo-", dir="/var/tmp")))
@@ -215,9 +214,9 @@ def run_demo(image_name: str | None, node_count: int, stack: ExitStack) -> None:
     stack.callback(run_rackpool, "down")
     run_rackpool("up", "--nodes", node_count, "--pool-size", f"{pool_mib}MiB",
                  "--cache-mode", "adversarial")
-    print(f"Starting {'a reader' if obstacle else 'a container'} for every node. Each hashes all "
+    print(f"Starting {'a reader' if reason else 'a container'} for every node. Each hashes all "
           "files, while one node is paused and one is killed")
-    readers = [Reader(node_id, reference, directory if obstacle else None)
+    readers = [Reader(node_id, reference, directory if reason else None)
                for node_id in range(node_count)]
     run_job(readers, expected, registry)
 

@@ -5,6 +5,7 @@ import argparse
 import json
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -13,7 +14,11 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-RACKPOOL = Path(os.environ.get("RACKPOOL_BUILD_DIRECTORY", "build")) / "bin/rackpool"
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+
+from built_programs import PROGRAM_DIRECTORY  # noqa: E402
+
+RACKPOOL = PROGRAM_DIRECTORY / "rackpool"
 IDLE_INTERVAL_S = 3
 
 Report = dict[str, Any]

@@ -191,7 +191,7 @@ class Benchmark:
 def time_walks(rack: Rack, image: PushedImage, node: int, local_root: Path,
                script: str) -> list[float]:
     """Returns the seconds of `script` on a new mount, on that mount again, and on `local_root`."""
-    root = rack.run("mount", "--node", node, image.reference)
+    root = rack.run_command("mount", "--node", node, image.reference)
     times_s, outputs = [], set()
     for directory in (root, root, str(local_root)):
         start_time = time.monotonic()
@@ -200,7 +200,8 @@ def time_walks(rack: Rack, image: PushedImage, node: int, local_root: Path,
         times_s.append(time.monotonic() - start_time)
     if len(outputs) != 1:
         raise AssertionError(f"{script} printed different results: {outputs}")
-    rack.run("remove", "--node", node, image.reference)  # Frees the kernel's cache of the mount.
+    # Frees the kernel's cache of the mount.
+    rack.run_command("remove", "--node", node, image.reference)
     return times_s
 
 

@@ -1,7 +1,6 @@
 """The three ways to start a container that the benchmark compares."""
 
 import json
-import os
 import shutil
 import subprocess
 import time
@@ -12,10 +11,9 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from built_programs import PROGRAM_DIRECTORY
 from real_image import RealImage
 
-PROGRAM_DIRECTORY = Path(os.environ.get("RACKPOOL_BUILD_DIRECTORY")
-                         or Path(__file__).parents[2] / "build").resolve() / "bin"
 # Loads 13 MB of programs and about 70 modules.
 PYTHON_COMMAND = ["python3", "-c", "import argparse, hashlib, json, logging, socket; "
                                    "print(json.dumps(hashlib.sha256(b'').hexdigest()))"]
@@ -54,7 +52,7 @@ class Rack:
     def build_command(self, *arguments: object) -> Command:
         return [PROGRAM_DIRECTORY / "rackpool", "--rack", self.directory, *map(str, arguments)]
 
-    def run(self, *arguments: object) -> str:
+    def run_command(self, *arguments: object) -> str:
         return run_command(self.build_command(*arguments)).decode().strip()
 
     def time_start(self, image: PushedImage, node: int) -> float:
@@ -78,11 +76,11 @@ class Rack:
 def start_rack(directory: Path, node_count: int, pool_bytes: int, *flags: str) -> Iterator[Rack]:
     rack = Rack(directory / "rack", node_count)
     try:
-        rack.run("up", "--nodes", node_count, f"--pool-size={pool_bytes}B", "--cache-mode=fast",
-                 *flags)
+        rack.run_command("up", "--nodes", node_count, f"--pool-size={pool_bytes}B",
+                         "--cache-mode=fast", *flags)
         yield rack
     finally:
-        rack.run("down")
+        rack.run_command("down")
 
 
 class LocalBundle:

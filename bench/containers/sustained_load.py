@@ -11,7 +11,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 
-from runners import PROGRAM_DIRECTORY, LocalBundle, PushedImage, Rack
+from built_programs import PROGRAM_DIRECTORY
+from runners import LocalBundle, PushedImage, Rack
 
 STARTS_PER_S = 11.1
 LOOKUPS_PER_S_AND_CORE = 20e6 / 32
@@ -39,7 +40,7 @@ def inject_faults(rack: Rack, node: int, stop: threading.Event) -> int:
         if stop.wait(FAULT_DURATION_S):
             break
         for kind in FAULT_CYCLE[fault_count % len(FAULT_CYCLE)]:
-            rack.run("fault", kind, "--node", node)
+            rack.run_command("fault", kind, "--node", node)
             stop.wait(FAULT_DURATION_S if kind in dict(FAULT_CYCLE) else 0)
     return fault_count
 

@@ -15,9 +15,10 @@ from typing import Any
 sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
 
 import real_image  # noqa: E402
+from built_programs import PROGRAM_DIRECTORY  # noqa: E402
 from loopback_registry import start_registry  # noqa: E402
 
-TIMER = Path(os.environ.get("RACKPOOL_BUILD_DIRECTORY", "build")) / "bin/images_pull_timer"
+TIMER = PROGRAM_DIRECTORY / "images_pull_timer"
 MODES = ("roofline", "serial", "parallel")
 WARM_TARGET_MS = 20
 

@@ -12,10 +12,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+
+from built_programs import PROGRAM_DIRECTORY  # noqa: E402
+
 Json = dict[str, Any]
 
-ROOT = Path(__file__).resolve().parents[2]
-PROGRAM = ROOT / os.environ.get("RACKPOOL_BUILD_DIRECTORY", "build") / "bin/index_load"
+PROGRAM = PROGRAM_DIRECTORY / "index_load"
 CORE_COUNT = len(os.sched_getaffinity(0))
 UPDATES_PER_S = 2e6 * CORE_COUNT / 32
 BATCH_SIZE = 32

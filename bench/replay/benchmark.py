@@ -4,7 +4,6 @@
 import argparse
 import dataclasses
 import json
-import os
 import subprocess
 import sys
 import tempfile
@@ -12,8 +11,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from summary import summarise_reports
-from workloads import Settings, write_workload
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+
+from built_programs import PROGRAM_DIRECTORY  # noqa: E402
+from summary import summarise_reports  # noqa: E402
+from workloads import Settings, write_workload  # noqa: E402
 
 PEER = ("--memcpy-peer",)
 SHORT_DEADLINE = ("--renew-deadline", "100ms")
@@ -64,14 +66,12 @@ def shrink_scenario(scenario: Scenario) -> Scenario:
 
 
 def run_scenario(scenario: Scenario) -> dict[str, Any]:
-    build_directory = Path(os.environ.get("RACKPOOL_BUILD_DIRECTORY",
-                                          Path(__file__).resolve().parents[2] / "build"))
     with tempfile.TemporaryDirectory() as directory:
         workload_path = Path(directory, "workload.jsonl")
         report_path = Path(directory, "report.json")
         with workload_path.open("w") as output:
             write_workload(scenario.workload, scenario.settings, output)
-        subprocess.run([build_directory / "bin/rackpool", "replay", workload_path,
+        subprocess.run([PROGRAM_DIRECTORY / "rackpool", "replay", workload_path,
                         "--report", report_path, *scenario.flags],
                        timeout=scenario.settings.duration_ms / 1000 + 90, check=False)
         report: dict[str, Any] = json.loads(report_path.read_text())

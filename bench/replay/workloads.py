@@ -122,7 +122,7 @@ class Workload:
                                     "delay_us": 0})
 
     def write_records(self, output: TextIO) -> None:
-        # Every node needs room for a few segments, whatever the scale.
+        # Every node needs capacity for a few segments, whatever the scale.
         pool_bytes = max(self.scale_count(self.pool_bytes), (32 + 8 * self.node_count) << 20)
         rack = {"type": "rack", "nodes": self.node_count, "pool_bytes": pool_bytes,
                 "duration_ms": self.duration_ms}
@@ -185,7 +185,7 @@ def add_bursts(workload: Workload) -> None:
 
 
 def add_cold_stream(workload: Workload) -> None:
-    """Each second, one start reads 384 MB in sequence that nobody has read."""
+    """Each second, one start reads 384 MB in sequence that no node has read."""
     for at_ms in range(0, workload.duration_ms, 1000):
         reads = workload.add_layer(6 * GB, mean_file_bytes=10**6 * GB)
         workload.add_start(at_ms, workload.add_image(reads))
