@@ -73,8 +73,8 @@ class Benchmark:
         config.write_text(
             f'snapshotter.containerd_socket = "{directory}/c{{node}}/containerd.sock"\n')
         self.rack = driver.Rack(directory / "rack")
-        stack.callback(self.rack.run, "down", "--purge")
-        self.rack.up(nodes=node_count, pool_size="4GiB", cache_mode="fast", config=config)
+        stack.callback(self.rack.run_command, "down", "--purge")
+        self.rack.start_nodes(nodes=node_count, pool_size="4GiB", cache_mode="fast", config=config)
 
     @contextlib.contextmanager
     def start_containerd(self, variant: str) -> Iterator[Containerd]:

@@ -8,18 +8,13 @@
 #include "node/access.h"
 #include "node/session_state.h"
 #include "rack/memory_pool.h"
+#include "support/get_or_throw.h"
 #include "workload.h"
 
 namespace rackpool::bench {
 namespace {
 
 using namespace std::chrono_literals;
-
-template <typename T>
-T unwrap(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error().describe());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
 
 Key make_key(const std::uint64_t& key_id) {
   return {"tenant", {reinterpret_cast<const char*>(&key_id), sizeof key_id}};
@@ -29,7 +24,7 @@ MutableBytes get_bytes(Value& value) { return std::as_writable_bytes(std::span(v
 
 class Client {
  public:
-  explicit Client(Node& node) : session_(unwrap(node.open_session())) {}
+  explicit Client(Node& node) : session_(get_or_throw(node.open_session())) {}
 
   bool look_up(std::span<const std::uint64_t> key_ids, Value* values) {
     if (key_ids.size() == 1) {
@@ -73,7 +68,7 @@ class Client {
 
 Node join(const Scenario& scenario, const std::filesystem::path& directory,
           std::optional<NodeId> node_id) {
-  return unwrap(detail::Access::join(
+  return get_or_throw(detail::Access::join(
       [directory] { return open_fabric({directory}); }, get_system_runtime(), {.node_id = node_id},
       {.uses_stamps = scenario.uses_stamps, .absorbs_writes = scenario.absorbs_writes}));
 }
@@ -98,13 +93,13 @@ Node join(const Scenario& scenario, const std::filesystem::path& directory,
 // Joins after every node has exited, times the recovery of all their segments, and then counts the
 // fabric operations of each call. Counting needs the latency profile.
 nlohmann::json measure_costs(const Scenario& scenario, const std::filesystem::path& directory) {
-  Inspector inspector = unwrap(Inspector::open({directory}));
+  Inspector inspector = get_or_throw(Inspector::open({directory}));
   Node node = join(scenario, directory, {});
-  while (unwrap(inspector.get_status()).unrecovered_segment_count == 0) {
+  while (get_or_throw(inspector.get_status()).unrecovered_segment_count == 0) {
     std::this_thread::sleep_for(200us);
   }
   const Clock::time_point start_time = Clock::now();
-  while (unwrap(inspector.get_status()).unrecovered_segment_count != 0) {
+  while (get_or_throw(inspector.get_status()).unrecovered_segment_count != 0) {
     std::this_thread::sleep_for(1ms);
   }
   const double scan_seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
@@ -150,7 +145,7 @@ class TemporaryPool {
   explicit TemporaryPool(const PoolOptions& options)
       : directory_(std::filesystem::temp_directory_path() /
                    ("rackpool-index-load-" + std::to_string(getpid()))) {
-    unwrap(rack::create_memory_pool(directory_, options));
+    get_or_throw(rack::create_memory_pool(directory_, options));
   }
   TemporaryPool(const TemporaryPool&) = delete;
   ~TemporaryPool() {

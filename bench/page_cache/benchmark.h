@@ -7,6 +7,7 @@
 #include "node/access.h"
 #include "replay/private_rack.h"
 #include "replay/shared_state.h"
+#include "support/get_or_throw.h"
 
 namespace rackpool::bench {
 
@@ -16,12 +17,6 @@ using replay::Clock;
 inline constexpr std::uint64_t kKibibyte = 1024;
 inline constexpr std::uint64_t kMebibyte = 1024 * kKibibyte;
 inline constexpr std::size_t kPartBytes = 128 * kKibibyte;
-
-template <typename T>
-T unwrap(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error().describe());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
 
 void check_layer_bytes(std::uint64_t seed, std::uint64_t offset, Bytes bytes);
 

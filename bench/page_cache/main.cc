@@ -16,10 +16,10 @@ void check_layer_bytes(std::uint64_t seed, std::uint64_t offset, Bytes bytes) {
 }
 
 SingleNodeRack::SingleNodeRack(const PoolOptions& options, const Tuning& tuning) {
-  unwrap(rack_.create_rack(std::filesystem::temp_directory_path(), options));
-  node_ = unwrap(detail::Access::join([this] { return open_fabric(rack_.get_location()); },
-                                      get_system_runtime(), {.node_id = NodeId{0}}, tuning));
-  session_ = unwrap(node_->open_session());
+  get_or_throw(rack_.create_rack(std::filesystem::temp_directory_path(), options));
+  node_ = get_or_throw(detail::Access::join([this] { return open_fabric(rack_.get_location()); },
+                                            get_system_runtime(), {.node_id = NodeId{0}}, tuning));
+  session_ = get_or_throw(node_->open_session());
 }
 
 PageReader SingleNodeRack::open_layer(std::uint64_t seed, bool is_modelled) {
@@ -36,13 +36,13 @@ void SingleNodeRack::read_range(PageReader& reader, std::uint64_t seed, std::uin
                                 std::uint64_t size) {
   for (const std::uint64_t end = offset + size; offset < end; offset += kPartBytes) {
     const MutableBytes output(buffer_.data(), std::min(kPartBytes, end - offset));
-    unwrap(reader.read(*session_, offset, output));
+    get_or_throw(reader.read(*session_, offset, output));
     check_layer_bytes(seed, offset, output);
   }
 }
 
 PoolStatus SingleNodeRack::get_status() const {
-  return unwrap(unwrap(Inspector::open(rack_.get_location())).get_status());
+  return get_or_throw(get_or_throw(Inspector::open(rack_.get_location())).get_status());
 }
 
 std::uint64_t SingleNodeRack::get_round_trip_count() {

@@ -112,7 +112,7 @@ void measure_warm_reads(Json& result, std::uint64_t scale) {
                                   .starts = {{.reads = {{0, 0, layer_bytes}}}}};
   const SingleNodeRack peer_rack({.pool_bytes = 16 * kMebibyte}, {});
   const replay::MemcpyPeer peer(workload,
-                                unwrap(peer_rack.get_rack().create_memory_file(layer_bytes)));
+                                get_or_throw(peer_rack.get_rack().create_memory_file(layer_bytes)));
   measure_roofline(result, peer, layer_bytes);
 
   alignas(4096) std::array<std::byte, kPartBytes> buffer;

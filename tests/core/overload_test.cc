@@ -20,8 +20,8 @@ bool can_use_real_time_priority() {
 TEST_F(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
   if (!can_use_real_time_priority()) GTEST_SKIP() << "needs CAP_SYS_NICE";
   constexpr int kThreadCount = 600;
-  create();
-  Node node = join(0);
+  create_rack();
+  Node node = join_node(0);
   cpu_set_t processors;
   CPU_ZERO(&processors);
   CPU_SET(sched_getcpu(), &processors);
@@ -30,7 +30,7 @@ TEST_F(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
   std::vector<std::jthread> threads;
   threads.reserve(kThreadCount);
   for (int index = 0; index < kThreadCount; ++index) {
-    threads.emplace_back([&, session = unwrap(node.open_session())]() mutable {
+    threads.emplace_back([&, session = get_or_throw(node.open_session())]() mutable {
       sched_setaffinity(0, sizeof processors, &processors);
       while (std::chrono::steady_clock::now() < deadline) {
         const ReadSection section = session.begin_read();

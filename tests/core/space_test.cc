@@ -8,8 +8,8 @@ namespace {
 class SpaceTest : public RackFixture {
  protected:
   // Puts values under the names `prefix`0, `prefix`1 and so on until one is refused.
-  std::size_t fill(Session& session, std::string_view tenant, const std::string& prefix,
-                   std::size_t value_size) {
+  std::size_t fill_pool(Session& session, std::string_view tenant, const std::string& prefix,
+                        std::size_t value_size) {
     for (std::size_t count = 0;; ++count) {
       const Result<Version> version = session.put({tenant, prefix + std::to_string(count)},
                                                   to_bytes(make_value(count, value_size)));
@@ -29,13 +29,13 @@ class SpaceTest : public RackFixture {
   static void expect_even_keys(Session& session, const std::string& prefix, std::size_t count,
                                std::size_t value_size) {
     for (std::size_t index = 0; index < count; index += 2) {
-      ASSERT_EQ(unwrap(session.get_string({"tenant", prefix + std::to_string(index)})),
+      ASSERT_EQ(get_or_throw(session.get_string({"tenant", prefix + std::to_string(index)})),
                 make_value(index, value_size));
     }
   }
 
   double get_fill_ratio() {
-    const CheckReport report = unwrap(open_inspector().check());
+    const CheckReport report = get_or_throw(open_inspector().check());
     EXPECT_THAT(report.problems, testing::IsEmpty());
     return static_cast<double>(report.referenced_bytes) / get_status().capacity_bytes;
   }
@@ -44,19 +44,19 @@ class SpaceTest : public RackFixture {
 };
 
 TEST_F(SpaceTest, BlocksFillThePoolAgainAfterTheSizeAndTheNodeChange) {
-  create({.pool_bytes = 128 * kMebibyte});
-  Node first_node = join(0);
-  Node second_node = join(1);
-  Session first = unwrap(first_node.open_session());
-  Session second = unwrap(second_node.open_session());
+  create_rack({.pool_bytes = 128 * kMebibyte});
+  Node first_node = join_node(0);
+  Node second_node = join_node(1);
+  Session first = get_or_throw(first_node.open_session());
+  Session second = get_or_throw(second_node.open_session());
 
-  const std::size_t small_count = fill(first, "tenant", "small", 1000);
+  const std::size_t small_count = fill_pool(first, "tenant", "small", 1000);
   EXPECT_GE(get_fill_ratio(), 0.85);
   erase_odd_keys(second, "small", small_count);
-  const std::size_t medium_count = fill(first, "tenant", "medium", 5000);
+  const std::size_t medium_count = fill_pool(first, "tenant", "medium", 5000);
   EXPECT_GE(get_fill_ratio(), 0.85);
   erase_odd_keys(first, "medium", medium_count);
-  fill(second, "tenant", "large", 40000);
+  fill_pool(second, "tenant", "large", 40000);
   EXPECT_GE(get_fill_ratio(), 0.85);
 
   expect_even_keys(second, "small", small_count, 1000);
@@ -64,87 +64,90 @@ TEST_F(SpaceTest, BlocksFillThePoolAgainAfterTheSizeAndTheNodeChange) {
 }
 
 TEST_F(SpaceTest, AdoptedSegmentsAreCompacted) {
-  create({.pool_bytes = 128 * kMebibyte});
+  create_rack({.pool_bytes = 128 * kMebibyte});
   std::size_t count = 0;
   {
-    Node node = join(0);
-    Session session = unwrap(node.open_session());
-    count = fill(session, "tenant", "old", 3000);
+    Node node = join_node(0);
+    Session session = get_or_throw(node.open_session());
+    count = fill_pool(session, "tenant", "old", 3000);
     erase_odd_keys(session, "old", count);
   }
-  Node node = join(1);
-  Session session = unwrap(node.open_session());
-  fill(session, "tenant", "new", 3000);
+  Node node = join_node(1);
+  Session session = get_or_throw(node.open_session());
+  fill_pool(session, "tenant", "new", 3000);
   EXPECT_GE(get_fill_ratio(), 0.85);
   expect_even_keys(session, "old", count, 3000);
 }
 
 TEST_F(SpaceTest, MoreNodesThanSegmentsCanEachStoreAValue) {
-  create({.pool_bytes = 16 * kMebibyte, .tenant_quota_percent = 100});
+  create_rack({.pool_bytes = 16 * kMebibyte, .tenant_quota_percent = 100});
   std::vector<Node> nodes;
   for (int index = 0; index < 20; ++index) {
-    nodes.push_back(unwrap(Node::join({.location = {directory_}})));
-    ASSERT_THAT(unwrap(nodes.back().open_session()).put({"tenant", std::to_string(index)}, {}),
-                IsOk());
+    nodes.push_back(get_or_throw(Node::join({.location = {directory_}})));
+    ASSERT_THAT(
+        get_or_throw(nodes.back().open_session()).put({"tenant", std::to_string(index)}, {}),
+        IsOk());
   }
-  EXPECT_EQ(unwrap(open_inspector().check()).value_count, 20);
+  EXPECT_EQ(get_or_throw(open_inspector().check()).value_count, 20);
 }
 
 TEST_F(SpaceTest, AFullPoolStillErasesLocksReadsPagesAndReusesSpace) {
-  create();
-  Node node = join(0);
-  Session session = unwrap(node.open_session());
-  fill(session, "tenant", "key", 20000);
+  create_rack();
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  fill_pool(session, "tenant", "key", 20000);
   EXPECT_THAT(last_refusal_, testing::HasSubstr("the pool is full"));
   EXPECT_THAT(session.acquire_lock({"tenant", "lock"}), IsOk());
-  EXPECT_TRUE(unwrap(page_cache::insert_page(session, {"tenant", "page"}, to_bytes("bytes"))));
+  EXPECT_TRUE(
+      get_or_throw(page_cache::insert_page(session, {"tenant", "page"}, to_bytes("bytes"))));
   ASSERT_THAT(session.erase({"tenant", "key0"}), IsOk());
   EXPECT_THAT(session.put({"tenant", "key0"}, to_bytes(make_value(0, 20000))), IsOk());
 }
 
 TEST_F(SpaceTest, ValuesEvictPages) {
-  create({.pool_bytes = 128 * kMebibyte});
-  Node page_node = join(0);
-  Node value_node = join(1);
-  Session pages = unwrap(page_node.open_session());
+  create_rack({.pool_bytes = 128 * kMebibyte});
+  Node page_node = join_node(0);
+  Node value_node = join_node(1);
+  Session pages = get_or_throw(page_node.open_session());
   const std::string page = make_value(0, 200000);
   for (int index = 0; index < 800; ++index) {
     ASSERT_THAT(page_cache::insert_page(pages, {"tenant", std::to_string(index)}, to_bytes(page)),
                 testing::AnyOf(IsOk(), FailsWith(ErrorCode::full)));
   }
-  Session values = unwrap(value_node.open_session());
-  EXPECT_GE(fill(values, "tenant", "key", 30000) * 30000, 0.85 * 128 * kMebibyte);
+  Session values = get_or_throw(value_node.open_session());
+  EXPECT_GE(fill_pool(values, "tenant", "key", 30000) * 30000, 0.85 * 128 * kMebibyte);
 }
 
 TEST_F(SpaceTest, OneTenantCannotFillThePoolAgainstAnother) {
-  create();
-  Node first_node = join(0);
-  Node second_node = join(1);
-  Session first = unwrap(first_node.open_session());
-  Session second = unwrap(second_node.open_session());
-  fill(first, "greedy", "a", 50000);
-  EXPECT_EQ(fill(second, "greedy", "b", 50000), 0);
+  create_rack();
+  Node first_node = join_node(0);
+  Node second_node = join_node(1);
+  Session first = get_or_throw(first_node.open_session());
+  Session second = get_or_throw(second_node.open_session());
+  fill_pool(first, "greedy", "a", 50000);
+  EXPECT_EQ(fill_pool(second, "greedy", "b", 50000), 0);
   EXPECT_THAT(last_refusal_, testing::HasSubstr("quota"));
-  EXPECT_GE(fill(second, "modest", "a", 50000), 30);
+  EXPECT_GE(fill_pool(second, "modest", "a", 50000), 30);
 }
 
 TEST_F(SpaceTest, AQuotaLimitsEachTenantAcrossNodes) {
-  create({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 25});
-  Node first_node = join(0);
-  Node second_node = join(1);
-  Session first = unwrap(first_node.open_session());
-  Session second = unwrap(second_node.open_session());
+  create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 25});
+  Node first_node = join_node(0);
+  Node second_node = join_node(1);
+  Session first = get_or_throw(first_node.open_session());
+  Session second = get_or_throw(second_node.open_session());
   for (const char* tenant : {"first", "second", "third"}) {
-    const double count = fill(first, tenant, "a", 30000) + fill(second, tenant, "b", 30000);
+    const double count =
+        fill_pool(first, tenant, "a", 30000) + fill_pool(second, tenant, "b", 30000);
     EXPECT_NEAR(count * 30000 / (128 * kMebibyte), 0.25, 0.1) << tenant;
   }
 }
 
 TEST_F(SpaceTest, OneTenantFillsTheIndexToItsCapacityButNotAgainstAnother) {
-  create({.index_capacity = 2000});
-  Node node = join(0);
-  Session session = unwrap(node.open_session());
-  EXPECT_GE(fill(session, "greedy", "key", 8), 2000);
+  create_rack({.index_capacity = 2000});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  EXPECT_GE(fill_pool(session, "greedy", "key", 8), 2000);
   EXPECT_THAT(last_refusal_, testing::HasSubstr("the index is full"));
   for (int index = 0; index < 10000; ++index) {
     static_cast<void>(session.put({"greedy", std::to_string(index)}, {}));
@@ -154,21 +157,21 @@ TEST_F(SpaceTest, OneTenantFillsTheIndexToItsCapacityButNotAgainstAnother) {
 }
 
 TEST_F(SpaceTest, ValuesDisplacePagesFromAFullIndex) {
-  create({.index_capacity = 200});
-  Node node = join(0);
-  Session session = unwrap(node.open_session());
+  create_rack({.index_capacity = 200});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
   for (int index = 0; index < 2000; ++index) {
     ASSERT_THAT(page_cache::insert_page(session, {"tenant", std::to_string(index)}, {}), IsOk());
   }
-  EXPECT_GE(fill(session, "tenant", "key", 8), 200);
+  EXPECT_GE(fill_pool(session, "tenant", "key", 8), 200);
   expect_consistent();
 }
 
 TEST_F(SpaceTest, IdleSegmentsAreSealed) {
-  create();
-  Node node = join(0);
-  Session session = unwrap(node.open_session());
-  Draft draft = unwrap(session.allocate({"tenant", "key"}, 100));
+  create_rack();
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  Draft draft = get_or_throw(session.allocate({"tenant", "key"}, 100));
   std::this_thread::sleep_for(400ms);
   EXPECT_EQ(get_status().nodes[0].exposed_bytes, 2 * kMebibyte);
   ASSERT_THAT(session.publish(std::move(draft)), IsOk());

@@ -8,11 +8,11 @@ namespace {
 class ValueTest : public RackFixture {
  protected:
   void SetUp() override {
-    create();
-    nodes_.push_back(join(0));
-    nodes_.push_back(join(1));
-    writer_ = unwrap(nodes_[0].open_session());
-    reader_ = unwrap(nodes_[1].open_session());
+    create_rack();
+    nodes_.push_back(join_node(0));
+    nodes_.push_back(join_node(1));
+    writer_ = get_or_throw(nodes_[0].open_session());
+    reader_ = get_or_throw(nodes_[1].open_session());
   }
 
   static constexpr Key kKey{"tenant", "key"};
@@ -30,15 +30,15 @@ TEST_F(ValueTest, EverySizeReadsBackOnAnotherNodeAtEveryKindOfOffset) {
          {0, 1, 63, 64, 241, 4095, 4096, 4097, 5500, 8192, 70001, 1 << 20}) {
       const std::string value = make_value(size + key_size, size);
       ASSERT_THAT(writer_->put(key, to_bytes(value)), IsOk());
-      ASSERT_EQ(unwrap(reader_->get_string(key)), value);
+      ASSERT_EQ(get_or_throw(reader_->get_string(key)), value);
       for (int trial = 0; trial < 40; ++trial) {
-        const auto pick = [&](std::size_t limit) {
+        const auto draw_up_to = [&](std::size_t limit) {
           const std::size_t position = random() % (limit + 1);
           return random() % 2 == 0 ? position : position / 4096 * 4096;
         };
-        const std::size_t offset = pick(size);
-        std::string output(pick(size - offset), '?');
-        ASSERT_EQ(unwrap(reader_->get(key, to_mutable_bytes(output), offset)).size, size);
+        const std::size_t offset = draw_up_to(size);
+        std::string output(draw_up_to(size - offset), '?');
+        ASSERT_EQ(get_or_throw(reader_->get(key, to_mutable_bytes(output), offset)).size, size);
         ASSERT_EQ(output, value.substr(offset, output.size()));
 
         ReadSection section = reader_->begin_read();
@@ -66,7 +66,7 @@ TEST_F(ValueTest, ABatchReportsEachLookupSeparately) {
   ASSERT_THAT(reader_->get_batch(lookups), IsOk());
   for (std::size_t index = 0; index < kCount; ++index) {
     if (index % 3 == 0) {
-      ASSERT_EQ(unwrap(lookups[index].result).size, 4 * index);
+      ASSERT_EQ(get_or_throw(lookups[index].result).size, 4 * index);
       EXPECT_EQ(outputs[index], make_value(index, 4 * index) + std::string(6000 - 4 * index, '?'));
     } else {
       EXPECT_THAT(lookups[index].result,
@@ -79,37 +79,37 @@ TEST_F(ValueTest, TenantAndNameDoNotRunTogether) {
   ASSERT_THAT(writer_->put({"ab", "c"}, to_bytes("first")), IsOk());
   EXPECT_THAT(reader_->get_string({"a", "bc"}), FailsWith(ErrorCode::not_found));
   EXPECT_THAT(reader_->erase({"other", "c"}), FailsWith(ErrorCode::not_found));
-  EXPECT_EQ(unwrap(reader_->get_string({"ab", "c"})), "first");
+  EXPECT_EQ(get_or_throw(reader_->get_string({"ab", "c"})), "first");
 }
 
 TEST_F(ValueTest, ConditionalPublishComparesVersions) {
-  const Version first = unwrap(writer_->put(kKey, to_bytes("first"), kAbsent));
+  const Version first = get_or_throw(writer_->put(kKey, to_bytes("first"), kAbsent));
   EXPECT_THAT(reader_->put(kKey, to_bytes("x"), kAbsent), FailsWith(ErrorCode::conflict));
-  const Version second = unwrap(reader_->put(kKey, to_bytes("second"), first));
+  const Version second = get_or_throw(reader_->put(kKey, to_bytes("second"), first));
   EXPECT_THAT(writer_->put(kKey, to_bytes("x"), first), FailsWith(ErrorCode::conflict));
-  EXPECT_EQ(unwrap(writer_->get(kKey, {})).version, second);
+  EXPECT_EQ(get_or_throw(writer_->get(kKey, {})).version, second);
   ASSERT_THAT(writer_->erase(kKey), IsOk());
   EXPECT_THAT(writer_->put(kKey, to_bytes("x"), second), FailsWith(ErrorCode::conflict));
 }
 
 TEST_F(ValueTest, ADraftIsInvisibleUntilPublishedAndReadsAsZeroWhereUnstored) {
-  Draft draft = unwrap(writer_->allocate(kKey, 8));
+  Draft draft = get_or_throw(writer_->allocate(kKey, 8));
   ASSERT_THAT(draft.store(2, to_bytes("abc")), IsOk());
   EXPECT_THAT(draft.store(6, to_bytes("abc")), FailsWith(ErrorCode::invalid_argument));
   EXPECT_THAT(reader_->get_string(kKey), FailsWith(ErrorCode::not_found));
   ASSERT_THAT(writer_->publish(std::move(draft)), IsOk());
-  EXPECT_EQ(unwrap(reader_->get_string(kKey)), std::string("\0\0abc\0\0\0", 8));
+  EXPECT_EQ(get_or_throw(reader_->get_string(kKey)), std::string("\0\0abc\0\0\0", 8));
 }
 
 TEST_F(ValueTest, ADraftMayOutliveItsSessionButNotMoveToAnotherNode) {
-  Draft published = unwrap(writer_->allocate(kKey, 1));
-  Draft misplaced = unwrap(writer_->allocate(kKey, 2));
-  std::optional<Draft> abandoned = unwrap(writer_->allocate(kKey, 3));
-  writer_ = unwrap(nodes_[0].open_session());
+  Draft published = get_or_throw(writer_->allocate(kKey, 1));
+  Draft misplaced = get_or_throw(writer_->allocate(kKey, 2));
+  std::optional<Draft> abandoned = get_or_throw(writer_->allocate(kKey, 3));
+  writer_ = get_or_throw(nodes_[0].open_session());
   abandoned.reset();
   EXPECT_THAT(reader_->publish(std::move(misplaced)), FailsWith(ErrorCode::invalid_argument));
   ASSERT_THAT(writer_->publish(std::move(published)), IsOk());
-  EXPECT_EQ(unwrap(reader_->get(kKey, {})).size, 1);
+  EXPECT_EQ(get_or_throw(reader_->get(kKey, {})).size, 1);
   ASSERT_THAT(reader_->erase(kKey), IsOk());
   expect_all_free();
 }
@@ -137,7 +137,7 @@ TEST_F(ValueTest, OversizedInputIsRefusedAndChangesNothing) {
               FailsWith(ErrorCode::invalid_argument, "the key has 1025 bytes"));
   EXPECT_THAT(writer_->put({"", "key"}, {}),
               FailsWith(ErrorCode::invalid_argument, "the tenant name has 0 bytes"));
-  EXPECT_EQ(unwrap(reader_->get_string(kKey)), "kept");
+  EXPECT_EQ(get_or_throw(reader_->get_string(kKey)), "kept");
 }
 
 TEST_F(ValueTest, ConcurrentIncrementsAreNeverLost) {
@@ -148,16 +148,17 @@ TEST_F(ValueTest, ConcurrentIncrementsAreNeverLost) {
   threads.reserve(kThreadCount);
   for (int index = 0; index < kThreadCount; ++index) {
     threads.emplace_back([&, index] {
-      Session session = unwrap(nodes_[index % 2].open_session());
+      Session session = get_or_throw(nodes_[index % 2].open_session());
       for (int count = 0; count < kIncrementCount;) {
         std::string text(16, '\0');
-        const Version version = unwrap(session.get(kKey, to_mutable_bytes(text))).version;
+        const Version version = get_or_throw(session.get(kKey, to_mutable_bytes(text))).version;
         if (session.put(kKey, to_bytes(std::to_string(std::stoi(text) + 1)), version)) ++count;
       }
     });
   }
   threads.clear();
-  EXPECT_EQ(unwrap(reader_->get_string(kKey)), std::to_string(kThreadCount * kIncrementCount));
+  EXPECT_EQ(get_or_throw(reader_->get_string(kKey)),
+            std::to_string(kThreadCount * kIncrementCount));
   ASSERT_THAT(reader_->erase(kKey), IsOk());
   expect_all_free();
 }
@@ -169,7 +170,7 @@ TEST_F(ValueTest, ValuesOutliveTheNodeThatWroteThem) {
   EXPECT_THAT(nodes_[0].open_session(), FailsWith(ErrorCode::unavailable));
   EXPECT_EQ(get_status().nodes[0].state, NodeState::absent);
   EXPECT_TRUE(wait_until([this] { return get_status().nodes[1].value_bytes != 0; }));
-  EXPECT_EQ(unwrap(reader_->get_string(kKey)), "saved");
+  EXPECT_EQ(get_or_throw(reader_->get_string(kKey)), "saved");
   ASSERT_THAT(reader_->erase(kKey), IsOk());
   expect_all_free();
 }

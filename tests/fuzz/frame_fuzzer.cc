@@ -41,7 +41,7 @@ Incarnation reset_pool(PoolService& service) {
 }
 
 // Delivers `input` in pieces of at most `piece_bytes`, until the session stops reading.
-void deliver(ClientSession& session, Bytes input, std::size_t piece_bytes) {
+void deliver_bytes(ClientSession& session, Bytes input, std::size_t piece_bytes) {
   using Action = ClientSession::Action;
   for (Action action = Action::receive; action == Action::receive && !input.empty();) {
     const MutableBytes space = session.reserve_input();
@@ -66,12 +66,13 @@ void run_connection(Bytes input) {
   const auto selector = std::to_integer<std::size_t>(input.front());
   ClientSession session(service);
   if (selector % 2 == 0) {
-    deliver(session, get_wire_bytes(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)}),
-            SIZE_MAX);
-    deliver(session, get_wire_bytes(OpenRequest{.role = OpenRequest::Role::attach}), SIZE_MAX);
+    deliver_bytes(session, get_wire_bytes(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)}),
+                  SIZE_MAX);
+    deliver_bytes(session, get_wire_bytes(OpenRequest{.role = OpenRequest::Role::attach}),
+                  SIZE_MAX);
     RACKPOOL_ASSERT(session.is_open());
   }
-  deliver(session, input.subspan(1), selector < 128 ? selector + 1 : SIZE_MAX);
+  deliver_bytes(session, input.subspan(1), selector < 128 ? selector + 1 : SIZE_MAX);
 
   // A connection may legitimately revoke the bystander, or join it.
   const Device& device = service.get_device();

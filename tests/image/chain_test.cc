@@ -52,7 +52,7 @@ TEST_F(ChainTest, ReadsAnyRangeAndIsShortOnlyAtTheEnd) {
   }
   EXPECT_EQ(read_bytes(chain, file_.path, UINT64_MAX, 10), "");
   EXPECT_THAT(read_bytes(chain, "d", 0, 10),
-              fails_with(ErrorCode::invalid_argument, "regular file"));
+              FailsWith(ErrorCode::invalid_argument, "regular file"));
 }
 
 TEST_F(ChainTest, EvictedPageIsRefetchedByRangeOnceInTheRack) {
@@ -71,7 +71,7 @@ TEST_F(ChainTest, EvictedPageIsRefetchedByRangeOnceInTheRack) {
   for (auto& read : reads) EXPECT_EQ(read.get(), file_.contents.substr(0, 100));
   EXPECT_LT(registry_.take_layer_bytes(), 2 << 20);
   EXPECT_TRUE(is_cached(chains[0], file_.path));
-  EXPECT_THAT(verify_files(chains[1], layer_), succeeds());
+  EXPECT_THAT(verify_files(chains[1], layer_), IsOk());
 }
 
 TEST_F(ChainTest, LayerWithoutCheckpointsIsStreamedOnceForAllMissingPages) {
@@ -81,18 +81,18 @@ TEST_F(ChainTest, LayerWithoutCheckpointsIsStreamedOnceForAllMissingPages) {
   const Chain chain = mount_image(0, registry_.push_image("zstd", {layer})).value();
   evict_all_pages();
   registry_.take_layer_bytes();
-  EXPECT_THAT(verify_files(chain, layer), succeeds());
+  EXPECT_THAT(verify_files(chain, layer), IsOk());
   EXPECT_EQ(registry_.take_layer_bytes(), layer.blob.size());
 }
 
 TEST_F(ChainTest, DamagedPageIsRefetched) {
   start_rack(2);
-  ASSERT_THAT(mount_image(0, reference_), succeeds());
+  ASSERT_THAT(mount_image(0, reference_), IsOk());
   std::fstream pool(directory_ / "pool");
   const std::size_t offset = concatenate(pool.rdbuf()).find(file_.contents.substr(5000, 32));
   ASSERT_NE(offset, std::string::npos);
   ASSERT_TRUE(pool.seekp(offset) << "damage" << std::flush);
-  EXPECT_THAT(verify_files(mount_image(1, reference_).value(), layer_), succeeds());
+  EXPECT_THAT(verify_files(mount_image(1, reference_).value(), layer_), IsOk());
   EXPECT_EQ(get_store(1).get_counters().refetch_count, 1);
 }
 
@@ -102,9 +102,9 @@ TEST_F(ChainTest, RefetchNeverServesOtherBytes) {
   evict_all_pages();
   registry_.set_layer_hook(
       [](const MockRequest&, MockResponse& response) { response.body[5000] ^= 1; });
-  EXPECT_THAT(verify_files(chain, layer_), fails_with(ErrorCode::corrupt, "digest mismatch"));
+  EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::corrupt, "digest mismatch"));
   registry_.set_layer_hook({});
-  EXPECT_THAT(verify_files(chain, layer_), succeeds());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
 }
 
 TEST_F(ChainTest, RefetchUsesTheTenantsCurrentCredentials) {
@@ -112,11 +112,11 @@ TEST_F(ChainTest, RefetchUsesTheTenantsCurrentCredentials) {
   const auto old_keychain = registry_.set_password("app", "old");
   const Chain chain = mount_image(0, reference_, "a", old_keychain).value();
   const auto new_keychain = registry_.set_password("app", "new");
-  ASSERT_THAT(mount_image(0, reference_, "b", new_keychain), succeeds());
+  ASSERT_THAT(mount_image(0, reference_, "b", new_keychain), IsOk());
   evict_all_pages();
-  EXPECT_THAT(verify_files(chain, layer_), fails_with(ErrorCode::access_denied, ""));
-  ASSERT_THAT(mount_image(0, registry_.push_image("app", {}), "a", new_keychain), succeeds());
-  EXPECT_THAT(verify_files(chain, layer_), succeeds());
+  EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::access_denied, ""));
+  ASSERT_THAT(mount_image(0, registry_.push_image("app", {}), "a", new_keychain), IsOk());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
 }
 
 TEST_F(ChainTest, ReadWaitsForAFailingRegistry) {
@@ -128,7 +128,7 @@ TEST_F(ChainTest, ReadWaitsForAFailingRegistry) {
   auto result = std::async(std::launch::async, verify_files, chain, layer_);
   EXPECT_TRUE(wait_until([&] { return client_.get_counters().request_count > request_count + 2; }));
   registry_.set_available(true);
-  EXPECT_THAT(result.get(), succeeds());
+  EXPECT_THAT(result.get(), IsOk());
 }
 
 TEST_F(ChainTest, ImageLargerThanThePoolReadsCorrectlyWithBoundedRefetches) {
@@ -139,9 +139,9 @@ TEST_F(ChainTest, ImageLargerThanThePoolReadsCorrectlyWithBoundedRefetches) {
     const auto reference = registry_.push_image("large", {layer});
     const Chain chain = mount_image(0, reference).value();
     registry_.take_layer_bytes();
-    for (int round = 0; round < 4; ++round) ASSERT_THAT(verify_files(chain, layer), succeeds());
+    for (int round = 0; round < 4; ++round) ASSERT_THAT(verify_files(chain, layer), IsOk());
     EXPECT_LT(registry_.take_layer_bytes(), layer.blob.size() * 2.5);
-    EXPECT_THAT(verify_files(mount_image(1, reference).value(), layer), succeeds());
+    EXPECT_THAT(verify_files(mount_image(1, reference).value(), layer), IsOk());
   }
 }
 
@@ -156,28 +156,28 @@ TEST_F(ChainTest, ReadWaitsForTheRejoinAndFailsAfterTheTimeout) {
     auto result = std::async(std::launch::async, verify_files, chain, layer_);
     EXPECT_EQ(result.wait_for(300ms), std::future_status::timeout);
     inject_fault(0, LinkFault::heal);
-    EXPECT_THAT(result.get(), succeeds());
+    EXPECT_THAT(result.get(), IsOk());
   }
   options_.retry_timeout = 100ms;
   restart_store(0);
   inject_fault(0, LinkFault::cut);
   EXPECT_THAT(verify_files(get_store().open_chain("a", image.chain_id).value(), layer_),
-              fails_with(ErrorCode::unavailable, "100 ms"));
+              FailsWith(ErrorCode::unavailable, "100 ms"));
 }
 
 TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {
   start_rack(2);
   const auto keychain = registry_.set_password("app", "secret");
-  ASSERT_THAT(mount_image(0, reference_, "a", keychain), succeeds());
+  ASSERT_THAT(mount_image(0, reference_, "a", keychain), IsOk());
   const auto inode = mount_image(1, reference_, "a", keychain)->get_tree().resolve_path(file_.path);
   registry_.set_available(false);
   restart_store(1);
   const Chain chain = get_store(1).open_chain("a", layer_.diff_id).value();
   EXPECT_EQ(chain.get_tree().resolve_path(file_.path).value(), inode.value());
-  EXPECT_THAT(verify_files(chain, layer_), succeeds());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
   evict_all_pages();
   registry_.set_available(true);
-  EXPECT_THAT(verify_files(chain, layer_), succeeds());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
 }
 
 TEST_F(ChainTest, TablesLostOnDiskAndInThePoolAreRebuiltIdentically) {
@@ -190,7 +190,7 @@ TEST_F(ChainTest, TablesLostOnDiskAndInThePoolAreRebuiltIdentically) {
   }
   const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
   EXPECT_EQ(chain.get_tree().resolve_path(file_.path).value(), inode.value());
-  EXPECT_THAT(verify_files(chain, layer_), succeeds());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
 }
 
 TEST_F(ChainTest, EveryByteIsRightUnderConcurrentCutsEvictionsAndPulls) {
@@ -222,7 +222,7 @@ TEST_F(ChainTest, EveryByteIsRightUnderConcurrentCutsEvictionsAndPulls) {
     inject_fault(index, LinkFault::heal);
   }
   is_finished = true;
-  for (auto& result : results) EXPECT_THAT(result.get(), succeeds());
+  for (auto& result : results) EXPECT_THAT(result.get(), IsOk());
   EXPECT_EQ(inspector_->check().value().problem_count, 0);
 }
 
@@ -230,7 +230,7 @@ TEST_F(ChainTest, ListsSizesAndPrefetches) {
   start_rack(1);
   const Chain chain = mount_image(0, reference_).value();
   ASSERT_THAT(get_store().pull({"a", registry_.push_image("more", {layer_, make_layer("e", 1)})}),
-              succeeds());
+              IsOk());
   constexpr std::uint64_t kUnitBytes = (1 << 20) + 5100;
   const auto images = get_store().list_images("a").value();
   ASSERT_EQ(images.size(), 2);
@@ -242,7 +242,7 @@ TEST_F(ChainTest, ListsSizesAndPrefetches) {
   EXPECT_TRUE(get_store().list_images("b").value().empty());
   evict_all_pages();
   EXPECT_EQ(get_store().list_images("a").value()[0].resident_bytes, 0);
-  ASSERT_THAT(chain.prefetch(), succeeds());
+  ASSERT_THAT(chain.prefetch(), IsOk());
   EXPECT_EQ(get_store().list_images("a").value()[0].resident_bytes, 8 * kUnitBytes);
 }
 
@@ -251,15 +251,15 @@ TEST_F(ChainTest, RemovalAffectsNeitherOpenChainsNorImagesThatShareLayers) {
   start_rack(1);
   const TestLayer top = make_layer("top", 1);
   const auto derived = registry_.push_image("derived", {layer_, top});
-  ASSERT_THAT(mount_image(0, reference_), succeeds());
+  ASSERT_THAT(mount_image(0, reference_), IsOk());
   std::optional<Chain> chain = mount_image(0, derived).value();
-  EXPECT_THAT(get_store().remove_image("b", derived), fails_with(ErrorCode::not_found, "derived"));
-  ASSERT_THAT(get_store().remove_image("a", reference_), succeeds());
-  ASSERT_THAT(get_store().remove_image("a", derived), succeeds());
+  EXPECT_THAT(get_store().remove_image("b", derived), FailsWith(ErrorCode::not_found, "derived"));
+  ASSERT_THAT(get_store().remove_image("a", reference_), IsOk());
+  ASSERT_THAT(get_store().remove_image("a", derived), IsOk());
   EXPECT_TRUE(get_store().list_images(std::nullopt).value().empty());
   evict_all_pages();
-  EXPECT_THAT(verify_files(*chain, layer_), succeeds());
-  EXPECT_THAT(verify_files(*chain, top), succeeds());
+  EXPECT_THAT(verify_files(*chain, layer_), IsOk());
+  EXPECT_THAT(verify_files(*chain, top), IsOk());
   chain.reset();
   EXPECT_TRUE(
       wait_until([&] { return count_files(0, "tables") + count_files(0, "records") == 0; }));
@@ -270,10 +270,10 @@ TEST_F(ChainTest, PinnedImageOutlivesRemoval) {
   start_rack(1);
   const Image image =
       get_store().pull({.tenant = "a", .reference = reference_, .pin = "user"}).value();
-  EXPECT_THAT(get_store().remove_image("a", reference_), fails_with(ErrorCode::not_found, ""));
+  EXPECT_THAT(get_store().remove_image("a", reference_), FailsWith(ErrorCode::not_found, ""));
   restart_store(0);
-  ASSERT_THAT(get_store().open_chain("a", image.chain_id), succeeds());
-  ASSERT_THAT(get_store().unpin_image("a", "user", image.manifest_digest), succeeds());
+  ASSERT_THAT(get_store().open_chain("a", image.chain_id), IsOk());
+  ASSERT_THAT(get_store().unpin_image("a", "user", image.manifest_digest), IsOk());
   EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 0; }));
 }
 
@@ -282,8 +282,8 @@ TEST_F(ChainTest, PagesOfAnOpenChainSurviveAScan) {
   const Chain chain = mount_image(0, reference_).value();
   ASSERT_TRUE(wait_until([&] { return sum_protected_bytes() > 8 << 20; }));
   ASSERT_THAT(get_store().pull({"b", registry_.push_image("scan", {make_layer("scan", 80)})}),
-              succeeds());
-  EXPECT_THAT(verify_files(chain, layer_), succeeds());
+              IsOk());
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
   EXPECT_EQ(get_store().get_counters().refetch_count, 0);
 }
 

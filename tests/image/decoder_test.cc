@@ -10,8 +10,6 @@
 namespace rackpool::image::testing {
 namespace {
 
-using registry::testing::fails_with;
-using registry::testing::succeeds;
 
 // Text, incompressible bytes, zeros and a nested deflate stream, in parts of random size.
 std::string make_mixed_data(std::size_t size, std::uint64_t seed) {
@@ -88,12 +86,11 @@ TEST_P(EncodingTest, GivesTheSameTreeAndRefetchesEveryPage) {
   const std::string tar = build_tar(entries);
   const std::string blob = GetParam().encode(tar);
   OfflineImage expected;
-  ASSERT_THAT(expected.add_layer(tar).and_then([&] { return expected.merge_layers(); }),
-              succeeds());
+  ASSERT_THAT(expected.add_layer(tar).and_then([&] { return expected.merge_layers(); }), IsOk());
 
   for (const bool is_parallel : {false, true}) {
     OfflineImage image{.inflate_in_parallel = is_parallel};
-    ASSERT_THAT(image.add_layer(blob).and_then([&] { return image.merge_layers(); }), succeeds());
+    ASSERT_THAT(image.add_layer(blob).and_then([&] { return image.merge_layers(); }), IsOk());
     EXPECT_EQ(image.layers[0].summary.diff_id, registry::compute_digest(to_bytes(tar)));
     EXPECT_TRUE(to_text(image.tree_file.get_bytes()) == to_text(expected.tree_file.get_bytes()));
     for (const TarEntry& entry : entries) {
@@ -102,7 +99,7 @@ TEST_P(EncodingTest, GivesTheSameTreeAndRefetchesEveryPage) {
     if (GetParam().has_checkpoints) {
       EXPECT_GE(image.layers[0].checkpoints.size(), 4);
     }
-    EXPECT_THAT(image.refetch_spans(blob), succeeds());
+    EXPECT_THAT(image.refetch_spans(blob), IsOk());
   }
 }
 
@@ -122,7 +119,7 @@ TEST_P(EncodingTest, DecodesInputOfAnyGranularity) {
     for (std::size_t offset = 0; offset < blob.size(); offset += step) {
       ASSERT_TRUE(decoder->decode(to_bytes(std::string_view(blob).substr(offset, step))));
     }
-    ASSERT_THAT(decoder->finish(), succeeds());
+    ASSERT_THAT(decoder->finish(), IsOk());
     EXPECT_TRUE(output == data) << "step " << step;
   }
 }
@@ -130,7 +127,7 @@ TEST_P(EncodingTest, DecodesInputOfAnyGranularity) {
 TEST_P(EncodingTest, RefusesATruncatedBlob) {
   const std::string blob = GetParam().encode(build_tar({make_file("a", make_text(300'000, 3))}));
   for (const std::size_t size : {std::size_t{5}, std::size_t{100}, blob.size() / 2}) {
-    EXPECT_THAT(OfflineImage().add_layer(blob.substr(0, size)), fails_with(ErrorCode::corrupt, ""));
+    EXPECT_THAT(OfflineImage().add_layer(blob.substr(0, size)), FailsWith(ErrorCode::corrupt, ""));
   }
 }
 
@@ -140,11 +137,11 @@ TEST(SpeculationTest, OutputEqualsTheOriginalAfterRightAndWrongGuesses) {
   std::size_t discarded_count = 0;
   for (std::uint64_t seed = 0; seed < 24; ++seed) {
     const std::string data = make_mixed_data(3 << 20, seed);
-    const auto compress = [&](std::string_view part) {
+    const auto compress_part = [&](std::string_view part) {
       return compress_gzip(part, 1 + seed % 3 * 2, 0, seed % 4 == 0 ? 20'000 : 0);
     };
     const std::string blob =
-        compress_in_parts(data, seed % 2 == 0 ? data.size() : 400'000, compress);
+        compress_in_parts(data, seed % 2 == 0 ? data.size() : 400'000, compress_part);
     BufferPool buffers(64 << 10);
     BufferPool speculation_buffers(seed % 5 == 0 ? 256 << 10 : 2 << 20);
     std::string output;
@@ -159,14 +156,14 @@ TEST(SpeculationTest, OutputEqualsTheOriginalAfterRightAndWrongGuesses) {
       const Bytes input = to_bytes(std::string_view(blob).substr(offset, step));
       auto speculation = inflate_speculatively(input, speculation_buffers);
       if (!speculation) {
-        ASSERT_THAT(decoder.decode(input), succeeds());
+        ASSERT_THAT(decoder.decode(input), IsOk());
         continue;
       }
       speculated_output = speculation->output.data.get();
-      ASSERT_THAT(decoder.decode_with_speculation(input, std::move(*speculation)), succeeds());
+      ASSERT_THAT(decoder.decode_with_speculation(input, std::move(*speculation)), IsOk());
       ++(speculated_output == nullptr ? used_count : discarded_count);
     }
-    ASSERT_THAT(decoder.finish(), succeeds());
+    ASSERT_THAT(decoder.finish(), IsOk());
     ASSERT_TRUE(output == data) << "seed " << seed;
   }
   EXPECT_GT(used_count, 100);
@@ -176,23 +173,23 @@ TEST(SpeculationTest, OutputEqualsTheOriginalAfterRightAndWrongGuesses) {
 TEST(GzipTest, RefusesATruncatedTrailerAndTrailingGarbage) {
   const std::string blob = compress_gzip(build_tar({make_file("a", "text")}));
   EXPECT_THAT(OfflineImage().add_layer(blob.substr(0, blob.size() - 1)),
-              fails_with(ErrorCode::corrupt, "truncated"));
+              FailsWith(ErrorCode::corrupt, "truncated"));
   EXPECT_THAT(OfflineImage().add_layer(blob + "not a gzip member"),
-              fails_with(ErrorCode::corrupt, "invalid gzip header"));
+              FailsWith(ErrorCode::corrupt, "invalid gzip header"));
 }
 
 TEST(RefetchTest, RefusesBytesThatDifferFromTheLoadedOnes) {
   std::string blob = build_tar({make_file("a", make_random_bytes(3 << 20, 1))});
   OfflineImage image;
-  ASSERT_THAT(image.add_layer(blob), succeeds());
+  ASSERT_THAT(image.add_layer(blob), IsOk());
   blob[2 << 20] ^= 1;
-  EXPECT_THAT(image.refetch_spans(blob), fails_with(ErrorCode::corrupt, "digest mismatch"));
+  EXPECT_THAT(image.refetch_spans(blob), FailsWith(ErrorCode::corrupt, "digest mismatch"));
 }
 
 TEST(RefetchTest, AllSpansTogetherRequestLittleMoreThanTheBlob) {
   const std::string blob = compress_gzip(build_tar({make_file("a", make_text(40 << 20, 1))}));
   OfflineImage image{.checkpoint_interval_bytes = 8 << 20};
-  ASSERT_THAT(image.add_layer(blob), succeeds());
+  ASSERT_THAT(image.add_layer(blob), IsOk());
   EXPECT_EQ(image.layers[0].checkpoints.size(), 4);
   EXPECT_LT(image.refetch_spans(blob).value(), blob.size() * 1.05);
 }

@@ -37,14 +37,14 @@ TEST_F(PullTest, SecondNodeFetchesNoLayer) {
   EXPECT_EQ(progress.at(0).fetched_bytes, layers[0].blob.size());
   EXPECT_EQ(registry_.take_layer_bytes(), layers[0].blob.size() + layers[1].blob.size());
 
-  ASSERT_THAT(get_store(1).pull(request), succeeds());
+  ASSERT_THAT(get_store(1).pull(request), IsOk());
   EXPECT_EQ(progress.at(1).state, LayerState::cached);
   const Chain chain = get_store(1).open_chain("a", image.chain_id).value();
-  EXPECT_THAT(verify_files(chain, layers[0]), succeeds());
-  EXPECT_THAT(verify_files(chain, layers[1]), succeeds());
+  EXPECT_THAT(verify_files(chain, layers[0]), IsOk());
+  EXPECT_THAT(verify_files(chain, layers[1]), IsOk());
   const Chain prefix = get_store(1).open_chain("a", image.layers[0].chain_id).value();
-  EXPECT_THAT(verify_files(prefix, layers[0]), succeeds());
-  EXPECT_THAT(verify_files(prefix, layers[1]), fails_with(ErrorCode::not_found, ""));
+  EXPECT_THAT(verify_files(prefix, layers[0]), IsOk());
+  EXPECT_THAT(verify_files(prefix, layers[1]), FailsWith(ErrorCode::not_found, ""));
   EXPECT_EQ(registry_.take_layer_bytes(), 0);
 }
 
@@ -66,7 +66,7 @@ TEST_F(PullTest, ThirtyTwoNodesFetchAColdImageOnce) {
       });
     });
   }
-  for (auto& result : results) EXPECT_THAT(result.get(), succeeds());
+  for (auto& result : results) EXPECT_THAT(result.get(), IsOk());
   EXPECT_EQ(registry_.take_layer_bytes(), image_bytes);
 }
 
@@ -79,11 +79,11 @@ TEST_F(PullTest, AnotherNodeLoadsTheOtherLayersAndTakesOverAStalledOne) {
     EXPECT_THAT(get_store(0).pull({.tenant = "a",
                                    .reference = registry_.push_image("app", {layers[0]}),
                                    .stop_token = std::move(stop_token)}),
-                fails_with(ErrorCode::unavailable, "cancelled"));
+                FailsWith(ErrorCode::unavailable, "cancelled"));
   });
   ASSERT_TRUE(wait_until([&] { return is_stalled_.load(); }));
   const Chain chain = mount_image(1, registry_.push_image("app", layers)).value();
-  EXPECT_THAT(verify_files(chain, layers[0]), succeeds());
+  EXPECT_THAT(verify_files(chain, layers[0]), IsOk());
   EXPECT_EQ(get_store(1).get_counters().layer_load_count, 2);
 }
 
@@ -98,8 +98,8 @@ TEST_F(PullTest, PullSurvivesAFenceDuringItsDownload) {
   auto chain = std::async(std::launch::async, [&] { return mount_image(0, reference); });
   ASSERT_TRUE(wait_until([&] { return nodes_[0].get_counters().fence_count > 0; }));
   inject_fault(0, LinkFault::heal);
-  EXPECT_THAT(verify_files(chain.get().value(), layer), succeeds());
-  EXPECT_THAT(verify_files(mount_image(1, reference).value(), layer), succeeds());
+  EXPECT_THAT(verify_files(chain.get().value(), layer), IsOk());
+  EXPECT_THAT(verify_files(mount_image(1, reference).value(), layer), IsOk());
 }
 
 TEST_F(PullTest, ImageWith127LayersAndRepeatedLayers) {
@@ -113,7 +113,7 @@ TEST_F(PullTest, ImageWith127LayersAndRepeatedLayers) {
                                                  make_file(concatenate("d/", index), "text")}));
   }
   const Chain chain = mount_image(0, registry_.push_image("app", layers)).value();
-  EXPECT_THAT(verify_files(chain, repeated), succeeds());
+  EXPECT_THAT(verify_files(chain, repeated), IsOk());
   EXPECT_EQ(chain.get_tree().get_child_count(chain.get_tree().resolve_path("d").value()), 84);
   EXPECT_EQ(get_store().get_counters().layer_load_count, 85);
 }
@@ -136,24 +136,26 @@ TEST_F(PullTest, MismatchedLayersAreRefusedAndPoisonNothing) {
   TestLayer truncated = genuine;
   truncated.blob.resize(truncated.blob.size() / 2);
   const auto expect_refusals = [&](std::size_t index) {
-    const auto mount = [&](const char* name, const TestLayer& layer) {
+    const auto mount_layer = [&](const char* name, const TestLayer& layer) {
       return mount_image(index, registry_.push_image(name, {layer}), "b");
     };
     registry_.set_password("genuine", "secret");
-    EXPECT_THAT(mount("digest", wrong_digest), fails_with(ErrorCode::corrupt, "digest mismatch"));
-    EXPECT_THAT(mount("diff", wrong_diff_id), fails_with(ErrorCode::corrupt, "diffID mismatch"));
-    EXPECT_THAT(mount("short", truncated), fails_with(ErrorCode::corrupt, "truncated"));
+    EXPECT_THAT(mount_layer("digest", wrong_digest),
+                FailsWith(ErrorCode::corrupt, "digest mismatch"));
+    EXPECT_THAT(mount_layer("diff", wrong_diff_id),
+                FailsWith(ErrorCode::corrupt, "diffID mismatch"));
+    EXPECT_THAT(mount_layer("short", truncated), FailsWith(ErrorCode::corrupt, "truncated"));
     EXPECT_THAT(get_store(index).open_chain("b", genuine.diff_id),
-                fails_with(ErrorCode::not_found, ""));
+                FailsWith(ErrorCode::not_found, ""));
     EXPECT_TRUE(get_store(index).list_images("b").value().empty());
   };
   expect_refusals(0);
   const auto keychain = registry_.set_password("genuine", "secret");
   const auto reference = registry_.push_image("genuine", {genuine});
-  EXPECT_THAT(verify_files(mount_image(0, reference, "a", keychain).value(), genuine), succeeds());
-  ASSERT_THAT(mount_image(0, registry_.push_image("diff", {forged}), "c"), succeeds());
+  EXPECT_THAT(verify_files(mount_image(0, reference, "a", keychain).value(), genuine), IsOk());
+  ASSERT_THAT(mount_image(0, registry_.push_image("diff", {forged}), "c"), IsOk());
   expect_refusals(1);
-  EXPECT_THAT(verify_files(mount_image(1, reference, "a", keychain).value(), genuine), succeeds());
+  EXPECT_THAT(verify_files(mount_image(1, reference, "a", keychain).value(), genuine), IsOk());
 }
 
 TEST_F(PullTest, KnowingADigestGrantsNothing) {
@@ -162,22 +164,22 @@ TEST_F(PullTest, KnowingADigestGrantsNothing) {
   const auto reference = registry_.push_image("private", {layer});
   const Chain chain =
       mount_image(0, reference, "a", registry_.set_password("private", "a")).value();
-  const auto is_denied = fails_with(ErrorCode::access_denied, "");
+  const auto is_denied = FailsWith(ErrorCode::access_denied, "");
   EXPECT_THAT(mount_image(0, reference, "b"), is_denied);
   // The tenant's own earlier pull does not replace the registry's answer either.
   EXPECT_THAT(mount_image(0, reference, "a"), is_denied);
   EXPECT_THAT(mount_image(0, registry_.push_image("own", {layer}, false), "b"), is_denied);
-  EXPECT_THAT(get_store().open_chain("b", layer.diff_id), fails_with(ErrorCode::not_found, ""));
+  EXPECT_THAT(get_store().open_chain("b", layer.diff_id), FailsWith(ErrorCode::not_found, ""));
 
   // A repository that claims to have the blob, but sends other bytes.
   TestLayer pretended = layer;
   pretended.blob.assign(layer.blob.size(), '\0');
   EXPECT_THAT(mount_image(0, registry_.push_image("lying", {pretended}), "b"),
-              fails_with(ErrorCode::corrupt, "digest mismatch"));
+              FailsWith(ErrorCode::corrupt, "digest mismatch"));
   // The same on another registry, with the path of the private repository.
   TestRegistry other_registry;
   EXPECT_THAT(mount_image(0, other_registry.push_image("private", {layer}, false), "b"), is_denied);
-  EXPECT_THAT(verify_files(chain, layer), succeeds());
+  EXPECT_THAT(verify_files(chain, layer), IsOk());
 }
 
 TEST_F(PullTest, TenantWithItsOwnCopyDownloadsOnceAndSharesTheStorage) {
@@ -185,12 +187,12 @@ TEST_F(PullTest, TenantWithItsOwnCopyDownloadsOnceAndSharesTheStorage) {
   const TestLayer layer = make_layer("base", 2);
   ASSERT_THAT(
       mount_image(0, registry_.push_image("a", {layer}), "a", registry_.set_password("a", "a")),
-      succeeds());
+      IsOk());
   const std::uint64_t referenced_bytes = inspector_->check().value().referenced_bytes;
   registry_.take_layer_bytes();
   const auto reference = registry_.push_image("b", {layer});
-  EXPECT_THAT(verify_files(mount_image(0, reference, "b").value(), layer), succeeds());
-  EXPECT_THAT(verify_files(mount_image(1, reference, "b").value(), layer), succeeds());
+  EXPECT_THAT(verify_files(mount_image(0, reference, "b").value(), layer), IsOk());
+  EXPECT_THAT(verify_files(mount_image(1, reference, "b").value(), layer), IsOk());
   EXPECT_NEAR(registry_.take_layer_bytes(), layer.blob.size(), 10);
   EXPECT_LT(inspector_->check().value().referenced_bytes, referenced_bytes + (100 << 10));
 }
@@ -199,12 +201,12 @@ TEST_F(PullTest, AccessToTheFirstRepositoryAvoidsTheDownloadForThatTenantOnly) {
   start_rack(1);
   const TestLayer layer = make_layer("base", 1);
   const auto keychain = registry_.set_password("base", "a");
-  ASSERT_THAT(mount_image(0, registry_.push_image("base", {layer}), "a", keychain), succeeds());
+  ASSERT_THAT(mount_image(0, registry_.push_image("base", {layer}), "a", keychain), IsOk());
   registry_.take_layer_bytes();
   const auto derived = registry_.push_image("derived", {layer});
-  EXPECT_THAT(verify_files(mount_image(0, derived, "a", keychain).value(), layer), succeeds());
+  EXPECT_THAT(verify_files(mount_image(0, derived, "a", keychain).value(), layer), IsOk());
   EXPECT_LT(registry_.take_layer_bytes(), 10);
-  ASSERT_THAT(mount_image(0, derived, "b"), succeeds());
+  ASSERT_THAT(mount_image(0, derived, "b"), IsOk());
   EXPECT_GE(registry_.take_layer_bytes(), layer.blob.size());
 }
 
@@ -220,14 +222,14 @@ TEST_F(PullTest, StalledRepositoryDelaysNoOther) {
   });
   ASSERT_TRUE(wait_until([&] { return is_stalled_.load(); }));
   EXPECT_THAT(verify_files(mount_image(0, registry_.push_image("fast", {layer})).value(), layer),
-              succeeds());
+              IsOk());
 }
 
 TEST_F(PullTest, CredentialsDoNotReachThePool) {
   start_rack(1, 32 << 20);
   const auto keychain = registry_.set_password("app", "unusual-password");
   ASSERT_THAT(mount_image(0, registry_.push_image("app", {make_layer("a", 1)}), "a", keychain),
-              succeeds());
+              IsOk());
   const std::string pool = concatenate(std::ifstream(directory_ / "pool").rdbuf());
   EXPECT_NE(pool.find("0-5000"), std::string::npos);
   EXPECT_EQ(pool.find("unusual-password"), std::string::npos);

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "rackpool/page_cache.h"
 #include "registry/base64.h"
+#include "support/wait_until.h"
 
 namespace rackpool::image::testing {
 
@@ -96,17 +97,11 @@ MockResponse TestRegistry::handle_request(const MockRequest& request) {
   return response;
 }
 
-StoreFixture::StoreFixture() {
-  std::signal(SIGPIPE, SIG_IGN);
-  std::string name = std::filesystem::temp_directory_path() / "rackpool-image-XXXXXX";
-  RACKPOOL_ASSERT(::mkdtemp(name.data()) != nullptr);
-  directory_ = name;
-}
+StoreFixture::StoreFixture() { std::signal(SIGPIPE, SIG_IGN); }
 
 StoreFixture::~StoreFixture() {
   stores_.clear();
   nodes_.clear();
-  std::filesystem::remove_all(directory_);
 }
 
 void StoreFixture::start_rack(std::uint32_t node_count, std::uint64_t pool_bytes) {
@@ -117,7 +112,7 @@ void StoreFixture::start_rack(std::uint32_t node_count, std::uint64_t pool_bytes
                                                 .renew_deadline = 20s,
                                                 .tick_interval = 2ms,
                                                 .cache_mode = CacheMode::adversarial}),
-              succeeds());
+              IsOk());
   inspector_.emplace(Inspector::open({.rack_directory = directory_}).value());
   for (std::uint32_t index = 0; index < node_count; ++index) {
     nodes_.push_back(Node::join({.location = {directory_}, .node_id = NodeId{index}}).value());
@@ -159,16 +154,11 @@ void StoreFixture::evict_all_pages() {
 }
 
 void StoreFixture::inject_fault(std::size_t index, LinkFault fault) {
-  ASSERT_THAT(inspector_->inject_fault(nodes_[index].get_id(), fault), succeeds());
+  ASSERT_THAT(inspector_->inject_fault(nodes_[index].get_id(), fault), IsOk());
 }
 
 bool StoreFixture::wait_until(const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + 60s;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(5ms);
-  }
-  return true;
+  return rackpool::wait_until(condition, 60s);
 }
 
 }  // namespace rackpool::image::testing

@@ -7,13 +7,12 @@
 #include "image/store.h"
 #include "rackpool/pool.h"
 #include "registry/client_fixture.h"
+#include "support/temporary_directory.h"
 
 namespace rackpool::image::testing {
 
-using registry::testing::fails_with;
 using registry::testing::MockRequest;
 using registry::testing::MockResponse;
-using registry::testing::succeeds;
 
 struct TestLayer {
   // Compresses the archive of `entries` with gzip.
@@ -78,7 +77,8 @@ class StoreFixture : public ::testing::Test {
   void inject_fault(std::size_t index, LinkFault fault);
   [[nodiscard]] static bool wait_until(const std::function<bool()>& condition);
 
-  std::filesystem::path directory_;
+  const TemporaryDirectory temporary_directory_;
+  const std::filesystem::path directory_ = temporary_directory_.get_path();
   StoreOptions options_{.checkpoint_interval_bytes = 1 << 20};
   TestRegistry registry_;
   registry::Client client_{{.certificates_directory = {},

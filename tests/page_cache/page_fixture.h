@@ -48,7 +48,7 @@ class CountingSource {
                               PageReader* reader = nullptr) {
     const std::uint64_t initial_bytes = loaded_bytes;
     for (std::uint64_t offset = begin; offset < end; offset += kPartBytes) {
-      unwrap(read_range(session, offset, std::min(kPartBytes, end - offset), reader));
+      get_or_throw(read_range(session, offset, std::min(kPartBytes, end - offset), reader));
     }
     return loaded_bytes - initial_bytes;
   }

@@ -10,14 +10,14 @@ namespace {
 using PageReadTest = RackFixture;
 
 TEST_F(PageReadTest, UnalignedRangesAreLoadedOnceForAllNodes) {
-  create();
+  create_rack();
   CountingSource source("s", 5 * kMebibyte + 17);
   std::vector<std::jthread> threads;
   threads.reserve(4);
   for (std::uint32_t id = 0; id < 4; ++id) {
     threads.emplace_back([&, id] {
-      Node node = join(id);
-      Session session = unwrap(node.open_session());
+      Node node = join_node(id);
+      Session session = get_or_throw(node.open_session());
       PageReader reader(source.get_source());
       std::mt19937 random(id);
       for (int index = 0; index < 30; ++index) {
@@ -35,14 +35,14 @@ TEST_F(PageReadTest, UnalignedRangesAreLoadedOnceForAllNodes) {
 
 // Only the fast cache streams large reads, and other tests use the adversarial one.
 TEST_F(PageReadTest, FastCacheDetectsDamageAnywhereInAPageAndReloadsIt) {
-  create({.pool_bytes = 16 * kMebibyte});
-  Node node = unwrap(Node::join({.location = {directory_}, .cache_mode = CacheMode::fast}));
-  Session session = unwrap(node.open_session());
+  create_rack({.pool_bytes = 16 * kMebibyte});
+  Node node = get_or_throw(Node::join({.location = {directory_}, .cache_mode = CacheMode::fast}));
+  Session session = get_or_throw(node.open_session());
   const std::string page = make_value(1, 100'001);
   std::fstream pool(directory_ / "pool", std::ios::in | std::ios::out | std::ios::binary);
   for (const std::size_t damaged_position : {0, 4096, 5000, 50'000, 98'303, 100'000}) {
     for (const std::size_t offset : {0, 7}) {
-      ASSERT_TRUE(unwrap(page_cache::insert_page(session, {"t", "p"}, to_bytes(page))));
+      ASSERT_TRUE(get_or_throw(page_cache::insert_page(session, {"t", "p"}, to_bytes(page))));
       std::string output(page.size() - 2 * offset, '\0');
       ASSERT_THAT(page_cache::read_page(session, {"t", "p"}, offset, to_mutable_bytes(output)),
                   IsOk());
@@ -60,28 +60,30 @@ TEST_F(PageReadTest, FastCacheDetectsDamageAnywhereInAPageAndReloadsIt) {
 }
 
 TEST_F(PageReadTest, OutcomeTellsWhetherTheReadWaited) {
-  create();
-  Node node = join(0);
-  Session session = unwrap(node.open_session());
+  create_rack();
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
   CountingSource source("s", std::uint64_t{1} << 40);
-  EXPECT_FALSE(unwrap(source.read_range(session, 5, 0)).waited_for_load);
-  EXPECT_TRUE(unwrap(source.read_range(session, (std::uint64_t{1} << 40) - 9, 9)).waited_for_load);
-  EXPECT_FALSE(unwrap(source.read_range(session, (std::uint64_t{1} << 40) - 9, 9)).waited_for_load);
+  EXPECT_FALSE(get_or_throw(source.read_range(session, 5, 0)).waited_for_load);
+  EXPECT_TRUE(
+      get_or_throw(source.read_range(session, (std::uint64_t{1} << 40) - 9, 9)).waited_for_load);
+  EXPECT_FALSE(
+      get_or_throw(source.read_range(session, (std::uint64_t{1} << 40) - 9, 9)).waited_for_load);
 }
 
 TEST_F(PageReadTest, TenantsDoNotSharePages) {
-  create();
-  Node node = join(0);
-  Session session = unwrap(node.open_session());
+  create_rack();
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
   for (const char* tenant : {"a", "b", ""}) {
     EXPECT_EQ(CountingSource("s", 1000, tenant).read_all(session), 1000);
   }
 }
 
 TEST_F(PageReadTest, RejectsBadRangesAndKeys) {
-  create();
-  Node node = join(0);
-  Session session = unwrap(node.open_session());
+  create_rack();
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
   std::string output(10, 'x');
   CountingSource source("s", 100);
   for (const std::uint64_t offset : {std::uint64_t{91}, UINT64_MAX - 3}) {
@@ -95,44 +97,45 @@ TEST_F(PageReadTest, RejectsBadRangesAndKeys) {
 }
 
 TEST_F(PageReadTest, WaiterDoesNotInheritTheLoadersError) {
-  create();
-  Node first_node = join(0);
-  Node second_node = join(1);
+  create_rack();
+  Node first_node = join_node(0);
+  Node second_node = join_node(1);
   CountingSource failing_source("s", 1000);
   std::future<std::uint64_t> waiter;
   failing_source.before_load = [&](std::uint64_t) -> Status {
     waiter = std::async(std::launch::async, [&] {
-      Session session = unwrap(second_node.open_session());
+      Session session = get_or_throw(second_node.open_session());
       return CountingSource("s", 1000).read_all(session);
     });
     EXPECT_EQ(waiter.wait_for(100ms), std::future_status::timeout);
     return make_error(ErrorCode::access_denied);
   };
-  Session session = unwrap(first_node.open_session());
+  Session session = get_or_throw(first_node.open_session());
   EXPECT_THAT(failing_source.read_range(session, 0, 1000), FailsWith(ErrorCode::access_denied));
   EXPECT_EQ(waiter.get(), 1000);
 }
 
 TEST_F(PageReadTest, WaiterTakesOverFromAStalledOrFencedLoader) {
-  create();
-  Node first_node = join(0);
-  Node second_node = join(1);
-  Session first = unwrap(first_node.open_session());
-  Session second = unwrap(second_node.open_session());
-  const auto stalled_lock = unwrap(page_cache::acquire_load_lock(first, {"t", "a"}, {}));
-  const auto fenced_lock = unwrap(page_cache::acquire_load_lock(first, {"t", "b"}, {}));
+  create_rack();
+  Node first_node = join_node(0);
+  Node second_node = join_node(1);
+  Session first = get_or_throw(first_node.open_session());
+  Session second = get_or_throw(second_node.open_session());
+  const auto stalled_lock = get_or_throw(page_cache::acquire_load_lock(first, {"t", "a"}, {}));
+  const auto fenced_lock = get_or_throw(page_cache::acquire_load_lock(first, {"t", "b"}, {}));
   EXPECT_THAT(page_cache::acquire_load_lock(second, {"t", "a"}, {.timeout = 10ms}),
               FailsWith(ErrorCode::timeout));
-  EXPECT_TRUE(unwrap(page_cache::acquire_load_lock(second, {"t", "a"}, {.stall_timeout = 50ms})));
+  EXPECT_TRUE(
+      get_or_throw(page_cache::acquire_load_lock(second, {"t", "a"}, {.stall_timeout = 50ms})));
   ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::cut), IsOk());
-  EXPECT_TRUE(unwrap(
+  EXPECT_TRUE(get_or_throw(
       page_cache::acquire_load_lock(second, {"t", "b"}, {.timeout = 20s, .stall_timeout = 1h})));
 }
 
 TEST_F(PageReadTest, SmallSegmentsHoldSmallerPages) {
-  create({.pool_bytes = 16 * kMebibyte, .segment_bytes = 64 << 10});
-  Node node = join(0);
-  Session session = unwrap(node.open_session());
+  create_rack({.pool_bytes = 16 * kMebibyte, .segment_bytes = 64 << 10});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
   CountingSource source("s", 2 * kMebibyte);
   EXPECT_EQ(source.read_all(session), 2 * kMebibyte);
   EXPECT_EQ(source.read_all(session), 0);
@@ -141,9 +144,9 @@ TEST_F(PageReadTest, SmallSegmentsHoldSmallerPages) {
 class ReadAheadTest : public RackFixture {
  protected:
   void SetUp() override {
-    create({.pool_bytes = 128 * kMebibyte});
-    node_.emplace(join(0));
-    session_.emplace(unwrap(node_->open_session()));
+    create_rack({.pool_bytes = 128 * kMebibyte});
+    node_.emplace(join_node(0));
+    session_.emplace(get_or_throw(node_->open_session()));
     reader_.emplace(source_.get_source());
   }
 
@@ -188,7 +191,7 @@ TEST_F(ReadAheadTest, SmallContiguousReadsShareLookupsAndStillNoticeAFence) {
   std::uint64_t offset = 3;
   for (int index = 0; index < 600; ++index) {
     const std::size_t size = random() % (index % 100 == 0 ? 100'000 : 4000);
-    unwrap(source_.read_range(*session_, offset, size, &*reader_));
+    get_or_throw(source_.read_range(*session_, offset, size, &*reader_));
     offset += size;
   }
   EXPECT_LT(node_->get_counters().page_hit_count - initial_hit_count, 60);
@@ -198,10 +201,10 @@ TEST_F(ReadAheadTest, SmallContiguousReadsShareLookupsAndStillNoticeAFence) {
 
 TEST_F(ReadAheadTest, ScatteredAndBackwardReadsCauseNoSpeculation) {
   for (std::uint64_t index = 0; index < 64; index += 4) {
-    unwrap(source_.read_range(*session_, index * kMebibyte, 10, &*reader_));
+    get_or_throw(source_.read_range(*session_, index * kMebibyte, 10, &*reader_));
   }
   for (std::uint64_t index = 0; index < 64; index += 4) {
-    unwrap(source_.read_range(*session_, (62 - index) * kMebibyte, 10, &*reader_));
+    get_or_throw(source_.read_range(*session_, (62 - index) * kMebibyte, 10, &*reader_));
   }
   reader_.reset();
   EXPECT_EQ(source_.loaded_bytes, 32 * kMebibyte);
@@ -221,11 +224,11 @@ TEST_F(ReadAheadTest, FailedReadAheadFailsOnlyTheReadThatNeedsIt) {
 
 TEST_F(ReadAheadTest, FencedSessionGetsNoBufferedBytesAndTheReaderContinuesAfterTheRejoin) {
   reader_->announce_range(0, 20 * kMebibyte);
-  unwrap(source_.read_range(*session_, 0, 10, &*reader_));
+  get_or_throw(source_.read_range(*session_, 0, 10, &*reader_));
   ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::cut), IsOk());
   EXPECT_THAT(source_.read_range(*session_, 10, 10, &*reader_), FailsWith(ErrorCode::fenced));
   ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::heal), IsOk());
-  Session session = unwrap(node_->open_session());
+  Session session = get_or_throw(node_->open_session());
   source_.read_in_parts(session, 10, 20 * kMebibyte, &*reader_);
   expect_consistent();
 }

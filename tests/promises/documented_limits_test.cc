@@ -12,20 +12,21 @@ class DocumentedLimitsTest : public RackTest {};
 TEST_P(DocumentedLimitsTest, LongestTenantKeyAndValueWorkAndLongerOnesChangeNothing) {
   start_rack(2);
   static const auto make_text = [](std::size_t size) { return std::string(size, 'x'); };
-  get_node(0).run([](NodeContext& context) {
-    const auto put = [&](std::size_t tenant_bytes, std::size_t key_bytes, std::size_t value_bytes) {
+  get_node(0).run_function([](NodeContext& context) {
+    const auto put_with_sizes = [&](std::size_t tenant_bytes, std::size_t key_bytes,
+                                    std::size_t value_bytes) {
       return get_outcome(context.session->put({make_text(tenant_bytes), make_text(key_bytes)},
                                               to_bytes(make_text(value_bytes))));
     };
-    EXPECT_EQ(put(255, 1024, 1 << 20), "ok");
-    EXPECT_EQ(put(256, 1024, 1), "invalid_argument");
-    EXPECT_EQ(put(255, 1025, 1), "invalid_argument");
-    EXPECT_EQ(put(255, 1024, (1 << 20) + 1), "invalid_argument");
-    EXPECT_EQ(put(0, 1, 1), "invalid_argument");
-    EXPECT_EQ(put(1, 0, 1), "invalid_argument");
+    EXPECT_EQ(put_with_sizes(255, 1024, 1 << 20), "ok");
+    EXPECT_EQ(put_with_sizes(256, 1024, 1), "invalid_argument");
+    EXPECT_EQ(put_with_sizes(255, 1025, 1), "invalid_argument");
+    EXPECT_EQ(put_with_sizes(255, 1024, (1 << 20) + 1), "invalid_argument");
+    EXPECT_EQ(put_with_sizes(0, 1, 1), "invalid_argument");
+    EXPECT_EQ(put_with_sizes(1, 0, 1), "invalid_argument");
   });
-  get_node(1).run([](NodeContext& context) {
-    EXPECT_TRUE(unwrap(context.session->get_string({make_text(255), make_text(1024)})) ==
+  get_node(1).run_function([](NodeContext& context) {
+    EXPECT_TRUE(get_or_throw(context.session->get_string({make_text(255), make_text(1024)})) ==
                 make_text(1 << 20));
   });
   expect_consistent(1);
@@ -35,50 +36,51 @@ TEST_P(DocumentedLimitsTest, LockTableHoldsItsCapacityAgainAfterHolderIsKilled) 
   static constexpr std::uint64_t kCapacity = 1024;
   start_rack(3, {.lock_capacity = kCapacity});
   for (std::uint32_t node = 0; node < 3; ++node) {
-    get_node(node).start([node](NodeContext& context) {
+    get_node(node).start_function([node](NodeContext& context) {
       std::vector<Lock> locks;
       for (;;) {
         const std::string name = std::to_string(node) + "/" + std::to_string(locks.size());
         Result<Lock> lock = context.session->acquire_lock({"tenant", name}, 0s);
         if (has_error(lock, ErrorCode::full)) break;
-        locks.push_back(unwrap(std::move(lock)));
+        locks.push_back(get_or_throw(std::move(lock)));
       }
       EXPECT_GE(locks.size(), kCapacity);
       context.reach_checkpoint();
     });
     get_node(node).wait_for_checkpoint();
-    get_node(node).kill();
+    get_node(node).kill_process();
     if (node < 2) wait_for_recovery(get_node(node));
   }
 }
 
 TEST_P(DocumentedLimitsTest, NodeThatLeavesHoldsNoLockAndDelaysNoReuse) {
   start_rack(2, kLongLease);
-  get_node(0).run([](NodeContext& context) {
-    unwrap(put_value(*context.session, 0, 1));
-    context.lock = unwrap(context.session->acquire_lock({"tenant", "lock"}));
+  get_node(0).run_function([](NodeContext& context) {
+    get_or_throw(put_value(*context.session, 0, 1));
+    context.lock = get_or_throw(context.session->acquire_lock({"tenant", "lock"}));
     const ReadSection section = context.session->begin_read();
     context.node->leave();
     EXPECT_EQ(get_outcome(get_value_id(*context.session, 0)), "fenced");
     EXPECT_EQ(get_outcome(context.node->open_session(0s)), "unavailable");
   });
   EXPECT_TRUE(is_revoked(get_node(0)));
-  get_node(1).run([](NodeContext& context) {
+  get_node(1).run_function([](NodeContext& context) {
     EXPECT_EQ(get_outcome(context.session->acquire_lock({"tenant", "lock"}, 0s)), "ok");
-    EXPECT_EQ(unwrap(get_value_id(*context.session, 0)), 1);
-    unwrap(erase_value(*context.session, 0));
+    EXPECT_EQ(get_or_throw(get_value_id(*context.session, 0)), 1);
+    get_or_throw(erase_value(*context.session, 0));
   });
   wait_for_empty_pool();
 }
 
 TEST_P(DocumentedLimitsTest, LostMemoryIsNeverServed) {
   start_rack(2);
-  get_node(0).run([](NodeContext& context) { unwrap(put_value(*context.session, 0, 1)); });
+  get_node(0).run_function(
+      [](NodeContext& context) { get_or_throw(put_value(*context.session, 0, 1)); });
   const FileDescriptor file(::open((directory_ / "pool").c_str(), O_RDWR | O_CLOEXEC));
   const auto file_bytes = static_cast<off_t>(std::filesystem::file_size(directory_ / "pool"));
   ASSERT_EQ(::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, file_bytes), 0);
   for (std::uint32_t node = 0; node < 2; ++node) {
-    get_node(node).run([](NodeContext& context) {
+    get_node(node).run_function([](NodeContext& context) {
       // In particular, the key must not read as absent.
       EXPECT_EQ(get_outcome(get_value_id(*context.session, 0)), "fenced");
       EXPECT_FALSE(context.node->open_session(500ms));

@@ -22,7 +22,7 @@ constexpr std::size_t kValueBytes = 200;
 class PoolMemory {
  public:
   explicit PoolMemory(const std::filesystem::path& path) {
-    const PoolFile file = unwrap(PoolFile::open(path));
+    const PoolFile file = get_or_throw(PoolFile::open(path));
     geometry_ = file.get_geometry();
     const PoolFileLayout layout(geometry_);
     void* address = ::mmap(nullptr, layout.file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
@@ -80,9 +80,9 @@ class FaultBoxTest : public RackTest {
   FaultBoxTest() {
     start_rack(3);
     write_values(get_healthy_node(), kKeyCount);
-    get_healthy_node().run([](NodeContext& context) {
-      context.lock = unwrap(context.session->acquire_lock({"tenant", "lock"}));
-      unwrap(page_cache::insert_page(*context.session, {"tenant", "page"}, to_bytes("page")));
+    get_healthy_node().run_function([](NodeContext& context) {
+      context.lock = get_or_throw(context.session->acquire_lock({"tenant", "lock"}));
+      get_or_throw(page_cache::insert_page(*context.session, {"tenant", "page"}, to_bytes("page")));
     });
   }
 
@@ -94,7 +94,7 @@ class FaultBoxTest : public RackTest {
   // The id of each value is its key plus `id_offset`.
   static void write_values(NodeProcess& node, std::uint32_t first_key,
                            std::uint64_t id_offset = 1) {
-    node.run([=](NodeContext& context) {
+    node.run_function([=](NodeContext& context) {
       for (std::uint32_t key = first_key; key < first_key + kKeyCount;) {
         if (put_value(*context.session, key, key + id_offset, kValueBytes)) {
           ++key;
@@ -107,7 +107,7 @@ class FaultBoxTest : public RackTest {
 
   // Each of the victim's values is right or reads as corrupt. Returns how many are corrupt.
   std::uint64_t count_corrupt_values(std::uint64_t id_offset = 1) {
-    return get_reader().run([=](NodeContext& context) {
+    return get_reader().run_function([=](NodeContext& context) {
       std::uint64_t corrupt_count = 0;
       for (std::uint32_t key = 0; key < 2 * kKeyCount; ++key) {
         const Result<std::uint64_t> id = get_value_id(*context.session, key);
@@ -124,26 +124,26 @@ class FaultBoxTest : public RackTest {
 
   // The other nodes keep their incarnation, lock, page and values, and can reuse the whole pool.
   void expect_no_other_damage() {
-    get_healthy_node().run([](NodeContext& context) {
+    get_healthy_node().run_function([](NodeContext& context) {
       Session& session = *context.session;
-      unwrap(context.lock->check_held());
+      get_or_throw(context.lock->check_held());
       std::array<std::byte, 4> page{};
-      EXPECT_EQ(unwrap(page_cache::read_page(session, {"tenant", "page"}, 0, page)), 4);
+      EXPECT_EQ(get_or_throw(page_cache::read_page(session, {"tenant", "page"}, 0, page)), 4);
       for (std::uint32_t key = 0; key < kKeyCount; ++key) {
         // Both an overwrite and an erase repair a damaged key.
-        if (key % 2 == 0) unwrap(put_value(session, key, 7));
-        if (key % 2 == 0) unwrap(get_value_id(session, key));
-        unwrap(erase_value(session, key));
+        if (key % 2 == 0) get_or_throw(put_value(session, key, 7));
+        if (key % 2 == 0) get_or_throw(get_value_id(session, key));
+        get_or_throw(erase_value(session, key));
       }
       for (std::uint64_t id = 1; id * kLargeValueBytes < 2 * kPoolBytes; ++id) {
-        unwrap(put_value(session, 0, id, kLargeValueBytes));
+        get_or_throw(put_value(session, 0, id, kLargeValueBytes));
       }
-      unwrap(erase_value(session, 0));
+      get_or_throw(erase_value(session, 0));
       for (std::uint32_t key = kKeyCount; key < 2 * kKeyCount; ++key) {
-        EXPECT_EQ(unwrap(get_value_id(session, key)), key + 1);
-        unwrap(erase_value(session, key));
+        EXPECT_EQ(get_or_throw(get_value_id(session, key)), key + 1);
+        get_or_throw(erase_value(session, key));
       }
-      unwrap(page_cache::evict_all_pages(session));
+      get_or_throw(page_cache::evict_all_pages(session));
     });
     wait_for_empty_pool();
     EXPECT_FALSE(is_revoked(get_healthy_node()));
@@ -155,7 +155,7 @@ TEST_P(FaultBoxTest, RandomStoresDamageOnlyVictimsOwnValues) {
   std::uint64_t corrupt_count = 0;
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     write_values(get_victim(), 0, seed);
-    get_victim().run([seed](NodeContext& context) {
+    get_victim().run_function([seed](NodeContext& context) {
       detail::Access::inject_wild_stores(*context.node, seed, 1U << (seed % 12));
     });
     corrupt_count += count_corrupt_values(seed);
@@ -170,7 +170,7 @@ TEST_P(FaultBoxTest, SealedValuesAreOutsideFaultBox) {
   std::this_thread::sleep_for(600ms);
   wait_until("the idle segments to be sealed",
              [&] { return get_status().nodes[0].exposed_bytes == 0; });
-  get_victim().run(
+  get_victim().run_function(
       [](NodeContext& context) { detail::Access::inject_wild_stores(*context.node, 1, 10'000); });
   EXPECT_EQ(count_corrupt_values(), 0);
   expect_no_other_damage();
@@ -190,7 +190,7 @@ TEST_P(FaultBoxTest, ForgedRecordOfPausedNodeIsFenced) {
       }};
   for (const auto& forge_record : forgeries) {
     if (victims.back() == nullptr) victims.back() = &join_node(0);
-    victims.back()->pause();
+    victims.back()->pause_process();
     forge_record(memory.get_record(NodeId{0}));
     wait_for_recovery(*victims.back());
     victims.push_back(nullptr);
@@ -203,17 +203,17 @@ TEST_P(FaultBoxTest, ForgedRecordOfPausedNodeIsFenced) {
 TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
   const std::filesystem::path other_path = directory_ / "other" / "pool";
   std::filesystem::create_directory(other_path.parent_path());
-  unwrap(create_pool(other_path, {.pool_bytes = kPoolBytes}));
+  get_or_throw(create_pool(other_path, {.pool_bytes = kPoolBytes}));
   const PoolMemory other_memory(other_path);
   other_memory.get_control_words()[0] += std::uint64_t{1} << 42;
-  get_reader().run([](NodeContext& context) {
+  get_reader().run_function([](NodeContext& context) {
     const PoolLocation location{.rack_directory = context.location.rack_directory / "other"};
     EXPECT_EQ(get_outcome(Node::join({.location = location, .node_id = NodeId{0}})), "ok");
-    EXPECT_GE(unwrap(unwrap(Inspector::open(location)).get_status()).epoch, 1U << 30);
+    EXPECT_GE(get_or_throw(get_or_throw(Inspector::open(location)).get_status()).epoch, 1U << 30);
   });
 
   write_values(get_victim(), 0);
-  get_victim().pause();
+  get_victim().pause_process();
   std::ranges::copy(other_memory.get_record(NodeId{0}).first(kWordBytes),
                     PoolMemory(get_pool_path()).get_record(NodeId{0}).begin());
   wait_for_recovery(get_victim());
@@ -231,16 +231,17 @@ TEST_P(FaultBoxTest, HintsThatNameLiveBlocksFreeNothing) {
       memory.get_offset(memory.find_object(kKeyCount, kKeyCount + 1));
   const auto words = memory.get_control_words();
   auto first_cell = words.end();
-  get_healthy_node().pause();
-  get_victim().run([](NodeContext& context) { unwrap(erase_value(*context.session, kKeyCount)); });
+  get_healthy_node().pause_process();
+  get_victim().run_function(
+      [](NodeContext& context) { get_or_throw(erase_value(*context.session, kKeyCount)); });
   wait_until("the hint", [&] {
     return (first_cell = std::find(words.begin(), words.end(), erased_offset)) != words.end();
   });
-  get_healthy_node().resume();
+  get_healthy_node().resume_process();
   std::atomic<std::uint64_t>& tail = *(first_cell - kWordsFromTailToCells);
   ASSERT_EQ(tail, 1);
-  get_healthy_node().run([](NodeContext& context) {
-    unwrap(put_value(*context.session, kKeyCount, kKeyCount + 1, kValueBytes));
+  get_healthy_node().run_function([](NodeContext& context) {
+    get_or_throw(put_value(*context.session, kKeyCount, kKeyCount + 1, kValueBytes));
   });
 
   std::vector<std::uint64_t> hints{erased_offset, erased_offset, 1, UINT64_MAX, UINT64_MAX << 6};
@@ -255,10 +256,10 @@ TEST_P(FaultBoxTest, HintsThatNameLiveBlocksFreeNothing) {
   std::this_thread::sleep_for(200ms);
   write_values(get_healthy_node(), 2 * kKeyCount);
   EXPECT_EQ(count_corrupt_values(), 0);
-  get_reader().run([](NodeContext& context) {
+  get_reader().run_function([](NodeContext& context) {
     for (std::uint32_t key = 2 * kKeyCount; key < 3 * kKeyCount; ++key) {
-      EXPECT_EQ(unwrap(get_value_id(*context.session, key)), key + 1);
-      unwrap(erase_value(*context.session, key));
+      EXPECT_EQ(get_or_throw(get_value_id(*context.session, key)), key + 1);
+      get_or_throw(erase_value(*context.session, key));
     }
   });
   expect_no_other_damage();
@@ -276,7 +277,7 @@ TEST_P(FaultBoxTest, ForgedHeaderFieldsReadAsCorrupt) {
     std::ranges::copy(forged, field.begin());
   }
   EXPECT_GT(count_corrupt_values(), changed_count / 2);
-  get_victim().kill();
+  get_victim().kill_process();
   wait_for_recovery(get_victim());
   expect_no_other_damage();
 }
@@ -308,13 +309,13 @@ TEST_P(FaultBoxTest, CopyOfEarlierVersionReadsAsCorrupt) {
 // `conflict` would tell the caller that another writer had replaced the value.
 TEST_P(FaultBoxTest, ConditionalPublishOnDamagedValueReportsCorruption) {
   const PoolMemory memory(get_pool_path());
-  get_victim().run([](NodeContext& context) {
-    const Version version = unwrap(put_value(*context.session, 0, 1, kValueBytes));
+  get_victim().run_function([](NodeContext& context) {
+    const Version version = get_or_throw(put_value(*context.session, 0, 1, kValueBytes));
     context.shared.counters[0] = version.writer;
     context.shared.counters[1] = version.sequence;
   });
   fill_words(memory.find_object(0, 1), UINT64_MAX);
-  get_reader().run([](NodeContext& context) {
+  get_reader().run_function([](NodeContext& context) {
     const torture::KeyName name(0);
     const Version version{context.shared.counters[0], context.shared.counters[1]};
     EXPECT_EQ(get_outcome(context.session->put(name.get_key(), {}, version)), "corrupt");

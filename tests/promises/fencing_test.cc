@@ -31,13 +31,13 @@ class FencingTest : public RackTest {
  protected:
   // The node has the value in its cache, and holds a lock and a draft.
   static std::uint64_t prepare_victim(NodeProcess& node) {
-    return node.run([](NodeContext& context) {
+    return node.run_function([](NodeContext& context) {
       Session& session = *context.session;
-      unwrap(put_value(session, 0, 1));
-      EXPECT_EQ(unwrap(get_value_id(session, 0)), 1);
-      unwrap(page_cache::insert_page(session, {"tenant", "page"}, to_bytes("page")));
-      context.draft = unwrap(session.allocate(torture::KeyName(0).get_key(), 100));
-      context.lock = unwrap(session.acquire_lock(kLockName));
+      get_or_throw(put_value(session, 0, 1));
+      EXPECT_EQ(get_or_throw(get_value_id(session, 0)), 1);
+      get_or_throw(page_cache::insert_page(session, {"tenant", "page"}, to_bytes("page")));
+      context.draft = get_or_throw(session.allocate(torture::KeyName(0).get_key(), 100));
+      context.lock = get_or_throw(session.acquire_lock(kLockName));
       return context.lock->get_fencing_token();
     });
   }
@@ -47,25 +47,25 @@ class FencingTest : public RackTest {
     const std::uint64_t old_token = prepare_victim(get_node(0));
     begin_failure(get_node(0), failure);
     wait_for_recovery(get_node(0));
-    get_node(1).run([old_token](NodeContext& context) {
-      context.lock = unwrap(context.session->acquire_lock(kLockName, 0s));
+    get_node(1).run_function([old_token](NodeContext& context) {
+      context.lock = get_or_throw(context.session->acquire_lock(kLockName, 0s));
       EXPECT_GT(context.lock->get_fencing_token(), old_token);
-      unwrap(put_value(*context.session, 0, 2));
+      get_or_throw(put_value(*context.session, 0, 2));
     });
 
     end_failure(get_node(0), failure);
-    get_node(0).run([](NodeContext& context) {
+    get_node(0).run_function([](NodeContext& context) {
       expect_every_call_fails(context);
       // The node rejoins unaided, and its old session stays fenced.
       Session old_session = std::move(*context.session);
       context.reopen_session();
       EXPECT_NE(context.session->get_incarnation(), old_session.get_incarnation());
-      EXPECT_EQ(unwrap(get_value_id(*context.session, 0)), 2);
+      EXPECT_EQ(get_or_throw(get_value_id(*context.session, 0)), 2);
       EXPECT_EQ(get_outcome(get_value_id(old_session, 0)), "fenced");
       // The late unlock did not affect the new holder.
       EXPECT_EQ(get_outcome(context.session->acquire_lock(kLockName, 0s)), "timeout");
     });
-    get_node(1).run([](NodeContext& context) { unwrap(context.lock->unlock()); });
+    get_node(1).run_function([](NodeContext& context) { get_or_throw(context.lock->unlock()); });
     EXPECT_FALSE(is_revoked(get_node(1)));
     EXPECT_FALSE(is_revoked(get_node(2)));
   }
@@ -80,14 +80,14 @@ TEST_P(FencingTest, CutLockHolderIsFencedAndFailsEveryCall) { test_failure(Failu
 TEST_P(FencingTest, SuccessorOfKilledNodeDoesNotInheritItsLock) {
   start_rack(2);
   const std::uint64_t old_token = prepare_victim(get_node(0));
-  get_node(0).kill();
+  get_node(0).kill_process();
   NodeProcess& successor = join_node(0);
   EXPECT_NE(successor.get_incarnation(), get_node(0).get_incarnation());
-  get_node(1).run([old_token](NodeContext& context) {
-    context.lock = unwrap(context.session->acquire_lock(kLockName, 0s));
+  get_node(1).run_function([old_token](NodeContext& context) {
+    context.lock = get_or_throw(context.session->acquire_lock(kLockName, 0s));
     EXPECT_GT(context.lock->get_fencing_token(), old_token);
   });
-  successor.run([](NodeContext& context) {
+  successor.run_function([](NodeContext& context) {
     EXPECT_EQ(get_outcome(context.session->acquire_lock(kLockName, 0s)), "timeout");
   });
 }
@@ -98,10 +98,10 @@ TEST_P(FencingTest, CallThatWasPausedAfterItsLeaseCheckHasNoEffect) {
   constexpr std::uint32_t kVictimCount = 3;
   start_rack(kVictimCount + 1);
   for (std::uint32_t victim = 0; victim < kVictimCount; ++victim) {
-    get_node(victim).start([victim](NodeContext& context) {
+    get_node(victim).start_function([victim](NodeContext& context) {
       std::vector<std::jthread> threads;
       for (std::uint32_t key = victim * kThreadCount; threads.size() < kThreadCount; ++key) {
-        Session session = unwrap(context.node->open_session());
+        Session session = get_or_throw(context.node->open_session());
         EXPECT_EQ(session.get_incarnation(), context.session->get_incarnation());
         threads.emplace_back([&context, key, session = std::move(session)]() mutable {
           while (session.check_attached()) {
@@ -117,25 +117,25 @@ TEST_P(FencingTest, CallThatWasPausedAfterItsLeaseCheckHasNoEffect) {
     for (std::uint32_t key = victim * kThreadCount; key < (victim + 1) * kThreadCount; ++key) {
       wait_until("the threads", [&] { return shared_->counters[key] > 50; });
     }
-    get_node(victim).pause();
+    get_node(victim).pause_process();
   }
   for (std::uint32_t victim = 0; victim < kVictimCount; ++victim)
     wait_for_recovery(get_node(victim));
   NodeProcess& survivor = get_node(kVictimCount);
-  const std::uint64_t filled_count = survivor.run([](NodeContext& context) {
+  const std::uint64_t filled_count = survivor.run_function([](NodeContext& context) {
     for (std::uint32_t key = 0; key < kThreadCount * kVictimCount; ++key) {
-      unwrap(put_value(*context.session, key, 2));
+      get_or_throw(put_value(*context.session, key, 2));
     }
     // These values take over the blocks that the victims were writing.
     return fill_pool(*context.session, 100, kLargeValueBytes);
   });
   for (std::uint32_t victim = 0; victim < kVictimCount; ++victim) {
-    get_node(victim).resume();
+    get_node(victim).resume_process();
     get_node(victim).wait_for_result();
   }
-  survivor.run([](NodeContext& context) {
+  survivor.run_function([](NodeContext& context) {
     for (std::uint32_t key = 0; key < kThreadCount * kVictimCount; ++key) {
-      EXPECT_EQ(unwrap(get_value_id(*context.session, key)), 2);
+      EXPECT_EQ(get_or_throw(get_value_id(*context.session, key)), 2);
     }
   });
   expect_consistent((kThreadCount * kVictimCount) + filled_count);
@@ -151,9 +151,9 @@ TEST_P(FencingTest, TickingNodeThatStallsAndWakesFencesNoHealthyNode) {
                [&] { return (ticking_node = get_status().ticking_node).has_value(); });
     const auto index = static_cast<std::size_t>(*ticking_node);
     was_paused.at(index) = true;
-    get_node(index).pause();
+    get_node(index).pause_process();
     std::this_thread::sleep_for(pause);
-    get_node(index).resume();
+    get_node(index).resume_process();
     std::this_thread::sleep_for(300ms);
   }
   for (std::size_t i = 0; i < kNodeCount; ++i)
@@ -163,9 +163,9 @@ TEST_P(FencingTest, TickingNodeThatStallsAndWakesFencesNoHealthyNode) {
 TEST_P(FencingTest, StallOfWholeMachineShorterThanLeaseFencesNoNode) {
   constexpr std::uint32_t kNodeCount = 4;
   start_rack(kNodeCount, {.renew_deadline = 1s, .lease_duration = 30s});
-  for (std::uint32_t i = 0; i < kNodeCount; ++i) get_node(i).pause();
+  for (std::uint32_t i = 0; i < kNodeCount; ++i) get_node(i).pause_process();
   std::this_thread::sleep_for(1500ms);
-  for (std::uint32_t i = 0; i < kNodeCount; ++i) get_node(i).resume();
+  for (std::uint32_t i = 0; i < kNodeCount; ++i) get_node(i).resume_process();
   std::this_thread::sleep_for(1200ms);
   for (std::uint32_t i = 0; i < kNodeCount; ++i) EXPECT_FALSE(is_revoked(get_node(i)));
 }
@@ -176,17 +176,17 @@ TEST_P(FencingTest, OnlyNodeFencesItself) {
   begin_failure(get_node(0), Failure::stall);
   std::this_thread::sleep_for(kLease);
   // The link is still stalled, so these calls return only if the node has detached itself.
-  get_node(0).run([](NodeContext& context) { expect_every_call_fails(context); });
+  get_node(0).run_function([](NodeContext& context) { expect_every_call_fails(context); });
 }
 
 TEST_P(FencingTest, OnlyNodeFencesItselfAfterPauseLongerThanLease) {
   start_rack(1);
   prepare_victim(get_node(0));
-  get_node(0).pause();
+  get_node(0).pause_process();
   std::this_thread::sleep_for(kLease + 200ms);
-  get_node(0).resume();
+  get_node(0).resume_process();
   wait_for_recovery(get_node(0));
-  get_node(0).run([](NodeContext& context) { expect_every_call_fails(context); });
+  get_node(0).run_function([](NodeContext& context) { expect_every_call_fails(context); });
 }
 
 TEST_P(FencingTest, AllNodesRejoinAfterEveryLinkFails) {
@@ -195,17 +195,18 @@ TEST_P(FencingTest, AllNodesRejoinAfterEveryLinkFails) {
   for (const Failure failure : {Failure::cut, Failure::stall}) {
     const std::uint64_t id = failure == Failure::cut ? 1 : 2;
     for (std::uint32_t i = 0; i < kNodeCount; ++i) {
-      get_node(i).run([=](NodeContext& context) { unwrap(put_value(*context.session, i, id)); });
+      get_node(i).run_function(
+          [=](NodeContext& context) { get_or_throw(put_value(*context.session, i, id)); });
     }
     for (std::uint32_t i = 0; i < kNodeCount; ++i) begin_failure(get_node(i), failure);
     std::this_thread::sleep_for(kLease + 500ms);
     for (std::uint32_t i = 0; i < kNodeCount; ++i) end_failure(get_node(i), failure);
     for (std::uint32_t i = 0; i < kNodeCount; ++i) {
-      get_node(i).run([id](NodeContext& context) {
+      get_node(i).run_function([id](NodeContext& context) {
         EXPECT_EQ(get_outcome(context.session->check_attached()), "fenced");
         context.reopen_session();
         for (std::uint32_t key = 0; key < kNodeCount; ++key) {
-          EXPECT_EQ(unwrap(get_value_id(*context.session, key)), id);
+          EXPECT_EQ(get_or_throw(get_value_id(*context.session, key)), id);
         }
       });
     }

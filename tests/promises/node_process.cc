@@ -47,7 +47,7 @@ void NodeContext::reach_checkpoint() const {
 
 void NodeContext::reopen_session() {
   draft.reset();
-  session.emplace(unwrap(node->open_session(std::chrono::seconds(60))));
+  session.emplace(get_or_throw(node->open_session(std::chrono::seconds(60))));
 }
 
 NodeProcess::NodeProcess(const PoolLocation& location, SharedState& shared) {
@@ -99,23 +99,23 @@ void NodeProcess::wait_for_checkpoint() { receive_reply(/*is_checkpoint=*/true);
 
 void NodeProcess::pass_checkpoint() { send_message(socket_.get(), char{1}); }
 
-void NodeProcess::join(NodeId id) {
+void NodeProcess::join_rack(NodeId id) {
   id_ = id;
-  incarnation_ = Incarnation{run([id](NodeContext& context) {
-    context.node.emplace(unwrap(Node::join({.location = context.location, .node_id = id})));
+  incarnation_ = Incarnation{run_function([id](NodeContext& context) {
+    context.node.emplace(get_or_throw(Node::join({.location = context.location, .node_id = id})));
     context.reopen_session();
     return context.session->get_incarnation();
   })};
 }
 
-void NodeProcess::pause() const {
+void NodeProcess::pause_process() const {
   ::kill(pid_, SIGSTOP);
   ::waitpid(pid_, nullptr, WUNTRACED);
 }
 
-void NodeProcess::resume() const { ::kill(pid_, SIGCONT); }
+void NodeProcess::resume_process() const { ::kill(pid_, SIGCONT); }
 
-void NodeProcess::kill() {
+void NodeProcess::kill_process() {
   if (pid_ == 0) return;
   ::kill(pid_, SIGKILL);
   int status = 0;

@@ -10,6 +10,7 @@
 
 #include "base/file_descriptor.h"
 #include "rackpool/node.h"
+#include "support/get_or_throw.h"
 
 namespace rackpool::promises {
 
@@ -41,12 +42,12 @@ class NodeProcess {
   NodeProcess(const PoolLocation& location, SharedState& shared);
   NodeProcess(const NodeProcess&) = delete;
   NodeProcess& operator=(const NodeProcess&) = delete;
-  ~NodeProcess() { kill(); }
+  ~NodeProcess() { kill_process(); }
 
   // Starts `function(NodeContext&)` in the child. It may capture only trivial values, by copy. It
   // returns nothing or an integer, and its failed expectations fail the test.
   template <typename Function>
-  void start(Function function) {
+  void start_function(Function function) {
     static_assert(std::is_trivially_copyable_v<Function> && sizeof(Function) <= kMaxCaptureBytes);
     Request request{[](const std::byte* captures, NodeContext& context) -> std::uint64_t {
       const Function& copy = *reinterpret_cast<const Function*>(captures);
@@ -62,22 +63,22 @@ class NodeProcess {
   }
   std::uint64_t wait_for_result();
   template <typename Function>
-  std::uint64_t run(Function function) {
-    start(function);
+  std::uint64_t run_function(Function function) {
+    start_function(function);
     return wait_for_result();
   }
   void wait_for_checkpoint();
   void pass_checkpoint();
 
-  void join(NodeId id);
+  void join_rack(NodeId id);
   [[nodiscard]] NodeId get_id() const { return id_; }
   // The incarnation of the first session.
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
 
   // Each returns when the signal has taken effect.
-  void pause() const;
-  void resume() const;
-  void kill();
+  void pause_process() const;
+  void resume_process() const;
+  void kill_process();
 
  private:
   static constexpr std::size_t kMaxCaptureBytes = 128;
@@ -95,16 +96,6 @@ class NodeProcess {
   NodeId id_{};
   Incarnation incarnation_ = Incarnation::none;
 };
-
-// Returns the value of `result`. An error fails the test and ends the running test body or lambda.
-template <typename T>
-T unwrap(Result<T> result) {
-  if (!result) {
-    throw std::runtime_error(std::string(to_string(result.error().code)) + ": " +
-                             result.error().describe());
-  }
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
 
 // Returns "ok" or the name of the error code, so that a failed expectation shows it.
 template <typename T>

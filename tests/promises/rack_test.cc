@@ -23,14 +23,10 @@ RackTest::~RackTest() {
   if (GetParam() == daemon::Transport::tcp) {
     EXPECT_EQ(get_outcome(rack::stop_rack({directory_})), "ok");
   }
-  std::filesystem::remove_all(directory_);
 }
 
 void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options) {
   constexpr std::uint32_t kSpareProcessCount = 6;
-  std::string pattern = "/dev/shm/rackpool-promise-XXXXXX";
-  RACKPOOL_ASSERT(::mkdtemp(pattern.data()) != nullptr);
-  directory_ = pattern;
   void* memory = ::mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE,
                         MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   RACKPOOL_ASSERT(memory != MAP_FAILED);
@@ -44,35 +40,35 @@ void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options) {
   options.node_count = std::max(options.node_count, joined_count + 1);
   options.cache_mode = CacheMode::adversarial;
   if (GetParam() == daemon::Transport::tcp) {
-    unwrap(rack::start_pool_process({directory_},
-                                    {.pool = options,
-                                     .pool_file = directory_ / "memory",
-                                     .listen_address = "127.0.0.1:0",
-                                     .pool_thread_count = 2},
-                                    rack::StartMode::detached));
+    get_or_throw(rack::start_pool_process({directory_},
+                                          {.pool = options,
+                                           .pool_file = directory_ / "memory",
+                                           .listen_address = "127.0.0.1:0",
+                                           .pool_thread_count = 2},
+                                          rack::StartMode::detached));
   } else {
-    unwrap(create_pool(directory_ / "pool", options));
+    get_or_throw(create_pool(directory_ / "pool", options));
   }
-  inspector_.emplace(unwrap(Inspector::open(location)));
+  inspector_.emplace(get_or_throw(Inspector::open(location)));
   for (std::uint32_t id = 0; id < joined_count; ++id) join_node(id);
 }
 
 NodeProcess& RackTest::join_node(std::uint32_t id) {
   NodeProcess& node = processes_.at(joined_count_++);
-  node.join(NodeId{id});
+  node.join_rack(NodeId{id});
   return node;
 }
 
 void RackTest::begin_failure(NodeProcess& node, Failure failure) {
-  if (failure == Failure::kill) return node.kill();
-  if (failure == Failure::pause) return node.pause();
-  unwrap(inspector_->inject_fault(node.get_id(),
-                                  failure == Failure::cut ? LinkFault::cut : LinkFault::stall));
+  if (failure == Failure::kill) return node.kill_process();
+  if (failure == Failure::pause) return node.pause_process();
+  get_or_throw(inspector_->inject_fault(
+      node.get_id(), failure == Failure::cut ? LinkFault::cut : LinkFault::stall));
 }
 
 void RackTest::end_failure(NodeProcess& node, Failure failure) {
-  if (failure == Failure::pause) return node.resume();
-  unwrap(inspector_->inject_fault(node.get_id(), LinkFault::heal));
+  if (failure == Failure::pause) return node.resume_process();
+  get_or_throw(inspector_->inject_fault(node.get_id(), LinkFault::heal));
 }
 
 bool RackTest::is_revoked(const NodeProcess& node) {
@@ -96,7 +92,7 @@ void RackTest::wait_for_recovery(const NodeProcess& node) {
 }
 
 void RackTest::expect_consistent(std::uint64_t value_count) {
-  const CheckReport report = unwrap(inspector_->check());
+  const CheckReport report = get_or_throw(inspector_->check());
   EXPECT_THAT(report.problems, testing::IsEmpty());
   EXPECT_EQ(report.tentative_count, 0);
   EXPECT_EQ(report.value_count, value_count);

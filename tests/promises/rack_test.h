@@ -10,6 +10,7 @@
 #include "promises/node_process.h"
 #include "promises/values.h"
 #include "rackpool/pool.h"
+#include "support/temporary_directory.h"
 
 namespace rackpool::daemon {
 void PrintTo(Transport transport, std::ostream* stream);
@@ -41,7 +42,7 @@ class RackTest : public testing::TestWithParam<daemon::Transport> {
   // A killed node stays dead.
   void end_failure(NodeProcess& node, Failure failure);
 
-  [[nodiscard]] PoolStatus get_status() { return unwrap(inspector_->get_status()); }
+  [[nodiscard]] PoolStatus get_status() { return get_or_throw(inspector_->get_status()); }
   // Whether the node's first incarnation is revoked.
   [[nodiscard]] bool is_revoked(const NodeProcess& node);
   // Fails the test if `condition` is false in an evaluation that starts after `deadline`.
@@ -54,7 +55,8 @@ class RackTest : public testing::TestWithParam<daemon::Transport> {
   // Waits until every byte of the pool is free.
   void wait_for_empty_pool();
 
-  std::filesystem::path directory_;
+  const TemporaryDirectory temporary_directory_{"/dev/shm"};
+  const std::filesystem::path directory_ = temporary_directory_.get_path();
   SharedState* shared_ = nullptr;
   std::optional<Inspector> inspector_;
 

@@ -21,13 +21,14 @@ class ReclamationTest : public RackTest {
   }
 
   static void publish_first_value(NodeProcess& writer) {
-    writer.run(
-        [](NodeContext& context) { unwrap(put_value(*context.session, 0, 1, kLargeValueBytes)); });
+    writer.run_function([](NodeContext& context) {
+      get_or_throw(put_value(*context.session, 0, 1, kLargeValueBytes));
+    });
   }
 
   // Replaces key 0, and then writes to every block that the allocator gives out.
   static void reuse_all_free_blocks(NodeProcess& writer) {
-    writer.run([](NodeContext& context) {
+    writer.run_function([](NodeContext& context) {
       for (int round = 0; round < 3; ++round) {
         std::this_thread::sleep_for(150ms);
         // Inside a section, an allocation does not wait for the reader.
@@ -53,11 +54,11 @@ Result<std::uint64_t> load_after_checkpoint(NodeContext& context, Session& sessi
 TEST_P(ReclamationTest, OpenSectionKeepsItsBlockAfterWriterIsKilled) {
   start_small_rack(2, kLongLease);
   publish_first_value(get_node(0));
-  get_node(1).start([](NodeContext& context) {
-    EXPECT_EQ(unwrap(load_after_checkpoint(context, *context.session)), 1);
+  get_node(1).start_function([](NodeContext& context) {
+    EXPECT_EQ(get_or_throw(load_after_checkpoint(context, *context.session)), 1);
   });
   get_node(1).wait_for_checkpoint();
-  get_node(0).kill();
+  get_node(0).kill_process();
   reuse_all_free_blocks(join_node(0));
   get_node(1).pass_checkpoint();
   get_node(1).wait_for_result();
@@ -66,28 +67,29 @@ TEST_P(ReclamationTest, OpenSectionKeepsItsBlockAfterWriterIsKilled) {
 TEST_P(ReclamationTest, PausedReaderGetsErrorAndNotReusedBlock) {
   start_small_rack(2);
   publish_first_value(get_node(0));
-  get_node(1).start([](NodeContext& context) {
+  get_node(1).start_function([](NodeContext& context) {
     EXPECT_EQ(get_outcome(load_after_checkpoint(context, *context.session)), "fenced");
   });
   get_node(1).wait_for_checkpoint();
-  get_node(1).pause();
+  get_node(1).pause_process();
   wait_for_recovery(get_node(1));
   reuse_all_free_blocks(get_node(0));
   get_node(1).pass_checkpoint();
-  get_node(1).resume();
+  get_node(1).resume_process();
   get_node(1).wait_for_result();
 }
 
 TEST_P(ReclamationTest, EndOfNestedSectionKeepsOuterProtection) {
   start_small_rack(2, kLongLease);
   publish_first_value(get_node(0));
-  get_node(1).start([](NodeContext& context) {
+  get_node(1).start_function([](NodeContext& context) {
     const auto run_nested_sections = [&] {
       context.reach_checkpoint();
-      EXPECT_GT(unwrap(get_value_id(*context.session, 0)), 1);
+      EXPECT_GT(get_or_throw(get_value_id(*context.session, 0)), 1);
       const ReadSection inner = context.session->begin_read();
     };
-    EXPECT_EQ(unwrap(load_after_checkpoint(context, *context.session, run_nested_sections)), 1);
+    EXPECT_EQ(get_or_throw(load_after_checkpoint(context, *context.session, run_nested_sections)),
+              1);
   });
   for (int checkpoint = 0; checkpoint < 2; ++checkpoint) {
     get_node(1).wait_for_checkpoint();
@@ -110,16 +112,16 @@ TEST_P(ReclamationTest, SectionIsCountedInFirstLastAndOnlySlot) {
   for (const Case test_case :
        {Case{0, 1, 0}, Case{2, 1024, 0}, Case{0, 1024, 1023}, Case{2, 65, 64}}) {
     wait_until("free blocks", [&] {
-      return get_node(1).run([](NodeContext& context) {
+      return get_node(1).run_function([](NodeContext& context) {
         return put_value(*context.session, 0, 1, kLargeValueBytes).has_value();
       }) != 0;
     });
     NodeProcess& reader = get_node(test_case.node);
-    reader.start([test_case](NodeContext& context) {
+    reader.start_function([test_case](NodeContext& context) {
       context.session.reset();
       std::vector<Session> sessions;
       while (sessions.size() < test_case.session_count) {
-        sessions.push_back(unwrap(context.node->open_session()));
+        sessions.push_back(get_or_throw(context.node->open_session()));
       }
       // One other session is busy, and the rest are idle.
       const std::jthread busy_thread([&](const std::stop_token& stop) {
@@ -127,7 +129,8 @@ TEST_P(ReclamationTest, SectionIsCountedInFirstLastAndOnlySlot) {
           EXPECT_EQ(get_outcome(get_value_id(sessions[1], 1)), "not_found");
         }
       });
-      EXPECT_EQ(unwrap(load_after_checkpoint(context, sessions[test_case.reading_session])), 1);
+      EXPECT_EQ(get_or_throw(load_after_checkpoint(context, sessions[test_case.reading_session])),
+                1);
     });
     reader.wait_for_checkpoint();
     reuse_all_free_blocks(get_node(1));
@@ -141,10 +144,10 @@ TEST_P(ReclamationTest, SectionIsCountedInFirstLastAndOnlySlot) {
 TEST_P(ReclamationTest, ReaderThreadMayBeDelayedAtAnyInstruction) {
   start_small_rack(2, {.renew_deadline = 30s, .tick_interval = 1ms, .incoherence_bound = 1});
   publish_first_value(get_node(0));
-  get_node(0).start([](NodeContext& context) {
+  get_node(0).start_function([](NodeContext& context) {
     while (!context.shared.is_stop_requested) churn_value(*context.session, 0, 256, 1 << 14);
   });
-  get_node(1).run([](NodeContext& context) {
+  get_node(1).run_function([](NodeContext& context) {
     std::signal(SIGUSR1, [](int) { std::this_thread::sleep_for(8ms); });
     std::atomic<bool> is_done = false;
     std::jthread reader([&] {
@@ -166,7 +169,7 @@ TEST_P(ReclamationTest, ReaderThreadMayBeDelayedAtAnyInstruction) {
 TEST_P(ReclamationTest, RaceOfReplaceAndEraseFreesEachBlockOnce) {
   start_small_rack(3);
   for (std::uint32_t i = 0; i < 3; ++i) {
-    get_node(i).start([](NodeContext& context) {
+    get_node(i).start_function([](NodeContext& context) {
       torture::Random random;
       for (const auto end = Clock::now() + 1s; Clock::now() < end;) {
         std::ignore = random.draw_one_in(2) ? put_value(*context.session, 0, 1, 4000).has_value()
@@ -178,11 +181,11 @@ TEST_P(ReclamationTest, RaceOfReplaceAndEraseFreesEachBlockOnce) {
   for (std::uint32_t i = 0; i < 3; ++i) get_node(i).wait_for_result();
   // A block that was freed twice would now hold two values.
   for (std::uint32_t i = 0; i < 3; ++i) {
-    get_node(i).run([](NodeContext& context) {
+    get_node(i).run_function([](NodeContext& context) {
       const std::uint32_t count = fill_pool(*context.session, 1, 4000);
       for (std::uint32_t key = 1; key <= count; ++key) {
-        ASSERT_EQ(unwrap(get_value_id(*context.session, key)), key + 1);
-        unwrap(erase_value(*context.session, key));
+        ASSERT_EQ(get_or_throw(get_value_id(*context.session, key)), key + 1);
+        get_or_throw(erase_value(*context.session, key));
       }
     });
     wait_for_empty_pool();
@@ -193,7 +196,7 @@ TEST_P(ReclamationTest, FullPoolRefusesAllocationAndKeepsEveryValue) {
   constexpr std::uint32_t kNodeCount = 3;
   start_small_rack(kNodeCount + 1);
   for (std::uint32_t i = 0; i < kNodeCount; ++i) {
-    get_node(i).start([i](NodeContext& context) {
+    get_node(i).start_function([i](NodeContext& context) {
       return fill_pool(*context.session, i, 3000 << i, kNodeCount);
     });
   }
@@ -206,17 +209,17 @@ TEST_P(ReclamationTest, FullPoolRefusesAllocationAndKeepsEveryValue) {
   EXPECT_GT(stored_bytes, kSmallPoolBytes / 2);
 
   // Recovery, locks, lookups and erases all work on the full pool.
-  get_node(0).kill();
-  get_node(1).pause();
+  get_node(0).kill_process();
+  get_node(1).pause_process();
   wait_for_recovery(get_node(1));
   wait_for_recovery(get_node(0));
   expect_consistent(counts[0] + counts[1] + counts[2]);
-  get_node(kNodeCount).run([counts](NodeContext& context) {
+  get_node(kNodeCount).run_function([counts](NodeContext& context) {
     EXPECT_EQ(get_outcome(context.session->acquire_lock({"tenant", "lock"})), "ok");
     for (std::uint32_t i = 0; i < kNodeCount; ++i) {
       for (std::uint32_t key = i; key < counts[i] * kNodeCount; key += kNodeCount) {
-        ASSERT_EQ(unwrap(get_value_id(*context.session, key)), key + 1);
-        unwrap(erase_value(*context.session, key));
+        ASSERT_EQ(get_or_throw(get_value_id(*context.session, key)), key + 1);
+        get_or_throw(erase_value(*context.session, key));
       }
     }
   });
@@ -225,15 +228,15 @@ TEST_P(ReclamationTest, FullPoolRefusesAllocationAndKeepsEveryValue) {
 
 TEST_P(ReclamationTest, AllocationAndLockDoNotWaitInsideSection) {
   start_small_rack(2);
-  get_node(0).run([](NodeContext& context) {
-    context.lock = unwrap(context.session->acquire_lock({"tenant", "lock"}));
+  get_node(0).run_function([](NodeContext& context) {
+    context.lock = get_or_throw(context.session->acquire_lock({"tenant", "lock"}));
   });
-  get_node(1).run([](NodeContext& context) {
+  get_node(1).run_function([](NodeContext& context) {
     const std::uint32_t count = fill_pool(*context.session, 0, kLargeValueBytes);
     {
       const ReadSection section = context.session->begin_read();
       // The only reclaimable block is one that this section protects.
-      unwrap(erase_value(*context.session, 0));
+      get_or_throw(erase_value(*context.session, 0));
       EXPECT_EQ(get_outcome(put_value(*context.session, count, 1, kLargeValueBytes)), "full");
       EXPECT_EQ(get_outcome(context.session->acquire_lock({"tenant", "lock"})), "timeout");
     }
@@ -244,13 +247,13 @@ TEST_P(ReclamationTest, AllocationAndLockDoNotWaitInsideSection) {
 
 TEST_P(ReclamationTest, FewLargeFreesAreReclaimedWithoutFurtherCalls) {
   start_rack(2, {.segment_bytes = 2 << 20});
-  get_node(0).run([](NodeContext& context) {
+  get_node(0).run_function([](NodeContext& context) {
     for (std::uint32_t key = 0; key < 3; ++key) {
-      unwrap(put_value(*context.session, key, 1, kMaxValueBytes));
+      get_or_throw(put_value(*context.session, key, 1, kMaxValueBytes));
     }
   });
-  get_node(1).run([](NodeContext& context) {
-    for (std::uint32_t key = 0; key < 3; ++key) unwrap(erase_value(*context.session, key));
+  get_node(1).run_function([](NodeContext& context) {
+    for (std::uint32_t key = 0; key < 3; ++key) get_or_throw(erase_value(*context.session, key));
   });
   wait_for_empty_pool();
 }
@@ -258,15 +261,15 @@ TEST_P(ReclamationTest, FewLargeFreesAreReclaimedWithoutFurtherCalls) {
 TEST_P(ReclamationTest, StuckThreadDoesNotBlockReclamationBeyondLease) {
   start_small_rack(2);
   publish_first_value(get_node(0));
-  get_node(1).start([](NodeContext& context) {
+  get_node(1).start_function([](NodeContext& context) {
     EXPECT_EQ(get_outcome(load_after_checkpoint(context, *context.session)), "fenced");
   });
   get_node(1).wait_for_checkpoint();
   wait_for_recovery(get_node(1));
   // The thread is still in its section, and its node has rejoined.
-  get_node(0).run([](NodeContext& context) {
+  get_node(0).run_function([](NodeContext& context) {
     for (std::uint64_t id = 1; id * kLargeValueBytes < 3 * kSmallPoolBytes; ++id) {
-      unwrap(put_value(*context.session, 0, id, kLargeValueBytes));
+      get_or_throw(put_value(*context.session, 0, id, kLargeValueBytes));
     }
   });
   get_node(1).pass_checkpoint();

@@ -13,7 +13,7 @@ Status read_source(NodeContext& context, std::uint64_t size,
                    const std::function<Status()>& before_load = {}) {
   constexpr std::uint64_t kReadBytes = 100'000;
   const torture::SourceContent content(0);
-  const auto load = [&](std::uint64_t offset, MutableBytes output) -> Status {
+  const auto load_range = [&](std::uint64_t offset, MutableBytes output) -> Status {
     if (const Status status = before_load ? before_load() : Status(); !status) return status;
     content.fill_range(offset, output);
     context.shared.counters[0] += output.size();
@@ -22,7 +22,7 @@ Status read_source(NodeContext& context, std::uint64_t size,
   for (std::uint64_t offset = 0; offset < size; offset += kReadBytes) {
     std::vector<std::byte> output(std::min(kReadBytes, size - offset));
     const auto result =
-        page_cache::read(*context.session, {content.get_key(), size, load}, offset, output);
+        page_cache::read(*context.session, {content.get_key(), size, load_range}, offset, output);
     if (!result) return tl::unexpected(result.error());
     EXPECT_EQ(content.verify_range(offset, output), torture::Outcome::ok);
   }
@@ -33,14 +33,15 @@ class SingleLoadTest : public RackTest {
  protected:
   void start_readers(std::uint32_t first, std::uint32_t end) {
     for (std::uint32_t i = first; i < end; ++i) {
-      get_node(i).start([](NodeContext& context) { unwrap(read_source(context, kSourceBytes)); });
+      get_node(i).start_function(
+          [](NodeContext& context) { get_or_throw(read_source(context, kSourceBytes)); });
     }
   }
 
   // Node 0 is inside its loader, which will fail, and nodes 1 to 3 wait for it.
   void start_waiters_behind_loader() {
     start_rack(4);
-    get_node(0).start([](NodeContext& context) {
+    get_node(0).start_function([](NodeContext& context) {
       EXPECT_FALSE(read_source(context, kSourceBytes, [&]() -> Status {
         context.reach_checkpoint();
         return make_error(ErrorCode::access_denied);
@@ -67,7 +68,7 @@ TEST_P(SingleLoadTest, PagesOutliveNodeThatLoadedThem) {
   start_rack(2);
   start_readers(0, 1);
   expect_one_load(0, 1);
-  get_node(0).kill();
+  get_node(0).kill_process();
   wait_for_recovery(get_node(0));
   start_readers(1, 2);
   expect_one_load(1, 2);
@@ -75,13 +76,13 @@ TEST_P(SingleLoadTest, PagesOutliveNodeThatLoadedThem) {
 
 TEST_P(SingleLoadTest, OneWaiterTakesOverFromKilledLoader) {
   start_waiters_behind_loader();
-  get_node(0).kill();
+  get_node(0).kill_process();
   expect_one_load(1, 4);
 }
 
 TEST_P(SingleLoadTest, OneWaiterTakesOverFromPausedLoader) {
   start_waiters_behind_loader();
-  get_node(0).pause();
+  get_node(0).pause_process();
   expect_one_load(1, 4);
 }
 
@@ -94,11 +95,12 @@ TEST_P(SingleLoadTest, WaitersDoNotInheritLoadersError) {
 
 TEST_P(SingleLoadTest, SourceLargerThanPoolReadsCorrectlyBesideValues) {
   start_rack(2, {.pool_bytes = 8 << 20, .segment_bytes = 256 << 10});
-  const std::uint64_t value_count = get_node(0).run([](NodeContext& context) {
-    unwrap(read_source(context, 20 << 20));
+  const std::uint64_t value_count = get_node(0).run_function([](NodeContext& context) {
+    get_or_throw(read_source(context, 20 << 20));
     return fill_pool(*context.session, 0, kLargeValueBytes);
   });
-  get_node(1).run([](NodeContext& context) { unwrap(read_source(context, 20 << 20)); });
+  get_node(1).run_function(
+      [](NodeContext& context) { get_or_throw(read_source(context, 20 << 20)); });
   EXPECT_GT(value_count * kLargeValueBytes, 4 << 20);
   expect_consistent(value_count);
 }

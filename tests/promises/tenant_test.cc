@@ -13,20 +13,20 @@ TEST_P(TenantTest, ValuesPagesAndLocksOfEqualNamesAreSeparate) {
   static constexpr std::array<Key, 5> kKeys{
       {{"a", "bc"}, {"ab", "c"}, {"b", "bc"}, {"a\0"sv, "bc"}, {"a", "\0bc"sv}}};
   start_rack(2);
-  get_node(0).run([](NodeContext& context) {
+  get_node(0).run_function([](NodeContext& context) {
     for (std::size_t i = 0; i < kKeys.size(); ++i) {
-      unwrap(context.session->put(kKeys[i], to_bytes("value" + std::to_string(i)), kAbsent));
-      EXPECT_TRUE(
-          unwrap(page_cache::insert_page(*context.session, kKeys[i], to_bytes(std::to_string(i)))));
+      get_or_throw(context.session->put(kKeys[i], to_bytes("value" + std::to_string(i)), kAbsent));
+      EXPECT_TRUE(get_or_throw(
+          page_cache::insert_page(*context.session, kKeys[i], to_bytes(std::to_string(i)))));
     }
-    context.lock = unwrap(context.session->acquire_lock(kKeys[0]));
+    context.lock = get_or_throw(context.session->acquire_lock(kKeys[0]));
   });
-  get_node(1).run([](NodeContext& context) {
+  get_node(1).run_function([](NodeContext& context) {
     std::array<char, 1> page{};
     const MutableBytes output = std::as_writable_bytes(std::span(page));
     for (std::size_t i = 0; i < kKeys.size(); ++i) {
-      EXPECT_EQ(unwrap(context.session->get_string(kKeys[i])), "value" + std::to_string(i));
-      EXPECT_EQ(unwrap(page_cache::read_page(*context.session, kKeys[i], 0, output)), 1);
+      EXPECT_EQ(get_or_throw(context.session->get_string(kKeys[i])), "value" + std::to_string(i));
+      EXPECT_EQ(get_or_throw(page_cache::read_page(*context.session, kKeys[i], 0, output)), 1);
       EXPECT_EQ(page[0], '0' + i);
       EXPECT_EQ(get_outcome(context.session->acquire_lock(kKeys[i], 0s)),
                 i == 0 ? "timeout" : "ok");
@@ -43,33 +43,34 @@ TEST_P(TenantTest, ReusedBlockShowsNoByteOfItsPreviousTenant) {
   constexpr std::uint32_t kValueCount = 200;
   start_rack(3, {.pool_bytes = 8 << 20, .segment_bytes = 256 << 10});
   // Tenant "a" fills every block, and the later reader caches as much of that as it can.
-  const auto count = static_cast<std::uint32_t>(get_node(0).run([](NodeContext& context) {
+  const auto count = static_cast<std::uint32_t>(get_node(0).run_function([](NodeContext& context) {
     std::uint32_t key = 0;
     while (context.session->put({"a", std::to_string(key)}, to_bytes(std::string(kSize, 'a'))))
       ++key;
     return key;
   }));
-  get_node(2).run([count](NodeContext& context) {
+  get_node(2).run_function([count](NodeContext& context) {
     for (std::uint32_t key = 0; key < count; ++key) {
-      unwrap(context.session->get_string({"a", std::to_string(key)}));
-      unwrap(context.session->erase({"a", std::to_string(key)}));
+      get_or_throw(context.session->get_string({"a", std::to_string(key)}));
+      get_or_throw(context.session->erase({"a", std::to_string(key)}));
     }
   });
-  get_node(0).kill();
+  get_node(0).kill_process();
   wait_for_empty_pool();
 
-  get_node(1).run([](NodeContext& context) {
+  get_node(1).run_function([](NodeContext& context) {
     for (std::uint32_t key = 0; key < kValueCount; ++key) {
-      Draft draft = unwrap(context.session->allocate({"b", std::to_string(key)}, kSize - key));
-      unwrap(draft.store(key * 67, to_bytes("b")));
-      unwrap(context.session->publish(std::move(draft)));
+      Draft draft =
+          get_or_throw(context.session->allocate({"b", std::to_string(key)}, kSize - key));
+      get_or_throw(draft.store(key * 67, to_bytes("b")));
+      get_or_throw(context.session->publish(std::move(draft)));
     }
   });
-  get_node(2).run([](NodeContext& context) {
+  get_node(2).run_function([](NodeContext& context) {
     for (std::uint32_t key = 0; key < kValueCount; ++key) {
       // The output is longer than the value, so it would also show the block's padding.
       std::string output(2 * kSize, '\0');
-      const ValueInfo info = unwrap(context.session->get(
+      const ValueInfo info = get_or_throw(context.session->get(
           {"b", std::to_string(key)}, std::as_writable_bytes(std::span(output))));
       EXPECT_EQ(info.size, kSize - key);
       std::string expected(2 * kSize, '\0');

@@ -45,7 +45,7 @@ std::uint32_t fill_pool(Session& session, std::uint32_t first_key, std::size_t s
     const std::uint32_t key = first_key + (count * stride);
     Result<Version> version = put_value(session, key, key + 1, size);
     if (has_error(version, ErrorCode::full)) return count;
-    unwrap(std::move(version));
+    get_or_throw(std::move(version));
   }
 }
 
@@ -53,7 +53,7 @@ void churn_value(Session& session, std::uint32_t key, std::size_t size, std::uin
   for (std::uint64_t count = 0; count * size < total_bytes; ++count) {
     Result<Version> version = put_value(session, key, 1'000'000 + count, size);
     if (has_error(version, ErrorCode::full)) return;
-    unwrap(std::move(version));
+    get_or_throw(std::move(version));
   }
 }
 

@@ -42,8 +42,8 @@ class BearerTest : public ClientFixture {
 };
 
 TEST_F(BearerTest, RequestsPullScopeOnceAndReusesToken) {
-  EXPECT_THAT(read_blob(registry_.get_host()), succeeds());
-  EXPECT_THAT(read_blob(registry_.get_host()), succeeds());
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
   ASSERT_EQ(token_server_.list_requests().size(), 1);
   EXPECT_EQ(token_server_.list_requests()[0].target,
             "/token?scope=repository%3Ateam%2Fapp%3Apull&service=my%20registry");
@@ -51,30 +51,30 @@ TEST_F(BearerTest, RequestsPullScopeOnceAndReusesToken) {
 }
 
 TEST_F(BearerTest, NeverReusesTokenForOtherCredentials) {
-  ASSERT_THAT(read_blob(registry_.get_host()), succeeds());
+  ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
   for (const Credentials& credentials : {Credentials{}, {"alice", "wrong"}, {"alices", "ecret"}}) {
     keychain_.set_credentials(registry_.get_host(), credentials);
-    EXPECT_THAT(read_blob(registry_.get_host()), fails_with(ErrorCode::access_denied, "token"));
+    EXPECT_THAT(read_blob(registry_.get_host()), FailsWith(ErrorCode::access_denied, "token"));
   }
 }
 
 TEST_F(BearerTest, AuthenticatesAgainAfter403ForExpiredToken) {
-  ASSERT_THAT(read_blob(registry_.get_host()), succeeds());
+  ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
   ++token_number_;
-  EXPECT_THAT(read_blob(registry_.get_host()), succeeds());
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
   EXPECT_EQ(token_server_.list_requests().size(), 2);
 }
 
 TEST_F(BearerTest, ReplacesTokenAfterItsLifetime) {
   token_suffix_ = R"(","expires_in":1e-9)";
-  ASSERT_THAT(read_blob(registry_.get_host()), succeeds());
-  ASSERT_THAT(read_blob(registry_.get_host()), succeeds());
+  ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
+  ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
   EXPECT_EQ(registry_.list_requests().at(2).get_header("authorization"), "Bearer token2");
 }
 
 TEST_F(BearerTest, BoundsAuthenticationsWhenEveryTokenIsRefused) {
   serve_authorized_ = [](const MockRequest&) { return MockResponse{403}; };
-  EXPECT_THAT(read_blob(registry_.get_host()), fails_with(ErrorCode::access_denied, "403"));
+  EXPECT_THAT(read_blob(registry_.get_host()), FailsWith(ErrorCode::access_denied, "403"));
   EXPECT_EQ(token_server_.list_requests().size(), 2);
 }
 
@@ -85,25 +85,25 @@ TEST_F(BearerTest, ResumesWithNewTokenWhenOldOneExpiresDuringTransfer) {
     response.sent_byte_count = 50'000;
     return response;
   };
-  EXPECT_THAT(read_blob(registry_.get_host()), succeeds());
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
 }
 
 TEST_F(BearerTest, ExchangesIdentityToken) {
   keychain_.set_credentials(registry_.get_host(), {.identity_token = "a&b"});
-  EXPECT_THAT(read_blob(registry_.get_host()), succeeds());
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
   keychain_.set_credentials(registry_.get_host(), {.identity_token = "revoked"});
-  EXPECT_THAT(read_blob(registry_.get_host()), fails_with(ErrorCode::access_denied, "token"));
+  EXPECT_THAT(read_blob(registry_.get_host()), FailsWith(ErrorCode::access_denied, "token"));
 }
 
 TEST_F(BearerTest, SendsRegistryTokenDirectly) {
   keychain_.set_credentials(registry_.get_host(), {.registry_token = "token0"});
-  EXPECT_THAT(read_blob(registry_.get_host()), succeeds());
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
   EXPECT_TRUE(token_server_.list_requests().empty());
 }
 
 TEST_F(BearerTest, RefusesTokenWithLineBreak) {
   token_suffix_ = R"(\r\nX-Extra: 1")";
-  EXPECT_THAT(read_blob(registry_.get_host()), fails_with(ErrorCode::access_denied, "printable"));
+  EXPECT_THAT(read_blob(registry_.get_host()), FailsWith(ErrorCode::access_denied, "printable"));
   EXPECT_EQ(registry_.list_requests().size(), 1);
 }
 
@@ -128,7 +128,7 @@ TEST_F(BearerTest, IgnoresChallengeOfRedirectTargetAndHidesItsQuery) {
         302, "", {"Location: http://" + storage.get_host() + "/x?signature=secret"}};
   };
   const Status status = read_blob(registry_.get_host());
-  ASSERT_THAT(status, fails_with(ErrorCode::access_denied, storage.get_host()));
+  ASSERT_THAT(status, FailsWith(ErrorCode::access_denied, storage.get_host()));
   EXPECT_THAT(status.error().message, Not(HasSubstr("secret")));
   EXPECT_EQ(storage.list_requests().size(), options_.max_attempt_count);
   for (const MockRequest& request : storage.list_requests()) {
@@ -140,7 +140,7 @@ TEST_F(BearerTest, SendsNoRegistryCredentialsToMirror) {
   MockServer mirror(
       [](const MockRequest&) { return MockResponse{401, "", {"WWW-Authenticate: Basic"}}; });
   options_.hosts[registry_.get_host()].mirrors = {mirror.get_host()};
-  EXPECT_THAT(read_blob(registry_.get_host()), succeeds());
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
   ASSERT_EQ(mirror.list_requests().size(), 1);
   EXPECT_FALSE(mirror.list_requests()[0].headers.contains("authorization"));
 }
@@ -155,15 +155,14 @@ TEST_F(BasicTest, SendsPasswordOnceAndKeepsEchoOutOfError) {
                         R"({"errors":[{"code":"UNAUTHORIZED","message":")" + header + "\"}]}",
                         {"WWW-Authenticate: basic realm=\"x\""}};
   });
-  EXPECT_THAT(read_blob(server.get_host()),
-              fails_with(ErrorCode::access_denied, "none were given"));
+  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::access_denied, "none were given"));
   keychain_.set_credentials(server.get_host(), {"alice", "wrong"});
   const Status status = read_blob(server.get_host());
-  ASSERT_THAT(status, fails_with(ErrorCode::access_denied, "UNAUTHORIZED"));
+  ASSERT_THAT(status, FailsWith(ErrorCode::access_denied, "UNAUTHORIZED"));
   EXPECT_THAT(status.error().message, Not(HasSubstr("Basic")));
   EXPECT_EQ(server.list_requests().size(), 3);
   keychain_.set_credentials(server.get_host(), {"alice", "secret"});
-  EXPECT_THAT(read_blob(server.get_host()), succeeds());
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
 }
 
 TEST(ChallengeTest, ParsesSeveralChallengesAndQuotedValues) {

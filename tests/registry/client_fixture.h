@@ -6,19 +6,9 @@
 
 #include "registry/client.h"
 #include "registry/mock_server.h"
+#include "support/result_matchers.h"
 
 namespace rackpool::registry::testing {
-
-MATCHER_P2(fails_with, code, message_part, "") {
-  if (arg.has_value()) return false;
-  *result_listener << to_string(arg.error().code) << ": " << arg.error().message;
-  return arg.error().code == code && arg.error().message.find(message_part) != std::string::npos;
-}
-
-MATCHER(succeeds, "") {
-  if (!arg) *result_listener << arg.error().describe();
-  return arg.has_value();
-}
 
 // A client, and one blob in the repository "team/app" of a mock registry.
 class ClientFixture : public ::testing::Test {

@@ -2,6 +2,7 @@
 
 #include "registry/client_fixture.h"
 #include "registry/credential_helper.h"
+#include "support/temporary_directory.h"
 
 namespace rackpool::registry::testing {
 namespace {
@@ -10,14 +11,8 @@ const Credentials kAlice{"alice", "secret"};
 
 class KeychainTest : public ::testing::Test {
  protected:
-  KeychainTest() {
-    EXPECT_NE(::mkdtemp(directory_.data()), nullptr);
-    ::setenv("PATH", (directory_ + ":" + original_path_).c_str(), 1);
-  }
-  ~KeychainTest() override {
-    ::setenv("PATH", original_path_.c_str(), 1);
-    std::filesystem::remove_all(directory_);
-  }
+  KeychainTest() { ::setenv("PATH", (directory_ + ":" + original_path_).c_str(), 1); }
+  ~KeychainTest() override { ::setenv("PATH", original_path_.c_str(), 1); }
 
   Result<Credentials> load_credentials(const std::string& text,
                                        const std::string& registry = "h.example") {
@@ -35,7 +30,8 @@ class KeychainTest : public ::testing::Test {
   }
 
   const std::string original_path_ = std::getenv("PATH");
-  std::string directory_ = ::testing::TempDir() + "keychain-XXXXXX";
+  const TemporaryDirectory temporary_directory_;
+  const std::string directory_ = temporary_directory_.get_path();
 };
 
 TEST_F(KeychainTest, ReadsEveryFormOfEntry) {
@@ -71,13 +67,13 @@ TEST_F(KeychainTest, NamesFileButNoSecretInErrors) {
         R"({"auths":{"h.example":"secret"}})", R"({"auths":{"h.example":{"auth":"secret!"}}})",
         R"({"auths":{"h.example":{"auth":"c2VjcmV0"}}})"}) {
     const auto credentials = load_credentials(text);
-    ASSERT_THAT(credentials, fails_with(ErrorCode::invalid_argument, "config.json")) << text;
+    ASSERT_THAT(credentials, FailsWith(ErrorCode::invalid_argument, "config.json")) << text;
     EXPECT_THAT(credentials.error().message, ::testing::Not(::testing::HasSubstr("secret")));
   }
   EXPECT_THAT(Keychain::load(directory_ + "/absent", "h"),
-              fails_with(ErrorCode::invalid_argument, "absent"));
+              FailsWith(ErrorCode::invalid_argument, "absent"));
   EXPECT_THAT(load_credentials(std::string(5 << 20, ' ')),
-              fails_with(ErrorCode::invalid_argument, "4 MiB"));
+              FailsWith(ErrorCode::invalid_argument, "4 MiB"));
 }
 
 TEST_F(KeychainTest, PrefersHostHelperThenStoreThenFile) {
@@ -102,16 +98,16 @@ TEST_F(KeychainTest, ReportsEachHelperFailure) {
   write_helper("stalled", "exec sleep 600");
   write_helper("closed", "exec sleep 600 >&-");
   EXPECT_THAT(run_credential_helper("absent", "h"),
-              fails_with(ErrorCode::io_error, "docker-credential-absent"));
+              FailsWith(ErrorCode::io_error, "docker-credential-absent"));
   EXPECT_THAT(run_credential_helper("x/y", "h"),
-              fails_with(ErrorCode::invalid_argument, "helper name"));
+              FailsWith(ErrorCode::invalid_argument, "helper name"));
   EXPECT_THAT(run_credential_helper("failing", "h"),
-              fails_with(ErrorCode::io_error, "failed for h"));
-  EXPECT_THAT(run_credential_helper("malformed", "h"), fails_with(ErrorCode::io_error, "JSON"));
-  EXPECT_THAT(run_credential_helper("endless", "h"), fails_with(ErrorCode::io_error, "limit"));
+              FailsWith(ErrorCode::io_error, "failed for h"));
+  EXPECT_THAT(run_credential_helper("malformed", "h"), FailsWith(ErrorCode::io_error, "JSON"));
+  EXPECT_THAT(run_credential_helper("endless", "h"), FailsWith(ErrorCode::io_error, "limit"));
   for (const char* name : {"stalled", "closed"}) {
     EXPECT_THAT(run_credential_helper(name, "h", std::chrono::milliseconds(100)),
-                fails_with(ErrorCode::io_error, "timeout"));
+                FailsWith(ErrorCode::io_error, "timeout"));
   }
 }
 

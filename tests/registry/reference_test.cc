@@ -30,7 +30,7 @@ TEST(ReferenceTest, ExpandsNamesAsDockerDoes) {
       {"host:1/app:v1@" + digest, "host:1/app:v1@" + digest}};
   for (const auto& [text, expected] : cases) {
     const auto reference = Reference::parse(text);
-    ASSERT_THAT(reference, succeeds()) << text;
+    ASSERT_THAT(reference, IsOk()) << text;
     EXPECT_EQ(reference->to_string(), expected);
     EXPECT_TRUE(Reference::parse(expected) == *reference);
   }
@@ -62,7 +62,7 @@ TEST(ReferenceTest, RefusesInvalidText) {
                                                           std::string(256, 'a'),
                                                           "a:" + std::string(129, 'a')}) {
     EXPECT_THAT(Reference::parse(text),
-                fails_with(ErrorCode::invalid_argument, "invalid image reference"))
+                FailsWith(ErrorCode::invalid_argument, "invalid image reference"))
         << text;
   }
 }

@@ -55,14 +55,14 @@ TEST_F(ResolveTest, ResolvesTagAndDigest) {
   const std::string digest = add_document(build_manifest("alice", 127))["digest"];
   for (const std::string& suffix : {std::string(), "@" + digest, ":ignored@" + digest}) {
     const auto image = resolve_image(suffix);
-    ASSERT_THAT(image, succeeds());
+    ASSERT_THAT(image, IsOk());
     EXPECT_EQ(image->manifest_digest.to_string(), digest);
     ASSERT_EQ(image->layers.size(), 127);
     EXPECT_EQ(image->layers[126].blob.size, blob_.size());
     EXPECT_EQ(image->runtime_config.user, "alice");
     EXPECT_THAT(image->runtime_config.command, ::testing::ElementsAre("sh", "-c"));
   }
-  EXPECT_THAT(resolve_image(":absent"), fails_with(ErrorCode::not_found, "/app:absent"));
+  EXPECT_THAT(resolve_image(":absent"), FailsWith(ErrorCode::not_found, "/app:absent"));
 }
 
 TEST_F(ResolveTest, SelectsPlatformAmongAttestationsAndVariants) {
@@ -75,15 +75,15 @@ TEST_F(ResolveTest, SelectsPlatformAmongAttestationsAndVariants) {
 TEST_F(ResolveTest, NamesAvailablePlatformsWhenNoneMatches) {
   add_index(
       {add_platform_manifest("linux", "arm", "v7"), add_platform_manifest("unknown", "unknown")});
-  EXPECT_THAT(resolve_image(), fails_with(ErrorCode::not_found, "\"linux/arm/v7\""));
+  EXPECT_THAT(resolve_image(), FailsWith(ErrorCode::not_found, "\"linux/arm/v7\""));
 }
 
 TEST_F(ResolveTest, LimitsIndexDepth) {
   Json entry = add_document(build_manifest());
   for (std::size_t depth = 0; depth < kMaxIndexDepth; ++depth) entry = add_index({entry});
-  EXPECT_THAT(resolve_image(), succeeds());
+  EXPECT_THAT(resolve_image(), IsOk());
   add_index({entry});
-  EXPECT_THAT(resolve_image(), fails_with(ErrorCode::invalid_argument, "nest deeper"));
+  EXPECT_THAT(resolve_image(), FailsWith(ErrorCode::invalid_argument, "nest deeper"));
 }
 
 TEST_F(ResolveTest, RefusesDocumentsThatDoNotMatchTheirDigests) {
@@ -92,33 +92,33 @@ TEST_F(ResolveTest, RefusesDocumentsThatDoNotMatchTheirDigests) {
   add_index({entry});
   for (const std::string digest : {entry["digest"], manifest["config"]["digest"]}) {
     responses_[digest].body += " ";
-    EXPECT_THAT(resolve_image(), fails_with(ErrorCode::corrupt, "expected " + digest));
+    EXPECT_THAT(resolve_image(), FailsWith(ErrorCode::corrupt, "expected " + digest));
     responses_[digest].body.pop_back();
   }
   responses_["latest"].headers = {"Docker-Content-Digest: " + descriptor_.digest.to_string()};
-  EXPECT_THAT(resolve_image(), fails_with(ErrorCode::corrupt, "digest mismatch"));
+  EXPECT_THAT(resolve_image(), FailsWith(ErrorCode::corrupt, "digest mismatch"));
 }
 
 TEST_F(ResolveTest, LimitsSizeNestingAndLayerCount) {
   for (const bool has_content_length : {true, false}) {
     responses_["latest"] = {.body = std::string(kMaxManifestBytes + 1, ' '),
                             .has_content_length = has_content_length};
-    EXPECT_THAT(resolve_image(), fails_with(ErrorCode::invalid_argument, "exceeds the limit"));
+    EXPECT_THAT(resolve_image(), FailsWith(ErrorCode::invalid_argument, "exceeds the limit"));
   }
   responses_["latest"] = {.body = std::string(kMaxManifestBytes, '[')};
-  EXPECT_THAT(resolve_image(), fails_with(ErrorCode::invalid_argument, "nests deeper"));
+  EXPECT_THAT(resolve_image(), FailsWith(ErrorCode::invalid_argument, "nests deeper"));
   add_document(build_manifest("", kMaxLayerCount + 1));
-  EXPECT_THAT(resolve_image(), fails_with(ErrorCode::invalid_argument, "limit is 1024"));
+  EXPECT_THAT(resolve_image(), FailsWith(ErrorCode::invalid_argument, "limit is 1024"));
   add_document(build_manifest("\\\"" + std::string(1000, '['), kMaxLayerCount));
-  EXPECT_THAT(resolve_image(), succeeds());
+  EXPECT_THAT(resolve_image(), IsOk());
 }
 
 TEST(ImageConfigTest, RefusesDuplicateMembersButAcceptsLabelsThatDifferInCase) {
   EXPECT_THAT(parse_image_config(R"({"rootfs": {"diff_ids": ["x"]}, "rootf\u0073": {}})"),
-              fails_with(ErrorCode::corrupt, "\"rootfs\" twice"));
+              FailsWith(ErrorCode::corrupt, "\"rootfs\" twice"));
   EXPECT_THAT(parse_image_config(R"({"config": {"Labels": {"name": "a", "Name": "b"}},
                                      "history": [{"created": "a"}, {"created": "b"}]})"),
-              succeeds());
+              IsOk());
 }
 
 TEST_F(ResolveTest, NamesTheDefectOfMalformedManifest) {
@@ -143,10 +143,10 @@ TEST_F(ResolveTest, NamesTheDefectOfMalformedManifest) {
     Json manifest = build_manifest();
     manifest[Json::json_pointer(pointer)] = value;
     add_document(manifest);
-    EXPECT_THAT(resolve_image(), fails_with(code, message)) << pointer;
+    EXPECT_THAT(resolve_image(), FailsWith(code, message)) << pointer;
   }
   responses_["latest"] = {.body = "<html>"};
-  EXPECT_THAT(resolve_image(), fails_with(ErrorCode::corrupt, "JSON"));
+  EXPECT_THAT(resolve_image(), FailsWith(ErrorCode::corrupt, "JSON"));
 }
 
 }  // namespace

@@ -24,9 +24,9 @@ TEST_F(TransferTest, ReadsRangesOverOneConnection) {
 TEST_F(TransferTest, RefusesRangeOutsideBlob) {
   MockServer server(get_blob_handler());
   EXPECT_THAT(read_range(server.get_host(), {299'999, 2}),
-              fails_with(ErrorCode::invalid_argument, "exceeds"));
+              FailsWith(ErrorCode::invalid_argument, "exceeds"));
   EXPECT_THAT(read_range(server.get_host(), {2, ~0ULL}),
-              fails_with(ErrorCode::invalid_argument, "exceeds"));
+              FailsWith(ErrorCode::invalid_argument, "exceeds"));
   EXPECT_TRUE(server.list_requests().empty());
 }
 
@@ -46,7 +46,7 @@ TEST_F(TransferTest, AcceptsEarlierRangeAndRefusesLaterRange) {
   });
   EXPECT_TRUE(read_range(server.get_host(), {1500, 100}) == blob_.substr(1500, 100));
   EXPECT_THAT(read_range(server.get_host(), {999, 100}),
-              fails_with(ErrorCode::corrupt, "Content-Range"));
+              FailsWith(ErrorCode::corrupt, "Content-Range"));
 }
 
 TEST_F(TransferTest, ResumesAfterEachInterruption) {
@@ -55,7 +55,7 @@ TEST_F(TransferTest, ResumesAfterEachInterruption) {
     response.sent_byte_count = 10'000;
     return response;
   });
-  EXPECT_THAT(read_blob(server.get_host()), succeeds());
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
   EXPECT_EQ(get_client().get_counters().blob_bytes, blob_.size());
   EXPECT_EQ(get_client().get_counters().retry_count, 29);
 }
@@ -65,7 +65,7 @@ TEST_F(TransferTest, ResumesWhenRegistryIgnoresRanges) {
   MockServer server([&](const MockRequest&) {
     return MockResponse{.body = blob_, .sent_byte_count = limit += 110'000};
   });
-  EXPECT_THAT(read_blob(server.get_host()), succeeds());
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
 }
 
 TEST_F(TransferTest, BoundsAttemptsThatDeliverOneByteEach) {
@@ -75,14 +75,14 @@ TEST_F(TransferTest, BoundsAttemptsThatDeliverOneByteEach) {
     request.headers["range"] = "bytes=" + first + "-" + first;
     return serve_blob(request, blob_);
   });
-  EXPECT_THAT(read_blob(server.get_host()), fails_with(ErrorCode::corrupt, "after 1000 attempts"));
+  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::corrupt, "after 1000 attempts"));
 }
 
 TEST_F(TransferTest, RetriesTransientStatusBoundedTimes) {
   for (const int status : {408, 429, 500, 502, 503, 504}) {
     MockServer server([&](const MockRequest&) { return MockResponse{status}; });
     EXPECT_THAT(read_blob(server.get_host()),
-                fails_with(ErrorCode::io_error, std::to_string(status)));
+                FailsWith(ErrorCode::io_error, std::to_string(status)));
     EXPECT_EQ(server.list_requests().size(), options_.max_attempt_count);
   }
 }
@@ -94,7 +94,7 @@ TEST_F(TransferTest, ObeysRetryAfter) {
                                 : serve_blob(request, blob_);
   });
   const auto start_time = std::chrono::steady_clock::now();
-  EXPECT_THAT(read_blob(server.get_host()), succeeds());
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 1s);
 }
 
@@ -102,7 +102,7 @@ TEST_F(TransferTest, ReportsMissingBlobWithoutRetry) {
   MockServer server([](const MockRequest&) {
     return MockResponse{404, R"({"errors":[{"code":"BLOB_UNKNOWN"}]})"};
   });
-  EXPECT_THAT(read_blob(server.get_host()), fails_with(ErrorCode::not_found, "BLOB_UNKNOWN"));
+  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::not_found, "BLOB_UNKNOWN"));
   EXPECT_EQ(server.list_requests().size(), 1);
 }
 
@@ -114,7 +114,7 @@ TEST_F(TransferTest, RefusesBlobOfWrongSize) {
         response.has_content_length = has_content_length;
         return response;
       });
-      EXPECT_THAT(read_blob(server.get_host()), fails_with(ErrorCode::corrupt, ""));
+      EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::corrupt, ""));
     }
   }
 }
@@ -125,7 +125,7 @@ TEST_F(TransferTest, ResumesAfterStall) {
     if (request.headers.contains("range")) return serve_blob(request, blob_);
     return MockResponse{.body = blob_, .sent_byte_count = 5000, .stalls = true};
   });
-  EXPECT_THAT(read_blob(server.get_host()), succeeds());
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
   EXPECT_GE(get_client().get_counters().retry_count, 1);
 }
 
@@ -137,8 +137,7 @@ TEST_F(TransferTest, DoesNotTakeBlockedSinkForStall) {
     std::call_once(flag, [] { std::this_thread::sleep_for(2500ms); });
     return Status{};
   };
-  EXPECT_THAT(get_client().stream_blob({server.get_host(), "a"}, {}, descriptor_, sink),
-              succeeds());
+  EXPECT_THAT(get_client().stream_blob({server.get_host(), "a"}, {}, descriptor_, sink), IsOk());
   EXPECT_EQ(server.list_requests().size(), 1);
 }
 
@@ -147,7 +146,7 @@ TEST_F(TransferTest, ReturnsSinkErrorUnchanged) {
   const Status status =
       get_client().stream_blob({server.get_host(), "a"}, {}, descriptor_,
                                [](Bytes) { return Status(make_error(ErrorCode::full, "sink")); });
-  ASSERT_THAT(status, fails_with(ErrorCode::full, ""));
+  ASSERT_THAT(status, FailsWith(ErrorCode::full, ""));
   EXPECT_EQ(status.error().message, "sink");
   EXPECT_EQ(server.list_requests().size(), 1);
 }
@@ -161,29 +160,28 @@ TEST_F(TransferTest, StopTokenEndsStalledTransfer) {
   });
   EXPECT_THAT(get_client().check_blob_access({server.get_host(), "a"}, {}, descriptor_,
                                              stop_source.get_token()),
-              fails_with(ErrorCode::io_error, "cancelled"));
+              FailsWith(ErrorCode::io_error, "cancelled"));
 }
 
 TEST_F(TransferTest, RefusesOversizedHeaders) {
   MockServer server([](const MockRequest&) {
     return MockResponse{.headers = std::vector(100, "X-Padding: " + std::string(10'000, 'x'))};
   });
-  EXPECT_THAT(read_blob(server.get_host()), fails_with(ErrorCode::io_error, "headers exceed"));
+  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::io_error, "headers exceed"));
 }
 
 TEST_F(TransferTest, ChecksAccessWithOneByteWhereHeadIsRefused) {
   MockServer server([&](const MockRequest& request) {
     return request.method == "GET" ? serve_blob(request, blob_) : MockResponse{405};
   });
-  EXPECT_THAT(get_client().check_blob_access({server.get_host(), "a"}, {}, descriptor_),
-              succeeds());
+  EXPECT_THAT(get_client().check_blob_access({server.get_host(), "a"}, {}, descriptor_), IsOk());
   EXPECT_EQ(get_client().get_counters().blob_bytes, 1);
 }
 
 TEST_F(TransferTest, ChecksAccessToEmptyBlobAtRegistry) {
   MockServer server([](const MockRequest&) { return MockResponse{403}; });
   EXPECT_THAT(get_client().check_blob_access({server.get_host(), "a"}, {}, {compute_digest({}), 0}),
-              fails_with(ErrorCode::access_denied, "403"));
+              FailsWith(ErrorCode::access_denied, "403"));
 }
 
 TEST_F(TransferTest, ServesConcurrentCallers) {
@@ -193,8 +191,7 @@ TEST_F(TransferTest, ServesConcurrentCallers) {
   threads.reserve(8);
   for (int index = 0; index < 8; ++index) {
     threads.emplace_back([&] {
-      for (int repeat = 0; repeat < 10; ++repeat)
-        EXPECT_THAT(read_blob(server.get_host()), succeeds());
+      for (int repeat = 0; repeat < 10; ++repeat) EXPECT_THAT(read_blob(server.get_host()), IsOk());
     });
   }
   threads.clear();
@@ -203,13 +200,13 @@ TEST_F(TransferTest, ServesConcurrentCallers) {
 
 TEST_F(TransferTest, BoundsRedirects) {
   MockServer server([](const MockRequest&) { return MockResponse{307, "", {"Location: /again"}}; });
-  EXPECT_THAT(read_blob(server.get_host()), fails_with(ErrorCode::io_error, "more than 10"));
+  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::io_error, "more than 10"));
 }
 
 TEST_F(TransferTest, RefusesRedirectToOtherProtocol) {
   MockServer server(
       [](const MockRequest&) { return MockResponse{302, "", {"Location: file:///dev/null"}}; });
-  EXPECT_THAT(read_blob(server.get_host()), fails_with(ErrorCode::io_error, "not an HTTP URL"));
+  EXPECT_THAT(read_blob(server.get_host()), FailsWith(ErrorCode::io_error, "not an HTTP URL"));
 }
 
 TEST_F(TransferTest, UsesFirstWorkingMirrorForShortName) {
@@ -220,7 +217,7 @@ TEST_F(TransferTest, UsesFirstWorkingMirrorForShortName) {
       .fall_back_to_registry = false};
   EXPECT_THAT(
       get_client().check_blob_access(Reference::parse("debian")->repository, {}, descriptor_),
-      succeeds());
+      IsOk());
   EXPECT_EQ(failing_mirror.list_requests().size(), 1);
   EXPECT_EQ(mirror.list_requests().at(0).target,
             "/v2/hub/library/debian/blobs/" + descriptor_.digest.to_string() + "?ns=docker.io");
@@ -233,7 +230,7 @@ TEST_F(TransferTest, ResumesAtRegistryAfterMirrorFails) {
   });
   MockServer server(get_blob_handler());
   options_.hosts[server.get_host()].mirrors = {mirror.get_host()};
-  EXPECT_THAT(read_blob(server.get_host()), succeeds());
+  EXPECT_THAT(read_blob(server.get_host()), IsOk());
   EXPECT_EQ(server.list_requests().at(0).get_header("range"), "bytes=1000-299999");
 }
 
@@ -258,10 +255,10 @@ TEST(HostPolicyTest, RefusesReferralFromRemoteRegistryToPlainHttp) {
   for (const char* url :
        {"http://registry.example/", "http://storage.example/", "http://127.0.0.1:1/"}) {
     EXPECT_THAT(check_url_permitted(options, endpoint, *Url::parse(url)),
-                fails_with(ErrorCode::io_error, "allow_plain_http"));
+                FailsWith(ErrorCode::io_error, "allow_plain_http"));
   }
   for (const char* url : {"https://storage.example/", "http://plain.example/"}) {
-    EXPECT_THAT(check_url_permitted(options, endpoint, *Url::parse(url)), succeeds());
+    EXPECT_THAT(check_url_permitted(options, endpoint, *Url::parse(url)), IsOk());
   }
 }
 

@@ -25,7 +25,8 @@ def create_rack():
     logs = "".join(rack.read_all_logs() for rack in racks)
     # pytest shows this output if the test fails.
     print(logs[-50_000:])
-    results = [rack.run("down", "--purge", reap_timeout=0, check=False) for rack in reversed(racks)]
+    results = [rack.run_command("down", "--purge", reap_timeout=0, check=False)
+               for rack in reversed(racks)]
     assert [result.stderr for result in results if result.returncode != 0] == []
     shutil.rmtree(root)
     assert not re.search("Sanitizer|runtime error|assertion failed|terminate called", logs)
@@ -33,11 +34,11 @@ def create_rack():
 
 @pytest.fixture
 def make_rack(create_rack):
-    """Returns a function that starts a rack. It takes the arguments of Rack.up."""
-    return lambda *arguments, **options: create_rack().up(*arguments, **options)
+    """Returns a function that starts a rack. It takes the arguments of Rack.start_nodes."""
+    return lambda *arguments, **options: create_rack().start_nodes(*arguments, **options)
 
 
-@pytest.fixture
-def rack(make_rack):
+@pytest.fixture(name="rack")
+def start_rack(make_rack):
     """A running rack of three nodes with the adversarial cache."""
     return make_rack()

@@ -42,25 +42,14 @@ def compute_sha256(data):
 
 def run_shell(rack, image, script, **options):
     """Returns the standard output of `script` in a container, as text."""
-    return rack.run("run", image, "--", "sh", "-c", script, **options).stdout.decode()
+    return rack.run_command("run", image, "--", "sh", "-c", script, **options).stdout.decode()
 
 
 def start_shell(rack, image, script, **options):
     """Starts a container that runs `script`, and returns once it is running."""
-    process = rack.spawn("run", image, "--", "sh", "-c", f"echo ready; {script}", **options)
+    process = rack.spawn_command("run", image, "--", "sh", "-c", f"echo ready; {script}", **options)
     assert process.stdout.raw.read(6) == b"ready\n", process.communicate()
     return process
-
-
-def list_processes(text):
-    """Returns the ids of the processes whose command line contains `text`."""
-    def read_command_line(path):
-        try:
-            return path.read_bytes()
-        except OSError:
-            return b""
-    return [int(path.parent.name) for path in Path("/proc").glob("[0-9]*/cmdline")
-            if os.fsencode(text) in read_command_line(path)]
 
 
 def get_memory_bytes(pid, field):

@@ -43,6 +43,12 @@ def is_running(pid):
     return read_command_line(pid) != b""
 
 
+def list_processes(text):
+    """Returns the ids of the processes whose command line contains `text`."""
+    return [int(pid) for pid in os.listdir("/proc")
+            if pid.isdigit() and os.fsencode(text) in read_command_line(pid)]
+
+
 def format_flags(options):
     """Turns {"pool_size": "1GiB"} into ["--pool-size=1GiB"], and omits values that are None."""
     return [f"--{name.replace('_', '-')}={value}"
@@ -60,7 +66,7 @@ class Rack:
         return [str(self.program), "--rack", str(self.directory), command, *format_flags(options),
                 *(item if isinstance(item, bytes) else str(item) for item in arguments)]
 
-    def run(self, *arguments, input=b"", check=True, timeout_s=120, **options):
+    def run_command(self, *arguments, input=b"", check=True, timeout_s=120, **options):
         """Returns the CompletedProcess, whose stdout is bytes and whose stderr is text."""
         result = subprocess.run(self.build_command(*arguments, **options), input=input,
                                 capture_output=True, timeout=timeout_s)
@@ -68,35 +74,35 @@ class Rack:
         assert not check or result.returncode == 0, (result.returncode, result.stderr)
         return result
 
-    def spawn(self, *arguments, **options):
+    def spawn_command(self, *arguments, **options):
         """Returns a Popen whose three standard streams are pipes."""
         return subprocess.Popen(self.build_command(*arguments, **options), stdin=subprocess.PIPE,
                                 stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
     def expect_error(self, exit_code, message, *arguments, **options):
         """Asserts the exit code, that stderr contains `message`, and that stdout is empty."""
-        result = self.run(*arguments, check=False, **options)
+        result = self.run_command(*arguments, check=False, **options)
         assert (result.returncode, result.stdout) == (exit_code, b""), result.stderr
         assert message in result.stderr
 
-    def up(self, nodes=3, pool_size="256MiB", cache_mode="adversarial", **options):
-        self.run("up", nodes=nodes, pool_size=pool_size, cache_mode=cache_mode, **options)
+    def start_nodes(self, nodes=3, pool_size="256MiB", cache_mode="adversarial", **options):
+        self.run_command("up", nodes=nodes, pool_size=pool_size, cache_mode=cache_mode, **options)
         return self
 
     def put_value(self, key, value, **options):
-        self.run("put", "--", key, input=value, **options)
+        self.run_command("put", "--", key, input=value, **options)
 
     def get_value(self, key, **options):
-        return self.run("get", "--", key, **options).stdout
+        return self.run_command("get", "--", key, **options).stdout
 
     def mount_image(self, image, **options):
-        return Path(os.fsdecode(self.run("mount", image, **options).stdout.rstrip(b"\n")))
+        return Path(os.fsdecode(self.run_command("mount", image, **options).stdout.rstrip(b"\n")))
 
     def inject_fault(self, kind, node, **options):
-        self.run("fault", kind, node=node, **options)
+        self.run_command("fault", kind, node=node, **options)
 
     def get_status(self):
-        return json.loads(self.run("status", "--json").stdout)
+        return json.loads(self.run_command("status", "--json").stdout)
 
     def get_node_status(self, node):
         return next(entry for entry in self.get_status()["nodes"] if entry["id"] == node)
@@ -106,17 +112,15 @@ class Rack:
 
     def get_metrics(self, node=0):
         """Returns each sample's value by its name, with its labels if it has any."""
-        lines = self.run("metrics", node=node).stdout.decode().splitlines()
+        lines = self.run_command("metrics", node=node).stdout.decode().splitlines()
         samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
         return {name: float(value) for name, _, value in samples}
 
     def assert_removed(self):
         """Asserts that no file, mount or process of the rack exists."""
         assert not self.directory.exists(), list(self.directory.rglob("*"))
-        name = os.fsencode(self.directory)
-        assert name + b"/" not in Path("/proc/self/mounts").read_bytes()
-        command_lines = [read_command_line(pid) for pid in os.listdir("/proc") if pid.isdigit()]
-        assert [line for line in command_lines if name + b"\0" in line or name + b"/" in line] == []
+        assert os.fsencode(f"{self.directory}/") not in Path("/proc/self/mounts").read_bytes()
+        assert list_processes(f"{self.directory}\0") + list_processes(f"{self.directory}/") == []
 
     def read_log(self, node):
         return (self.directory / "nodes" / str(node) / "process.log").read_text(errors="replace")

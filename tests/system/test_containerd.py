@@ -38,7 +38,7 @@ def hash_data(containerd, reference):
 
 def fill_pool(rack):
     for index in itertools.count():
-        result = rack.run("put", f"key-{index}", input=bytes(500_000), check=False)
+        result = rack.run_command("put", f"key-{index}", input=bytes(500_000), check=False)
         if result.returncode != 0:
             assert result.returncode == EXIT_FULL, result.stderr
             break
@@ -79,7 +79,7 @@ class Cluster:
         config.write_text("[snapshotter]\n"
                           f'containerd_socket = "{self.directory}/c{{node}}/containerd.sock"\n'
                           + settings)
-        self.rack.up(config=config, **options)
+        self.rack.start_nodes(config=config, **options)
         return self.rack
 
     def start_containerd(self, node, **options):
@@ -103,8 +103,8 @@ class Cluster:
             result.result()
 
 
-@pytest.fixture
-def cluster(create_rack, tmp_path):
+@pytest.fixture(name="cluster")
+def start_cluster(create_rack, tmp_path):
     cluster = Cluster(create_rack(), tmp_path)
     yield cluster
     cluster.close()
@@ -210,7 +210,7 @@ def test_proxy_learns_credentials_and_tenant(cluster):
     second.pull_image(reference, True, "team-c", auth=alice_auth)
     assert cluster.count_layer_bytes(image) == image.layer_bytes
     assert hash_data(second, reference) == expected
-    assert b"team-c" in rack.run("images", "--json", node=1, tenant="team-c").stdout
+    assert b"team-c" in rack.run_command("images", "--json", node=1, tenant="team-c").stdout
     secrets = [USERS["alice"].encode(), alice_auth.encode()]
     for path in [rack.directory / "pool", *rack.directory.glob("nodes/*/process.log"),
                  *rack.directory.glob("nodes/*/snapshots/records/*")]:
@@ -408,7 +408,7 @@ def test_snapshots_and_writable_layers_survive_new_pool(cluster):
     start_arguments = ["tasks", "start", "--fifo-dir", str(containerd.directory / "fifo"), "kept"]
     assert containerd.run_ctr(*start_arguments) == expected
 
-    rack.run("down")
+    rack.run_command("down")
     cluster.registry.push_image("private", build_data_image(9)[0])
     cluster.registry.reset_counters()
     cluster.start_rack()
@@ -438,4 +438,4 @@ def test_removal_keeps_shared_layers_and_finally_frees_everything(cluster):
     for reference in (second, base, cluster.sandbox_image):
         containerd.remove_image(reference)
     wait_until(lambda: not list(records.parent.glob("*/*")))
-    wait_until(lambda: cluster.registry.host.encode() not in rack.run("images").stdout)
+    wait_until(lambda: cluster.registry.host.encode() not in rack.run_command("images").stdout)

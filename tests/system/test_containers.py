@@ -12,10 +12,10 @@ from pathlib import Path
 import pytest
 
 from container_fixtures import (  # noqa: F401
-    create_registry, generate_bytes, list_processes, push_shell_image, requires_containers,
+    create_registry, generate_bytes, push_shell_image, requires_containers,
     run_shell, start_shell)
 from image_builder import Entry, list_program_entries, make_symlink
-from rack_driver import EXIT_NOT_FOUND, EXIT_USAGE, wait_until
+from rack_driver import EXIT_NOT_FOUND, EXIT_USAGE, list_processes, wait_until
 
 pytestmark = requires_containers
 
@@ -31,8 +31,8 @@ def list_cgroups(container_id):
 
 def test_streams_and_exit_code_are_passed_on(rack, registry):
     data = generate_bytes(3 << 20)
-    result = rack.run("run", push_shell_image(registry), "--", "sh", "-c",
-                      "cat; echo problem >&2; exit 42", input=data, check=False)
+    result = rack.run_command("run", push_shell_image(registry), "--", "sh", "-c",
+                              "cat; echo problem >&2; exit 42", input=data, check=False)
     assert (result.returncode, result.stdout, result.stderr) == (42, data, "problem\n")
     wait_until(lambda: list_bundles(rack) == [])
 
@@ -41,10 +41,11 @@ def test_image_configuration_applies_unless_overridden(rack, registry):
     image = push_shell_image(registry, Entrypoint=["sh", "-c", 'echo "$0 $A $B $PWD $HOME"'],
                              Cmd=["default"], Env=["A=1", "B=x=y z"], WorkingDir="/new/directory",
                              User="app")
-    assert rack.run("run", image).stdout == b"default 1 x=y z /new/directory /home/app\n"
-    result = rack.run("run", image, "-e", "A=2", "--", "--given", workdir="/tmp", user="root")
+    assert rack.run_command("run", image).stdout == b"default 1 x=y z /new/directory /home/app\n"
+    result = rack.run_command("run", image, "-e", "A=2", "--", "--given", workdir="/tmp",
+                              user="root")
     assert result.stdout == b"--given 2 x=y z /tmp /root\n"
-    assert rack.run("run", image, "--", "-u", entrypoint="id").stdout == b"1000\n"
+    assert rack.run_command("run", image, "--", "-u", entrypoint="id").stdout == b"1000\n"
 
 
 def test_users_are_resolved_in_the_image(rack, registry):
@@ -166,7 +167,7 @@ def test_killing_the_command_removes_its_container(rack, registry):
 
 @pytest.mark.parametrize("crash", ["nothing", "node", "everything"])
 def test_down_removes_containers_mounts_and_keepers(create_rack, registry, crash):
-    rack = create_rack("a rack, with:odd\\characters" + "-" * 100).up(nodes=1)
+    rack = create_rack("a rack, with:odd\\characters" + "-" * 100).start_nodes(nodes=1)
     marker = uuid.uuid4().hex
     image = push_shell_image(registry, {"data": generate_bytes(1 << 20)})
     process = start_shell(rack, image, f"read line; cat /data > /dev/null; sleep 600; : {marker}")
@@ -181,7 +182,7 @@ def test_down_removes_containers_mounts_and_keepers(create_rack, registry, crash
     if crash != "everything":
         process.stdin.write(b"\n")  # After a crash, the container now waits for a FUSE reply.
         process.stdin.flush()
-    rack.run("down")
+    rack.run_command("down")
     process.communicate(timeout=60)
     assert process.returncode != 0
     assert list_processes(marker) == [] and list_processes(rack.directory) == []

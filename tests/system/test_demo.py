@@ -9,9 +9,9 @@ import tempfile
 from pathlib import Path
 
 from container_fixtures import (  # noqa: F401
-    create_registry, generate_bytes, list_processes, requires_containers)
+    create_registry, generate_bytes, requires_containers)
 from image_builder import Entry, build_image, make_hard_link, make_opaque_marker, make_whiteout
-from rack_driver import BUILD_DIRECTORY, SOURCE_DIRECTORY
+from rack_driver import BUILD_DIRECTORY, SOURCE_DIRECTORY, list_processes
 
 
 def push_image_without_programs(registry):

@@ -25,7 +25,7 @@ def test_failed_node_is_unavailable_until_it_rejoins(make_rack, transport, fault
     rack.wait_for_state(1, "live")
     assert rack.get_node_status(1)["incarnation"] != incarnation
     assert rack.get_value("key", node=1) == b"new"
-    rack.run("check")
+    rack.run_command("check")
 
 
 def test_fence_is_logged_and_counted(rack):
@@ -34,7 +34,7 @@ def test_fence_is_logged_and_counted(rack):
     wait_until(lambda: re.search(rf"fenced node 1 \(incarnation {incarnation}\): \w",
                                  rack.read_log(0) + rack.read_log(2)))
     assert rack.get_metrics()['rackpool_pool_nodes{state="fenced"}'] == 1
-    assert re.search(rb"HIT RATIO\n1 +fenced", rack.run("top", count=1).stdout)
+    assert re.search(rb"HIT RATIO\n1 +fenced", rack.run_command("top", count=1).stdout)
     rack.inject_fault("resume", 1)
     wait_until(lambda: re.search(rf"incarnation {incarnation}\) was fenced: \w", rack.read_log(1)))
     wait_until(lambda: rack.get_metrics(1)["rackpool_node_fences_total"] == 1)
@@ -44,11 +44,11 @@ def test_values_survive_the_death_of_every_node(rack):
     for node in range(3):
         rack.put_value(f"key-{node}", b"value %d" % node, node=node)
     pids = [node["pid"] for node in rack.get_status()["nodes"]]
-    rack.run("fault", "kill", "--all")
+    rack.run_command("fault", "kill", "--all")
     assert not any(map(is_running, pids))
     assert {(node["pid"], node["state"]) for node in rack.get_status()["nodes"]} == {
         (None, "fenced")}
-    assert b"Values: 3" in rack.run("check").stdout
+    assert b"Values: 3" in rack.run_command("check").stdout
     rack.expect_error(EXIT_UNAVAILABLE, "not running", "fault", "pause")
     rack.inject_fault("restart", 2)
     assert [rack.get_value(f"key-{node}", node=2) for node in range(3)] == [
@@ -67,7 +67,7 @@ def test_only_node_is_fenced_while_it_is_paused(make_rack):
 def test_restart_replaces_a_running_or_paused_process(rack):
     rack.inject_fault("pause", 2)
     pids = [node["pid"] for node in rack.get_status()["nodes"]]
-    rack.run("fault", "restart", "--all")
+    rack.run_command("fault", "restart", "--all")
     assert not any(map(is_running, pids))
     assert [node["state"] for node in rack.get_status()["nodes"]] == ["live"] * 3
 
@@ -88,9 +88,9 @@ def test_scribble_damages_only_the_node_that_issues_it(rack):
         rack.put_value("of-1", b"b" * 5000, node=1)
         rack.inject_fault("scribble", 1, seed=seed)
         assert rack.get_value("of-0", node=2) == b"a" * 5000
-        result = rack.run("get", "of-1", node=2, check=False)
+        result = rack.run_command("get", "of-1", node=2, check=False)
         assert (result.returncode, result.stdout) in ((0, b"b" * 5000), (EXIT_CORRUPT, b""))
-        wait_until(lambda: rack.run("get", "of-0", node=1, check=False).returncode == 0)
+        wait_until(lambda: rack.run_command("get", "of-0", node=1, check=False).returncode == 0)
     assert rack.get_metrics(1)["rackpool_node_fences_total"] > 0
     assert rack.get_metrics(0)["rackpool_node_fences_total"] == 0
 
@@ -103,24 +103,24 @@ def test_damaged_value_reads_as_corrupt_until_it_is_overwritten(make_rack):
         pool.seek(pool.read().index(value[:128]) + 10)
         pool.write(b"damage")
     rack.expect_error(EXIT_CORRUPT, "", "get", "key", node=1)
-    assert rack.run("check", check=False).returncode == EXIT_CORRUPT
+    assert rack.run_command("check", check=False).returncode == EXIT_CORRUPT
     rack.put_value("key", value, node=1)
     assert rack.get_value("key") == value
-    rack.run("check")
+    rack.run_command("check")
 
 
 def test_leave_frees_locks_without_waiting_for_the_lease(make_rack):
     rack = make_rack(renew_deadline="2m")
     rack.put_value("key", b"value", node=1)
-    holder = rack.spawn("lock", "name", "--", "sh", "-c", "echo held; cat", node=1)
+    holder = rack.spawn_command("lock", "name", "--", "sh", "-c", "echo held; cat", node=1)
     assert holder.stdout.readline() == b"held\n"
-    rack.run("leave", node=1)
+    rack.run_command("leave", node=1)
     assert rack.get_node_status(1)["state"] == "absent"
-    rack.run("lock", "name", "--", "true", timeout="10s")
+    rack.run_command("lock", "name", "--", "true", timeout="10s")
     holder.communicate()
     assert holder.returncode == EXIT_UNAVAILABLE
     assert rack.get_value("key") == b"value"
-    rack.run("erase", "key")
+    rack.run_command("erase", "key")
     wait_until(lambda: (pool := rack.get_status()["pool"])["free_bytes"] == pool["capacity_bytes"])
     rack.inject_fault("restart", 1)
     rack.expect_error(EXIT_NOT_FOUND, "not found", "get", "key", node=1)

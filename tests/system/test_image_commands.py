@@ -6,6 +6,7 @@ import socket
 
 import pytest
 
+from container_fixtures import create_registry  # noqa: F401
 from image_builder import build_image, build_layer
 from rack_driver import (EXIT_ACCESS_DENIED, EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER,
                          EXIT_UNAVAILABLE, EXIT_USAGE, needs_root, wait_until)
@@ -14,28 +15,22 @@ from registry_fixtures import Registry
 MIB = 1 << 20
 
 
-@pytest.fixture
-def registry(tmp_path):
-    with Registry(tmp_path / "registry") as server:
-        yield server
-
-
 def make_contents(seed, size=2 * MIB):
     return random.Random(seed).randbytes(size)
 
 
 def list_images(rack, *flags, **options):
-    return json.loads(rack.run("images", "--json", *flags, **options).stdout)
+    return json.loads(rack.run_command("images", "--json", *flags, **options).stdout)
 
 
 def test_pull_shows_progress_and_fetches_once_per_rack(rack, registry):
     image = build_image([{"a": make_contents(1)}, {"b": make_contents(2)}])
     reference = registry.push_image("app", image)
-    result = rack.run("pull", reference)
+    result = rack.run_command("pull", reference)
     assert result.stdout.decode() == f"{reference} {image.digest}\n"
     assert "2 of 2 layers" in result.stderr
-    assert "0 B downloaded" in rack.run("pull", reference, node=1).stderr
-    assert rack.run("pull", reference, "--quiet", node=2).stderr == ""
+    assert "0 B downloaded" in rack.run_command("pull", reference, node=1).stderr
+    assert rack.run_command("pull", reference, "--quiet", node=2).stderr == ""
     assert registry.count_blob_bytes() < 1.05 * image.layer_bytes
     assert rack.get_metrics(1)["rackpool_image_layer_hits_total"] == 2
 
@@ -46,8 +41,8 @@ def test_images_reports_sizes_sharing_and_nodes(rack, registry):
     first = registry.push_image("first", build_image([base]))
     second = registry.push_image("second", build_image([base, {"top": make_contents(2, MIB)}]))
     for reference, node in ((first, 0), (second, 0), (second, 1)):
-        rack.run("pull", reference, node=node)
-    rack.run("pull", first, node=2, tenant="other")
+        rack.run_command("pull", reference, node=node)
+    rack.run_command("pull", first, node=2, tenant="other")
     images = list_images(rack)
     assert [(image["image"], image["size_bytes"], image["resident_bytes"], image["nodes"])
             for image in images] == [(first, 2 * MIB, 2 * MIB, [0]),
@@ -55,9 +50,9 @@ def test_images_reports_sizes_sharing_and_nodes(rack, registry):
     assert sum(image["shared_bytes"] for image in images) == 2 * MIB
     assert [image["image"] for image in list_images(rack, node=1)] == [second]
     assert len(list_images(rack, "--all-tenants")) == 3
-    assert b"2 MiB of identical pages, 3 MiB of copies" in rack.run("images").stdout
+    assert b"2 MiB of identical pages, 3 MiB of copies" in rack.run_command("images").stdout
     rack.inject_fault("kill", 1)
-    assert "node 1 is unavailable" in rack.run("images").stderr
+    assert "node 1 is unavailable" in rack.run_command("images").stderr
     rack.expect_error(EXIT_UNAVAILABLE, "node 1 is unavailable", "images", node=1)
 
 
@@ -67,10 +62,10 @@ def test_remove_unmounts_one_image_and_keeps_the_other(rack, registry):
     first = registry.push_image("first", build_image([base, {"top": b"1"}]))
     second = registry.push_image("second", build_image([base, {"top": b"2"}]))
     first_root, second_root = rack.mount_image(first), rack.mount_image(second)
-    rack.run("pull", first, node=1)
+    rack.run_command("pull", first, node=1)
     assert (first_root / "top").read_bytes() == b"1"
     rack.expect_error(EXIT_NOT_FOUND, "not found", "remove", first, tenant="other")
-    rack.run("remove", first)
+    rack.run_command("remove", first)
     assert not first_root.exists()
     remaining, = list_images(rack)
     assert (remaining["image"], remaining["is_mounted"]) == (second, True)
@@ -82,38 +77,38 @@ def test_remove_unmounts_one_image_and_keeps_the_other(rack, registry):
 def test_remove_unmounts_every_version_of_a_tag_and_no_other_tag(rack, registry):
     versions = [build_image([{"file": b"old"}]), build_image([{"file": b"new"}])]
     roots = [rack.mount_image(registry.push_image("app:moving", image)) for image in versions]
-    rack.run("pull", f"{registry.host}/app:moving")
+    rack.run_command("pull", f"{registry.host}/app:moving")
     assert rack.mount_image(registry.push_image("app:fixed", versions[1])) == roots[1]
     assert len(list_images(rack)) == 3
-    rack.run("remove", f"{registry.host}/app:moving")
+    rack.run_command("remove", f"{registry.host}/app:moving")
     assert [root.exists() for root in roots] == [False, True]
-    rack.run("remove", f"{registry.host}/app:fixed")
+    rack.run_command("remove", f"{registry.host}/app:fixed")
     assert not roots[1].exists() and list_images(rack) == []
 
 
 @needs_root
 @pytest.mark.parametrize("fault", ["kill", "pause", "restart"])
 def test_down_removes_mounts_after_a_fault(create_rack, registry, fault):
-    rack = create_rack("a b," + "d" * 150).up()
+    rack = create_rack("a b," + "d" * 150).start_nodes()
     root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents"}])))
     with open(root / "file", "rb") as file:
         assert file.read() == b"contents"
         rack.inject_fault(fault, 0)
-        rack.run("down")
+        rack.run_command("down")
         rack.assert_removed()
 
 
 def test_prefetch_reloads_evicted_pages(make_rack, registry):
     rack = make_rack(nodes=1, pool_size="48MiB")
     reference = registry.push_image("app", build_image([{"file": make_contents(1, 8 * MIB)}]))
-    rack.run("pull", reference)
+    rack.run_command("pull", reference)
     keys = []
     while list_images(rack)[0]["resident_bytes"] == 8 * MIB:
         keys.append(f"key-{len(keys)}")
         rack.put_value(keys[-1], bytes(MIB // 2))
     for key in keys:
-        rack.run("erase", key)
-    rack.run("prefetch", reference)
+        rack.run_command("erase", key)
+    rack.run_command("prefetch", reference)
     assert list_images(rack)[0]["resident_bytes"] == 8 * MIB
 
 
@@ -128,21 +123,21 @@ def test_bad_images_are_refused_and_never_listed(rack, registry):
         rack.expect_error(EXIT_USAGE, "/missing.json", command, damaged, auth_file="/missing.json")
         rack.expect_error(EXIT_USAGE, "unknown node 7", command, damaged, node=7)
     assert list_images(rack) == []
-    rack.run("check")
+    rack.run_command("check")
 
 
 def test_pull_ends_with_its_client_and_with_its_node(rack):
     with socket.create_server(("127.0.0.1", 0)) as silent_registry:
         silent_registry.settimeout(30)
         reference = "127.0.0.1:%d/app" % silent_registry.getsockname()[1]
-        pull = rack.spawn("pull", reference)
+        pull = rack.spawn_command("pull", reference)
         with silent_registry.accept()[0]:
             pull.kill()
             pull.communicate()
             wait_until(lambda: rack.get_metrics()["rackpool_image_pull_failures_total"] == 1)
-        pull = rack.spawn("pull", reference, node=1)
+        pull = rack.spawn_command("pull", reference, node=1)
         with silent_registry.accept()[0]:
-            rack.run("leave", node=1)
+            rack.run_command("leave", node=1)
             pull.communicate()
     assert (pull.returncode, rack.get_node_status(1)["state"]) == (EXIT_UNAVAILABLE, "absent")
 
@@ -158,7 +153,7 @@ def test_credentials_are_required_and_never_logged(make_rack, tmp_path):
     rack = make_rack(log_level="debug")
     with Registry(tmp_path, users={"user": "the-password"}) as registry:
         reference = registry.push_image("app", build_image([{"file": b"contents"}]))
-        rack.run("pull", reference, auth_file=registry.write_auth_file("user"), tenant="a")
+        rack.run_command("pull", reference, auth_file=registry.write_auth_file("user"), tenant="a")
         rack.expect_error(EXIT_ACCESS_DENIED, registry.host, "pull", reference, tenant="b")
         rack.expect_error(EXIT_ACCESS_DENIED, registry.host, "pull", reference, tenant="b",
                           auth_file=registry.write_auth_file("user", "wrong-password"))
@@ -171,4 +166,4 @@ def test_settings_file_configures_a_private_authority(make_rack, tmp_path):
         settings = tmp_path / "settings.toml"
         settings.write_text(f'[registry.hosts."{registry.host}"]\n'
                             f'ca_file = "{registry.ca_file.name}"\n')
-        make_rack(nodes=1, config=settings).run("pull", reference)
+        make_rack(nodes=1, config=settings).run_command("pull", reference)

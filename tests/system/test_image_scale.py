@@ -55,7 +55,8 @@ def test_large_real_image_runs_and_matches_the_machine(make_rack, registry):
     image = build_real_image(LARGE_IMAGE_BYTES)
     reference = push_image(image, f"{registry.host}/large:latest")
     rack = make_rack(pool_size=f"{LARGE_IMAGE_BYTES * 5 // 4}B")
-    assert rack.run("run", reference, "--", "python3", "-c", "print(6 * 7)").stdout == b"42\n"
+    result = rack.run_command("run", reference, "--", "python3", "-c", "print(6 * 7)")
+    assert result.stdout == b"42\n"
     root = rack.mount_image(reference, node=1)
     paths = [path for plan in plan_layers(LARGE_IMAGE_BYTES) for path in plan.sizes_by_path
              if not os.path.islink(path)]
@@ -73,7 +74,7 @@ def test_image_larger_than_the_pool_reads_correctly(make_rack, registry):
         outputs = executor.map(lambda node: run_shell(rack, image, "sha256sum /data*", node=node),
                                range(2))
         assert list(outputs) == [expected] * 2
-    rack.run("check")
+    rack.run_command("check")
 
 
 def measure_peak_private_bytes(pid, action):
@@ -98,7 +99,7 @@ def test_layer_is_streamed_in_bounded_memory(make_rack, registry, tmp_path):
     image = push_shell_image(registry, build_layer(archive))
     rack = make_rack(pool_size=f"{size * 5 // 4}B")
     peak_bytes = measure_peak_private_bytes(rack.get_node_status(0)["pid"],
-                                            lambda: rack.run("pull", image))
+                                            lambda: rack.run_command("pull", image))
     print(f"peak private memory: {peak_bytes} bytes")
     assert peak_bytes < 256 << 20
     assert run_shell(rack, image, "sha256sum < /large").split()[0] == hash_file(tmp_path / "large")

@@ -18,9 +18,9 @@ def test_waiter_takes_over_from_a_failed_loader(rack, registry, fault, repair):
     free_bytes = rack.get_status()["pool"]["free_bytes"]
     # The delay makes the load take many seconds, so that the fault falls inside it.
     rack.inject_fault("delay", 0, by="50ms")
-    loader = rack.spawn("pull", image, node=0)
+    loader = rack.spawn_command("pull", image, node=0)
     wait_until(lambda: rack.get_status()["pool"]["free_bytes"] < free_bytes)
-    waiters = [rack.spawn("pull", image, node=node) for node in (1, 2)]
+    waiters = [rack.spawn_command("pull", image, node=node) for node in (1, 2)]
     rack.inject_fault(fault, 0)
 
     for waiter in waiters:
@@ -32,7 +32,7 @@ def test_waiter_takes_over_from_a_failed_loader(rack, registry, fault, repair):
     rack.wait_for_state(0, "live")
     for node in range(3):
         assert (rack.mount_image(image, node=node) / "file").read_bytes() == data
-    rack.run("check")
+    rack.run_command("check")
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer adds memory")
@@ -40,6 +40,6 @@ def test_node_returns_its_memory_after_a_load(make_rack, registry):
     entries = [Entry(f"d{index % 100}/f{index}", b"%d " % index * 200) for index in range(30_000)]
     image = registry.push_image("app", build_image([build_layer(entries)]))
     rack = make_rack(nodes=1)
-    rack.run("pull", image)
+    rack.run_command("pull", image)
     pid = rack.get_node_status(0)["pid"]
     wait_until(lambda: get_memory_bytes(pid, "RssAnon") < 16 << 20)

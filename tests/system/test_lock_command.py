@@ -14,34 +14,34 @@ def start_holder(rack, **options):
     That process is a grandchild of the command, in a session of its own.
     """
     script = "(setsid sh -c 'echo $$; exec cat'; true); true"
-    holder = rack.spawn("lock", "name", "--", "sh", "-c", script, **options)
+    holder = rack.spawn_command("lock", "name", "--", "sh", "-c", script, **options)
     return holder, int(holder.stdout.readline())
 
 
 def test_lock_passes_on_arguments_streams_and_exit_code(rack):
-    result = rack.run("lock", "name", "--", "sh", "-c", 'cat; printf "%s|" "$@"; exit 9', "sh",
-                      "[a,b]", "--node", "--", "", input=b"input|", check=False)
+    result = rack.run_command("lock", "name", "--", "sh", "-c", 'cat; printf "%s|" "$@"; exit 9',
+                              "sh", "[a,b]", "--node", "--", "", input=b"input|", check=False)
     assert (result.returncode, result.stdout) == (9, b"input|[a,b]|--node|--||")
     rack.expect_error(127, "cannot run /missing", "lock", "name", "--", "/missing")
     rack.expect_error(128 + signal.SIGKILL, "", "lock", "name", "--", "sh", "-c", "kill -9 $$")
     rack.expect_error(EXIT_USAGE, "COMMAND is required", "lock", "name")
     rack.expect_error(EXIT_USAGE, "1024", "lock", "n" * 1025, "--", "true")
-    rack.run("lock", "name", "--", "true", timeout="0")
+    rack.run_command("lock", "name", "--", "true", timeout="0")
 
 
 def test_lock_excludes_other_holders_and_tokens_rise(rack, tmp_path):
     script = (f"mkdir {tmp_path}/held && echo $RACKPOOL_FENCING_TOKEN >> {tmp_path}/tokens"
               f" && sleep 0.01 && rmdir {tmp_path}/held")
     with ThreadPoolExecutor(12) as executor:
-        list(executor.map(lambda index: rack.run("lock", "name", "--", "sh", "-c", script,
-                                                 node=index % 3), range(36)))
+        list(executor.map(lambda index: rack.run_command("lock", "name", "--", "sh", "-c", script,
+                                                         node=index % 3), range(36)))
     tokens = [int(token) for token in (tmp_path / "tokens").read_text().split()]
     assert len(tokens) == 36 and tokens == sorted(set(tokens))
 
 
 def test_waiter_outlasts_the_silence_timeout(rack):
     holder, _ = start_holder(rack)
-    rack.run("lock", "name", "--", "true", tenant="other", timeout="0")
+    rack.run_command("lock", "name", "--", "true", tenant="other", timeout="0")
     rack.expect_error(EXIT_OTHER, "still held after 6 s", "lock", "name", "--", "true", node=1,
                       timeout="6s")
     holder.communicate()
@@ -52,7 +52,7 @@ def test_waiter_outlasts_the_silence_timeout(rack):
 def test_death_of_the_client_ends_its_command_and_releases_the_lock(rack, signal_number):
     holder, child_pid = start_holder(rack)
     holder.send_signal(signal_number)
-    rack.run("lock", "name", "--", "true", node=1, timeout="30s")
+    rack.run_command("lock", "name", "--", "true", node=1, timeout="30s")
     assert not is_running(child_pid)
     holder.communicate()
 

@@ -15,10 +15,10 @@ from pathlib import Path
 import pytest
 
 from container_fixtures import (  # noqa: F401
-    compute_sha256, create_registry, generate_bytes, list_processes, push_shell_image,
+    compute_sha256, create_registry, generate_bytes, push_shell_image,
     requires_containers, run_shell, start_shell)
 from image_builder import Entry, build_image, build_layer
-from rack_driver import EXIT_ACCESS_DENIED, EXIT_FULL, wait_until
+from rack_driver import EXIT_ACCESS_DENIED, EXIT_FULL, list_processes, wait_until
 from registry_fixtures import Registry
 
 pytestmark = requires_containers
@@ -46,8 +46,8 @@ def find_keeper(rack, node=0):
 def evict_pages(rack):
     """Values displace pages, those of mounted images too."""
     for index in itertools.count():
-        result = rack.run("put", f"key{index}", input=bytes(1 << 20), check=False, node=1,
-                          tenant=f"tenant{index}")
+        result = rack.run_command("put", f"key{index}", input=bytes(1 << 20), check=False, node=1,
+                                  tenant=f"tenant{index}")
         if result.returncode != 0:
             assert result.returncode == EXIT_FULL, result.stderr
             return
@@ -82,7 +82,7 @@ def test_files_are_read_ahead_only_for_a_sequential_reader(rack, registry):
     read_files(names[:4])
     wait_until(lambda: read_files([]) == 50 + 4 + 64)
     assert read_files(names) == len(names)
-    rack.run("down")
+    rack.run_command("down")
     assert list_processes(rack.directory) == []
 
 
@@ -127,7 +127,7 @@ def test_inode_numbers_are_never_reused(rack, registry):
         root = rack.mount_image(image)
         assert (root / "file").read_bytes() == b"version %d" % round_index
         inode_numbers += [root.stat().st_ino, (root / "file").stat().st_ino]
-        rack.run("remove", image)
+        rack.run_command("remove", image)
         assert not root.exists()
         if round_index % 2:
             rack.inject_fault("restart", 0)
@@ -142,7 +142,7 @@ def test_removed_image_stays_readable_in_its_container(make_rack, registry, tmp_
     container = start_shell(rack, image, "read line; sha256sum < /data")
     assert run_shell(rack, sibling, "cat /more") == "x"
     for removed in (image, sibling):
-        rack.run("remove", removed)
+        rack.run_command("remove", removed)
     records = rack.directory / "nodes/0/mount/trees"
     wait_until(lambda: len(os.listdir(records)) == 1)
     assert container.communicate(b"\n")[0].decode().split()[0] == compute_sha256(DATA)
@@ -192,7 +192,7 @@ def test_requests_in_flight_survive_restarts(rack, registry, number):
                 wait_until(lambda: any(reader.done() for reader in readers) or all(
                     new > old + 1 for new, old in zip(read_counts, before)), timeout_s=120)
         except BaseException:
-            rack.run("down")  # Ends the reads that wait.
+            rack.run_command("down")  # Ends the reads that wait.
             raise
         finally:
             stop.set()
@@ -216,7 +216,7 @@ def test_deferred_reads_block_no_other_request_and_survive_a_restart(rack, regis
             rack.inject_fault("restart", 0)
             assert [read.result(120) for read in reads] == [DATA[at:at + 4096] for at in offsets]
         finally:
-            rack.run("down")
+            rack.run_command("down")
 
 
 def test_waiting_read_ahead_of_one_tenant_blocks_no_other_tenant(make_rack, registry, tmp_path):
@@ -239,7 +239,7 @@ def test_waiting_read_ahead_of_one_tenant_blocks_no_other_tenant(make_rack, regi
             wait_until(lambda: rack.get_metrics()["rackpool_mount_deferred_reads_total"] >= 16384)
             assert executor.submit((other_root / "data").read_bytes).result(60) == DATA[:100_000]
         finally:
-            rack.run("down")
+            rack.run_command("down")
 
 
 def test_directory_listing_continues_across_a_restart_without_the_registry(rack, registry):

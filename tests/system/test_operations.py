@@ -27,7 +27,7 @@ listen = "off"
 def test_flags_override_the_settings_file(create_rack, tmp_path, text):
     (tmp_path / "settings.toml").write_bytes(text.encode())
     rack = create_rack()
-    rack.run("up", nodes=3, config=tmp_path / "settings.toml")
+    rack.run_command("up", nodes=3, config=tmp_path / "settings.toml")
     status = rack.get_status()
     assert [node["metrics_address"] for node in status["nodes"]] == [None] * 3
     assert [status["pool"][field] for field in ("capacity_bytes", "renew_deadline_ms", "cache_mode")
@@ -101,6 +101,6 @@ def test_shell_completion(line, expected):
 
 
 def test_metrics_show_no_live_node_when_all_are_cut_off(rack):
-    rack.run("fault", "cut", "--all")
+    rack.run_command("fault", "cut", "--all")
     metrics = rack.get_metrics()
     assert (metrics["rackpool_node_live"], metrics['rackpool_pool_nodes{state="live"}']) == (0, 0)

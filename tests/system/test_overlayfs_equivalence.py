@@ -102,13 +102,13 @@ class Containerd:
         self.process = subprocess.Popen(["containerd", "--config", directory / "config.toml"],
                                         stderr=subprocess.DEVNULL)
 
-    def run(self, *arguments, check=True):
+    def run_command(self, *arguments, check=True):
         command = ["ctr", "--address", self.socket, "--connect-timeout=60s", *arguments]
         return subprocess.run(command, check=check, capture_output=True, text=True, timeout=120)
 
 
-@pytest.fixture
-def containerd():
+@pytest.fixture(name="containerd")
+def start_containerd():
     with tempfile.TemporaryDirectory(prefix="containerd-") as directory:
         instance = Containerd(Path(directory))
         yield instance
@@ -184,14 +184,15 @@ def assert_equal_trees(actual_root, expected_root):
 
 def compare_with_containerd(rack, containerd, reference, directory):
     """Returns False if containerd refuses the image, which RackPool may then accept or refuse."""
-    mount = rack.run("mount", reference, check=False)
-    if containerd.run("images", "pull", "--plain-http", reference, check=False).returncode != 0:
+    mount = rack.run_command("mount", reference, check=False)
+    pull = containerd.run_command("images", "pull", "--plain-http", reference, check=False)
+    if pull.returncode != 0:
         assert mount.returncode in (0, EXIT_USAGE, EXIT_CORRUPT), mount.stderr
         return False
     assert mount.returncode == 0, mount.stderr
     with (create_mount_point(directory / "actual") as actual_root,
           create_mount_point(directory / "expected") as expected_root):
-        containerd.run("images", "mount", "--rw", reference, expected_root)
+        containerd.run_command("images", "mount", "--rw", reference, expected_root)
         for name in ("upper", "work"):
             (directory / name).mkdir()
         options = (f"lowerdir={mount.stdout.decode().strip()},upperdir={directory}/upper,"

@@ -39,8 +39,8 @@ def check_clients(rack, directory, **environment):
         assert rack.get_value(client) == b"saved"
 
 
-@pytest.fixture(scope="module")
-def prefix(tmp_path_factory):
+@pytest.fixture(name="prefix", scope="module")
+def install_build(tmp_path_factory):
     """An install tree that has been moved since its installation."""
     directory = tmp_path_factory.mktemp("install")
     run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", directory / "original")
@@ -49,7 +49,7 @@ def prefix(tmp_path_factory):
 
 
 def test_find_package(prefix, create_rack, tmp_path):
-    rack = Rack(create_rack().directory, program=prefix / "bin/rackpool").up()
+    rack = Rack(create_rack().directory, program=prefix / "bin/rackpool").start_nodes()
     check_clients(rack, build_clients(tmp_path, f"-DCMAKE_PREFIX_PATH={prefix}"))
 
 
@@ -106,9 +106,11 @@ def test_debian_package_runs_a_container(create_rack, tmp_path):
         assert (verification.returncode, unit.name.encode() in verification.stderr) == (0, False)
 
     rack = Rack(create_rack().directory, program=root / "usr/bin/rackpool")
-    rack.up(config=root / "etc/rackpool/rackpool.toml", transport="tcp", metrics_listen="off")
+    rack.start_nodes(config=root / "etc/rackpool/rackpool.toml", transport="tcp",
+                     metrics_listen="off")
     with Registry(tmp_path / "registry") as registry:
         reference = registry.push_image("app", build_image([list_program_entries("echo")]))
-        assert rack.run("run", reference, "--", "echo", "started", node=1).stdout == b"started\n"
-    rack.run("down")
+        result = rack.run_command("run", reference, "--", "echo", "started", node=1)
+        assert result.stdout == b"started\n"
+    rack.run_command("down")
     rack.assert_removed()

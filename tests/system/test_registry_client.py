@@ -131,7 +131,7 @@ def test_command_uses_credential_helper_and_configured_authority(tmp_path, make_
         monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
         (tmp_path / "config.json").write_text('{"credsStore": "test"}')
         rack.expect_error(EXIT_ACCESS_DENIED, "access denied", "pull", reference)
-        rack.run("pull", reference, auth_file=tmp_path / "config.json")
+        rack.run_command("pull", reference, auth_file=tmp_path / "config.json")
 
 
 def test_command_pulls_short_name_through_mirror(tmp_path, make_rack):
@@ -146,6 +146,6 @@ def test_command_pulls_short_name_through_mirror(tmp_path, make_rack):
         settings = (rack.directory / "nodes/0/settings.toml").read_text()
         hosts = tomllib.loads(settings)["registry"]["hosts"]
         assert hosts["docker.io"]["fall_back_to_registry"] in (False, "false")
-        rack.run("pull", "app")
+        rack.run_command("pull", "app")
         assert sum(request.body_bytes for request in mirror.list_requests()) > image.layer_bytes
         rack.expect_error(EXIT_NOT_FOUND, "docker.io/library/absent:latest", "pull", "absent")

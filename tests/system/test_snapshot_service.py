@@ -59,8 +59,8 @@ def get_error_code(function, *arguments, **options):
     return error.value.code().name
 
 
-@pytest.fixture
-def snapshots(make_rack):
+@pytest.fixture(name="snapshots")
+def connect_snapshot_service(make_rack):
     service = Snapshots(make_rack(nodes=1))
     yield service
     service.channel.close()

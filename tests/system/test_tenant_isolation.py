@@ -21,8 +21,8 @@ def test_container_in_host_network_cannot_open_the_pool(make_rack, registry):
     host, port = (rack.directory / "pool.address").read_text().strip().split(":")
     image = push_shell_image(registry, list_program_entries("bash", "head"))
     script = f"exec 3<>/dev/tcp/{host}/{port} && echo connected && cat >&3; head -c 2 <&3"
-    output = rack.run("run", "--net-host", image, "--", "bash", "-c", script, input=OPEN_REQUEST,
-                      check=False).stdout
+    output = rack.run_command("run", "--net-host", image, "--", "bash", "-c", script,
+                              input=OPEN_REQUEST, check=False).stdout
     assert output.startswith(b"connected\n")
     assert not output.endswith(SUCCESS_FRAME_TYPE)
 
@@ -30,6 +30,7 @@ def test_container_in_host_network_cannot_open_the_pool(make_rack, registry):
 def test_container_cannot_use_keyrings_or_other_state_without_a_namespace(rack, registry):
     image = push_shell_image(registry, list_program_entries("perl"))
     script = 'print syscall($_ + 0, 0, 0, 0, 0, 0) < 0 ? $! + 0 : 0, "\\n" for @ARGV'
-    output = rack.run("run", image, "--", "perl", "-e", script, *SHARED_STATE_CALLS.values()).stdout
+    output = rack.run_command("run", image, "--", "perl", "-e", script,
+                              *SHARED_STATE_CALLS.values()).stdout
     assert dict(zip(SHARED_STATE_CALLS, map(int, output.split()))) == dict.fromkeys(
         SHARED_STATE_CALLS, errno.EPERM)

@@ -73,8 +73,8 @@ def test_stored_history_with_stale_read_fails(tmp_path):
 
 def test_histories_of_several_machines_are_merged(create_rack, tmp_path):
     rack = create_rack()
-    rack.run("pool", "--detach", nodes=4, pool_size="128MiB", cache_mode="adversarial",
-             listen="127.0.0.1:0")
+    rack.run_command("pool", "--detach", nodes=4, pool_size="128MiB", cache_mode="adversarial",
+                     listen="127.0.0.1:0")
 
     def start_recorder(name, *arguments, prefix=()):
         return subprocess.Popen([*prefix, *rack.build_command(

@@ -25,8 +25,8 @@ def test_status_describes_a_new_rack(rack):
     pool = status["pool"]
     assert (pool["capacity_bytes"], pool["free_bytes"], pool["pending_reclaim_bytes"]) == (
         256 << 20, 256 << 20, 0)
-    assert b"3 live, 0 fenced" in rack.run("status").stdout
-    assert rack.run("top", count=2, interval="10ms").stdout.count(b"Grace period:") == 2
+    assert b"3 live, 0 fenced" in rack.run_command("status").stdout
+    assert rack.run_command("top", count=2, interval="10ms").stdout.count(b"Grace period:") == 2
 
 
 def test_racks_are_independent(make_rack):
@@ -34,7 +34,7 @@ def test_racks_are_independent(make_rack):
     first.put_value("key", b"first")
     second.put_value("key", b"second")
     assert first.get_value("key") == b"first"
-    first.run("down")
+    first.run_command("down")
     assert second.get_value("key") == b"second"
 
 
@@ -48,12 +48,12 @@ def test_files_are_private(create_rack):
 
 @pytest.mark.parametrize("name", ["d" * 200 + "/" + "e" * 200, "a b,c:d\\e\n'f\"", "größe"])
 def test_any_rack_path_works(create_rack, name):
-    rack = create_rack(name).up(nodes=2)
+    rack = create_rack(name).start_nodes(nodes=2)
     rack.put_value("key", b"value")
     rack.inject_fault("restart", 1)
     assert rack.get_value("key", node=1) == b"value"
     assert rack.get_node_status(1)["state"] == "live"
-    rack.run("down")
+    rack.run_command("down")
     rack.assert_removed()
 
 
@@ -63,21 +63,21 @@ def test_down_removes_everything_after_faults(make_rack, transport):
     pool_path = (rack.directory / "pool").resolve()
     for node, fault in enumerate(["kill", "pause", "cut", "stall"]):
         rack.inject_fault(fault, node)
-    rack.run("down")
+    rack.run_command("down")
     rack.assert_removed()
     assert not pool_path.exists()
-    assert b"No rack is up" in rack.run("down").stdout
+    assert b"No rack is up" in rack.run_command("down").stdout
 
 
 @pytest.mark.parametrize("delay_ms", [0, 2, 5, 10, 20, 50])
 def test_down_cleans_up_after_a_killed_up(create_rack, delay_ms):
     rack = create_rack()
-    up = rack.spawn("up", nodes=16)
+    up = rack.spawn_command("up", nodes=16)
     wait_until(lambda: (rack.directory / "pool").is_symlink(), interval_s=0.001)
     time.sleep(delay_ms / 1000)
     up.kill()
     up.communicate()
-    rack.run("down")
+    rack.run_command("down")
     rack.assert_removed()
 
 
@@ -85,12 +85,12 @@ def test_down_keeps_files_that_it_did_not_make(create_rack, tmp_path):
     rack = create_rack()
     rack.directory.mkdir()
     (rack.directory / "pool.address.txt").write_text("user data")
-    rack.up()
+    rack.start_nodes()
     paths = [rack.directory / name
              for name in ("pool.address.txt", "credentials", "nodes/notes", "nodes/1/notes")]
     for path in paths:
         path.write_text("user data")
-    rack.run("down")
+    rack.run_command("down")
     assert sorted(path for path in rack.directory.rglob("*") if not path.is_dir()) == sorted(paths)
 
 
@@ -101,7 +101,7 @@ def test_foreign_files_are_neither_used_nor_removed(create_rack, name):
     path.parent.mkdir(parents=True)
     path.write_text("user data")
     rack.expect_error(EXIT_OTHER, str(rack.directory), "up")
-    rack.run("down")
+    rack.run_command("down")
     assert path.read_text() == "user data"
 
 
@@ -111,7 +111,7 @@ def test_down_does_not_delete_through_a_mount(rack, tmp_path):
     mount_point = rack.directory / "nodes/0/containers"
     mount_point.mkdir()
     subprocess.run(["mount", "--bind", tmp_path, mount_point], check=True)
-    rack.run("down")
+    rack.run_command("down")
     rack.assert_removed()
     assert (tmp_path / "file").read_text() == "user data"
 
@@ -140,7 +140,7 @@ def test_reused_pid_is_never_signalled(create_rack):
 def test_second_up_is_refused_and_changes_nothing(rack):
     rack.put_value("key", b"value")
     rack.expect_error(EXIT_OTHER, "already exists", "up")
-    rack.run("fault", "kill", "--all")
+    rack.run_command("fault", "kill", "--all")
     rack.expect_error(EXIT_OTHER, "already exists", "up")
     rack.inject_fault("restart", 0)
     assert rack.get_value("key") == b"value"
@@ -148,7 +148,7 @@ def test_second_up_is_refused_and_changes_nothing(rack):
 
 def test_one_of_several_concurrent_ups_succeeds(create_rack):
     rack = create_rack()
-    commands = [rack.spawn("up", nodes=2) for _ in range(4)]
+    commands = [rack.spawn_command("up", nodes=2) for _ in range(4)]
     for command in commands:
         command.communicate()
     assert sorted(command.returncode for command in commands) == [0, 1, 1, 1]
@@ -177,11 +177,11 @@ def test_bad_up_leaves_nothing(create_rack, exit_code, message, options):
 
 def test_pool_file_outlives_its_rack_and_damage_is_refused(create_rack, tmp_path):
     pool_file = tmp_path / "pool"
-    rack = create_rack().up(pool_size="32MiB", pool_file=pool_file)
+    rack = create_rack().start_nodes(pool_size="32MiB", pool_file=pool_file)
     rack.put_value("key", b"value")
-    rack.run("down")
-    assert rack.up(pool_file=pool_file).get_value("key", node=2) == b"value"
-    rack.run("down")
+    rack.run_command("down")
+    assert rack.start_nodes(pool_file=pool_file).get_value("key", node=2) == b"value"
+    rack.run_command("down")
     os.truncate(pool_file, 1 << 20)
     rack.expect_error(EXIT_CORRUPT, "truncated", "up", pool_file=pool_file)
     pool_file.write_bytes(b"user data" * 10000)
@@ -222,5 +222,5 @@ def test_idle_nodes_are_small(make_rack):
         fields = dict(line.split(":") for line in lines)
         assert int(fields["RssAnon"].split()[0]) < 16 << 10
         assert int(fields["Threads"]) <= 10
-    rack.run("down")
+    rack.run_command("down")
     assert not any(map(is_running, pids))

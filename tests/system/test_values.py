@@ -18,7 +18,7 @@ MIB = 1 << 20
 def fill_with_values(rack, value, **options):
     """Puts keys until one is refused. Returns the saved keys and the refusal's message."""
     for index in range(5000):
-        result = rack.run("put", f"key-{index}", input=value, check=False, **options)
+        result = rack.run_command("put", f"key-{index}", input=value, check=False, **options)
         if result.returncode != 0:
             assert result.returncode == EXIT_FULL, result.stderr
             return [f"key-{number}" for number in range(index)], result.stderr
@@ -30,7 +30,7 @@ def test_values_are_byte_exact_on_every_node(rack):
         value = random.Random(size).randbytes(size)
         rack.put_value("key", value, node=size % 3)
         assert [rack.get_value("key", node=node) for node in range(3)] == [value] * 3
-    rack.run("check")
+    rack.run_command("check")
 
 
 def test_keys_are_arbitrary_bytes(rack):
@@ -44,7 +44,7 @@ def test_keys_are_arbitrary_bytes(rack):
 def test_erase_removes_only_its_key(rack):
     rack.put_value("first", b"1")
     rack.put_value("second", b"2")
-    rack.run("erase", "first", node=1)
+    rack.run_command("erase", "first", node=1)
     rack.expect_error(EXIT_NOT_FOUND, "key 'first' not found", "get", "first", node=2)
     rack.expect_error(EXIT_NOT_FOUND, "key 'first' not found", "erase", "first")
     assert rack.get_value("second") == b"2"
@@ -95,7 +95,7 @@ def test_bad_input_is_refused_and_changes_nothing(rack):
         rack.expect_error(EXIT_USAGE, "KEY is required", command)
         rack.expect_error(EXIT_USAGE, "surplus", command, "key", "surplus")
     assert rack.get_value("key") == b"saved"
-    rack.run("check")
+    rack.run_command("check")
 
 
 @pytest.mark.parametrize("frame, message", [
@@ -139,9 +139,9 @@ def test_full_pool_refuses_puts_and_keeps_its_values(make_rack):
     rack.expect_error(EXIT_FULL, "pool", "put", keys[0], input=bytes(MIB))
     for key in keys:
         assert rack.get_value(key, node=1) == value
-        rack.run("erase", key, node=1)
+        rack.run_command("erase", key, node=1)
     rack.put_value("key", value)
-    rack.run("check")
+    rack.run_command("check")
 
 
 def test_full_index_refuses_new_keys_and_keeps_its_values(make_rack):
@@ -150,7 +150,7 @@ def test_full_index_refuses_new_keys_and_keeps_its_values(make_rack):
     assert "index" in message and len(keys) >= 16
     assert {rack.get_value(key) for key in keys} == {b"value"}
     rack.put_value(keys[0], b"replaced")
-    rack.run("check")
+    rack.run_command("check")
 
 
 def test_quota_leaves_space_for_other_tenants(make_rack):
@@ -160,9 +160,9 @@ def test_quota_leaves_space_for_other_tenants(make_rack):
     for index in range(16):
         rack.put_value(f"key-{index}", bytes(MIB // 2), tenant="b", node=1)
     for key in keys:
-        rack.run("erase", key, tenant="a")
-    wait_until(lambda: rack.run("put", "key", input=bytes(MIB // 2), tenant="a",
-                                check=False).returncode == 0)
+        rack.run_command("erase", key, tenant="a")
+    wait_until(lambda: rack.run_command("put", "key", input=bytes(MIB // 2), tenant="a",
+                                        check=False).returncode == 0)
 
 
 def test_commands_without_a_rack_say_so(create_rack):
@@ -180,7 +180,7 @@ def test_every_command_has_help(create_rack):
     for command in ("up down status put get erase lock pull mount fault check top images "
                     "prefetch remove metrics leave pool node").split():
         assert f"\n  {command} " in overview
-        assert f"Usage: rackpool {command}".encode() in rack.run(command, "--help").stdout
+        assert f"Usage: rackpool {command}".encode() in rack.run_command(command, "--help").stdout
     rack.expect_error(EXIT_USAGE, "unknown command 'start'", "start")
     rack.expect_error(EXIT_USAGE, "--colour", "status", "--colour")
     assert subprocess.run([RACKPOOL], capture_output=True).returncode == EXIT_USAGE

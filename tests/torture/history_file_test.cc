@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "support/temporary_directory.h"
 #include "torture/history/history_merger.h"
 #include "torture/load/random.h"
 
@@ -12,14 +13,12 @@ namespace {
 class HistoryFileTest : public testing::Test {
  protected:
   HistoryFileTest() {
-    std::string pattern = "/dev/shm/rackpool-history-XXXXXX";
-    directory_ = ::mkdtemp(pattern.data());
     writer_ = HistoryWriter::open(get_node_history_path(directory_, 3));
     EXPECT_TRUE(merger_.add_directory(directory_, {}, HistoryCursor::Retention::discard));
   }
-  ~HistoryFileTest() override { std::filesystem::remove_all(directory_); }
 
-  std::filesystem::path directory_;
+  const TemporaryDirectory temporary_directory_{"/dev/shm"};
+  const std::filesystem::path directory_ = temporary_directory_.get_path();
   Result<HistoryWriter> writer_ = make_error(ErrorCode::unavailable);
   HistoryMerger merger_{HistoryMerger::Source::live};
 };

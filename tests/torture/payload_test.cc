@@ -13,29 +13,29 @@ std::vector<std::byte> make_value(const ValueHeader& header) {
   return value;
 }
 
-Outcome verify(std::uint32_t key, Bytes value) {
+Outcome verify_bytes(std::uint32_t key, Bytes value) {
   ValueHeader header;
   return verify_value(key, value.size(), value, header);
 }
 
 TEST(PayloadTest, DetectsEveryChangedByte) {
   auto value = make_value({.id = 5, .key = 9, .size = 203, .stored_bytes = 150});
-  ASSERT_EQ(verify(9, value), Outcome::ok);
+  ASSERT_EQ(verify_bytes(9, value), Outcome::ok);
   for (std::byte& byte : value) {
     byte ^= std::byte{0x10};
-    EXPECT_EQ(verify(9, value), Outcome::wrong_bytes) << "offset " << &byte - value.data();
+    EXPECT_EQ(verify_bytes(9, value), Outcome::wrong_bytes) << "offset " << &byte - value.data();
     byte ^= std::byte{0x10};
   }
 }
 
 TEST(PayloadTest, DetectsTornTruncatedAndForeignValues) {
   auto value = make_value({.id = 5, .key = 9, .size = 256, .stored_bytes = 256});
-  EXPECT_EQ(verify(9 + kTenantCount, value), Outcome::wrong_bytes);
-  EXPECT_EQ(verify(10, value), Outcome::wrong_tenant);
-  EXPECT_EQ(verify(9, Bytes(value).first(192)), Outcome::wrong_bytes);
+  EXPECT_EQ(verify_bytes(9 + kTenantCount, value), Outcome::wrong_bytes);
+  EXPECT_EQ(verify_bytes(10, value), Outcome::wrong_tenant);
+  EXPECT_EQ(verify_bytes(9, Bytes(value).first(192)), Outcome::wrong_bytes);
   const auto next = make_value({.id = 6, .key = 9, .size = 256, .stored_bytes = 256});
   std::copy_n(next.begin() + 128, 64, value.begin() + 128);
-  EXPECT_EQ(verify(9, value), Outcome::wrong_bytes);
+  EXPECT_EQ(verify_bytes(9, value), Outcome::wrong_bytes);
 }
 
 TEST(PayloadTest, VerifiesUnalignedPageRanges) {
