@@ -118,6 +118,8 @@ class Inspector {
   Inspector& operator=(Inspector&&) noexcept;
   ~Inspector();
 
+  // Reads one word, where a status has 320 bytes for each node.
+  [[nodiscard]] Result<std::uint64_t> get_epoch();
   // Does not wait. Only a running node fences others, so the last nodes to fail still read as live.
   [[nodiscard]] Result<PoolStatus> get_status();
   // Waits for the next epoch, which proves that some node runs. If none begins within

@@ -162,7 +162,7 @@ void Heap::seal_merge_segment(SegmentId id, bool is_full) {
   const std::lock_guard lock(mutex_);
   OwnedSegment& segment = *segments_[to_integer(id)];
   if (!is_full) segment.peak_bytes = layout_.geometry.get_segment_bytes();
-  if (!RACKPOOL_MUTANT(publish_merge_before_sealing)) set_writable(segment, false);
+  if (!RACKPOOL_MUTANT(publish_merge_before_sealing)) execute_change(set_writable(segment, false));
 }
 
 bool Heap::begin_drain(SegmentId id) {
@@ -188,35 +188,41 @@ bool Heap::abandon_segment(SegmentId id) {
   OwnedSegment& segment = *segments_[to_integer(id)];
   if (segment.is_writable || segment.retired_bytes != 0 || segment.is_in_grace_period) return false;
   RACKPOOL_EVENT(segment_abandoned, to_integer(id));
-  remove_segment(segment,
-                 {.label = static_cast<std::uint16_t>(get_label(segment.kind) | kUnscannedLabel)});
+  execute_change(remove_segment(
+      segment, {.label = static_cast<std::uint16_t>(get_label(segment.kind) | kUnscannedLabel)}));
   return true;
 }
 
 void Heap::release_empty_segments(bool includes_recently_used) {
   const std::lock_guard lock(mutex_);
+  std::vector<WordOperation> changes;
   std::erase_if(empty_candidates_, [&](SegmentId id) {
     OwnedSegment* segment = segments_[to_integer(id)].get();
     if (segment == nullptr || segment->used_bytes != 0 || segment->is_in_grace_period) return true;
     if (segment->draft_count.load(std::memory_order_acquire) != 0) return false;
     if (segment->is_recently_used && !segment->is_draining && !includes_recently_used) return false;
     RACKPOOL_EVENT(segment_released, to_integer(id));
-    remove_segment(*segment, {});
+    changes.push_back(remove_segment(*segment, {}));
     return true;
   });
+  port_.execute(changes);
 }
 
-void Heap::seal_idle_segments() {
+void Heap::seal_idle_segments(Epoch epoch) {
   const std::lock_guard lock(mutex_);
+  std::vector<WordOperation> changes;
   for (const SegmentId id : owned_ids_) {
     OwnedSegment& segment = *segments_[to_integer(id)];
     const bool has_drafts = segment.draft_count.load(std::memory_order_acquire) != 0;
-    if (!std::exchange(segment.is_recently_used, false) && segment.is_writable &&
-        (!has_drafts || RACKPOOL_MUTANT(seal_with_open_draft)) && !RACKPOOL_MUTANT(skip_sealing)) {
+    if (std::exchange(segment.is_recently_used, false)) {
+      segment.last_use_epoch = epoch;
+    } else if (segment.is_writable && (!has_drafts || RACKPOOL_MUTANT(seal_with_open_draft)) &&
+               !RACKPOOL_MUTANT(skip_sealing)) {
       RACKPOOL_EVENT(segment_sealed, to_integer(id));
-      set_writable(segment, false);
+      changes.push_back(set_writable(segment, false));
     }
   }
+  port_.execute(changes);
 }
 
 std::vector<SegmentSummary> Heap::list_segments(ObjectKind kind) const {
@@ -226,7 +232,8 @@ std::vector<SegmentSummary> Heap::list_segments(ObjectKind kind) const {
     const OwnedSegment& segment = *segments_[to_integer(id)];
     if (segment.kind != kind) continue;
     summaries.push_back({id, segment.used_bytes - segment.retired_bytes, segment.peak_bytes,
-                         segment.is_writable, segment.is_draining, segment.has_slabs()});
+                         segment.last_use_epoch, segment.is_writable, segment.is_draining,
+                         segment.has_slabs()});
   }
   return summaries;
 }
@@ -274,13 +281,13 @@ OwnedSegment& Heap::create_segment(SegmentId id, ObjectKind kind) {
   return *segment;
 }
 
-// The change of permission fails only on a detached port, where nothing has any effect.
-void Heap::remove_segment(OwnedSegment& segment, Permission next_permission) {
+WordOperation Heap::remove_segment(OwnedSegment& segment, Permission next_permission) {
   const SegmentId id = segment.id;
   stop_allocation(segment);
-  static_cast<void>(table_.change(id, get_permission(segment), next_permission));
+  const WordOperation change = table_.make_change(id, get_permission(segment), next_permission);
   owned_ids_.erase(id);
   segments_[to_integer(id)].reset();
+  return change;
 }
 
 void Heap::stop_allocation(OwnedSegment& segment) {
@@ -311,13 +318,13 @@ void Heap::begin_draft(const Block& block) {
   segment.peak_bytes = std::max(segment.peak_bytes, segment.used_bytes);
   segment.draft_count.fetch_add(1, std::memory_order_relaxed);
   segment.is_recently_used = true;
-  if (!segment.is_writable) set_writable(segment, true);
+  if (!segment.is_writable) execute_change(set_writable(segment, true));
 }
 
-void Heap::set_writable(OwnedSegment& segment, bool is_writable) {
+WordOperation Heap::set_writable(OwnedSegment& segment, bool is_writable) {
   const Permission previous = get_permission(segment);
   segment.is_writable = is_writable;
-  static_cast<void>(table_.change(segment.id, previous, get_permission(segment)));
+  return table_.make_change(segment.id, previous, get_permission(segment));
 }
 
 Permission Heap::get_permission(const OwnedSegment& segment) const {

@@ -23,6 +23,7 @@ struct SegmentSummary {
   // Without retired blocks.
   std::uint64_t used_bytes;
   std::uint64_t peak_bytes;
+  Epoch last_use_epoch;
   bool is_writable;
   bool is_draining;
   bool has_slabs;
@@ -79,7 +80,7 @@ class Heap {
   // Returns empty segments to the pool: those that are idle or draining, or all of them.
   void release_empty_segments(bool includes_recently_used);
   // Seals each segment that has no draft and no allocation since the previous call.
-  void seal_idle_segments();
+  void seal_idle_segments(Epoch epoch);
 
   [[nodiscard]] std::vector<SegmentSummary> list_segments(ObjectKind kind) const;
   // Returns up to `count` published values, each chosen with a probability that is proportional to
@@ -90,11 +91,14 @@ class Heap {
 
  private:
   OwnedSegment& create_segment(SegmentId id, ObjectKind kind);
-  void remove_segment(OwnedSegment& segment, Permission next_permission);
+  // These two return the change of permission, which the caller executes before it unlocks. It
+  // fails only on a detached port, where nothing has any effect.
+  [[nodiscard]] WordOperation remove_segment(OwnedSegment& segment, Permission next_permission);
+  [[nodiscard]] WordOperation set_writable(OwnedSegment& segment, bool is_writable);
+  void execute_change(WordOperation change) { port_.execute({&change, 1}); }
   void stop_allocation(OwnedSegment& segment);
   std::optional<Block> append_block(OwnedSegment& segment, SizeClass size_class);
   void begin_draft(const Block& block);
-  void set_writable(OwnedSegment& segment, bool is_writable);
   [[nodiscard]] Permission get_permission(const OwnedSegment& segment) const;
   [[nodiscard]] OwnedSegment* find_segment(PoolOffset offset) const;
   [[nodiscard]] std::optional<Block> find_block(PoolOffset offset) const;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "heap/block.h"
+#include "membership/node_record.h"
 
 namespace rackpool {
 
@@ -53,6 +54,8 @@ struct OwnedSegment {
   bool is_writable = false;
   // Set by each allocation and cleared periodically, which identifies idle segments.
   bool is_recently_used = false;
+  // The epoch at which `is_recently_used` was last cleared.
+  Epoch last_use_epoch{};
   // Nothing is allocated here until the segment is released or the drain is cancelled.
   bool is_draining = false;
   // An adopted segment whose unreferenced blocks may still have readers.

@@ -45,9 +45,18 @@ std::vector<PortWord> SegmentTable::load_ports() {
   return ports;
 }
 
+WordOperation SegmentTable::make_change(SegmentId segment, Permission expected,
+                                        Permission desired) const {
+  return {.kind = WordOperation::Kind::compare_exchange,
+          .offset = layout_.geometry.get_permission_offset(segment),
+          .operand = desired.encode(),
+          .expected = expected.encode()};
+}
+
 bool SegmentTable::change(SegmentId segment, Permission expected, Permission desired) {
-  return port_.compare_exchange(layout_.geometry.get_permission_offset(segment), expected.encode(),
-                                desired.encode()) == expected.encode();
+  WordOperation operation = make_change(segment, expected, desired);
+  port_.execute({&operation, 1});
+  return operation.result == operation.expected;
 }
 
 std::optional<SegmentId> SegmentTable::claim(ObjectKind kind) {

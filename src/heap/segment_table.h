@@ -33,6 +33,8 @@ class SegmentTable {
   [[nodiscard]] std::vector<Permission> load_all();
   // Returns the port words of all nodes, by node id.
   [[nodiscard]] std::vector<PortWord> load_ports();
+  [[nodiscard]] WordOperation make_change(SegmentId segment, Permission expected,
+                                          Permission desired) const;
   [[nodiscard]] bool change(SegmentId segment, Permission expected, Permission desired);
 
   // Claims a free segment as writable. Returns nullopt if none is free.

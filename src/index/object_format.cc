@@ -5,12 +5,6 @@
 namespace rackpool {
 namespace {
 
-// Makes the stores to the range reach the pool before the compare-exchange that publishes them.
-void write_back(Port& port, PoolOffset offset, std::uint64_t size) {
-  if (!RACKPOOL_MUTANT(skip_object_flush)) port.flush(offset, size);
-  if (!RACKPOOL_MUTANT(skip_flush_barrier)) port.barrier();
-}
-
 std::byte* append(std::byte* position, Bytes bytes) {
   return std::copy(bytes.begin(), bytes.end(), position);
 }
@@ -51,22 +45,19 @@ void write_object(Port& port, PoolOffset offset, const Probe& probe, ObjectHeade
     }
   }
   port.store(offset, {start, staged_bytes});
-  write_back(port, offset, total_bytes);
+  // The stores reach the pool before the compare-exchange that publishes them.
+  if (!RACKPOOL_MUTANT(skip_object_flush)) port.flush(offset, total_bytes);
+  if (!RACKPOOL_MUTANT(skip_flush_barrier)) port.barrier();
 }
 
-Bytes copy_object(Port& port, Slot source, PoolOffset destination, std::vector<std::byte>& buffer) {
-  buffer.resize(source.get_block_bytes());
-  const CachedLoad load{source.get_offset(), buffer, !RACKPOOL_MUTANT(skip_evacuation_invalidate)};
-  port.load_batch({&load, 1});
-  ObjectHeader header = ObjectHeader::decode(buffer.data());
-  header.check ^= ObjectHeader::compute_check(0, source.get_offset()) ^
-                  ObjectHeader::compute_check(0, destination);
-  std::memcpy(buffer.data(), &header, sizeof header);
+void relocate_object(MutableBytes block, PoolOffset source, PoolOffset destination) {
+  ObjectHeader header = ObjectHeader::decode(block.data());
+  header.check ^=
+      ObjectHeader::compute_check(0, source) ^ ObjectHeader::compute_check(0, destination);
+  std::memcpy(block.data(), &header, sizeof header);
   // The lines after the object hold whatever an earlier object left there.
-  const std::size_t size = std::min(buffer.size(), round_up(header.get_object_bytes(), kLineBytes));
-  port.store(destination, {buffer.data(), size});
-  write_back(port, destination, size);
-  return {buffer.data(), size};
+  const std::size_t size = std::min(block.size(), round_up(header.get_object_bytes(), kLineBytes));
+  std::ranges::fill(block.subspan(size), std::byte{0});
 }
 
 }  // namespace rackpool

@@ -98,9 +98,8 @@ inline constexpr std::size_t kMaxSmallBlockBytes =
 void write_object(Port& port, PoolOffset offset, const Probe& probe, ObjectHeader header,
                   Bytes value, std::vector<std::byte>& buffer);
 
-// Copies a block byte for byte and adjusts the header's check to its new address. A damaged object
-// stays damaged. The caller must own the source, so that it cannot be reused meanwhile.
-// Returns the bytes that it stored, which are in `buffer`.
-Bytes copy_object(Port& port, Slot source, PoolOffset destination, std::vector<std::byte>& buffer);
+// Adjusts a private copy of the block at `source`, so that it can be stored at `destination`. A
+// damaged object stays damaged.
+void relocate_object(MutableBytes block, PoolOffset source, PoolOffset destination);
 
 }  // namespace rackpool

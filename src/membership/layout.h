@@ -32,9 +32,9 @@ struct PoolParameters {
 
 // Counters that any node increments to notify all others. They share one line.
 enum class Signal : std::uint64_t {
-  // An allocation is waiting for a segment.
+  // Allocations are waiting for a segment. It rises by their number on each tick.
   pressure,
-  // A value is waiting for pages to be evicted, so pages claim no segment.
+  // Values are waiting for pages to be evicted. It rises by their number on each tick.
   value_priority,
   // Under pressure, some node is compacting or adopting value segments.
   relief,
@@ -44,8 +44,6 @@ enum class Signal : std::uint64_t {
   recovered,
   // A segment was given up with objects in it.
   abandonment,
-  // Some page segments are marked for eviction.
-  eviction,
   count,
 };
 

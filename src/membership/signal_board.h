@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <vector>
@@ -25,38 +24,37 @@ class SignalBoard {
       expected = seen == expected ? value : seen;
     }
   }
-  // For signals that describe a lasting state. It costs the rack at most one atomic per node and
-  // tick.
+  // It costs the rack at most one atomic per node and tick.
   void raise_once_per_tick(Signal signal) {
     const Epoch epoch = sections_.get_node_epoch() + 1;
     if (raised_epochs_[to_integer(signal)].exchange(epoch) != epoch) raise(signal);
   }
+  // The same without a round trip, and up to a tick later.
+  void raise_with_next_poll(Signal signal) { is_pending_[to_integer(signal)].store(true); }
 
-  // Executes `renewal`, then loads the signals and `other_word`, in one round trip. Returns
-  // whether any of them has changed. Agent thread only.
-  bool poll(std::span<WordOperation> renewal, PoolOffset other_word) {
-    operations_.assign(renewal.begin(), renewal.end());
-    operations_.resize(renewal.size() + kCount + 1);
-    const std::span loads = std::span(operations_).subspan(renewal.size());
-    for (std::size_t index = 0; index < kCount; ++index) {
-      loads[index].offset = layout_.get_signal_offset(Signal{index});
+  // While it exists, each poll adds one to the signal, however slowly its thread runs.
+  class Hold {
+   public:
+    Hold(SignalBoard& board, Signal signal) : count_(board.hold_counts_[to_integer(signal)]) {
+      ++count_;
     }
-    loads[kCount].offset = other_word;
-    port_.execute(operations_);
-    std::copy_n(operations_.begin(), renewal.size(), renewal.begin());
-    bool is_changed = false;
-    for (std::size_t index = 0; index < loads.size(); ++index) {
-      if (values_[index].load() == loads[index].result) continue;
-      values_[index].store(loads[index].result);
-      if (has_polled_) change_epochs_[index].store(sections_.get_node_epoch());
-      is_changed = true;
-    }
-    has_polled_ = true;
-    return is_changed;
-  }
+    Hold(const Hold&) = delete;
+    ~Hold() { --count_; }
+
+   private:
+    std::atomic<std::uint32_t>& count_;
+  };
+
+  // Executes `operations`, raises the signals that are pending or held, and loads all signals and
+  // `other_word`, in one round trip. Returns whether any of them has changed. Agent thread only.
+  bool poll(std::vector<WordOperation>& operations, PoolOffset other_word);
 
   [[nodiscard]] std::uint64_t load_value(Signal signal) {
     return port_.load_word(layout_.get_signal_offset(signal));
+  }
+  // By how much the signal rose between the last two polls.
+  [[nodiscard]] std::uint64_t get_increase(Signal signal) const {
+    return increases_[to_integer(signal)].load();
   }
   // The value of `other_word` at the last poll.
   [[nodiscard]] std::uint64_t get_other_word() const { return values_[kCount].load(); }
@@ -81,9 +79,11 @@ class SignalBoard {
   const SectionTable& sections_;
   std::array<std::atomic<std::uint64_t>, kCount + 1> values_{};
   std::array<std::atomic<Epoch>, kCount + 1> change_epochs_{};
-  std::vector<WordOperation> operations_;
+  std::array<std::atomic<std::uint64_t>, kCount + 1> increases_{};
   bool has_polled_ = false;
   std::array<std::atomic<Epoch>, kCount> raised_epochs_{};
+  std::array<std::atomic<bool>, kCount> is_pending_{};
+  std::array<std::atomic<std::uint32_t>, kCount> hold_counts_{};
 };
 
 }  // namespace rackpool

@@ -48,62 +48,67 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
   // that a thread which gets no processor does not turn into a refusal.
   const std::uint64_t quiet_pass_count = quiet_timeout_ / parameters.tick_interval;
   std::uint64_t progress_pass = member_.maintenance.get_pressure_pass_count();
+  std::optional<SignalBoard::Hold> pressure;
+  std::optional<SignalBoard::Hold> priority;
   while (true) {
     const TimePoint attempt_time = member_.runtime.get_time();
     std::unique_lock lock(claim_mutex_);
     const TimePoint locked_time = member_.runtime.get_time();
     if (const std::optional<Block> block = take_block(cache, request)) return *block;
     const Shortage shortage = claim_segment(request);
-    if (!member_.port.is_attached()) return member_.make_fenced_error();
+    // At once, because an empty segment may be evicted, or released under pressure.
+    const std::optional<Block> block =
+        shortage == Shortage::none ? take_block(cache, request) : std::nullopt;
+    if (shortage == Shortage::none) {
+      // A hint that marked it since its claim has found no segment.
+      if (!is_value) member_.maintenance.request_mark_check();
+      member_.pages->request_eviction(false);
+    }
+    if (block) return *block;
+    if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
     if (shortage == Shortage::none) continue;
 
     RACKPOOL_EVENT(allocation_under_pressure);
     // Values are within their limits, so the pool is not full: it holds pages that can be evicted.
     const bool awaits_eviction = is_value && shortage == Shortage::no_free_segment;
-    signal_shortage(awaits_eviction);
-    const Refusal refusal{
-        request.kind, shortage, member_.runtime.get_time(),
-        signals.load_value(Signal::relief) + signals.load_value(Signal::reclamation)};
+    signals.raise_with_next_poll(Signal::pressure);
+    if (awaits_eviction) signals.raise_with_next_poll(Signal::value_priority);
     if (!request.may_wait && !RACKPOOL_MUTANT(wait_inside_section))
       return refuse(request, shortage);
-    if (waited == Duration{} && !awaits_eviction && repeats_refusal(refusal))
+    if (!pressure && !awaits_eviction && repeats_refusal(request.kind, shortage))
       return refuse(request, shortage);
+    if (!pressure) pressure.emplace(signals, Signal::pressure);
+    priority.reset();
+    if (awaits_eviction) priority.emplace(signals, Signal::value_priority);
     const std::uint64_t pass = member_.maintenance.get_pressure_pass_count();
     if (awaits_eviction || signals.is_active(Signal::relief) ||
         member_.membership.is_grace_period_stalled()) {
       progress_pass = pass;
     }
     if (waited >= total_timeout || pass - progress_pass >= quiet_pass_count) {
-      last_refusal_ = refusal;
+      last_refusal_ = {request.kind, shortage, member_.runtime.get_time(), load_signal_sum()};
       return refuse(request, shortage);
     }
     lock.unlock();
-    const Duration slept = back_off(refusal.time - locked_time, awaits_eviction);
+    const Duration slept = back_off(member_.runtime.get_time() - locked_time);
     waited += std::max(slept, member_.runtime.get_time() - attempt_time);
   }
 }
 
-void Allocator::signal_shortage(bool awaits_eviction) {
-  const auto keep_active = [this](Signal signal) {
-    if (!member_.signals.was_raised_within(signal, 0)) member_.signals.raise_once_per_tick(signal);
-  };
-  keep_active(Signal::pressure);
-  if (awaits_eviction) keep_active(Signal::value_priority);
-}
-
-// An attempt takes about ten round trips. Where those are slow, a rack of waiting nodes would
-// saturate the pool and starve the eviction that they wait for.
-Duration Allocator::back_off(Duration attempt_duration, bool awaits_eviction) {
-  constexpr int kIdleFactor = 16;
+// An attempt takes up to ten round trips, and a rack of waiting threads would starve the eviction
+// that they wait for. However many wait, they together keep only a few attempts in flight.
+Duration Allocator::back_off(Duration attempt_duration) {
+  constexpr std::uint64_t kConcurrentAttemptCount = 2;
   const PoolParameters& parameters = member_.layout.parameters;
-  const Duration delay = std::min(kIdleFactor * attempt_duration, parameters.renew_deadline / 4);
-  const Duration step = parameters.tick_interval / 2;
-  for (Duration slept = step;; slept += step) {
-    member_.runtime.sleep_for(step);
-    member_.port.yield_to_leases();
-    if (slept >= delay) return slept;
-    signal_shortage(awaits_eviction);
-  }
+  const std::uint64_t waiter_count = std::min<std::uint64_t>(
+      member_.signals.get_increase(Signal::pressure), kMaxNodeCount * kConcurrentAttemptCount);
+  const Duration limit = std::clamp<Duration>(
+      attempt_duration * static_cast<std::int64_t>(waiter_count / kConcurrentAttemptCount),
+      parameters.tick_interval / 2, parameters.renew_deadline * 2 / 3);
+  const Duration delay = limit / 2 + member_.runtime.get_random_duration(limit);
+  member_.runtime.sleep_for(delay);
+  member_.port.yield_to_leases();
+  return delay;
 }
 
 Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
@@ -117,7 +122,11 @@ Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
     const Shortage shortage = check_value_limits(request.tenant, false);
     if (shortage != Shortage::none) return shortage;
   } else if (member_.signals.is_active(Signal::value_priority)) {
-    return Shortage::no_free_segment;
+    // Pages leave a free segment for each value that waits.
+    const std::uint64_t waiter_count =
+        std::max<std::uint64_t>(member_.signals.get_increase(Signal::value_priority), 1);
+    if (!member_.segments.has_segments_without(kValueLabel | kPageLabel, waiter_count + 1))
+      return Shortage::no_free_segment;
   }
   const std::optional<SegmentId> segment = member_.segments.claim(request.kind);
   if (!segment) {
@@ -139,7 +148,6 @@ Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
     last_refusal_.reset();
   }
   member_.heap.add_empty_segment(*segment, request.kind);
-  member_.pages->request_eviction(false);
   return Shortage::none;
 }
 
@@ -154,11 +162,16 @@ Allocator::Shortage Allocator::check_value_limits(std::string_view tenant, bool 
 // On a pool that stays full, only the first refusal takes a wait. The others are immediate until
 // some node reports that it has unlinked or freed something. Pages, which can be served uncached,
 // wait again only after a claim has succeeded.
-bool Allocator::repeats_refusal(const Refusal& refusal) {
-  return last_refusal_ && last_refusal_->kind == refusal.kind &&
-         last_refusal_->shortage == refusal.shortage &&
-         (last_refusal_->signal_sum == refusal.signal_sum || refusal.kind == ObjectKind::page) &&
-         refusal.time - last_refusal_->time < member_.layout.parameters.renew_deadline;
+bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
+  return last_refusal_ && last_refusal_->kind == kind && last_refusal_->shortage == shortage &&
+         member_.runtime.get_time() - last_refusal_->time <
+             member_.layout.parameters.renew_deadline &&
+         (kind == ObjectKind::page || last_refusal_->signal_sum == load_signal_sum());
+}
+
+std::uint64_t Allocator::load_signal_sum() {
+  return member_.signals.load_value(Signal::relief) +
+         member_.signals.load_value(Signal::reclamation);
 }
 
 tl::unexpected<Error> Allocator::refuse(const AllocationRequest& request, Shortage shortage) {

@@ -43,12 +43,12 @@ class Allocator {
 
   std::optional<Block> take_block(ThreadCache& cache, const AllocationRequest& request);
   Result<Block> allocate_with_claim(ThreadCache& cache, const AllocationRequest& request);
-  void signal_shortage(bool awaits_eviction);
-  // Returns how long it asked to sleep.
-  Duration back_off(Duration attempt_duration, bool awaits_eviction);
+  // Sleeps until the next attempt is due, and returns how long it asked to sleep.
+  Duration back_off(Duration attempt_duration);
   Shortage claim_segment(const AllocationRequest& request);
   Shortage check_value_limits(std::string_view tenant, bool is_claimed);
-  bool repeats_refusal(const Refusal& refusal);
+  std::uint64_t load_signal_sum();
+  bool repeats_refusal(ObjectKind kind, Shortage shortage);
   tl::unexpected<Error> refuse(const AllocationRequest& request, Shortage shortage);
 
   Member& member_;

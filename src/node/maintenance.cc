@@ -10,6 +10,10 @@ namespace {
 constexpr int kIdleSlowdown = 5;
 // A sweep also runs at this multiple of `renew_deadline`, for hints that were lost unnoticed.
 constexpr int kSweepPeriodFactor = 15;
+// A report of the tenants' shares takes two round trips, so a large rack makes it less often.
+constexpr int kShareReportTickCount = 16;
+// After a scan, abandoned segments wait for this multiple of its duration.
+constexpr int kAdoptionIdleFactor = 4;
 
 }  // namespace
 
@@ -45,12 +49,23 @@ void Maintenance::stop() {
 }
 
 void Maintenance::poll(std::span<WordOperation> renewal) {
+  poll_operations_.assign(renewal.begin(), renewal.end());
+  if (has_new_statistics_.exchange(false)) {
+    const PoolOffset offset =
+        member_.membership.get_record_offset() + offsetof(NodeRecord, statistics);
+    for (std::size_t index = 0; index < statistics_.size(); ++index) {
+      poll_operations_.push_back(
+          {WordOperation::Kind::store, offset + index * kWordBytes, statistics_[index].load()});
+    }
+  }
   const PoolOffset inbox_tail = member_.layout.get_inbox_offset(member_.get_id());
-  if (member_.signals.poll(renewal, inbox_tail) || member_.caches.has_activity())
+  if (member_.signals.poll(poll_operations_, inbox_tail) || member_.caches.has_activity())
     reclaimer_worker_.wake();
+  std::copy_n(poll_operations_.begin(), renewal.size(), renewal.begin());
   if (member_.signals.consume(Signal::abandonment, seen_abandonment_) &&
       member_.membership.is_ticker()) {
-    request_recovery();
+    is_adoption_requested_.store(true);
+    recovery_worker_.wake();
   }
   // A waiting allocation must not be refused just because this node's reclaimer has had no
   // processor, or is in the middle of a long evacuation.
@@ -60,13 +75,18 @@ void Maintenance::poll(std::span<WordOperation> renewal) {
     pressure_free_epoch_ = epoch;
   } else if (count_lag(std::max(pressure_free_epoch_, pressure_pass_epoch_.load()), epoch) >
              kMaxPassLagEpochs) {
-    member_.signals.raise_once_per_tick(Signal::relief);
+    member_.signals.raise_with_next_poll(Signal::relief);
   }
 }
 
 void Maintenance::request_recovery() {
   is_recovery_requested_.store(true);
   recovery_worker_.wake();
+}
+
+void Maintenance::request_mark_check() {
+  is_mark_check_requested_.store(true);
+  reclaimer_worker_.wake();
 }
 
 Duration Maintenance::run_reclaimer() {
@@ -78,19 +98,16 @@ Duration Maintenance::run_reclaimer() {
   exchange_hints();
   install_adopted_segments();
 
-  // A fenced node may have unlinked blocks without sending the hints.
+  // A fenced node may have unlinked blocks or marked segments without sending the hints.
   if (member_.signals.consume(Signal::recovered, seen_recovered_) ||
       now - sweep_time_ >= kSweepPeriodFactor * parameters.renew_deadline) {
     sweep_time_ = now;
-    reclaimer_.request_sweep();
+    request_sweep();
   }
   bool has_more_work = reclaimer_.continue_sweep();
-  // A segment can be marked between its claim and its arrival in the heap, when this node would
-  // consume the signal in vain. The marks are therefore also read for as long as any node waits.
-  if (member_.signals.consume(Signal::eviction, seen_eviction_) || is_eviction_pending_ ||
-      member_.signals.is_active(Signal::pressure)) {
-    is_eviction_pending_ = member_.pages->evict_marked_segments(reclaimer_);
-  }
+  const bool is_eviction_pending =
+      is_mark_check_requested_.exchange(false) && member_.pages->evict_marked_segments(reclaimer_);
+  if (is_eviction_pending) is_mark_check_requested_.store(true);
   if (reclaimer_.has_retired_blocks()) {
     has_heap_changed_ = true;
     member_.counters->freed_block_count.fetch_add(reclaimer_.release_expired(),
@@ -104,10 +121,10 @@ Duration Maintenance::run_reclaimer() {
   }
 
   if (has_more_work) return Duration::zero();
-  if (reclaimer_.has_retired_blocks() || inbox_.has_unfilled_cells() || is_eviction_pending_) {
+  if (reclaimer_.has_retired_blocks() || inbox_.has_unfilled_cells() || is_eviction_pending) {
     return parameters.tick_interval;
   }
-  const bool is_idle = !has_heap_changed_ && reported_statistics_.exposed_bytes == 0;
+  const bool is_idle = !has_heap_changed_ && !has_exposed_segments_;
   return housekeeping_interval_ * (is_idle ? kIdleSlowdown : 1);
 }
 
@@ -121,8 +138,18 @@ void Maintenance::exchange_hints() {
   }
   // Over a network, an empty inbox is not worth a round trip: the agent polls its tail.
   if (member_.port.is_remote() && inbox_.is_drained(member_.signals.get_other_word())) return;
-  if (inbox_.receive(hints_)) reclaimer_.request_sweep();
+  if (inbox_.receive(hints_)) request_sweep();
   reclaimer_.process_hints(hints_);
+  // A node that marks a segment for eviction sends a hint for its first block.
+  const auto is_first_block = [this](PoolOffset block) {
+    return to_integer(block) % member_.layout.geometry.get_segment_bytes() == 0;
+  };
+  if (std::ranges::any_of(hints_, is_first_block)) is_mark_check_requested_.store(true);
+}
+
+void Maintenance::request_sweep() {
+  reclaimer_.request_sweep();
+  is_mark_check_requested_.store(true);
 }
 
 void Maintenance::install_adopted_segments() {
@@ -140,8 +167,7 @@ void Maintenance::install_adopted_segments() {
   }
   reclaimer_.begin_adoption_grace_period(std::move(ids));
   // Hints that arrived between the scan and now named segments that the heap did not have.
-  reclaimer_.request_sweep();
-  is_eviction_pending_ = true;
+  request_sweep();
   housekeeping_time_ = {};
 }
 
@@ -150,25 +176,30 @@ bool Maintenance::has_recent_pressure() const {
 }
 
 bool Maintenance::relieve_pressure() {
+  using Outcome = Evacuator::Outcome;
   if (!member_.signals.is_active(Signal::pressure)) return false;
   member_.caches.release_blocks();
   member_.heap.release_empty_segments(true);
   const std::uint64_t previous_bytes = evacuator_.get_evacuated_bytes();
-  const Evacuator::Outcome outcome = evacuator_.evacuate_segment();
+  const Outcome outcome = evacuator_.evacuate_segment();
   member_.counters->evacuated_bytes.fetch_add(evacuator_.get_evacuated_bytes() - previous_bytes,
                                               std::memory_order_relaxed);
-  if (outcome == Evacuator::Outcome::needs_segment) member_.pages->request_eviction(true);
+  if (outcome == Outcome::needs_segment) {
+    member_.signals.raise_with_next_poll(Signal::value_priority);
+    member_.pages->request_eviction(true);
+  }
 
   // The ticker adopts, so it is where the other nodes' sparse segments are merged.
-  const bool has_abandoned = outcome == Evacuator::Outcome::nothing_to_do &&
-                             !member_.membership.is_ticker() && evacuator_.abandon_sparse_segment();
-  if (has_abandoned) member_.signals.raise(Signal::abandonment);
-  if (has_abandoned || outcome == Evacuator::Outcome::evacuated) {
-    has_heap_changed_ = true;
-    member_.signals.raise_once_per_tick(Signal::relief);
-  }
   const Epoch epoch = member_.membership.get_sections().get_node_epoch();
-  if (outcome == Evacuator::Outcome::evacuated) return true;
+  const Outcome abandonment = outcome == Outcome::nothing_to_do && !member_.membership.is_ticker()
+                                  ? evacuator_.abandon_sparse_segment(epoch)
+                                  : Outcome::nothing_to_do;
+  if (abandonment == Outcome::evacuated) member_.signals.raise(Signal::abandonment);
+  if (abandonment == Outcome::evacuated || outcome == Outcome::evacuated) has_heap_changed_ = true;
+  if (abandonment != Outcome::nothing_to_do || outcome == Outcome::evacuated) {
+    member_.signals.raise_with_next_poll(Signal::relief);
+  }
+  if (outcome == Outcome::evacuated) return true;
   if (pressure_pass_epoch_.exchange(epoch) != epoch) pressure_pass_count_.fetch_add(1);
   return false;
 }
@@ -176,33 +207,52 @@ bool Maintenance::relieve_pressure() {
 void Maintenance::run_housekeeping() {
   member_.caches.release_blocks();
   member_.heap.release_empty_segments(false);
-  member_.heap.seal_idle_segments();
-  if (std::exchange(has_heap_changed_, false)) member_.quota.report_shares();
+  member_.heap.seal_idle_segments(member_.membership.get_sections().get_node_epoch());
+  are_shares_outdated_ |= std::exchange(has_heap_changed_, false);
+  if (are_shares_outdated_ && housekeeping_time_ - share_report_time_ >=
+                                  kShareReportTickCount * member_.layout.parameters.tick_interval) {
+    are_shares_outdated_ = false;
+    share_report_time_ = housekeeping_time_;
+    member_.quota.report_shares();
+  }
 
   NodeStatistics statistics = member_.heap.get_statistics();
   statistics.page_hit_count = member_.counters->page_hit_count.load(std::memory_order_relaxed);
   statistics.page_miss_count = member_.counters->page_miss_count.load(std::memory_order_relaxed);
-  reported_statistics_ = statistics;
+  has_exposed_segments_ = statistics.exposed_bytes != 0;
   // Stored even if nothing changed, which repairs any damage to the record.
   const auto words = std::bit_cast<std::array<std::uint64_t, kWordsPerLine>>(statistics);
-  const PoolOffset offset =
-      member_.membership.get_record_offset() + offsetof(NodeRecord, statistics);
-  std::array<WordOperation, kWordsPerLine> stores;
-  for (std::size_t index = 0; index < stores.size(); ++index) {
-    stores[index] = {WordOperation::Kind::store, offset + index * kWordBytes, words[index]};
-  }
-  member_.port.execute(stores);
+  std::ranges::copy(words, statistics_.begin());
+  has_new_statistics_.store(true);
 }
 
+// Each run scans the whole index. Under lasting pressure some node abandons a segment on every
+// tick, so those scans are spaced out, which leaves the link and this thread free for a rollback.
 Duration Maintenance::run_recovery() {
-  if (!is_recovery_requested_.exchange(false)) return Worker::kUntilWoken;
+  const TimePoint start = member_.runtime.get_time();
+  if (!is_recovery_requested_.exchange(false)) {
+    if (!is_adoption_requested_.load()) return Worker::kUntilWoken;
+    if (start < next_adoption_time_) {
+      member_.signals.raise_with_next_poll(Signal::relief);
+      return std::min(next_adoption_time_ - start, member_.layout.parameters.tick_interval);
+    }
+  }
+  is_adoption_requested_.store(false);
+  recover_segments();
+  const TimePoint end = member_.runtime.get_time();
+  next_adoption_time_ =
+      end + std::min(kAdoptionIdleFactor * (end - start), member_.layout.parameters.renew_deadline);
+  return Worker::kUntilWoken;
+}
+
+void Maintenance::recover_segments() {
   member_.port.register_thread();
   const std::vector<PortWord> ports = member_.segments.load_ports();
   const std::uint64_t revoked_count = count_revoked_incarnations(ports);
   const bool is_rollback_pending = member_.signals.load_value(Signal::recovered) < revoked_count;
   std::vector<AdoptedSegment> segments = adopt_orphaned_segments(
       member_.port, member_.layout, member_.segments, ports, is_rollback_pending, [this] {
-        if (has_recent_pressure()) member_.signals.raise_once_per_tick(Signal::relief);
+        if (has_recent_pressure()) member_.signals.raise_with_next_poll(Signal::relief);
         return recovery_worker_.is_stopping();
       });
   if (!segments.empty()) {
@@ -218,7 +268,6 @@ Duration Maintenance::run_recovery() {
     member_.load_locks.erase_revoked(ports);
     member_.signals.raise_to(Signal::recovered, revoked_count);
   }
-  return Worker::kUntilWoken;
 }
 
 }  // namespace rackpool

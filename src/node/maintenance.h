@@ -25,6 +25,8 @@ class Maintenance {
   // Wakes whichever thread has work. The agent calls it on each tick.
   void poll(std::span<WordOperation> renewal);
   void request_recovery();
+  // Makes the reclaimer read the eviction marks of this node's page segments.
+  void request_mark_check();
   // Whether some allocation in the rack has waited for a segment within the last lease.
   [[nodiscard]] bool has_recent_pressure() const;
   // In how many epochs the reclaimer has looked for memory under pressure and found no more to do
@@ -36,11 +38,14 @@ class Maintenance {
  private:
   Duration run_reclaimer();
   void exchange_hints();
+  // Makes up for lost hints.
+  void request_sweep();
   void install_adopted_segments();
   // Returns whether more can be done at once.
   bool relieve_pressure();
   void run_housekeeping();
   Duration run_recovery();
+  void recover_segments();
 
   Member& member_;
   Duration housekeeping_interval_;
@@ -53,22 +58,33 @@ class Maintenance {
   Evacuator evacuator_;
   std::vector<PoolOffset> hints_;
   std::uint64_t seen_recovered_ = 0;
-  std::uint64_t seen_eviction_ = 0;
   TimePoint housekeeping_time_{};
   TimePoint sweep_time_;
-  bool is_eviction_pending_ = false;
   // Whether blocks were allocated or freed since the last housekeeping.
   bool has_heap_changed_ = false;
-  NodeStatistics reported_statistics_;
+  // The same since the last report of the tenants' shares.
+  bool are_shares_outdated_ = false;
+  TimePoint share_report_time_{};
+  bool has_exposed_segments_ = false;
 
   // Agent thread only.
+  std::vector<WordOperation> poll_operations_;
   std::uint64_t seen_abandonment_ = 0;
   Epoch pressure_free_epoch_{};
 
   // Written by the reclaimer's thread, read by the agent and by waiting allocations.
   std::atomic<Epoch> pressure_pass_epoch_{};
   std::atomic<std::uint64_t> pressure_pass_count_{0};
+  // NodeStatistics, which the agent stores with its next renewal if the flag is set.
+  std::array<std::atomic<std::uint64_t>, kWordsPerLine> statistics_{};
+  std::atomic<bool> has_new_statistics_{false};
+
+  // Requests, which any thread sets and the responsible one takes.
+  std::atomic<bool> is_mark_check_requested_{false};
   std::atomic<bool> is_recovery_requested_{false};
+  std::atomic<bool> is_adoption_requested_{false};
+  // Recovery thread only: no scan for abandoned segments alone starts earlier.
+  TimePoint next_adoption_time_{};
   // Written by the recovery thread, taken by the reclaimer's.
   Mutex adopted_mutex_;
   std::vector<AdoptedSegment> adopted_;

@@ -28,7 +28,7 @@ struct detail::InspectorState {
       lock.unlock();
       current->register_thread();
       auto result = read(*current);
-      if (current->is_attached()) return result;
+      if (current->confirm_round_trips()) return result;
       lock.lock();
       if (port == current) port.reset();
     }
@@ -148,6 +148,10 @@ Inspector::Inspector(std::unique_ptr<detail::InspectorState> state) : state_(std
 Inspector::Inspector(Inspector&&) noexcept = default;
 Inspector& Inspector::operator=(Inspector&&) noexcept = default;
 Inspector::~Inspector() = default;
+
+Result<std::uint64_t> Inspector::get_epoch() {
+  return state_->read_pool([this](Port& port) { return port.load_word(state_->layout.epoch); });
+}
 
 Result<PoolStatus> Inspector::get_status() {
   return state_->read_pool(

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/hash.h"
+#include "index/index_scan.h"
 
 namespace rackpool {
 namespace {
@@ -158,41 +159,45 @@ void Evictor::mark_all_segments() {
 }
 
 bool Evictor::evict_marked_segments(Reclaimer& reclaimer) {
-  const std::vector<SegmentSummary> segments = member_.heap.list_segments(ObjectKind::page);
+  std::vector<SegmentSummary> segments = member_.heap.list_segments(ObjectKind::page);
+  std::erase_if(segments, [](const SegmentSummary& segment) { return segment.is_draining; });
   std::vector<WordOperation> loads;
   loads.reserve(segments.size());
   for (const SegmentSummary& segment : segments)
     loads.push_back({.offset = get_usage_offset(segment.id)});
-  if (!loads.empty()) member_.port.execute(loads);
+  member_.port.execute(loads);
 
   bool is_pending = false;
+  std::vector<PublishedBlock> blocks;
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const SegmentSummary& segment = segments[index];
-    if (segment.is_draining || (loads[index].result & kMarkedBit) == 0) continue;
+    if ((loads[index].result & kMarkedBit) == 0) continue;
     if (!member_.heap.begin_drain(segment.id)) {
       is_pending = true;
       continue;
     }
     RACKPOOL_EVENT(eviction_started, to_integer(segment.id));
-    const std::vector<PublishedBlock> blocks = member_.heap.list_published_blocks(segment.id);
-    std::vector<WordOperation> slots;
-    slots.reserve(blocks.size());
-    for (const PublishedBlock& block : blocks) slots.push_back({.offset = block.slot});
-    if (!slots.empty()) member_.port.execute(slots);
-    std::vector<WordOperation> clears;
-    for (std::size_t position = 0; position < blocks.size(); ++position) {
-      if (Slot(slots[position].result).get_offset() != blocks[position].block.offset &&
-          !RACKPOOL_MUTANT(evict_reused_slot))
-        continue;
-      clears.push_back({.kind = WordOperation::Kind::compare_exchange,
-                        .offset = slots[position].offset,
-                        .expected = slots[position].result});
-    }
-    if (!clears.empty()) member_.port.execute(clears);
-    reclaimer.retire_unlinked(blocks);
+    std::ranges::copy(member_.heap.list_published_blocks(segment.id), std::back_inserter(blocks));
     member_.counters->evicted_bytes.fetch_add(segment.used_bytes, std::memory_order_relaxed);
   }
+  unlink_pages(blocks);
+  reclaimer.retire_unlinked(blocks);
   return is_pending;
+}
+
+void Evictor::unlink_pages(std::span<const PublishedBlock> blocks) {
+  std::vector<WordOperation> slots;
+  slots.reserve(blocks.size());
+  for (const PublishedBlock& block : blocks) slots.push_back({.offset = block.slot});
+  member_.port.execute(slots);
+  std::vector<WordOperation> clears;
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (Slot(slots[index].result).get_offset() == blocks[index].block.offset ||
+        RACKPOOL_MUTANT(evict_reused_slot)) {
+      clears.push_back(make_slot_clear(slots[index].offset, slots[index].result));
+    }
+  }
+  member_.port.execute(clears);
 }
 
 PoolOffset Evictor::get_usage_offset(SegmentId segment) const {
@@ -218,11 +223,27 @@ std::vector<Evictor::Candidate> Evictor::list_candidates(std::uint64_t& free_cou
 }
 
 void Evictor::mark(std::span<const Candidate> victims) {
+  std::vector<WordOperation> marks;
+  std::vector<PoolOffset> first_blocks;
   for (const Candidate& victim : victims) {
-    update_word(get_usage_offset(victim.segment),
-                [](std::uint64_t word) { return word | kMarkedBit; });
+    marks.push_back({.kind = WordOperation::Kind::compare_exchange,
+                     .offset = get_usage_offset(victim.segment),
+                     .operand = victim.usage | kMarkedBit,
+                     .expected = victim.usage});
+    first_blocks.push_back(member_.layout.get_segment_offset(victim.segment));
   }
-  if (!victims.empty()) member_.signals.raise(Signal::eviction);
+  while (!marks.empty()) {
+    member_.port.execute(marks);
+    std::erase_if(marks, [](const WordOperation& mark) {
+      return mark.result == mark.expected || (mark.result & kMarkedBit) != 0;
+    });
+    for (WordOperation& mark : marks) {
+      mark.expected = mark.result;
+      mark.operand = mark.result | kMarkedBit;
+    }
+  }
+  // Only the owners learn of it, so an eviction costs the other nodes of the rack nothing.
+  HintSender(member_.port, member_.layout).send(first_blocks);
 }
 
 }  // namespace rackpool

@@ -53,6 +53,7 @@ class Evictor final : public PageService {
   // reused segments too would still hold it.
   [[nodiscard]] bool is_reload(std::uint64_t previous_entry, std::uint64_t entry) const;
   void mark(std::span<const Candidate> victims);
+  void unlink_pages(std::span<const PublishedBlock> blocks);
   // Replaces the word at `offset` with `update(word)`, atomically.
   template <typename Update>
   void update_word(PoolOffset offset, Update update);

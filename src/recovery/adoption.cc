@@ -6,20 +6,12 @@
 namespace rackpool {
 namespace {
 
-WordOperation make_permission_change(const Layout& layout, SegmentId segment, Permission expected,
-                                     Permission desired) {
-  return {.kind = WordOperation::Kind::compare_exchange,
-          .offset = layout.geometry.get_permission_offset(segment),
-          .operand = desired.encode(),
-          .expected = expected.encode()};
-}
-
 Permission get_sealed_permission(const Port& port, ObjectKind kind, std::uint16_t extra_label) {
   return {port.get_incarnation(), RACKPOOL_MUTANT(adopt_as_writable),
           static_cast<std::uint16_t>(get_label(kind) | extra_label)};
 }
 
-std::vector<AdoptedSegment> claim_orphans(Port& port, const Layout& layout,
+std::vector<AdoptedSegment> claim_orphans(Port& port, const SegmentTable& table,
                                           std::span<const Permission> permissions,
                                           std::span<const PortWord> ports) {
   std::vector<AdoptedSegment> orphans;
@@ -28,8 +20,8 @@ std::vector<AdoptedSegment> claim_orphans(Port& port, const Layout& layout,
     if (!is_orphaned(permissions[id], ports)) continue;
     const ObjectKind kind = get_kind(permissions[id]);
     orphans.push_back({SegmentId{id}, kind, {}});
-    claims.push_back(make_permission_change(layout, SegmentId{id}, permissions[id],
-                                            get_sealed_permission(port, kind, kUnscannedLabel)));
+    claims.push_back(table.make_change(SegmentId{id}, permissions[id],
+                                       get_sealed_permission(port, kind, kUnscannedLabel)));
   }
   if (!claims.empty()) port.execute(claims);
   std::vector<AdoptedSegment> claimed;
@@ -53,7 +45,7 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
   const auto needs_rollback = [ports](const Permission& permission) {
     return is_unrecovered(permission, ports);
   };
-  std::vector<AdoptedSegment> segments = claim_orphans(port, layout, permissions, ports);
+  std::vector<AdoptedSegment> segments = claim_orphans(port, table, permissions, ports);
   if (segments.empty() &&
       !(is_rollback_pending && std::ranges::any_of(permissions, needs_rollback)))
     return {};
@@ -82,14 +74,14 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
       });
   if (!is_complete) return {};
   if (RACKPOOL_MUTANT(claim_segments_after_scan)) {
-    std::ranges::move(claim_orphans(port, layout, table.load_all(), table.load_ports()),
+    std::ranges::move(claim_orphans(port, table, table.load_all(), table.load_ports()),
                       std::back_inserter(segments));
   }
 
   for (const AdoptedSegment& segment : segments) {
-    changes.push_back(make_permission_change(
-        layout, segment.id, get_sealed_permission(port, segment.kind, kUnscannedLabel),
-        get_sealed_permission(port, segment.kind, 0)));
+    changes.push_back(table.make_change(segment.id,
+                                        get_sealed_permission(port, segment.kind, kUnscannedLabel),
+                                        get_sealed_permission(port, segment.kind, 0)));
   }
   port.execute(changes);
   return segments;

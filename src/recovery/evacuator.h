@@ -1,8 +1,7 @@
-// Frees sparse value segments under pressure, by republishing their objects elsewhere with the same
-// version.
+// Chooses the sparse value segments to free under pressure, and where their objects go.
 #pragma once
 
-#include "index/slot.h"
+#include "recovery/object_mover.h"
 #include "recovery/reclaimer.h"
 
 namespace rackpool {
@@ -11,13 +10,13 @@ namespace rackpool {
 class Evacuator {
  public:
   Evacuator(Port& port, const Layout& layout, SegmentTable& table, Heap& heap, Reclaimer& reclaimer)
-      : port_(port), layout_(layout), table_(table), heap_(heap), reclaimer_(reclaimer) {}
+      : layout_(layout), table_(table), heap_(heap), reclaimer_(reclaimer), mover_(port, heap) {}
 
   enum class Outcome {
     // The node's segments are as dense as it can make them.
     nothing_to_do,
     evacuated,
-    // The sparsest segment has drafts.
+    // The sparsest segment is still in use.
     busy,
     // The objects fit neither in the node's other segments nor in a free one.
     needs_segment,
@@ -27,44 +26,24 @@ class Evacuator {
   // its adopted ones, add up to a whole segment.
   [[nodiscard]] Outcome evacuate_segment();
   // Gives up an idle segment that is less than half full, so that its adopter can merge it with
-  // those of other nodes. Returns whether there was one.
-  [[nodiscard]] bool abandon_sparse_segment();
+  // those of other nodes. Returns `busy` while such a segment has not been idle for long enough.
+  [[nodiscard]] Outcome abandon_sparse_segment(Epoch epoch);
 
-  [[nodiscard]] std::uint64_t get_evacuated_bytes() const { return evacuated_bytes_; }
+  [[nodiscard]] std::uint64_t get_evacuated_bytes() const { return mover_.get_moved_bytes(); }
 
  private:
-  // A copy of an object that is not published yet.
-  struct Copy {
-    PoolOffset slot;
-    Slot source;
-    Block destination;
-    std::size_t size;
-    std::uint64_t hash;
-  };
-
   Outcome evacuate_own_segment(std::span<const SegmentSummary> segments);
   Outcome merge_adopted_segments(std::span<const SegmentSummary> segments);
-  [[nodiscard]] bool should_defer_merges();
-  bool is_worth_moving(const SegmentSummary& segment) const;
-  // Copies `source` into the block that `allocate` returns, and appends it to `copies_` if it is
-  // still linked. Returns false if there was no block.
-  template <typename Allocate>
-  bool copy_block(const PublishedBlock& source, Allocate allocate);
-  bool is_intact(const Copy& copy);
-  // Publishes the destination, or frees it if the source has been replaced.
-  void commit_copy(const Copy& copy);
+  [[nodiscard]] bool is_worth_moving(const SegmentSummary& segment) const;
   std::optional<Block> allocate_destination(SizeClass size_class);
 
-  Port& port_;
   const Layout& layout_;
   SegmentTable& table_;
   Heap& heap_;
   Reclaimer& reclaimer_;
-  std::uint64_t evacuated_bytes_ = 0;
+  ObjectMover mover_;
   // Scratch.
-  std::vector<std::byte> buffer_;
   std::vector<Block> destinations_;
-  std::vector<Copy> copies_;
 };
 
 }  // namespace rackpool

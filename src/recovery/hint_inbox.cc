@@ -84,10 +84,12 @@ bool HintInbox::receive(std::vector<PoolOffset>& blocks) {
 
   resets_.clear();
   is_any_lost |= read_unfilled_cells();
-  // The first call also empties the cells that an earlier incarnation left.
+  // The first call empties the cells that earlier incarnations left. Those that they emptied look
+  // unfilled, so it counts as an overrun.
   const std::uint64_t capacity = layout_.parameters.inbox_word_count;
   const std::uint64_t count = std::min(tail - head_, capacity);
-  const bool is_overrun = tail - head_ > capacity || unfilled_cells_.size() > capacity;
+  const bool is_overrun = tail - head_ > capacity || unfilled_cells_.size() > capacity ||
+                          (std::exchange(is_first_call_, false) && tail != 0);
   const std::uint64_t first = (tail - count) % capacity;
   const std::uint64_t count_before_wrap = std::min(count, capacity - first);
   read_cells(first, count_before_wrap, !is_overrun);

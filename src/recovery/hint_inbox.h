@@ -57,6 +57,7 @@ class HintInbox {
   const Layout& layout_;
   Runtime& runtime_;
   PoolOffset inbox_;
+  bool is_first_call_ = true;
   std::uint64_t head_ = 0;
   std::uint64_t lost_count_ = 0;
   std::vector<UnfilledCell> unfilled_cells_;

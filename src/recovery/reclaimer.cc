@@ -72,13 +72,14 @@ bool Reclaimer::continue_sweep() {
     }
   }
   constexpr std::size_t kStepBlockCount = 16384;
-  for (std::size_t count = 0; count < kStepBlockCount && !unswept_segments_.empty(); ++count) {
-    const std::vector<PublishedBlock> blocks =
-        heap_.list_published_blocks(unswept_segments_.back());
+  std::vector<PublishedBlock> blocks;
+  for (std::size_t count = 0; count + blocks.size() < kStepBlockCount && !unswept_segments_.empty();
+       ++count) {
+    std::ranges::copy(heap_.list_published_blocks(unswept_segments_.back()),
+                      std::back_inserter(blocks));
     unswept_segments_.pop_back();
-    retire_unlinked(blocks);
-    count += blocks.size();
   }
+  retire_unlinked(blocks);
   return is_sweep_requested_ || !unswept_segments_.empty();
 }
 

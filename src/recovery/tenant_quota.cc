@@ -85,21 +85,46 @@ bool TenantQuota::permits_segment(std::string_view tenant, bool is_claimed) {
   }
   std::uint64_t& own_count = segment_counts[to_integer(get_node_id(port_.get_incarnation()))];
   if (is_claimed && own_count > 0) --own_count;
-  std::vector<std::uint64_t> records(geometry.port_count * kRecordBytes / kWordBytes);
-  port_.load_words(geometry.get_record_offset(NodeId{0}), records);
 
-  const std::uint64_t hash = hash_tenant(tenant);
+  // The footprint starts as all segments of values, and falls by what each node reports for other
+  // tenants. A few nodes' reports usually settle it, where all of them are 128 KB at 1,000 nodes.
+  std::vector<NodeId> owners;
   std::uint64_t footprint = kWholeShare;
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
-    const std::size_t first =
-        (id * kRecordBytes + offsetof(NodeRecord, tenant_shares)) / kWordBytes;
-    std::uint64_t node_share = 0;
-    for (const std::uint64_t share : std::span(records).subspan(first, TenantShares{}.size())) {
-      if ((share & ~kShareMask) == hash) node_share = std::min(share & kShareMask, kWholeShare);
-    }
-    footprint += node_share * segment_counts[id];
+    if (segment_counts[id] != 0) owners.push_back(NodeId{id});
+    footprint += kWholeShare * segment_counts[id];
   }
-  return footprint <= segment_limit_ * kWholeShare;
+  const std::uint64_t limit = segment_limit_ * kWholeShare;
+  const std::uint64_t hash = hash_tenant(tenant);
+  std::span<const NodeId> unread = owners;
+  for (std::size_t count = 64; footprint > limit && !unread.empty(); count *= 2) {
+    const std::span batch = unread.first(std::min(count, unread.size()));
+    const std::vector<std::uint64_t> shares = load_shares(batch, hash);
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      footprint -= (kWholeShare - shares[index]) * segment_counts[to_integer(batch[index])];
+    }
+    unread = unread.subspan(batch.size());
+  }
+  return footprint <= limit;
+}
+
+std::vector<std::uint64_t> TenantQuota::load_shares(std::span<const NodeId> nodes,
+                                                    std::uint64_t tenant_hash) {
+  constexpr std::size_t kWordCount = TenantShares{}.size();
+  std::vector<PoolOffset> lines;
+  for (const NodeId node_id : nodes) {
+    for (std::size_t position = 0; position < sizeof(TenantShares); position += kLineBytes) {
+      lines.push_back(get_shares_offset(node_id) + position);
+    }
+  }
+  std::vector<std::uint64_t> words(nodes.size() * kWordCount);
+  port_.load_word_lines(lines, words);
+  std::vector<std::uint64_t> shares(nodes.size());
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    if ((words[index] & ~kShareMask) != tenant_hash) continue;
+    shares[index / kWordCount] = std::min(words[index] & kShareMask, kWholeShare);
+  }
+  return shares;
 }
 
 std::uint64_t TenantQuota::hash_tenant(std::string_view tenant) const {

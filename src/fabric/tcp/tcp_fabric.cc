@@ -61,7 +61,9 @@ class TcpFabric final : public Fabric {
     RACKPOOL_ASSIGN(opened, open_connection(dialer_, *spare_, {.pool_id = geometry_.pool_id},
                                             kInspectionTimeout));
     const FaultRequest request{node_id, static_cast<std::uint32_t>(fault), amount.count()};
-    return opened.connection->call(FrameType::inject_fault, get_wire_bytes(request), {});
+    RACKPOOL_TRY(opened.connection->call(FrameType::inject_fault, get_wire_bytes(request), {}));
+    spare_->exchange(std::move(opened.connection));
+    return {};
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "base/errors.h"
 #include "torture/load/random.h"
 
 namespace rackpool::torture {
@@ -34,22 +35,33 @@ void Observer::run(const std::stop_token& stop) {
     is_last = stop.stop_requested();
     if (!inspector) inspector = Inspector::open(location_);
     if (!inspector) continue;
-    Record sample{.start = get_timestamp(), .kind = RecordKind::pool_sample};
-    Result<PoolStatus> status = inspector->get_status();
-    sample.end = get_timestamp();
-    if (!status) {
-      inspector = tl::unexpected(status.error());
-      continue;
-    }
-    sample.value = status->epoch;
-    sample.expected = status->unrecovered_segment_count;
-    sample.variant = is_reference_ ? 1 : 0;
-    history_.append(sample);
-    if (is_reference_) record_revocations(*status, sample);
-    auto shared_status = std::make_shared<const PoolStatus>(std::move(*status));
-    const std::scoped_lock lock(mutex_);
-    status_ = std::move(shared_status);
+    const Status status = is_reference_ ? sample_status(*inspector) : sample_epoch(*inspector);
+    if (!status) inspector = tl::unexpected(status.error());
   }
+}
+
+// The other machines' samples only align their clocks. A status on each of 32 machines would take
+// 200 MB/s from the nodes of a rack of 1,000.
+Status Observer::sample_epoch(Inspector& inspector) {
+  const Timestamp start = get_timestamp();
+  RACKPOOL_ASSIGN(epoch, inspector.get_epoch());
+  history_.append(
+      {.start = start, .end = get_timestamp(), .value = epoch, .kind = RecordKind::pool_sample});
+  return {};
+}
+
+Status Observer::sample_status(Inspector& inspector) {
+  Record sample{.start = get_timestamp(), .kind = RecordKind::pool_sample, .variant = 1};
+  RACKPOOL_ASSIGN(status, inspector.get_status());
+  sample.end = get_timestamp();
+  sample.value = status.epoch;
+  sample.expected = status.unrecovered_segment_count;
+  history_.append(sample);
+  record_revocations(status, sample);
+  auto shared_status = std::make_shared<const PoolStatus>(std::move(status));
+  const std::scoped_lock lock(mutex_);
+  status_ = std::move(shared_status);
+  return {};
 }
 
 void Observer::record_revocations(const PoolStatus& status, const Record& sample) {

@@ -18,11 +18,13 @@ class Observer {
   Observer(PoolLocation location, const HistoryWriter& history, bool is_reference,
            PoolStatus first_status);
 
-  // The latest sample. Thread-safe.
+  // The latest status on the reference machine, and the first on any other. Thread-safe.
   [[nodiscard]] std::shared_ptr<const PoolStatus> get_status() const;
 
  private:
   void run(const std::stop_token& stop);
+  Status sample_epoch(Inspector& inspector);
+  Status sample_status(Inspector& inspector);
   void record_revocations(const PoolStatus& status, const Record& sample);
 
   PoolLocation location_;
