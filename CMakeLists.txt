@@ -3,7 +3,8 @@ project(rackpool VERSION 0.1.0 LANGUAGES C CXX)
 
 option(RACKPOOL_BUILD_TOOLS "Build the rackpool command; needs FUSE and gRPC"
        ${PROJECT_IS_TOP_LEVEL})
-option(RACKPOOL_BUILD_TESTS "Build the tests, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+option(RACKPOOL_BUILD_TESTS "Build the tests, examples and benchmarks; needs the tools"
+       ${PROJECT_IS_TOP_LEVEL})
 set(RACKPOOL_SANITIZER "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
 
 include(cmake/build_settings.cmake)
@@ -17,7 +18,8 @@ endif()
 
 if(RACKPOOL_BUILD_TESTS)
   enable_testing()
-  foreach(directory tests examples bench)
+  foreach(directory tests bench)
     rackpool_add_subdirectories(${directory})
   endforeach()
+  add_subdirectory(examples)
 endif()

@@ -33,13 +33,9 @@ endif()
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
-# Adds `directory` if it has a CMakeLists.txt, and otherwise each subdirectory that has one.
+# Adds each subdirectory of `directory` that has a CMakeLists.txt.
 function(rackpool_add_subdirectories directory)
-  set(root ${CMAKE_CURRENT_SOURCE_DIR}/${directory})
-  file(GLOB lists CONFIGURE_DEPENDS ${root}/CMakeLists.txt)
-  if(NOT lists)
-    file(GLOB lists CONFIGURE_DEPENDS ${root}/*/CMakeLists.txt)
-  endif()
+  file(GLOB lists CONFIGURE_DEPENDS ${directory}/*/CMakeLists.txt)
   foreach(list_file IN LISTS lists)
     get_filename_component(subdirectory ${list_file} DIRECTORY)
     add_subdirectory(${subdirectory})

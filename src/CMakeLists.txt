@@ -36,6 +36,6 @@ endif()
 
 if(RACKPOOL_BUILD_TOOLS)
   foreach(layer fabric/pool_process registry image mount snapshotter daemon rack replay torture cli)
-    rackpool_add_subdirectories(${layer})
+    add_subdirectory(${layer})
   endforeach()
 endif()

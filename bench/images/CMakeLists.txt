@@ -1,6 +1,4 @@
-if(TARGET rackpool_image)
-  find_package(nlohmann_json REQUIRED)
-  add_executable(images_pull_timer pull_timer.cc)
-  target_link_libraries(images_pull_timer PRIVATE rackpool_image rackpool_rack
-                                                  nlohmann_json::nlohmann_json)
-endif()
+find_package(nlohmann_json REQUIRED)
+add_executable(images_pull_timer pull_timer.cc)
+target_link_libraries(images_pull_timer PRIVATE rackpool_image rackpool_rack
+                                                nlohmann_json::nlohmann_json)

@@ -23,7 +23,7 @@ constexpr std::uint32_t kWarmNodeCount = 9;
 class Stopwatch {
  public:
   // Returns the seconds since the last call or since construction.
-  double restart() {
+  double take_elapsed_seconds() {
     const auto start = std::exchange(start_, std::chrono::steady_clock::now());
     return std::chrono::duration<double>(start_ - start).count();
   }
@@ -58,9 +58,9 @@ Result<json> measure_roofline(const registry::Reference& reference) {
   double hash_s = 0;
   Stopwatch stopwatch;
   const auto hash_block = [&](const Block& block) {
-    inflate_s += stopwatch.restart();
+    inflate_s += stopwatch.take_elapsed_seconds();
     hasher.update(block.get_bytes());
-    hash_s += stopwatch.restart();
+    hash_s += stopwatch.take_elapsed_seconds();
     return Status{};
   };
   const auto decoder = create_decoder(detect_compression(blob), {&buffers, hash_block});
@@ -104,10 +104,12 @@ Status time_node(std::uint32_t index, StoreOptions options, const registry::Refe
   Stopwatch stopwatch;
   const std::clock_t start_clock = std::clock();
   double layers_s = 0;
-  const auto record_progress = [&](auto /*layers*/) { layers_s += stopwatch.restart(); };
+  const auto record_progress = [&](auto /*layers*/) {
+    layers_s += stopwatch.take_elapsed_seconds();
+  };
   RACKPOOL_ASSIGN(image, store->pull({"tenant", reference, {}, record_progress}));
   RACKPOOL_ASSIGN(chain, store->open_chain("tenant", image.chain_id));
-  const double tree_s = stopwatch.restart();
+  const double tree_s = stopwatch.take_elapsed_seconds();
   const json times{{"total_s", layers_s + tree_s},
                    {"tree_s", tree_s},
                    {"processor_s", 1.0 * (std::clock() - start_clock) / CLOCKS_PER_SEC}};

@@ -33,7 +33,7 @@ class Client {
  public:
   explicit Client(cds_lfht* table) : table_(table) {}
 
-  bool look_up(std::span<const std::uint64_t> key_ids, Value* values) {
+  bool look_up_keys(std::span<const std::uint64_t> key_ids, Value* values) {
     for (const std::uint64_t& key_id : key_ids) {
       cds_lfht_iter iterator{};
       cds_lfht_lookup(table_, hash_key(key_id), match_key, &key_id, &iterator);
@@ -44,7 +44,7 @@ class Client {
     return true;
   }
 
-  bool put(std::uint64_t key_id, const Value& value) {
+  bool put_value(std::uint64_t key_id, const Value& value) {
     auto* entry = new Entry{.key_id = key_id, .value = value};
     cds_lfht_node* replaced =
         cds_lfht_add_replace(table_, hash_key(key_id), match_key, &key_id, &entry->node);

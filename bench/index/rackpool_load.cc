@@ -26,26 +26,27 @@ class Client {
  public:
   explicit Client(Node& node) : session_(get_or_throw(node.open_session())) {}
 
-  bool look_up(std::span<const std::uint64_t> key_ids, Value* values) {
+  bool look_up_keys(std::span<const std::uint64_t> key_ids, Value* values) {
     if (key_ids.size() == 1) {
-      return check(session_.get(make_key(key_ids[0]), get_bytes(values[0])));
+      return check_result(session_.get(make_key(key_ids[0]), get_bytes(values[0])));
     }
     for (std::size_t index = 0; index < key_ids.size(); ++index) {
       lookups_[index].key = make_key(key_ids[index]);
       lookups_[index].output = get_bytes(values[index]);
     }
     const std::span batch(lookups_.data(), key_ids.size());
-    return check(session_.get_batch(batch)) &&
-           std::ranges::all_of(batch, [](const Lookup& lookup) { return check(lookup.result); });
+    return check_result(session_.get_batch(batch)) &&
+           std::ranges::all_of(batch,
+                               [](const Lookup& lookup) { return check_result(lookup.result); });
   }
 
-  bool put(std::uint64_t key_id, Value value) {
-    return check(session_.put(make_key(key_id), get_bytes(value)));
+  bool put_value(std::uint64_t key_id, Value value) {
+    return check_result(session_.put(make_key(key_id), get_bytes(value)));
   }
 
   bool lock_and_unlock(std::uint64_t key_id) {
     Result<Lock> lock = session_.acquire_lock(make_key(key_id));
-    return check(lock) && check(lock->unlock());
+    return check_result(lock) && check_result(lock->unlock());
   }
 
   static void set_active(bool) {}
@@ -53,7 +54,7 @@ class Client {
 
  private:
   template <typename T>
-  static bool check(const Result<T>& result) {
+  static bool check_result(const Result<T>& result) {
     if (result) [[likely]] {
       return true;
     }
@@ -66,8 +67,8 @@ class Client {
   std::vector<Lookup> lookups_{kMaxBatchSize};
 };
 
-Node join(const Scenario& scenario, const std::filesystem::path& directory,
-          std::optional<NodeId> node_id) {
+Node join_node(const Scenario& scenario, const std::filesystem::path& directory,
+               std::optional<NodeId> node_id) {
   return get_or_throw(detail::Access::join(
       [directory] { return open_fabric({directory}); }, get_system_runtime(), {.node_id = node_id},
       {.uses_stamps = scenario.uses_stamps, .absorbs_writes = scenario.absorbs_writes}));
@@ -76,7 +77,7 @@ Node join(const Scenario& scenario, const std::filesystem::path& directory,
 [[noreturn]] void run_node(const Scenario& scenario, const std::filesystem::path& directory,
                            std::span<PhaseState> states, std::uint32_t node_index) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  Node node = join(scenario, directory, NodeId{node_index});
+  Node node = join_node(scenario, directory, NodeId{node_index});
   {
     std::vector<std::jthread> threads;
     threads.reserve(scenario.thread_count);
@@ -94,7 +95,7 @@ Node join(const Scenario& scenario, const std::filesystem::path& directory,
 // fabric operations of each call. Counting needs the latency profile.
 nlohmann::json measure_costs(const Scenario& scenario, const std::filesystem::path& directory) {
   Inspector inspector = get_or_throw(Inspector::open({directory}));
-  Node node = join(scenario, directory, {});
+  Node node = join_node(scenario, directory, {});
   while (get_or_throw(inspector.get_status()).unrecovered_segment_count == 0) {
     std::this_thread::sleep_for(200us);
   }
@@ -128,11 +129,11 @@ nlohmann::json measure_costs(const Scenario& scenario, const std::filesystem::pa
   };
   nlohmann::json operations;
   operations["lookup"] =
-      count_operations([&] { return client.look_up({key_ids.data(), 1}, values.data()); });
+      count_operations([&] { return client.look_up_keys({key_ids.data(), 1}, values.data()); });
   operations["lookup_batch"] =
-      count_operations([&] { return client.look_up(key_ids, values.data()); });
-  operations["publish"] =
-      count_operations([&] { return client.put(key_ids[0], Value::make(key_ids[0], 1)); });
+      count_operations([&] { return client.look_up_keys(key_ids, values.data()); });
+  operations["publish"] = count_operations(
+      [&] { return client.put_value(key_ids[0], Value::make_value(key_ids[0], 1)); });
   operations["erase"] = count_operations(
       [&] { return client.get_session().erase(make_key(key_ids[0])).has_value(); });
   const auto slot_count = static_cast<double>(member.layout.index.bucket_count * kWordsPerLine);

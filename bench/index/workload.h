@@ -66,7 +66,7 @@ inline constexpr std::size_t kMaxBatchSize = 256;
 struct alignas(16) Value {
   std::array<std::uint64_t, 8> words;
 
-  [[nodiscard]] static Value make(std::uint64_t key_id, std::uint64_t write_id) {
+  [[nodiscard]] static Value make_value(std::uint64_t key_id, std::uint64_t write_id) {
     Value value{};
     for (std::size_t index = 0; index < value.words.size(); index += 2) {
       value.words[index] = write_id + index;
@@ -75,7 +75,7 @@ struct alignas(16) Value {
     return value;
   }
   [[nodiscard]] bool belongs_to(std::uint64_t key_id) const {
-    const Value expected = make(key_id, words[0]);
+    const Value expected = make_value(key_id, words[0]);
     std::uint64_t difference = 0;
     for (std::size_t index = 0; index < words.size(); ++index) {
       difference |= words[index] ^ expected.words[index];
@@ -98,8 +98,8 @@ struct PhaseState {
 // Waits until `thread_count` threads have arrived, and returns the common start time.
 Clock::time_point wait_for_start(PhaseState& state, std::uint64_t thread_count);
 
-// A Client has `look_up(key_ids, values)`, `put(key_id, value)` and `lock_and_unlock(key_id)`, each
-// of which returns whether it succeeded, and `set_active(bool)`.
+// A Client has `look_up_keys(key_ids, values)`, `put_value(key_id, value)` and
+// `lock_and_unlock(key_id)`, each of which returns whether it succeeded, and `set_active(bool)`.
 template <typename Client>
 void run_phase(Client& client, const Scenario& scenario, const Phase& phase, PhaseState& state,
                std::uint64_t seed, Clock::time_point start_time) {
@@ -111,9 +111,9 @@ void run_phase(Client& client, const Scenario& scenario, const Phase& phase, Pha
                                       : sampler.sample_rank(random));
   };
   std::uint64_t wrong_count = 0;
-  const auto update = [&] {
+  const auto update_key = [&] {
     const std::uint64_t key_id = choose_key();
-    wrong_count += client.put(key_id, Value::make(key_id, random.get_bits())) ? 0 : 1;
+    wrong_count += client.put_value(key_id, Value::make_value(key_id, random.get_bits())) ? 0 : 1;
   };
 
   const double updates_per_s = phase.updates_per_s / phase.node_count / phase.thread_count;
@@ -126,19 +126,20 @@ void run_phase(Client& client, const Scenario& scenario, const Phase& phase, Pha
   while (true) {
     const double seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
     if (seconds >= phase.seconds) break;
-    for (; static_cast<double>(update_count) < seconds * updates_per_s; ++update_count) update();
+    for (; static_cast<double>(update_count) < seconds * updates_per_s; ++update_count)
+      update_key();
     // Enough operations that reading the clock costs nothing.
     const std::uint64_t end_count = operation_count + (is_lookup ? 512 : is_publish ? 32 : 1);
     for (; operation_count < end_count; operation_count += is_lookup ? phase.batch_size : 1) {
       if (is_lookup) {
         const std::span batch(key_ids.data(), phase.batch_size);
         for (std::uint64_t& key_id : batch) key_id = choose_key();
-        wrong_count += client.look_up(batch, values.data()) ? 0 : 1;
+        wrong_count += client.look_up_keys(batch, values.data()) ? 0 : 1;
         for (std::size_t index = 0; index < batch.size(); ++index) {
           wrong_count += values[index].belongs_to(batch[index]) ? 0 : 1;
         }
       } else if (is_publish) {
-        update();
+        update_key();
       } else {
         wrong_count += client.lock_and_unlock(choose_key()) ? 0 : 1;
       }
@@ -159,7 +160,8 @@ void run_thread(Client& client, const Scenario& scenario, std::span<PhaseState> 
   const std::uint64_t global_index = std::uint64_t{thread_index} * scenario.node_count + node_index;
   client.set_active(true);
   for (std::uint64_t rank = global_index; rank < scenario.key_count; rank += total_count) {
-    if (!client.put(get_key_id(rank), Value::make(get_key_id(rank), 0))) ++states[0].wrong_count;
+    if (!client.put_value(get_key_id(rank), Value::make_value(get_key_id(rank), 0)))
+      ++states[0].wrong_count;
   }
   for (std::size_t index = 1; index < states.size(); ++index) {
     client.set_active(false);

@@ -23,13 +23,13 @@ SingleNodeRack::SingleNodeRack(const PoolOptions& options, const Tuning& tuning)
 }
 
 PageReader SingleNodeRack::open_layer(std::uint64_t seed, bool is_modelled) {
-  const auto load = [this, seed, is_modelled](std::uint64_t offset, MutableBytes output) {
+  const auto load_range = [this, seed, is_modelled](std::uint64_t offset, MutableBytes output) {
     const TimePoint end_time = registry_.request_registry_bytes(output.size());
     replay::generate_layer_bytes(seed, offset, output);
     if (is_modelled) std::this_thread::sleep_until(end_time);
     return Status();
   };
-  return PageReader({{kSharedNamespace, std::to_string(seed)}, std::uint64_t{1} << 40, load});
+  return PageReader({{kSharedNamespace, std::to_string(seed)}, std::uint64_t{1} << 40, load_range});
 }
 
 void SingleNodeRack::read_range(PageReader& reader, std::uint64_t seed, std::uint64_t offset,

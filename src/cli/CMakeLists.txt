@@ -8,9 +8,8 @@ set_target_properties(rackpool_cli PROPERTIES OUTPUT_NAME rackpool)
 target_compile_definitions(rackpool_cli PRIVATE RACKPOOL_VERSION="${PROJECT_VERSION}")
 # Argument parsing is not hot, and CLI11 compiles faster at this level.
 target_compile_options(rackpool_cli PRIVATE -O1)
-target_link_libraries(
-  rackpool_cli PRIVATE rackpool_rack $<TARGET_NAME_IF_EXISTS:rackpool_replay>
-                       $<TARGET_NAME_IF_EXISTS:rackpool_torture> CLI11::CLI11)
+target_link_libraries(rackpool_cli PRIVATE rackpool_rack rackpool_replay rackpool_torture
+                                           CLI11::CLI11)
 # Relocating libstdc++.so takes a fifth of a command's time (journal/command-line.md). No other
 # shared library of this program may need it.
 if(NOT RACKPOOL_SANITIZER)

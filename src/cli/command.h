@@ -1,4 +1,5 @@
-// What a subcommand implements. Each one lives in `<name>_command.cc` and registers itself:
+// What a subcommand implements. Each one is defined in a `*_command.cc` or `*_commands.cc` file and
+// registers itself:
 //
 //   const CommandRegistration<GetCommand> registration("get", CommandGroup::data, "Print a value");
 #pragma once
@@ -36,7 +37,7 @@ class Command {
   // Whether the arguments after `--` are a command line to run, and not positional arguments.
   [[nodiscard]] virtual bool accepts_trailing_arguments() const { return false; }
   // Returns the process's exit code. An error is printed, and its code selects the exit code.
-  [[nodiscard]] virtual Result<int> execute(const GlobalOptions& options) = 0;
+  [[nodiscard]] virtual Result<int> run_command(const GlobalOptions& options) = 0;
 };
 
 // The sections of `rackpool --help`.

@@ -46,7 +46,7 @@ class FaultCommand : public Command {
         "  scribble         The node issues wild stores inside and outside its fault box");
   }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_TRY(check_arguments(options));
     const daemon::RackLayout rack{options.rack_directory};
     if (const std::optional<LinkFault> fault = find_link_fault(kind_)) {
@@ -89,9 +89,7 @@ class FaultCommand : public Command {
       RACKPOOL_TRY(inspector.inject_fault(node.id, fault, delay_));
     }
     if (has_target) return {};
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate("unknown node ", static_cast<std::uint32_t>(options.node_id),
-                                  ": the rack has nodes 0 to ", status.options.node_count - 1));
+    return daemon::make_unknown_node_error(options.node_id, status.options.node_count);
   }
 
   Status inject_pool_fault(const daemon::RackLayout& rack) const {

@@ -108,7 +108,7 @@ class ImagesCommand : public Command {
     parser.footer("Without --node, lists the images of every node on this machine.");
   }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     Message request{{"operation", "list_images"}};
     if (!lists_all_tenants_) request["tenant"] = options.tenant;
     RACKPOOL_ASSIGN(replies, call_image_nodes(options, request));
@@ -141,7 +141,7 @@ class RemoveCommand : public Command {
         "keep working. The image's pages stay in the pool until their space is needed.");
   }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(reference, registry::Reference::parse(image_));
     const Message request{
         {"operation", "remove_image"}, {"tenant", options.tenant}, {"image", image_}};

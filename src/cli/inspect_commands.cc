@@ -20,7 +20,7 @@ class StatusCommand : public Command {
     settings_.add_options(parser, daemon::kInspectScope);
   }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
     const daemon::RackLayout rack{options.rack_directory};
     RACKPOOL_ASSIGN(status, inspector.get_verified_status());
@@ -76,7 +76,7 @@ class TopCommand : public Command {
     parser.footer("Fenced and lagging nodes come first. Hit ratios cover the last interval.");
   }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     std::vector<NodeStatus> previous_nodes;
     for (std::uint64_t frame = 0; frame < frame_count_ && std::cout; ++frame) {
       if (frame > 0) std::this_thread::sleep_for(interval_);
@@ -100,7 +100,7 @@ class CheckCommand : public Command {
     settings_.add_options(parser, daemon::kInspectScope);
   }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
     RACKPOOL_ASSIGN(report, inspector.check());
     std::cout << "Values: " << report.value_count << ", pages: " << report.page_count
@@ -122,7 +122,7 @@ class CheckCommand : public Command {
 
 class MetricsCommand : public Command {
  public:
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(result, daemon::call_node({options.rack_directory}, options.node_id,
                                               {{"operation", "metrics"}}));
     std::cout << result.at("text").get_ref<const std::string&>();

@@ -29,16 +29,17 @@ class LockCommand : public Command {
 
   [[nodiscard]] bool accepts_trailing_arguments() const override { return true; }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     if (options.trailing_arguments.empty()) {
       return make_error(ErrorCode::invalid_argument,
                         "COMMAND is required: rackpool lock NAME -- COMMAND...");
     }
-    RACKPOOL_ASSIGN(client, daemon::Client::connect({options.rack_directory}, options.node_id));
-    RACKPOOL_ASSIGN(grant, client.call({{"operation", "lock"},
-                                        {"tenant", options.tenant},
-                                        {"key", name_},
-                                        {"timeout_ns", timeout_.count()}}));
+    RACKPOOL_ASSIGN(client,
+                    daemon::Client::connect_to_node({options.rack_directory}, options.node_id));
+    RACKPOOL_ASSIGN(grant, client.send_request({{"operation", "lock"},
+                                                {"tenant", options.tenant},
+                                                {"key", name_},
+                                                {"timeout_ns", timeout_.count()}}));
     ::setenv("RACKPOOL_FENCING_TOKEN", grant.at("fencing_token").dump().c_str(), 1);
     Status hold_status;
     const auto is_held = [&](bool is_readable) {
@@ -49,7 +50,8 @@ class LockCommand : public Command {
     RACKPOOL_ASSIGN(exit_code,
                     supervise_command(options.trailing_arguments,
                                       {client.get_descriptor(), daemon::kSilenceTimeout, is_held}));
-    if (hold_status) hold_status = client.call({{"operation", "unlock"}}).map([](auto&&) {});
+    if (hold_status)
+      hold_status = client.send_request({{"operation", "unlock"}}).map([](auto&&) {});
     if (hold_status) return exit_code;
     return make_error(ErrorCode::fenced, concatenate("lock '", escape_text(name_),
                                                      "' was lost while the command ran: ",

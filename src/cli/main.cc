@@ -127,7 +127,7 @@ Result<int> run_command_line(std::vector<std::string> arguments) {
 
   options.rack_directory = resolve_rack_directory(options.rack_directory);
   if (!options.has_explicit_node) options.node_id = get_default_node({options.rack_directory});
-  return command->execute(options);
+  return command->run_command(options);
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ class PullCommand : public Command {
  public:
   void add_options(CLI::App& parser) override { request_.add_options(parser); }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(image, request_.send_request(options, kAction));
     if (kAction == ImageAction::mount) {
       std::cout << image.root_directory.native() << '\n';

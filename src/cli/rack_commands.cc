@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/settings_options.h"
 #include "daemon/client.h"
+#include "daemon/pool_status.h"
 #include "fabric/tcp/credentials.h"
 #include "rack/launcher.h"
 #include "rack/teardown.h"
@@ -16,11 +17,10 @@ class UpCommand : public Command {
  public:
   void add_options(CLI::App& parser) override { settings_.add_options(parser, daemon::kUpScope); }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(settings, settings_.load_settings());
     RACKPOOL_TRY(rack::start_rack({options.rack_directory}, settings));
-    RACKPOOL_ASSIGN(inspector, Inspector::open({.rack_directory = options.rack_directory}));
-    RACKPOOL_ASSIGN(status, inspector.get_status());
+    RACKPOOL_ASSIGN(status, daemon::load_pool_status({.rack_directory = options.rack_directory}));
     std::cout << "The rack in " << options.rack_directory.native()
               << " is up: " << status.options.node_count
               << (status.options.node_count == 1 ? " node" : " nodes") << ", "
@@ -41,7 +41,7 @@ class DownCommand : public Command {
                         "How long to wait for init to reap the ended processes (default: 3s)");
   }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     const daemon::RackLayout rack{options.rack_directory};
     const auto policy =
         removes_snapshots_ ? rack::SnapshotPolicy::remove : rack::SnapshotPolicy::keep;
@@ -68,7 +68,7 @@ class ProcessCommand : public Command {
     parser.add_flag("--detach", is_detached_, "Run in the background, and return once it is ready");
   }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(settings, settings_.load_settings());
     if (options.has_explicit_node) settings.node_id = static_cast<std::uint32_t>(options.node_id);
     const auto mode = is_detached_ ? rack::StartMode::detached : rack::StartMode::foreground;
@@ -85,7 +85,7 @@ class ProcessCommand : public Command {
 
 class LeaveCommand : public Command {
  public:
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     const daemon::RackLayout rack{options.rack_directory};
     RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
     const daemon::ProcessLayout node = rack.get_node(options.node_id);
@@ -102,7 +102,7 @@ class CredentialsCommand : public Command {
     parser.footer("The pool process needs ca.pem and pool.pem; a node needs ca.pem and node.pem.");
   }
 
-  Result<int> execute(const GlobalOptions& /*options*/) override {
+  Result<int> run_command(const GlobalOptions& /*options*/) override {
     RACKPOOL_TRY(create_credentials(directory_));
     return 0;
   }

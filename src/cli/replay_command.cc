@@ -66,7 +66,7 @@ class ReplayCommand final : public Command {
                     "Also time each start's reads and checks by plain memcpy");
   }
 
-  Result<int> execute(const GlobalOptions& /*global_options*/) override {
+  Result<int> run_command(const GlobalOptions& /*global_options*/) override {
     RACKPOOL_ASSIGN(workload, read_workload());
     RACKPOOL_TRY(check_report_path());
     if (cache_mode_ == "adversarial") options_.cache_mode = CacheMode::adversarial;

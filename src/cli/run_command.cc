@@ -54,7 +54,7 @@ class RunCommand : public Command {
 
   [[nodiscard]] bool accepts_trailing_arguments() const override { return true; }
 
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     for (const std::string& text : volumes_) {
       RACKPOOL_ASSIGN(volume, parse_volume(text));
       container_.volumes.push_back(std::move(volume));

@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "cli/table.h"
 #include "daemon/files.h"
-#include "daemon/pool_totals.h"
+#include "daemon/pool_status.h"
 #include "rack/process.h"
 
 namespace rackpool::cli {

@@ -5,7 +5,6 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
-#include <algorithm>
 #include <array>
 #include <csignal>
 #include <fstream>
@@ -14,6 +13,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "rack/process.h"
 
 namespace rackpool::cli {
 namespace {
@@ -34,10 +34,8 @@ Result<pid_t> fork_with_death_signal(int signal_number) {
   return 0;
 }
 
-[[noreturn]] void execute_command(std::vector<std::string>& arguments) {
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
-  ::execvp(pointers[0], pointers.data());
+[[noreturn]] void execute_command(const std::vector<std::string>& arguments) {
+  ::execvp(arguments[0].c_str(), rack::make_argument_vector(arguments).data());
   const Error error = make_system_error("cannot run " + arguments[0]).value();
   std::cerr << "rackpool: " << error.message << '\n';
   ::_exit(error.code == ErrorCode::not_found ? kNoSuchProgramExitCode : kCannotExecuteExitCode);
@@ -95,7 +93,8 @@ int wait_for_command(pid_t command_pid, pid_t parent_pid, int signal_descriptor,
 
 }  // namespace
 
-Result<int> supervise_command(std::vector<std::string> arguments, const RunCondition& condition) {
+Result<int> supervise_command(const std::vector<std::string>& arguments,
+                              const RunCondition& condition) {
   sigset_t signals;
   sigset_t previous_mask;
   ::sigemptyset(&signals);

@@ -22,7 +22,7 @@ struct RunCondition {
 // The caller's process passes signals on to it and exits with its code. The result is the command's
 // exit code. The supervisor kills all of its descendants before it returns if the caller's process
 // dies, `condition` fails, or a signal ends the command. The caller must have only one thread.
-[[nodiscard]] Result<int> supervise_command(std::vector<std::string> arguments,
+[[nodiscard]] Result<int> supervise_command(const std::vector<std::string>& arguments,
                                             const RunCondition& condition);
 
 }  // namespace rackpool::cli

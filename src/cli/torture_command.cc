@@ -45,7 +45,7 @@ class TortureCommand : public Command {
     node_parser_->add_option("--id", options_.first_node)->required();
   }
 
-  Result<int> execute(const GlobalOptions& global_options) override {
+  Result<int> run_command(const GlobalOptions& global_options) override {
     if (node_parser_->parsed()) {
       RACKPOOL_TRY(
           torture::run_node_process(options_.history_directory, NodeId{options_.first_node}));

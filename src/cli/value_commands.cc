@@ -34,7 +34,7 @@ class KeyCommand : public Command {
 
 class PutCommand : public KeyCommand {
  public:
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(value, daemon::read_descriptor(STDIN_FILENO, "standard input", kMaxValueBytes));
     if (value.size() > kMaxValueBytes) {
       return make_error(ErrorCode::invalid_argument,
@@ -47,7 +47,7 @@ class PutCommand : public KeyCommand {
 
 class GetCommand : public KeyCommand {
  public:
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(result, send_request(options, {{"operation", "get"}}));
     std::cout << result.at("value").get_ref<const std::string&>();
     return 0;
@@ -56,7 +56,7 @@ class GetCommand : public KeyCommand {
 
 class EraseCommand : public KeyCommand {
  public:
-  Result<int> execute(const GlobalOptions& options) override {
+  Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_TRY(send_request(options, {{"operation", "erase"}}));
     return 0;
   }

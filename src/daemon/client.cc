@@ -4,13 +4,16 @@
 #include "base/units.h"
 
 namespace rackpool::daemon {
-namespace {
 
 std::string describe_node(NodeId node_id) {
   return concatenate("node ", static_cast<std::uint32_t>(node_id));
 }
 
-}  // namespace
+tl::unexpected<Error> make_unknown_node_error(NodeId node_id, std::uint32_t node_count) {
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("unknown ", describe_node(node_id), ": the rack has nodes 0 to ",
+                                node_count - 1));
+}
 
 Status check_node_exists(const RackLayout& rack, NodeId node_id) {
   if (::access(rack.get_node(node_id).get_lock_file().c_str(), F_OK) == 0) return {};
@@ -25,7 +28,7 @@ Status check_node_exists(const RackLayout& rack, NodeId node_id) {
                                 rack.directory.native(), " has no such node on this machine"));
 }
 
-Result<Client> Client::connect(const RackLayout& rack, NodeId node_id) {
+Result<Client> Client::connect_to_node(const RackLayout& rack, NodeId node_id) {
   RACKPOOL_TRY(check_node_exists(rack, node_id));
   auto socket = connect_to_socket(rack.get_node(node_id).get_control_socket(), kSilenceTimeout);
   if (!socket) {
@@ -60,7 +63,7 @@ Result<std::optional<Message>> Client::receive_result_if_ready(
   return std::nullopt;
 }
 
-Result<Message> Client::call(const Message& request, const ProgressCallback& on_progress) {
+Result<Message> Client::send_request(const Message& request, const ProgressCallback& on_progress) {
   if (const Status sent = send_message(socket_.get(), request); !sent) {
     return describe_failure(sent.error());
   }
@@ -72,8 +75,8 @@ Result<Message> Client::call(const Message& request, const ProgressCallback& on_
 
 Result<Message> call_node(const RackLayout& rack, NodeId node_id, const Message& request,
                           const ProgressCallback& on_progress) {
-  RACKPOOL_ASSIGN(client, Client::connect(rack, node_id));
-  return client.call(request, on_progress);
+  RACKPOOL_ASSIGN(client, Client::connect_to_node(rack, node_id));
+  return client.send_request(request, on_progress);
 }
 
 }  // namespace rackpool::daemon

@@ -1,6 +1,6 @@
 // The client side of a node's control socket.
 //
-// The daemon greets each connection with a heartbeat. The client then sends one request,
+// The daemon first sends a heartbeat on each connection. The client then sends one request,
 // {"operation": NAME, ...}, and receives any number of {"progress": ...} messages followed by
 // {"result": ...} or {"error": CODE, "message": TEXT}. Heartbeats continue while the request runs,
 // so a slow request has no timeout but a silent daemon does.
@@ -21,13 +21,13 @@ using ProgressCallback = std::function<void(const Message&)>;
 // Every call fails with `unavailable` if the daemon is dead, or silent for kSilenceTimeout.
 class Client {
  public:
-  // Returns once the daemon has greeted, so that a paused daemon never finds a stale request when
+  // Returns after the first heartbeat, so that a paused daemon never finds a stale request when
   // it resumes. Fails with `invalid_argument` if the rack has no such node.
-  [[nodiscard]] static Result<Client> connect(const RackLayout& rack, NodeId node_id);
+  [[nodiscard]] static Result<Client> connect_to_node(const RackLayout& rack, NodeId node_id);
 
   // Sends `request` and returns its result.
-  [[nodiscard]] Result<Message> call(const Message& request,
-                                     const ProgressCallback& on_progress = {});
+  [[nodiscard]] Result<Message> send_request(const Message& request,
+                                             const ProgressCallback& on_progress = {});
 
   // For poll(2). When it is readable, call receive_result_if_ready.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
@@ -42,6 +42,11 @@ class Client {
   FileDescriptor socket_;
   NodeId node_id_;
 };
+
+// Returns "node N".
+[[nodiscard]] std::string describe_node(NodeId node_id);
+[[nodiscard]] tl::unexpected<Error> make_unknown_node_error(NodeId node_id,
+                                                            std::uint32_t node_count);
 
 // Fails with `unavailable` if there is no rack, and `invalid_argument` if it has no such node.
 [[nodiscard]] Status check_node_exists(const RackLayout& rack, NodeId node_id);

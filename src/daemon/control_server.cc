@@ -18,7 +18,7 @@ constexpr std::size_t kMaxConnectionCount = 768;
 
 Result<Message> dispatch_request(Connection& connection, const HandlerTable& handlers) try {
   RACKPOOL_ASSIGN(request, connection.receive_request());
-  // The client has given up, so the request must not take effect.
+  // The client has disconnected, so the request must not take effect.
   if (connection.is_disconnected()) return make_error(ErrorCode::unavailable);
   const std::string operation = request.at("operation");
   const auto handler = handlers.find(operation);

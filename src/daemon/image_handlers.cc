@@ -10,7 +10,7 @@
 namespace rackpool::daemon {
 namespace {
 
-Message summarize_progress(std::span<const image::LayerProgress> layers) {
+Message summarise_progress(std::span<const image::LayerProgress> layers) {
   std::uint64_t total_bytes = 0;
   std::uint64_t done_bytes = 0;
   std::uint64_t fetched_bytes = 0;
@@ -51,7 +51,7 @@ Result<image::Image> pull_image(ImageServices& services, const Message& request,
       {.tenant = get_tenant(request),
        .reference = reference,
        .keychain = keychain,
-       .on_progress = [&](auto layers) { connection.send_progress(summarize_progress(layers)); },
+       .on_progress = [&](auto layers) { connection.send_progress(summarise_progress(layers)); },
        .stop_token = connection.get_stop_token(),
        .pin = is_pinned ? get_mount_pin(reference) : ""});
   spdlog::log(image ? spdlog::level::debug : spdlog::level::warn,

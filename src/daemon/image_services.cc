@@ -1,14 +1,14 @@
 #include "daemon/image_services.h"
 
 #include "base/errors.h"
+#include "daemon/pool_status.h"
 
 namespace rackpool::daemon {
 
 Result<ImageServices*> LazyImageServices::open_services() {
   const std::lock_guard lock(mutex_);
   if (services_) return services_.get();
-  RACKPOOL_ASSIGN(inspector, Inspector::open(location_));
-  RACKPOOL_ASSIGN(status, inspector.get_status());
+  RACKPOOL_ASSIGN(status, load_pool_status(location_));
   auto services = std::make_unique<ImageServices>(settings_.registry);
   const image::StoreOptions store_options{
       .directory = layout_.get_images_directory(),

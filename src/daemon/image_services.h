@@ -20,8 +20,8 @@ struct ImageServices {
   std::unique_ptr<mount::MountServer> mounts;
 };
 
-// Opens the services on their first use, so that a node without images pays nothing for them.
-// Thread-safe.
+// Opens the services on their first use, so that a node without images uses no memory or thread for
+// them. Thread-safe.
 class LazyImageServices {
  public:
   LazyImageServices(Node& node, PoolLocation location, ProcessLayout layout,

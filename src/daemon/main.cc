@@ -2,7 +2,7 @@
 // it, with its settings file written and its lock file held.
 //
 // The daemon runs no destructor. It must survive SIGKILL at any instruction anyway, so SIGTERM only
-// adds the leave, which spares the other nodes the wait for its lease.
+// adds the leave, so that the other nodes need not wait for its lease to expire.
 
 #include <poll.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -17,7 +17,7 @@
 #include "daemon/files.h"
 #include "daemon/image_handlers.h"
 #include "daemon/metric_sources.h"
-#include "daemon/pool_totals.h"
+#include "daemon/pool_status.h"
 #include "daemon/value_handlers.h"
 #include "snapshotter/server.h"
 
@@ -80,8 +80,7 @@ Result<Node> join_rack(const JoinOptions& options, const FileDescriptor& stop_si
 }
 
 Result<std::uint64_t> get_page_capacity(const PoolLocation& location) {
-  RACKPOOL_ASSIGN(inspector, Inspector::open(location));
-  RACKPOOL_ASSIGN(status, inspector.get_status());
+  RACKPOOL_ASSIGN(status, load_pool_status(location));
   return status.capacity_bytes - std::min(PoolTotals(status).value_bytes, status.capacity_bytes);
 }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "daemon/pool_totals.h"
+#include "daemon/pool_status.h"
 
 namespace rackpool::daemon {
 namespace {

@@ -147,7 +147,7 @@ std::vector<SettingField> list_host_fields(registry::HostOptions& host) {
           {"fall_back_to_registry", &host.fall_back_to_registry}};
 }
 
-Status SettingField::assign(std::string_view text, const fs::path& base_directory) const {
+Status SettingField::assign_text(std::string_view text, const fs::path& base_directory) const {
   return std::visit(
       Overloads{[&](SizeTarget size) { return store_result(*size.byte_count, parse_size(text)); },
                 [&](Duration* duration) { return store_result(*duration, parse_duration(text)); },

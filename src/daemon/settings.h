@@ -59,11 +59,11 @@ struct SettingField {
   std::string description;
 
   // Parses and stores `text`. A relative path is resolved against `base_directory`.
-  [[nodiscard]] Status assign(std::string_view text,
-                              const std::filesystem::path& base_directory) const;
+  [[nodiscard]] Status assign_text(std::string_view text,
+                                   const std::filesystem::path& base_directory) const;
   // Returns the placeholder for --help, for example "SIZE" or "file|tcp".
   [[nodiscard]] std::string get_type_name() const;
-  // Returns the text that `assign` accepts.
+  // Returns the text that `assign_text` accepts.
   [[nodiscard]] std::string format_value() const;
 };
 

@@ -46,7 +46,7 @@ class SettingsReader {
     } else {
       return make_key_error(node, field.key, "expected a string, an integer or a boolean");
     }
-    const Status status = field.assign(text, path_.parent_path());
+    const Status status = field.assign_text(text, path_.parent_path());
     return status ? status : make_key_error(node, field.key, status.error().message);
   }
 

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "daemon/client.h"
 #include "daemon/files.h"
+#include "daemon/pool_status.h"
 #include "fabric/tcp/credentials.h"
 #include "fabric/tcp/endpoint.h"
 #include "rack/memory_pool.h"
@@ -18,6 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
+using daemon::describe_node;
 using daemon::ProcessLayout;
 using daemon::RackLayout;
 using daemon::Settings;
@@ -58,10 +60,6 @@ Status check_not_running(const ProcessLayout& layout, std::string_view name) {
                     concatenate(name, " is already running as process ", *pid));
 }
 
-std::string describe_node(NodeId node_id) {
-  return concatenate("node ", static_cast<std::uint32_t>(node_id));
-}
-
 std::vector<std::string> make_node_arguments(const RackLayout& rack, NodeId node_id) {
   return {get_sibling_program("rackpool-node"), rack.directory,
           std::to_string(static_cast<std::uint32_t>(node_id))};
@@ -72,15 +70,15 @@ Status spawn_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
   daemon::raise_descriptor_limit();
   std::vector<Process> processes;
   for (const NodeId node_id : node_ids) {
-    RACKPOOL_ASSIGN(process,
-                    Process::spawn(rack.get_node(node_id), make_node_arguments(rack, node_id)));
+    RACKPOOL_ASSIGN(process, Process::spawn_detached(rack.get_node(node_id),
+                                                     make_node_arguments(rack, node_id)));
     processes.push_back(std::move(process));
   }
   for (std::size_t index = 0; index < node_ids.size(); ++index) {
     const NodeId node_id = node_ids[index];
-    RACKPOOL_TRY(
-        wait_until_ready(processes[index], rack.get_node(node_id), describe_node(node_id),
-                         [&] { return daemon::Client::connect(rack, node_id).has_value(); }));
+    RACKPOOL_TRY(wait_until_ready(
+        processes[index], rack.get_node(node_id), describe_node(node_id),
+        [&] { return daemon::Client::connect_to_node(rack, node_id).has_value(); }));
   }
   return {};
 }
@@ -128,7 +126,7 @@ Status record_pool_process(const RackLayout& rack, const Settings& settings) {
 Status spawn_pool_process(const RackLayout& rack, Settings settings) {
   const ProcessLayout layout = rack.get_pool_process();
   std::ofstream(layout.get_log_file(), std::ios::app) << "starting\n";
-  RACKPOOL_ASSIGN(process, Process::spawn(layout, make_pool_arguments(rack, settings)));
+  RACKPOOL_ASSIGN(process, Process::spawn_detached(layout, make_pool_arguments(rack, settings)));
   RACKPOOL_TRY(wait_until_ready(process, layout, "the pool process", [&] {
     std::ifstream log(layout.get_log_file());
     std::string address;
@@ -160,8 +158,7 @@ Result<std::string> get_metrics_address(const std::string& first_address, std::u
 Status start_all_processes(const RackLayout& rack, Settings settings) {
   RACKPOOL_TRY(provide_pool(rack, settings));
   // An existing pool file determines the node count, and is refused here if it is damaged.
-  RACKPOOL_ASSIGN(inspector, Inspector::open({.rack_directory = rack.directory}));
-  RACKPOOL_ASSIGN(status, inspector.get_status());
+  RACKPOOL_ASSIGN(status, daemon::load_pool_status({.rack_directory = rack.directory}));
   if (settings.transport == daemon::Transport::tcp) {
     if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
     RACKPOOL_TRY(check_listen_settings(settings));
@@ -198,15 +195,12 @@ Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode 
 
 // Succeeds while a pool process is unreachable, because the node then waits for it.
 Status check_node_settings(const RackLayout& rack, const Settings& settings) {
-  const Result<PoolStatus> status =
-      Inspector::open({rack.directory, settings.pool_address, settings.credentials_directory})
-          .and_then([](Inspector inspector) { return inspector.get_status(); });
+  const Result<PoolStatus> status = daemon::load_pool_status(
+      {rack.directory, settings.pool_address, settings.credentials_directory});
   if (has_error(status, ErrorCode::unavailable) && !settings.pool_address.empty()) return {};
   if (!status) return tl::unexpected(status.error());
   if (settings.node_id < status->options.node_count) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    concatenate("unknown node ", settings.node_id, ": the rack has nodes 0 to ",
-                                status->options.node_count - 1));
+  return daemon::make_unknown_node_error(NodeId{settings.node_id}, status->options.node_count);
 }
 
 }  // namespace

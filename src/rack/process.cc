@@ -11,21 +11,12 @@
 #include "base/errors.h"
 #include "daemon/channel.h"
 #include "daemon/files.h"
+#include "mount/process.h"
 
 namespace rackpool::rack {
 namespace {
 
 constexpr int kLockDescriptor = STDERR_FILENO + 1;
-
-std::vector<char*> make_argument_vector(const std::vector<std::string>& arguments) {
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (const std::string& argument : arguments) {
-    pointers.push_back(const_cast<char*>(argument.c_str()));
-  }
-  pointers.push_back(nullptr);
-  return pointers;
-}
 
 // The functions down to execute_detached are async-signal-safe, and set errno when they fail.
 
@@ -70,8 +61,7 @@ tl::unexpected<Error> make_start_error(const daemon::ProcessLayout& layout,
 
 }  // namespace
 
-Process::Process(pid_t pid)
-    : pid_(pid), descriptor_(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))) {}
+Process::Process(pid_t pid) : pid_(pid), descriptor_(mount::open_process(pid)) {}
 
 std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout) {
   const FileDescriptor file(::open(layout.get_lock_file().c_str(), O_RDONLY | O_CLOEXEC));
@@ -80,7 +70,7 @@ std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout) {
   return lock.l_pid;
 }
 
-Result<std::optional<Process>> Process::find(const daemon::ProcessLayout& layout) {
+Result<std::optional<Process>> Process::find_lock_holder(const daemon::ProcessLayout& layout) {
   while (const std::optional<pid_t> pid = find_process_id(layout)) {
     Process process(*pid);
     if (!process.descriptor_ && errno != ESRCH) {
@@ -93,8 +83,8 @@ Result<std::optional<Process>> Process::find(const daemon::ProcessLayout& layout
   return std::nullopt;
 }
 
-Result<Process> Process::spawn(const daemon::ProcessLayout& layout,
-                               const std::vector<std::string>& arguments) {
+Result<Process> Process::spawn_detached(const daemon::ProcessLayout& layout,
+                                        const std::vector<std::string>& arguments) {
   const std::vector<char*> argument_vector = make_argument_vector(arguments);
   const std::string lock_file = layout.get_lock_file();
   const std::string log_file = layout.get_log_file();
@@ -161,6 +151,16 @@ bool Process::is_stopped() const {
     if (fields && fields->compare(fields->rfind(')') + 1, 3, " T ") != 0) return false;
   }
   return true;
+}
+
+std::vector<char*> make_argument_vector(const std::vector<std::string>& arguments) {
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (const std::string& argument : arguments) {
+    pointers.push_back(const_cast<char*>(argument.c_str()));
+  }
+  pointers.push_back(nullptr);
+  return pointers;
 }
 
 std::filesystem::path get_sibling_program(std::string_view name) {

@@ -18,11 +18,12 @@ namespace rackpool::rack {
 class Process {
  public:
   // Returns nullopt if no process holds the lock of `layout`.
-  [[nodiscard]] static Result<std::optional<Process>> find(const daemon::ProcessLayout& layout);
+  [[nodiscard]] static Result<std::optional<Process>> find_lock_holder(
+      const daemon::ProcessLayout& layout);
   // Starts `arguments` in a session of its own, with its output appended to the log file. Fails
   // with `conflict` if another process holds the lock.
-  [[nodiscard]] static Result<Process> spawn(const daemon::ProcessLayout& layout,
-                                             const std::vector<std::string>& arguments);
+  [[nodiscard]] static Result<Process> spawn_detached(const daemon::ProcessLayout& layout,
+                                                      const std::vector<std::string>& arguments);
 
   // Succeeds if the process has already exited.
   [[nodiscard]] Status send_signal(int signal_number) const;
@@ -46,6 +47,9 @@ class Process {
 // Takes the lock of `layout` and executes `arguments` in this process. Returns only on failure.
 [[nodiscard]] Status replace_this_process(const daemon::ProcessLayout& layout,
                                           const std::vector<std::string>& arguments);
+
+// Returns the null-terminated `argv` of exec, which points into `arguments`.
+[[nodiscard]] std::vector<char*> make_argument_vector(const std::vector<std::string>& arguments);
 
 // Returns the path of the program `name`, which is installed beside the running one.
 [[nodiscard]] std::filesystem::path get_sibling_program(std::string_view name);

@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <mntent.h>
-#include <spawn.h>
 #include <sys/mount.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -76,13 +74,8 @@ std::vector<std::string> list_mount_points(const fs::path& directory) {
 void detach_mount(const std::string& mount_point) {
   if (::geteuid() == 0) {
     ::umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
-    return;
-  }
-  const std::array<const char*, 4> arguments{"fusermount3", "-uz", mount_point.c_str(), nullptr};
-  pid_t pid = 0;
-  if (::posix_spawnp(&pid, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()),
-                     environ) == 0) {
-    ::waitpid(pid, nullptr, 0);
+  } else {
+    std::ignore = mount::run_process({"fusermount3", "-uz", mount_point});
   }
 }
 

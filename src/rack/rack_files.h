@@ -21,7 +21,7 @@ namespace rackpool::rack {
 [[nodiscard]] Status create_process_files(const daemon::ProcessLayout& process,
                                           const daemon::Settings& settings);
 
-// These tell the library where the rack's pool is.
+// Both record the pool's location in the rack directory, where the library reads it.
 [[nodiscard]] Status publish_pool_file(const daemon::RackLayout& rack,
                                        const std::filesystem::path& pool_file);
 [[nodiscard]] Status publish_pool_address(const daemon::RackLayout& rack, std::string_view address,

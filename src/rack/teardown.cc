@@ -25,7 +25,7 @@ Result<std::vector<Process>> find_processes(std::span<const ProcessLayout> layou
   daemon::raise_descriptor_limit();
   std::vector<Process> processes;
   for (const ProcessLayout& layout : layouts) {
-    RACKPOOL_ASSIGN(process, Process::find(layout));
+    RACKPOOL_ASSIGN(process, Process::find_lock_holder(layout));
     if (process) processes.push_back(std::move(*process));
   }
   return processes;

@@ -18,20 +18,20 @@ struct VectorOf {
   typedef Element Type __attribute__((vector_size(kBytes)));
 };
 
-// Compiles `Kernel::run`, which is always inlined, for each vector width and selects one at run
-// time. GCC compiles a vector that is wider than the registers to slow code, so the width is a
-// parameter.
+// Compiles `Kernel::process_bytes`, which is always inlined, for each vector width and selects one
+// at run time. GCC compiles a vector that is wider than the registers to slow code, so the width is
+// a parameter.
 template <typename Kernel, typename... Arguments>
 [[gnu::target("avx512f,avx512bw,avx512dq")]] bool run_with_avx512(Arguments... arguments) {
-  return Kernel::template run<64>(arguments...);
+  return Kernel::template process_bytes<64>(arguments...);
 }
 template <typename Kernel, typename... Arguments>
 [[gnu::target("avx2")]] bool run_with_avx2(Arguments... arguments) {
-  return Kernel::template run<32>(arguments...);
+  return Kernel::template process_bytes<32>(arguments...);
 }
 template <typename Kernel, typename... Arguments>
 [[gnu::noinline]] bool run_with_sse2(Arguments... arguments) {
-  return Kernel::template run<16>(arguments...);
+  return Kernel::template process_bytes<16>(arguments...);
 }
 template <typename Kernel, typename... Arguments>
 bool run_kernel(Arguments... arguments) {
@@ -71,8 +71,8 @@ template <typename Byte, typename Vector>
 // Writes or compares a range of a layer. `offset` and `size` are multiples of kLineBytes.
 struct LayerKernel {
   template <std::size_t kBytes, typename Byte>
-  [[gnu::always_inline]] static bool run(std::uint64_t seed, std::uint64_t offset, Byte* data,
-                                         std::size_t size) {
+  [[gnu::always_inline]] static bool process_bytes(std::uint64_t seed, std::uint64_t offset,
+                                                   Byte* data, std::size_t size) {
     using Vector = typename VectorOf<std::uint32_t, kBytes>::Type;
     constexpr std::uint32_t kStep = 0x9e3779b9;
     constexpr std::uint32_t kLaneCount = kBytes / 4;
@@ -129,8 +129,8 @@ struct ValueKernel {
   }();
 
   template <std::size_t kBytes, typename Byte>
-  [[gnu::always_inline]] static bool run(std::uint64_t key_hash, std::uint64_t write_id, Byte* data,
-                                         std::size_t size) {
+  [[gnu::always_inline]] static bool process_bytes(std::uint64_t key_hash, std::uint64_t write_id,
+                                                   Byte* data, std::size_t size) {
     using Vector = typename VectorOf<std::uint64_t, kBytes>::Type;
     constexpr std::size_t kLaneCount = kBytes / 8;
     Vector lanes{};

@@ -1,16 +1,10 @@
 // The bytes that a replay writes and expects. Each function uses the widest vectors of the CPU.
 #pragma once
 
+#include "base/hash.h"
 #include "rackpool/types.h"
 
 namespace rackpool::replay {
-
-// The finaliser of SplitMix64, a bijection.
-[[nodiscard]] constexpr std::uint64_t mix_bits(std::uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
 
 inline constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
 

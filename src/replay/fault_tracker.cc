@@ -110,7 +110,7 @@ void FaultTracker::record_revocation(TrackedNode& node, Incarnation incarnation,
   if (incarnation == node.history.revoked_incarnation) return;
   node.history.revoked_incarnation = incarnation;
   ++totals_.fence_count;
-  if (!node.history.faulty.overlaps(time - lease_duration, time)) ++totals_.false_fence_count;
+  if (!node.history.faulty.has_overlap(time - lease_duration, time)) ++totals_.false_fence_count;
   if (!node.injection_time) return;
   const Duration injection_time = *std::exchange(node.injection_time, std::nullopt);
   totals_.max_fence_time =

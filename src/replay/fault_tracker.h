@@ -16,7 +16,7 @@ class IntervalSet {
   [[nodiscard]] bool is_active() const;
   // Returns the total length of the intersection with [begin, end].
   [[nodiscard]] Duration get_overlap(Duration begin, Duration end) const;
-  [[nodiscard]] bool overlaps(Duration begin, Duration end) const {
+  [[nodiscard]] bool has_overlap(Duration begin, Duration end) const {
     return get_overlap(begin, end + Duration(1)) > Duration::zero();
   }
 

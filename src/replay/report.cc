@@ -38,20 +38,20 @@ Json build_start_report(const Context& context, const FaultTracker& tracker) {
     if (record.outcome != StartOutcome::completed) continue;
     const IntervalSet& faults = tracker.get_history(start.node_index).affected;
     const Duration end_time = record.end_time - state.get_origin();
-    const bool is_during_fault = faults.overlaps(start.time, end_time);
+    const bool is_during_fault = faults.has_overlap(start.time, end_time);
     latencies[is_during_fault          ? "during_fault"
               : record.waited_for_load ? "cold"
                                        : "warm"]
         .push_back(end_time - start.time);
     if (is_during_fault || record.waited_for_load) continue;
-    const bool has_other_fault = tracker.get_rack_faults().overlaps(start.time, end_time);
+    const bool has_other_fault = tracker.get_rack_faults().has_overlap(start.time, end_time);
     latencies[has_other_fault ? "warm_with_other_fault" : "warm_without_fault"].push_back(
         end_time - start.time);
     if (!context.memcpy_peer || state.peer_starts[index].outcome != StartOutcome::completed)
       continue;
     const Duration peer_time = start.time + kMemcpyPeerDelay;
     const Duration peer_end_time = state.peer_starts[index].end_time - state.get_origin();
-    if (!faults.overlaps(peer_time, peer_end_time)) {
+    if (!faults.has_overlap(peer_time, peer_end_time)) {
       latencies["memcpy_peer"].push_back(peer_end_time - peer_time);
     }
   }

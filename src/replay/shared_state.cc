@@ -49,7 +49,8 @@ TimePoint SharedState::request_registry_bytes(std::uint64_t byte_count) {
   Header& header = header_[0];
   header.registry_bytes += byte_count;
   const TimePoint first_byte_time = Clock::now() + kRegistryFirstByteLatency;
-  const Duration transfer_time = from_seconds(byte_count / kRegistryBytesPerSecond);
+  const Duration transfer_time(
+      static_cast<Duration::rep>(byte_count / kRegistryBytesPerSecond * 1e9));
   for (TimePoint idle_time = header.registry_idle_time;;) {
     const TimePoint end_time = std::max(idle_time, first_byte_time) + transfer_time;
     if (header.registry_idle_time.compare_exchange_weak(idle_time, end_time)) return end_time;

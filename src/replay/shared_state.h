@@ -1,4 +1,4 @@
-// What the coordinator and the node processes tell each other. All of them run on one machine, so
+// The state that the coordinator and the node processes share. All of them run on one machine, so
 // they share a monotonic clock.
 #pragma once
 
@@ -20,9 +20,6 @@ using Clock = std::chrono::steady_clock;
 
 [[nodiscard]] inline double to_seconds(Duration duration) { return duration.count() / 1e9; }
 [[nodiscard]] inline double to_milliseconds(Duration duration) { return duration.count() / 1e6; }
-[[nodiscard]] inline Duration from_seconds(double seconds) {
-  return Duration(static_cast<Duration::rep>(seconds * 1e9));
-}
 
 // Returns how many cores this process may run on.
 [[nodiscard]] std::uint32_t get_core_count();

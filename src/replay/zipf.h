@@ -7,7 +7,7 @@
 
 namespace rackpool::replay {
 
-// SplitMix64.
+// A Weyl sequence through mix_bits, as in SplitMix64.
 class Random {
  public:
   explicit Random(std::uint64_t seed) : state_(mix_bits(seed)) {}

@@ -33,7 +33,7 @@ template <typename T>
   return grpc::Status::OK;
 }
 
-[[nodiscard]] inline grpc::Status get_status(const RpcResult<void>& result) {
+[[nodiscard]] inline grpc::Status get_grpc_status(const RpcResult<void>& result) {
   return result ? grpc::Status::OK : result.error();
 }
 

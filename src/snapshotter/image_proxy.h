@@ -1,4 +1,4 @@
-// A proxy of CRI's image service. containerd tells a snapshotter neither the credentials nor the
+// A proxy of CRI's image service. containerd sends a snapshotter neither the credentials nor the
 // pod of a pull, so the proxy loads the image into the pool first and then forwards the request.
 //
 // A pull succeeds only for an image whose every layer RackPool has verified for the tenant. There

@@ -31,10 +31,11 @@ Status check_image_fits(const image::Image& image, const Backend& backend) {
   RACKPOOL_ASSIGN(capacity_bytes, backend.get_page_capacity());
   if (image.size_bytes <= capacity_bytes && image.uncached_page_count <= image.page_count / 10)
     return {};
-  return make_error(ErrorCode::full,
-                    concatenate(image.reference.to_string(), " has ", image.size_bytes,
-                                " bytes; the pool has room for ", capacity_bytes, " and refused ",
-                                image.uncached_page_count, " of its ", image.page_count, " pages"));
+  return make_error(
+      ErrorCode::full,
+      concatenate(image.reference.to_string(), " has ", image.size_bytes,
+                  " bytes; the pool has capacity for ", capacity_bytes, " and refused ",
+                  image.uncached_page_count, " of its ", image.page_count, " pages"));
 }
 
 }  // namespace

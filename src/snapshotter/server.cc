@@ -73,7 +73,7 @@ class Server::State {
   Status start_services() {
     if (services_) return {};
     RACKPOOL_ASSIGN(backend, open_backend_());
-    RACKPOOL_ASSIGN(snapshots, SnapshotStore::open(state_directory_, *backend.mount_server));
+    RACKPOOL_ASSIGN(snapshots, SnapshotStore::open_store(state_directory_, *backend.mount_server));
     services_.emplace(std::move(snapshots), options_, backend, counters_);
     return {};
   }

@@ -101,11 +101,11 @@ grpc::Status SnapshotService::Mounts(Context*, const api::KeyRequest* request,
 }
 
 grpc::Status SnapshotService::Commit(Context*, const api::CommitRequest* request, api::Empty*) {
-  return get_status(snapshots_.commit_snapshot(*request));
+  return get_grpc_status(snapshots_.commit_snapshot(*request));
 }
 
 grpc::Status SnapshotService::Remove(Context*, const api::KeyRequest* request, api::Empty*) {
-  return get_status(snapshots_.remove_snapshot(request->key()));
+  return get_grpc_status(snapshots_.remove_snapshot(request->key()));
 }
 
 grpc::Status SnapshotService::Stat(Context*, const api::KeyRequest* request,
@@ -139,7 +139,7 @@ grpc::Status SnapshotService::Usage(Context*, const api::KeyRequest* request,
 
 grpc::Status SnapshotService::Cleanup(Context*, const api::Empty*, api::Empty*) {
   puller_.unpin_unused_images();
-  return get_status(snapshots_.remove_unused_data());
+  return get_grpc_status(snapshots_.remove_unused_data());
 }
 
 }  // namespace rackpool::snapshotter

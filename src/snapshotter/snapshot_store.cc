@@ -85,15 +85,15 @@ api::MountList build_mounts(api::Kind kind, const fs::path& files_path, const fs
 
 }  // namespace
 
-Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open(const fs::path& directory,
-                                                           mount::MountServer& mount_server) {
+Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path& directory,
+                                                                 mount::MountServer& mount_server) {
   // containerd splits the overlay options at these characters, and knows no escape for them.
   if (directory.string().find_first_of(",:\\") != std::string::npos) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("containerd cannot mount layers from ", directory,
                                   ": the path contains a comma, a colon or a backslash"));
   }
-  RACKPOOL_ASSIGN(state_directory, StateDirectory::open(directory));
+  RACKPOOL_ASSIGN(state_directory, StateDirectory::open_directory(directory));
   RACKPOOL_ASSIGN(records, state_directory.load_records());
   RACKPOOL_ASSIGN(data_ids, state_directory.list_data_ids());
   std::unique_ptr<SnapshotStore> store(new SnapshotStore(state_directory, mount_server));

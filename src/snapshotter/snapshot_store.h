@@ -20,7 +20,7 @@
 
 namespace rackpool::snapshotter {
 
-// The chain id that containerd wants a snapshot for.
+// The chain id that containerd requests a snapshot for.
 inline constexpr const char* kTargetLabel = "containerd.io/snapshot.ref";
 
 // A chain of an image that is pinned in the image store.
@@ -33,7 +33,7 @@ struct PinnedChain {
 // Thread-safe.
 class SnapshotStore {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<SnapshotStore>> open(
+  [[nodiscard]] static Result<std::unique_ptr<SnapshotStore>> open_store(
       const std::filesystem::path& directory, mount::MountServer& mount_server);
 
   // `kind` is ACTIVE or VIEW.

@@ -52,7 +52,7 @@ Result<std::vector<std::uint64_t>> list_ids(const fs::path& directory) {
 
 }  // namespace
 
-Result<StateDirectory> StateDirectory::open(const fs::path& path) {
+Result<StateDirectory> StateDirectory::open_directory(const fs::path& path) {
   StateDirectory directory(path);
   for (const fs::path& name : {path, directory.records_, directory.data_}) {
     RACKPOOL_TRY(create_directory(name, 0700));

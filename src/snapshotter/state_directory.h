@@ -19,7 +19,7 @@ namespace api = containerd::services::snapshots::v1;
 // then refers to it. Calls of `save_record` must not overlap.
 class StateDirectory {
  public:
-  [[nodiscard]] static Result<StateDirectory> open(const std::filesystem::path& path);
+  [[nodiscard]] static Result<StateDirectory> open_directory(const std::filesystem::path& path);
 
   // Fails if any record is damaged: without it, the snapshot's data would be deleted.
   [[nodiscard]] Result<std::vector<Record>> load_records() const;

@@ -1,4 +1,2 @@
-if(TARGET rackpool_replay)
-  pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
-  rackpool_add_test_program(replay_test rackpool_replay PkgConfig::zstd)
-endif()
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+rackpool_add_test_program(replay_test rackpool_replay PkgConfig::zstd)

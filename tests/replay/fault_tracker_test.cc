@@ -52,8 +52,8 @@ TEST_F(FaultTrackerTest, TimesFenceAndRecoveryFromTheInjection) {
   EXPECT_EQ(totals_.max_fence_time, 1s);
   EXPECT_EQ(totals_.max_recovery_time, 1200ms);
   EXPECT_EQ(tracker_.get_history(0).unavailable.get_overlap(0s, 20s), 6s);
-  EXPECT_TRUE(tracker_.get_history(0).affected.overlaps(15500ms, 17s));
-  EXPECT_FALSE(tracker_.get_history(0).affected.overlaps(16s, 17s));
+  EXPECT_TRUE(tracker_.get_history(0).affected.has_overlap(15500ms, 17s));
+  EXPECT_FALSE(tracker_.get_history(0).affected.has_overlap(16s, 17s));
 }
 
 TEST_F(FaultTrackerTest, FenceIsFalseOnlyALeaseAfterTheLastFault) {

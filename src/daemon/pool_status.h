@@ -1,3 +1,4 @@
+// Loads and summarises the status of a pool.
 #pragma once
 
 #include <array>
@@ -13,6 +14,11 @@ inline constexpr std::array kNodeStates{NodeState::live, NodeState::fenced, Node
   return std::array{"absent", "live", "fenced"}.at(static_cast<std::size_t>(state));
 }
 
+[[nodiscard]] inline Result<PoolStatus> load_pool_status(const PoolLocation& location) {
+  return Inspector::open(location).and_then(
+      [](Inspector inspector) { return inspector.get_status(); });
+}
+
 // Sums over the nodes of a PoolStatus.
 struct PoolTotals {
   explicit PoolTotals(const PoolStatus& status) {
@@ -21,7 +27,6 @@ struct PoolTotals {
       if (node.state != NodeState::live) continue;
       value_bytes += node.value_bytes;
       page_bytes += node.page_bytes;
-      exposed_bytes += node.exposed_bytes;
       page_hit_count += node.page_hit_count;
       page_miss_count += node.page_miss_count;
       if (!slowest_node || node.lag_epochs > slowest_node->lag_epochs) slowest_node = node;
@@ -36,7 +41,6 @@ struct PoolTotals {
   // The remaining members cover the live nodes.
   std::uint64_t value_bytes = 0;
   std::uint64_t page_bytes = 0;
-  std::uint64_t exposed_bytes = 0;
   std::uint64_t page_hit_count = 0;
   std::uint64_t page_miss_count = 0;
   // The node that holds back the grace period most.
