@@ -1,7 +1,5 @@
 #include "cli/command.h"
 
-#include "base/units.h"
-
 namespace rackpool::cli {
 namespace {
 
@@ -33,18 +31,6 @@ CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Dura
                                  const std::string& description) {
   return add_parsed_option(parser, name, target, parse_duration, description)
       ->type_name("DURATION");
-}
-
-CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, std::uint32_t& target,
-                                const std::string& description) {
-  return add_parsed_option(parser, name, target, parse_integer<std::uint32_t>, description)
-      ->type_name("N");
-}
-
-CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, std::uint64_t& target,
-                                const std::string& description) {
-  return add_parsed_option(parser, name, target, parse_integer<std::uint64_t>, description)
-      ->type_name("N");
 }
 
 int get_exit_code(ErrorCode code) {

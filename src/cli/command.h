@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "rackpool/result.h"
 #include "rackpool/types.h"
 
@@ -64,11 +65,21 @@ CLI::Option* add_size_option(CLI::App& parser, const std::string& name, std::uin
                              const std::string& description);
 CLI::Option* add_duration_option(CLI::App& parser, const std::string& name, Duration& target,
                                  const std::string& description);
-// A decimal number. CLI11's own conversion reads "010" as 8 and "" as 0.
-CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, std::uint32_t& target,
-                                const std::string& description);
-CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, std::uint64_t& target,
-                                const std::string& description);
+
+// A decimal number. CLI11's own conversion reads the integer "010" as 8 and "" as 0.
+template <typename Number>
+CLI::Option* add_number_option(CLI::App& parser, const std::string& name, Number& target,
+                               const std::string& description) {
+  CLI::Option* const option = parser.add_option(name, target, description)->type_name("N");
+  if constexpr (std::is_integral_v<Number>) {
+    option->transform([](const std::string& text) {
+      const Result<Number> number = parse_integer<Number>(text);
+      if (!number) throw CLI::ValidationError(number.error().message);
+      return std::to_string(*number);
+    });
+  }
+  return option;
+}
 
 // 1 other error, 2 usage, 3 not found, 4 fenced or unavailable, 5 full, 6 corrupt, 7 access denied.
 [[nodiscard]] int get_exit_code(ErrorCode code);

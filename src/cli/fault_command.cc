@@ -28,9 +28,9 @@ class FaultCommand : public Command {
             {"kill", "restart", "pause", "resume", "stall", "cut", "heal", "delay", "scribble"}))
         ->option_text("REQUIRED");
     delay_option_ = add_duration_option(parser, "--by", delay_, "delay: added to each round trip");
-    add_integer_option(parser, "--seed", seed_, "scribble: the random seed");
-    add_integer_option(parser, "--count", store_count_,
-                       "scribble: the number of stores (default: 64)");
+    add_number_option(parser, "--seed", seed_, "scribble: the random seed");
+    add_number_option(parser, "--count", store_count_,
+                      "scribble: the number of stores (default: 64)");
     CLI::Option* all = parser.add_flag("--all", targets_all_nodes_, "Apply it to every node");
     parser.add_flag("--pool", targets_pool_, "Kill, restart, pause or resume the pool process")
         ->excludes(all);

@@ -71,7 +71,7 @@ class TopCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
     add_duration_option(parser, "--interval", interval_, "Time between updates (default: 1s)");
-    add_integer_option(parser, "--count", frame_count_, "Exit after this many updates");
+    add_number_option(parser, "--count", frame_count_, "Exit after this many updates");
     settings_.add_options(parser, daemon::kInspectScope);
     parser.footer("Fenced and lagging nodes come first. Hit ratios cover the last interval.");
   }

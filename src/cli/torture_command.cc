@@ -27,7 +27,8 @@ class TortureCommand : public Command {
     record_parser_->get_option("--history")->required();
     record_parser_->get_option("--nodes")->default_str("0");
     record_parser_->get_option("--faults")->default_str("none");
-    record_parser_->add_option("--first-node", options_.first_node, "The id of the first node");
+    add_number_option(*record_parser_, "--first-node", options_.first_node,
+                      "The id of the first node");
     record_parser_->add_flag(
         "--reference", is_reference_,
         "Observe fences and audit the pool; one machine does, from first to last");
@@ -81,9 +82,8 @@ class TortureCommand : public Command {
     torture::LoadOptions& load = options_.load;
     const auto add_number = [&](const char* name, auto& target, auto min, auto max,
                                 const char* description) {
-      parser.add_option(name, target, description)
+      add_number_option(parser, name, target, description)
           ->check(CLI::Range(min, max).description(""))
-          ->type_name("N")
           ->capture_default_str();
     };
     add_number("--nodes", options_.node_count, 0U, kMaxNodeCount, "Node processes on this machine");
@@ -103,7 +103,8 @@ class TortureCommand : public Command {
         ->default_str("all");
     add_number("--faults-per-s", options_.faults.faults_per_s, 0.0, 1e3,
                "Faults on single nodes; 0 is 0.6 * sqrt(nodes)");
-    parser.add_option("--seed", options_.faults.seed, "Selects the faults (default: random)");
+    add_number_option(parser, "--seed", options_.faults.seed,
+                      "Selects the faults (default: random)");
     parser.add_option("--history", options_.history_directory, history_description)
         ->type_name("DIRECTORY");
     parser

@@ -149,6 +149,8 @@ def test_interruption_removes_pool_and_processes(tmp_path):
     (["--faults", "flood"], "unknown fault 'flood'"),
     (["--faults", "whole-rack"], "need one of"),
     (["--threads", 0], "--threads"),
+    (["--nodes", "03000"], "Value 3000 not in range"),
+    (["--seed=-1"], "is not an integer"),
     (["--history", "/etc"], "is not empty"),
     (["record"], "--history")])
 def test_bad_options_are_refused(arguments, message):
