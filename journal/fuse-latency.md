@@ -26,8 +26,8 @@ for the whole mount, and file capabilities would stop working. It stays.
 
 ## Settings, one at a time
 
-Times in ms: the median first start of 13, and one run of each walk. Each group is one session; equal
-settings differ by up to 40% between sessions, so compare only within a group.
+Times in ms: the median first start of 13, and one run of each walk. Each group is one series; equal
+settings differ by up to 40% between series, so compare only within a group.
 
 | Setting | First start | Stat all | Read all | Read all, 8 processes |
 |---|---|---|---|---|
@@ -46,7 +46,7 @@ settings differ by up to 40% between sessions, so compare only within a group.
 | Second worker woken for reads from 32 KiB (**128 KiB**) | 165 | 1,328 | 6,939 | 2,577 |
 | Second worker never woken for a read | 173 | 1,463 | 7,591 | 2,787 |
 
-The 1,000 us row is probably no gain: 100 us gave the same figures in the other two sessions, and the
+The 1,000 us row is probably no gain: 100 us gave the same figures in the other two series, and the
 first three rows ran while the freshly built image was being written back. Spinning does nothing for
 a start and shortens the stat walk by up to a quarter.
 

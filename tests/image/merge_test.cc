@@ -1,4 +1,4 @@
-// The rows under "Layers" of the failure cases. The expected values are those of containerd with
+// How layers merge, and which ones are refused. The expected values are those of containerd with
 // overlayfs, except where a comment says that containerd refuses the layer.
 #include <sys/stat.h>
 

@@ -306,7 +306,7 @@ TEST_P(FaultBoxTest, CopyOfEarlierVersionReadsAsCorrupt) {
   expect_no_other_damage();
 }
 
-// `conflict` would tell the caller that another writer had replaced the value.
+// `conflict` would mean that another writer had replaced the value.
 TEST_P(FaultBoxTest, ConditionalPublishOnDamagedValueReportsCorruption) {
   const PoolMemory memory(get_pool_path());
   get_victim().run_function([](NodeContext& context) {

@@ -22,7 +22,7 @@ struct SharedState {
 
 // What a lambda can use in the child. It persists from one lambda to the next.
 struct NodeContext {
-  // Tells the test that the lambda has come this far, and waits for NodeProcess::pass_checkpoint.
+  // Reports this point of the lambda to the test, and waits for NodeProcess::pass_checkpoint.
   void reach_checkpoint() const;
   // Replaces `session` by one on the current incarnation.
   void reopen_session();
