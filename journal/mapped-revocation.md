@@ -2,7 +2,7 @@
 
 ## Revocation
 
-The design's method was built as described: `revoking`, `SIGURG` to each registered thread,
+Revocation takes four steps: `revoking`, `SIGURG` to each registered thread,
 `MEMBARRIER_CMD_GLOBAL_EXPEDITED`, `revoked`. `tests/fabric/revocation_test.cc` runs three storing
 threads that start with all signals blocked.
 
@@ -12,7 +12,7 @@ threads that start with all signals blocked.
 | Signals and `membarrier`, victim stopped | 0 of 300 |
 | The same, victim running | 0 of 300 |
 
-Details that the design left open:
+Further details:
 
 - **A stale thread must not overwrite its successor's registration.** A thread of a revoked
   incarnation that never registered was never signalled, so its mapping is still live when it

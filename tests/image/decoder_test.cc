@@ -10,7 +10,6 @@
 namespace rackpool::image::testing {
 namespace {
 
-
 // Text, incompressible bytes, zeros and a nested deflate stream, in parts of random size.
 std::string make_mixed_data(std::size_t size, std::uint64_t seed) {
   std::mt19937_64 generator(seed);
