@@ -90,6 +90,13 @@ struct Permission {
   friend bool operator==(const Permission&, const Permission&) = default;
 };
 
+// A range of the address space in which every word equals `word`.
+struct WordFill {
+  PoolOffset offset{};
+  std::uint64_t bytes = 0;
+  std::uint64_t word = 0;
+};
+
 // Fixed when the pool is created, and stored in its header.
 struct Geometry {
   // Random and non-zero.

@@ -87,8 +87,9 @@ class Fabric {
   [[nodiscard]] virtual Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) = 0;
 };
 
-// Creates a zero-filled pool file with `geometry`.
-[[nodiscard]] Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry);
+// Creates a pool file with `geometry`, whose address space is zero apart from `fill`.
+[[nodiscard]] Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
+                                      const WordFill& fill = {});
 
 // Connects to the pool at `location` through the back end that serves it.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location);

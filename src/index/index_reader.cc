@@ -19,6 +19,10 @@ std::size_t get_load_bytes(Slot slot) {
   return slot.get_block_bytes() <= kMaxSmallBlockBytes ? slot.get_block_bytes() : kMaxPrefixBytes;
 }
 
+tl::unexpected<Error> make_miss_error(const Layout& layout, const Probe& probe, PairWords words) {
+  return may_be_lost(layout, probe, words) ? make_loss_error() : make_error(ErrorCode::not_found);
+}
+
 }  // namespace
 
 Status check_key(ObjectKind kind, Key key) {
@@ -52,7 +56,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
     return;
   }
   if (matches == 0) [[unlikely]] {
-    lookup.result = make_error(ErrorCode::not_found);
+    lookup.result = make_miss_error(layout_, probe, words);
     return;
   }
   if (!lookup.result) [[unlikely]]
@@ -93,7 +97,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
   if (is_stampable(slot)) stamps_->record(slot, batch.epoch);
   const std::optional<ObjectHeader> header = match_object(probe, slot, object);
   if (!header) [[unlikely]] {
-    report_mismatch(lookup, slot, object);
+    report_mismatch(lookup, probe, slot, object);
     return false;
   }
   const std::uint64_t identity = header->compute_identity(probe.hash);
@@ -118,12 +122,15 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
   return true;
 }
 
-void IndexReader::report_mismatch(Lookup& lookup, Slot slot, Bytes object) {
+void IndexReader::report_mismatch(Lookup& lookup, const Probe& probe, Slot slot, Bytes object) {
   RACKPOOL_EVENT(fingerprint_collided);
   if (!identify_object(layout_, slot, object)) {
     lookup.result = make_damage_error(slot);
   } else if (lookup.result) {
-    lookup.result = make_error(ErrorCode::not_found);
+    // A lost slot stays zero, so this rare case can load the buckets again.
+    std::array<std::uint64_t, kPairSlotCount> words;
+    port_.load_word_lines(probe.buckets.lines, words);
+    lookup.result = make_miss_error(layout_, probe, words);
   }
 }
 

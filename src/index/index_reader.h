@@ -72,7 +72,7 @@ class IndexReader {
   CachedLoad plan_load(Slot slot, Epoch epoch, std::byte* output);
   // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.
   bool deliver(const Batch& batch, const Candidate& candidate, const Probe& probe, Bytes object);
-  void report_mismatch(Lookup& lookup, Slot slot, Bytes object);
+  void report_mismatch(Lookup& lookup, const Probe& probe, Slot slot, Bytes object);
   void read_large_values(std::span<Lookup> lookups);
 
   Port& port_;

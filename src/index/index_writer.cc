@@ -9,11 +9,11 @@ using Outcome = Commit::Outcome;
 
 // Bit masks over the positions of one bucket of a pair.
 struct BucketCensus {
-  BucketCensus(PairWords words, std::size_t bucket) {
+  BucketCensus(PairWords words, std::size_t bucket, std::uint64_t empty_word) {
     for (std::size_t index = 0; index < kWordsPerLine; ++index) {
       const std::size_t position = bucket * kWordsPerLine + index;
       const Slot slot(words[position]);
-      if (slot.is_empty()) empty |= 1U << position;
+      if (slot.get_word() == empty_word) empty |= 1U << position;
       if (slot.is_committed() && slot.get_kind() == ObjectKind::page) pages |= 1U << position;
     }
   }
@@ -36,6 +36,7 @@ Commit IndexWriter::try_publish(const Probe& probe, Slot object,
     if (occupant && !occupant->header) {
       return {*expected == kAbsent ? Outcome::conflict : Outcome::corrupt};
     }
+    if (!occupant && may_be_lost(layout_, probe, words)) return {Outcome::lost};
     if (*expected != (occupant ? occupant->header->get_version(layout_) : kAbsent)) {
       return {Outcome::conflict};
     }
@@ -47,7 +48,8 @@ Commit IndexWriter::try_erase(const Probe& probe) {
   std::array<std::uint64_t, kPairSlotCount> words;
   port_.load_word_lines(probe.buckets.lines, words);
   const std::optional<Occupant> occupant = find_occupant(probe, words);
-  return occupant ? replace(probe, *occupant, Slot{}, false) : Commit{Outcome::not_found};
+  if (occupant) return replace(probe, *occupant, Slot(empty_word_), false);
+  return {may_be_lost(layout_, probe, words) ? Outcome::lost : Outcome::not_found};
 }
 
 std::optional<IndexWriter::Occupant> IndexWriter::find_occupant(const Probe& probe,
@@ -99,9 +101,10 @@ Commit IndexWriter::replace(const Probe& probe, const Occupant& occupant, Slot o
 
 Commit IndexWriter::insert(const Probe& probe, PairWords words, Slot object) {
   const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
-  if (yield_to_tentative_rival(port_, probe.buckets, words, is_rival)) return {Outcome::retry};
-  const BucketCensus first(words, 0);
-  const BucketCensus second(words, 1);
+  if (yield_to_tentative_rival(port_, probe.buckets, words, empty_word_, is_rival))
+    return {Outcome::retry};
+  const BucketCensus first(words, 0, empty_word_);
+  const BucketCensus second(words, 1, empty_word_);
   const bool is_value = probe.get_kind() == ObjectKind::value;
   const auto get_rank = [is_value](const BucketCensus& census) {
     const int empty_count = std::popcount(census.empty);
@@ -114,13 +117,13 @@ Commit IndexWriter::insert(const Probe& probe, PairWords words, Slot object) {
   // therefore cannot fill the index against the others, and no counter is involved.
   if (bucket.count_usable() == 0 ||
       (bucket.count_usable() == 1 && is_value && is_majority_tenant(probe, words))) {
-    return {Outcome::index_full};
+    return {may_be_lost(layout_, probe, words) ? Outcome::lost : Outcome::index_full};
   }
   if (bucket.empty == 0) return displace_page(probe, words, bucket.pages);
 
   const auto position = static_cast<std::size_t>(std::countr_zero(bucket.empty));
   const InsertOutcome outcome = insert_tentatively(
-      port_, probe.buckets, position, object.get_word(), is_rival,
+      port_, probe.buckets, position, object.get_word(), empty_word_, is_rival,
       [&](std::uint64_t word) { return examine(probe, Slot(word)).has_value(); });
   if (outcome == InsertOutcome::committed) {
     return {Outcome::committed, probe.buckets.get_slot_offset(position)};
@@ -137,7 +140,7 @@ Commit IndexWriter::displace_page(const Probe& probe, PairWords words,
   const auto position = static_cast<std::size_t>(std::countr_zero(page_positions));
   const std::uint64_t page = words[position];
   const bool is_unlinked =
-      port_.compare_exchange(probe.buckets.get_slot_offset(position), page, 0) == page;
+      port_.compare_exchange(probe.buckets.get_slot_offset(position), page, empty_word_) == page;
   RACKPOOL_EVENT(page_displaced);
   return {.outcome = Outcome::retry, .unlinked = Slot(is_unlinked ? page : 0)};
 }

@@ -19,6 +19,8 @@ struct Commit {
     conflict,
     // The condition cannot be evaluated, because the current version is damaged.
     corrupt,
+    // The key is absent, but its buckets have lost memory, so it may have had a value.
+    lost,
     not_found,
     index_full,
     // The port was detached during the commit.
@@ -63,6 +65,7 @@ class IndexWriter {
   const Layout& layout_;
   Runtime& runtime_;
   bool absorbs_writes_;
+  const std::uint64_t empty_word_ = layout_.parameters.empty_slot_word;
   PrefixBuffer prefix_;
 };
 

@@ -11,6 +11,8 @@ using Outcome = LockTable::Attempt::Outcome;
 
 constexpr std::uint64_t kFingerprintMask = ~(kIncarnationMask | Slot::kTentativeBit);
 
+constexpr std::uint64_t kFreeWord = 0;
+
 Incarnation get_holder(std::uint64_t word) { return Incarnation{word & kIncarnationMask}; }
 
 bool is_rival(std::uint64_t word, std::uint64_t other) {
@@ -38,7 +40,7 @@ LockTable::Attempt LockTable::try_acquire(std::uint64_t name_hash) {
     if (!Slot(entry.word).is_committed() || !is_rival(word, entry.word)) continue;
     if (!erase_if_revoked(entry)) return {Outcome::held, entry};
     RACKPOOL_EVENT(revoked_lock_erased);
-    words[position] = 0;
+    words[position] = kFreeWord;
   }
   return insert(buckets, words, word);
 }
@@ -46,13 +48,14 @@ LockTable::Attempt LockTable::try_acquire(std::uint64_t name_hash) {
 LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
                                      std::uint64_t word) {
   const auto is_rival_word = [word](std::uint64_t other) { return is_rival(word, other); };
-  if (yield_to_tentative_rival(port_, buckets, words, is_rival_word)) return {Outcome::contended};
+  if (yield_to_tentative_rival(port_, buckets, words, kFreeWord, is_rival_word))
+    return {Outcome::contended};
   const auto count_empty = [words](std::size_t bucket) {
-    return std::ranges::count(words.subspan(bucket * kWordsPerLine, kWordsPerLine), 0U);
+    return std::ranges::count(words.subspan(bucket * kWordsPerLine, kWordsPerLine), kFreeWord);
   };
   const std::size_t first = count_empty(1) > count_empty(0) ? kWordsPerLine : 0;
-  const auto position =
-      static_cast<std::size_t>(std::find(words.begin() + first, words.end(), 0U) - words.begin());
+  const auto position = static_cast<std::size_t>(
+      std::find(words.begin() + first, words.end(), kFreeWord) - words.begin());
   if (position == words.size()) {
     for (std::size_t index = 0; index < words.size(); ++index) {
       if (erase_if_revoked({buckets.get_slot_offset(index), words[index]})) {
@@ -62,8 +65,8 @@ LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
     return {Outcome::table_full};
   }
 
-  const InsertOutcome outcome = insert_tentatively(port_, buckets, position, word, is_rival_word,
-                                                   [](std::uint64_t) { return true; });
+  const InsertOutcome outcome = insert_tentatively(
+      port_, buckets, position, word, kFreeWord, is_rival_word, [](std::uint64_t) { return true; });
   if (outcome == InsertOutcome::committed) {
     return {Outcome::acquired, {buckets.get_slot_offset(position), word}};
   }
@@ -71,7 +74,7 @@ LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
 }
 
 bool LockTable::erase(const LockEntry& entry) {
-  return port_.compare_exchange(entry.slot, entry.word, 0) == entry.word;
+  return port_.compare_exchange(entry.slot, entry.word, kFreeWord) == entry.word;
 }
 
 bool LockTable::erase_if_revoked(const LockEntry& entry) {
@@ -89,8 +92,9 @@ bool LockTable::erase_if_revoked(const LockEntry& entry) {
 
 void LockTable::erase_revoked(std::span<const PortWord> ports) {
   std::vector<WordOperation> clears;
-  scan_buckets(port_, buckets_, [&](PoolOffset slot, std::uint64_t word) {
-    if (is_revoked(get_holder(word), ports)) clears.push_back(make_slot_clear(slot, word));
+  scan_buckets(port_, buckets_, kFreeWord, [&](PoolOffset slot, std::uint64_t word) {
+    if (is_revoked(get_holder(word), ports))
+      clears.push_back(make_slot_clear(slot, word, kFreeWord));
     return true;
   });
   port_.execute(clears);

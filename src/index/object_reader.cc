@@ -48,6 +48,12 @@ tl::unexpected<Error> make_damage_error(Slot slot) {
                                 " is damaged; overwrite or erase its key"));
 }
 
+tl::unexpected<Error> make_loss_error() {
+  return make_error(
+      ErrorCode::corrupt,
+      "the part of the index that holds this key has lost its memory; create a new pool");
+}
+
 RangeReader::ChunkPlan::ChunkPlan(const Request& request, std::byte* scratch)
     : first_chunk(request.offset / kChunkBytes) {
   const std::size_t value_size = request.header.value_size;

@@ -3,6 +3,7 @@
 
 #include <emmintrin.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -14,7 +15,8 @@
 namespace rackpool {
 
 // Bits 0-37: line number. 38-45: size class. 46: kind. 47: tentative. 48-63: fingerprint, which is
-// never zero. An empty slot is zero.
+// never zero. An empty slot holds PoolParameters::empty_slot_word. Where that is not zero, a zero
+// slot has lost its memory, and is never written again.
 class Slot {
  public:
   static constexpr int kClassShift = 38;
@@ -32,7 +34,7 @@ class Slot {
               to_integer(offset) / kLineBytes) {}
 
   [[nodiscard]] constexpr std::uint64_t get_word() const { return word_; }
-  [[nodiscard]] constexpr bool is_empty() const { return word_ == 0; }
+  [[nodiscard]] constexpr bool is_empty() const { return word_ <= kEmptySlotWord; }
   [[nodiscard]] constexpr bool is_tentative() const { return (word_ & kTentativeBit) != 0; }
   [[nodiscard]] constexpr bool is_committed() const { return !is_empty() && !is_tentative(); }
   [[nodiscard]] constexpr std::uint32_t get_tag() const { return word_ >> kTagShift; }
@@ -108,6 +110,16 @@ struct Probe {
   // Slot::get_tag of a committed slot for this key.
   std::uint32_t tag;
 };
+
+[[nodiscard]] inline bool is_lost_slot(const Layout& layout, std::uint64_t word) {
+  return word == 0 && layout.parameters.empty_slot_word != 0;
+}
+
+// Whether a key that `words`, its buckets, lack may have been lost. For a page that is an eviction.
+[[nodiscard]] inline bool may_be_lost(const Layout& layout, const Probe& probe, PairWords words) {
+  return probe.get_kind() == ObjectKind::value &&
+         std::ranges::any_of(words, [&](std::uint64_t word) { return is_lost_slot(layout, word); });
+}
 
 // Returns a bit for each of `words` whose tag equals `tag`. SSE2 is part of every x86-64 processor.
 [[nodiscard, gnu::always_inline]] inline std::uint32_t match_tag(PairWords words,

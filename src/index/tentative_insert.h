@@ -24,7 +24,7 @@ enum class InsertOutcome {
 // and fill both buckets. The rival gets a few round trips to finish, and is cleared after that.
 template <typename RivalPredicate>
 [[nodiscard]] bool yield_to_tentative_rival(Port& port, const BucketPair& buckets, PairWords words,
-                                            RivalPredicate is_rival) {
+                                            std::uint64_t empty_word, RivalPredicate is_rival) {
   constexpr int kMaxPollCount = 8;
   for (std::size_t position = 0; position < words.size(); ++position) {
     const std::uint64_t word = words[position];
@@ -36,38 +36,40 @@ template <typename RivalPredicate>
       if (port.load_word(slot) != word) return true;
     }
     RACKPOOL_EVENT(stalled_rival_cleared);
-    static_cast<void>(port.compare_exchange(slot, word, 0));
+    static_cast<void>(port.compare_exchange(slot, word, empty_word));
     return true;
   }
   return false;
 }
 
-// Inserts `word` at `position` of `buckets`, which was seen empty. In both tables, a word has the
-// bit Slot::kTentativeBit. `is_rival(word)` says whether a word, taken as committed, has the same
-// fingerprint, and `is_same_key(word)` whether a committed rival is the key itself.
+// Inserts `word` at `position` of `buckets`, which was seen to hold `empty_word`. In both tables, a
+// word has the bit Slot::kTentativeBit. `is_rival(word)` says whether a word, taken as committed,
+// has the same fingerprint, and `is_same_key(word)` whether a committed rival is the key itself.
 template <typename RivalPredicate, typename KeyPredicate>
 [[nodiscard]] InsertOutcome insert_tentatively(Port& port, const BucketPair& buckets,
                                                std::size_t position, std::uint64_t word,
-                                               RivalPredicate is_rival, KeyPredicate is_same_key) {
+                                               std::uint64_t empty_word, RivalPredicate is_rival,
+                                               KeyPredicate is_same_key) {
   const PoolOffset slot = buckets.get_slot_offset(position);
   const std::uint64_t tentative = word | Slot::kTentativeBit;
-  if (port.compare_exchange(slot, 0, tentative) != 0) return InsertOutcome::retry;
+  if (port.compare_exchange(slot, empty_word, tentative) != empty_word) return InsertOutcome::retry;
 
   std::array<std::uint64_t, kPairSlotCount> words{};
   if (!RACKPOOL_MUTANT(skip_insert_reread)) port.load_word_lines(buckets.lines, words);
   for (std::size_t index = 0; index < words.size(); ++index) {
     std::uint64_t other = index == position ? 0 : words[index];
-    while (other != 0 && other != kAllOnes && is_rival(other & ~Slot::kTentativeBit)) {
+    while (!Slot(other).is_empty() && other != kAllOnes && is_rival(other & ~Slot::kTentativeBit)) {
       if ((other & Slot::kTentativeBit) == 0) {
         if (!is_same_key(other)) break;
         RACKPOOL_EVENT(insert_withdrawn);
-        static_cast<void>(port.compare_exchange(slot, tentative, 0));
+        static_cast<void>(port.compare_exchange(slot, tentative, empty_word));
         return InsertOutcome::retry;
       }
       if (RACKPOOL_MUTANT(ignore_tentative_rival)) break;
       RACKPOOL_EVENT(tentative_rival_cleared);
       // A clear fails if the rival has just committed, so the word that it returns is examined.
-      const std::uint64_t seen = port.compare_exchange(buckets.get_slot_offset(index), other, 0);
+      const std::uint64_t seen =
+          port.compare_exchange(buckets.get_slot_offset(index), other, empty_word);
       other = seen == other || RACKPOOL_MUTANT(ignore_failed_clear) ? 0 : seen;
     }
   }

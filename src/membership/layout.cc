@@ -64,6 +64,7 @@ PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_
       .renew_deadline = options.renew_deadline,
       .lease_duration = choose(options.lease_duration, std::max<Duration>(2 * renew_deadline, 2s)),
       .tick_interval = choose(options.tick_interval, std::min(tick, renew_deadline / 16)),
+      .empty_slot_word = tuning.empty_slot_word,
   };
 }
 
@@ -89,6 +90,7 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
   RACKPOOL_TRY(check_range("lock_capacity", parameters.lock_capacity, 1, kMaxLockCapacity));
   RACKPOOL_TRY(check_range("inbox_word_count", parameters.inbox_word_count, 1, kMebibyte));
   RACKPOOL_TRY(check_range("fingerprint_bits", parameters.fingerprint_bits, 1, 16));
+  RACKPOOL_TRY(check_range("empty_slot_word", parameters.empty_slot_word, 0, kEmptySlotWord));
   RACKPOOL_TRY(check_range("tenant_quota_percent", parameters.tenant_quota_percent, 1, 100));
   RACKPOOL_TRY(check_range("incoherence_bound", parameters.incoherence_bound, 0, 1024));
   const Duration deadline = parameters.renew_deadline;

@@ -14,6 +14,9 @@ inline constexpr std::uint64_t kTokenStripeCount = 64;
 // A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
 inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;
 
+// Lost memory reads as zero, so an empty index slot must not. See journal/lost-index-memory.md.
+inline constexpr std::uint64_t kEmptySlotWord = 1;
+
 // Stored as Geometry::parameters.
 struct PoolParameters {
   std::uint64_t node_count;
@@ -28,6 +31,8 @@ struct PoolParameters {
   Duration renew_deadline;
   Duration lease_duration;
   Duration tick_interval;
+  // What an empty index slot holds: kEmptySlotWord, or zero in a sparse or version-1 pool.
+  std::uint64_t empty_slot_word;
 };
 
 // Counters that any node increments to notify all others. They share one line.
@@ -51,6 +56,7 @@ enum class Signal : std::uint64_t {
 struct FormatTuning {
   std::uint64_t inbox_word_count = 0;
   std::uint64_t fingerprint_bits = 16;
+  std::uint64_t empty_slot_word = kEmptySlotWord;
 };
 
 // Resolves the defaults of `options` and validates them.
@@ -74,6 +80,10 @@ struct Layout {
   [[nodiscard]] static Result<Layout> parse(const Geometry& geometry);
 
   [[nodiscard]] PoolOptions get_options() const;
+  // Returns the words of a new pool that are not zero.
+  [[nodiscard]] WordFill get_initial_fill() const {
+    return {index.offset, index.bucket_count * kLineBytes, parameters.empty_slot_word};
+  }
 
   [[nodiscard]] PoolOffset get_signal_offset(Signal signal) const {
     return signals + to_integer(signal) * kWordBytes;

@@ -129,8 +129,17 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
 
 Status create_pool(const std::filesystem::path& path, const PoolOptions& options) {
   Runtime& runtime = get_system_runtime();
-  RACKPOOL_ASSIGN(geometry, plan_pool(options, runtime.get_random() | 1, runtime.get_random()));
-  return create_pool_file(path, geometry);
+  const std::uint64_t pool_id = runtime.get_random() | 1;
+  const std::uint64_t hash_seed = runtime.get_random();
+  RACKPOOL_ASSIGN(geometry, plan_pool(options, pool_id, hash_seed));
+  // A pool that exceeds its file system works only while it is sparse, so its index stays zero.
+  std::error_code error;
+  const auto space = std::filesystem::space(std::filesystem::absolute(path).parent_path(), error);
+  if (to_integer(geometry.get_end_offset()) > space.available) {
+    geometry = *plan_pool(options, pool_id, hash_seed, {.empty_slot_word = 0});
+  }
+  RACKPOOL_ASSIGN(layout, Layout::parse(geometry));
+  return create_pool_file(path, geometry, layout.get_initial_fill());
 }
 
 Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric, Runtime& runtime) {

@@ -156,6 +156,8 @@ Status SessionState::get_commit_status(Outcome outcome) {
       return make_error(
           ErrorCode::corrupt,
           "the key's current version is damaged; overwrite it without a condition, or erase it");
+    case Outcome::lost:
+      return make_loss_error();
     case Outcome::not_found:
       return make_error(ErrorCode::not_found);
     case Outcome::index_full:

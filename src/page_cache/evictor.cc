@@ -194,7 +194,8 @@ void Evictor::unlink_pages(std::span<const PublishedBlock> blocks) {
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     if (Slot(slots[index].result).get_offset() == blocks[index].block.offset ||
         RACKPOOL_MUTANT(evict_reused_slot)) {
-      clears.push_back(make_slot_clear(slots[index].offset, slots[index].result));
+      clears.push_back(make_slot_clear(slots[index].offset, slots[index].result,
+                                       member_.layout.parameters.empty_slot_word));
     }
   }
   member_.port.execute(clears);

@@ -9,6 +9,8 @@
 #include "base/errors.h"
 #include "base/runtime.h"
 #include "base/units.h"
+#include "fabric/mapped/pool_file.h"
+#include "membership/layout.h"
 
 namespace rackpool::rack {
 namespace {
@@ -68,12 +70,10 @@ Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
     return check_capacity(size, space_bytes, path.parent_path().native());
   };
   RACKPOOL_TRY(check_size(options.pool_bytes));
-  RACKPOOL_TRY(create_pool(path, options));
-  // The file also holds the control region, whose size only create_pool knows.
-  struct stat file_status{};
-  if (::stat(path.c_str(), &file_status) != 0) return make_system_error(path.native());
-  const off_t unallocated_bytes = file_status.st_size - file_status.st_blocks * 512;
-  return unallocated_bytes <= 0 ? Status() : check_size(unallocated_bytes);
+  // The file also holds the control region, most of which create_pool writes.
+  RACKPOOL_ASSIGN(geometry, plan_pool(options, /*pool_id=*/1, /*hash_seed=*/0));
+  RACKPOOL_TRY(check_size(PoolFileLayout(geometry).file_bytes));
+  return create_pool(path, options);
 }
 
 Status create_pool_behind_link(const fs::path& rack_directory, const PoolOptions& options) {

@@ -55,9 +55,10 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
 
   // The clears of tentative slots, then the permission changes that mark the segments as scanned.
   std::vector<WordOperation> changes;
+  const std::uint64_t empty_word = layout.parameters.empty_slot_word;
   std::uint16_t visit_count = 0;
   const bool is_complete =
-      scan_buckets(port, layout.index, [&](PoolOffset slot_offset, std::uint64_t word) {
+      scan_buckets(port, layout.index, empty_word, [&](PoolOffset slot_offset, std::uint64_t word) {
         if (++visit_count == 0 && is_cancelled()) return false;
         const Slot slot(word);
         if (!slot.is_in_bounds(layout)) return true;
@@ -68,7 +69,7 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
         } else if (needs_rollback(permissions[id]) &&
                    !RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) {
           RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
-          changes.push_back(make_slot_clear(slot_offset, word));
+          changes.push_back(make_slot_clear(slot_offset, word, empty_word));
         }
         return true;
       });

@@ -21,10 +21,21 @@ class Checker {
   Checker(Port& port, const Layout& layout) : port_(port), layout_(layout), ranges_(port) {}
 
   CheckReport run() {
-    scan_buckets(port_, layout_.index, [this](PoolOffset slot_offset, std::uint64_t word) {
-      check_slot({slot_offset, Slot(word)});
-      return true;
-    });
+    std::uint64_t lost_count = 0;
+    scan_buckets(port_, layout_.index, layout_.parameters.empty_slot_word,
+                 [&](PoolOffset slot_offset, std::uint64_t word) {
+                   if (is_lost_slot(layout_, word)) {
+                     ++lost_count;
+                   } else {
+                     check_slot({slot_offset, Slot(word)});
+                   }
+                   return true;
+                 });
+    if (lost_count != 0) {
+      ++report_.problem_count;
+      report_.problems.insert(report_.problems.begin(),
+                              concatenate(lost_count, " index slots have lost their memory"));
+    }
     check_overlaps();
     return std::move(report_);
   }

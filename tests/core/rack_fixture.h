@@ -47,13 +47,6 @@ class RackFixture : public testing::Test {
   Node join_node(std::uint32_t id) {
     return get_or_throw(Node::join({.location = {directory_}, .node_id = NodeId{id}}));
   }
-  // Old names, which only tests/page_cache/eviction_test.cc uses.
-  void create(PoolOptions options) { create_rack(options); }
-  Node join(std::uint32_t id) { return join_node(id); }
-  template <typename T>
-  static T unwrap(Result<T> result) {
-    return get_or_throw(std::move(result));
-  }
 
   Inspector open_inspector() { return get_or_throw(Inspector::open({directory_})); }
   PoolStatus get_status() { return get_or_throw(open_inspector().get_status()); }

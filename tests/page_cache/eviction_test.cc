@@ -10,14 +10,14 @@ constexpr std::uint64_t kPoolBytes = 64 * kMebibyte;
 class EvictionTest : public RackFixture {
  protected:
   void SetUp() override {
-    create({.pool_bytes = kPoolBytes, .segment_bytes = 2 * kMebibyte});
+    create_rack({.pool_bytes = kPoolBytes, .segment_bytes = 2 * kMebibyte});
     join_nodes();
   }
 
   void join_nodes() {
     for (std::uint32_t id = 0; id < 2; ++id) {
-      nodes_.push_back(join(id));
-      sessions_.push_back(unwrap(nodes_.back().open_session()));
+      nodes_.push_back(join_node(id));
+      sessions_.push_back(get_or_throw(nodes_.back().open_session()));
     }
   }
 
@@ -67,8 +67,10 @@ class HashSeedEvictionTest : public EvictionTest,
                               .node_count = 4,
                               .segment_bytes = 2 * kMebibyte,
                               .cache_mode = CacheMode::adversarial};
-    const Geometry geometry = unwrap(plan_pool(options, /*pool_id=*/1, GetParam()));
-    ASSERT_THAT(create_pool_file(directory_ / "pool", geometry), IsOk());
+    const Layout layout =
+        get_or_throw(plan_pool(options, /*pool_id=*/1, GetParam()).and_then(Layout::parse));
+    ASSERT_THAT(create_pool_file(directory_ / "pool", layout.geometry, layout.get_initial_fill()),
+                IsOk());
     join_nodes();
   }
 };
@@ -79,12 +81,12 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HashSeedEvictionTest, testing::Values(11, 162, 1
 TEST_F(EvictionTest, ProtectedPageOutlastsAScan) {
   const std::string page = make_value(1, 5000);
   const std::array<Key, 2> keys{Key{"t", "protected"}, Key{"t", "absent"}};
-  EXPECT_TRUE(unwrap(page_cache::insert_page(sessions_[0], keys[0], to_bytes(page))));
-  EXPECT_FALSE(unwrap(page_cache::insert_page(sessions_[1], keys[0], to_bytes(page))));
-  EXPECT_EQ(unwrap(page_cache::protect_pages(sessions_[1], keys, 1h)), 1);
+  EXPECT_TRUE(get_or_throw(page_cache::insert_page(sessions_[0], keys[0], to_bytes(page))));
+  EXPECT_FALSE(get_or_throw(page_cache::insert_page(sessions_[1], keys[0], to_bytes(page))));
+  EXPECT_EQ(get_or_throw(page_cache::protect_pages(sessions_[1], keys, 1h)), 1);
   CountingSource("scan", 2 * kPoolBytes).read_all(sessions_[1]);
   std::string output(5000, '\0');
-  EXPECT_EQ(unwrap(page_cache::read_page(sessions_[1], keys[0], 0, to_mutable_bytes(output))),
+  EXPECT_EQ(get_or_throw(page_cache::read_page(sessions_[1], keys[0], 0, to_mutable_bytes(output))),
             5000);
   EXPECT_EQ(output, page);
 }
@@ -98,7 +100,7 @@ TEST_F(EvictionTest, ValuesEvictPagesAndAPoolFullOfValuesStillServesReads) {
   EXPECT_GT(count * value.size(), kPoolBytes * 3 / 4);
   PageReader reader(source.get_source());
   EXPECT_LE(source.read_in_parts(sessions_[0], 0, 12 * kMebibyte, &reader), 16 * kMebibyte);
-  EXPECT_EQ(unwrap(open_inspector().check()).value_count, count);
+  EXPECT_EQ(get_or_throw(open_inspector().check()).value_count, count);
 }
 
 TEST_F(EvictionTest, PagesCostAtMostTenPercentAndAllOfItReturns) {

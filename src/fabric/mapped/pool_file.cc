@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <vector>
 
 #include "base/errors.h"
 #include "fabric/link.h"
@@ -54,7 +55,29 @@ std::uint64_t compute_checksum(const PoolHeader& header) {
   return XXH3_64bits(&header, offsetof(PoolHeader, checksum));
 }
 
-Status write_header(int descriptor, const Geometry& geometry) {
+Status write_fill(int descriptor, const PoolFileLayout& layout, const WordFill& fill) {
+  if (fill.word == 0) return {};
+  const std::uint64_t begin = layout.address_space + to_integer(fill.offset);
+  const std::string context = concatenate("cannot initialise ", fill.bytes, " bytes of the pool");
+  // Some kernels choose a page's size by the call that allocates it, so whole ones come first.
+  const std::uint64_t first_page = begin / kHugePageBytes * kHugePageBytes;
+  const std::uint64_t end = std::min(round_up(begin + fill.bytes, kHugePageBytes), layout.trailer);
+  errno = posix_fallocate(descriptor, static_cast<off_t>(first_page),
+                          static_cast<off_t>(end - first_page));
+  if (errno != 0) return make_system_error(context);
+  const std::vector<std::uint64_t> words(kHugePageBytes / kWordBytes, fill.word);
+  for (std::uint64_t position = 0; position < fill.bytes;) {
+    const ssize_t size =
+        pwrite(descriptor, words.data(), std::min(kHugePageBytes, fill.bytes - position),
+               static_cast<off_t>(begin + position));
+    if (size <= 0) return make_system_error(context);
+    position += size;
+  }
+  return {};
+}
+
+// The header comes last, so that no other process opens a pool that is half formatted.
+Status format_file(int descriptor, const Geometry& geometry, const WordFill& fill) {
   const PoolFileLayout layout(geometry);
   PoolHeader header{.geometry = geometry};
   header.checksum = compute_checksum(header);
@@ -62,6 +85,7 @@ Status write_header(int descriptor, const Geometry& geometry) {
     return make_system_error(
         concatenate("cannot size the pool file to ", layout.file_bytes, " bytes"));
   }
+  RACKPOOL_TRY(write_fill(descriptor, layout, fill));
   for (const std::uint64_t offset : {layout.trailer, std::uint64_t{0}}) {
     if (pwrite(descriptor, &header, sizeof header, static_cast<off_t>(offset)) != sizeof header) {
       return make_system_error("cannot write the pool header");
@@ -80,9 +104,11 @@ std::string find_header_problem(int descriptor, std::uint64_t file_bytes, PoolHe
   }
   if (header.magic != PoolHeader::kMagic) return "is not a RackPool pool (wrong magic number)";
   if (header_bytes != sizeof header) return "is truncated inside its header";
-  if (header.format_version != kPoolFormatVersion) {
+  if (header.format_version < kOldestPoolFormatVersion ||
+      header.format_version > kPoolFormatVersion) {
     return concatenate("has format version ", header.format_version,
-                       ", but this build reads version ", kPoolFormatVersion);
+                       ", but this build reads versions ", kOldestPoolFormatVersion, " to ",
+                       kPoolFormatVersion);
   }
   if (header.checksum != compute_checksum(header) || !validate_geometry(header.geometry)) {
     return "has a damaged header (wrong checksum or geometry)";
@@ -131,11 +157,12 @@ Status validate_geometry(const Geometry& geometry) {
                   " (less than 16 TiB in total)"));
 }
 
-Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry) {
+Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
+                        const WordFill& fill) {
   RACKPOOL_TRY(validate_geometry(geometry));
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));
-  Status status = write_header(file.get(), geometry);
+  Status status = format_file(file.get(), geometry, fill);
   if (!status) unlink(path.c_str());
   return status;
 }

@@ -15,7 +15,9 @@
 
 namespace rackpool {
 
-inline constexpr std::uint64_t kPoolFormatVersion = 1;
+inline constexpr std::uint64_t kPoolFormatVersion = 2;
+// Version 1 differs only in a setting that is zero there; see docs/pool-format.md.
+inline constexpr std::uint64_t kOldestPoolFormatVersion = 1;
 
 // Where the file names the boot of the machine during which it was last written. After a restart,
 // a file on a disk holds an arbitrary mix of old and new pages, which must not be served.

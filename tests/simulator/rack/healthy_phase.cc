@@ -171,10 +171,12 @@ class HealthyPhase {
                       [](const Permission& permission) { return permission == Permission{}; });
     const Layout& layout = world_.layout;
     for (const BucketArray& table : {layout.index, layout.locks, layout.load_locks}) {
+      const std::uint64_t empty_word =
+          table.offset == layout.index.offset ? layout.parameters.empty_slot_word : 0;
       for (PoolOffset slot = table.offset; slot < table.get_end_offset();
            slot = slot + kWordBytes) {
-        if (load_word(slot) == 0) continue;
-        world_.wait_until([&] { return load_word(slot) == 0; }, "leak",
+        if (load_word(slot) == empty_word) continue;
+        world_.wait_until([&] { return load_word(slot) == empty_word; }, "leak",
                           [&] {
                             return concatenate("the slot at ", format_hex(to_integer(slot)),
                                                " still holds ", format_hex(load_word(slot)));

@@ -38,8 +38,11 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
     if (name == "load_taken_over" || name == "load_lock_table_full") pages.allow_concurrent_loads();
   });
 
-  // The state of a pool that has been in use for a long time.
   const Device& device = pool.get_device();
+  const WordFill fill = layout.get_initial_fill();
+  for (std::uint64_t position = 0; position < fill.bytes; position += kWordBytes)
+    device.get_word(fill.offset + position).store(fill.word);
+  // The state of a pool that has been in use for a long time.
   device.get_word(layout.epoch).store(configuration.initial_epoch);
   device.get_word(layout.safe_epoch).store(configuration.initial_epoch);
   for (std::uint32_t id = 0;

@@ -1,0 +1,56 @@
+# Lost index memory, and destroyed headers
+
+## Problem
+
+Lost memory reads as zero, and so did an empty slot. After a hole was punched in the index alone, saved
+keys read as `not_found`, although a loss must be detected and never served. Objects were already
+covered by their checksums, and the whole file by its header and trailer.
+
+## Options
+
+Only the last was built; the others fail on paper.
+
+| Option | Verdict |
+|---|---|
+| Poll `SEEK_HOLE` or `st_blocks` | A read through any mapping fills the hole again, so the first lookup both gets the wrong answer and erases the evidence |
+| inotify on the file | The event follows the loss, no node sees a loss between two runs, and a user has 128 instances |
+| `userfaultfd` with `SIGBUS` on missing pages | Costs nothing and covers the whole control region, but only on tmpfs, not under Docker's default seccomp profile, and not when a huge page cannot be split and is zeroed instead |
+| A marker word in each 4 KiB | Each miss needs two more loads, ordered after its buckets: another round trip |
+| Owners notice that their slots are zero | That looks exactly like an erase whose hint was lost |
+| **An empty slot holds 1** | The buckets that a lookup has loaded prove their own integrity, on every back end |
+
+A hit is unchanged. A miss also searches its 16 words for a zero. A miss after a fingerprint collision
+no longer has the words, and loads them again.
+
+The evidence must last. Letting pages, which may treat a loss as an eviction, reuse zero slots would
+turn them into 1 at the next eviction. So nothing writes to a zero slot. An unconditional put uses the
+key's other bucket, as it would overwrite a damaged value; an erase or a conditional put fails with
+`corrupt`.
+
+## Cost
+
+Creating a pool writes the index, 16 bytes a key, so `rackpool up` checks the memory before it creates the
+file instead of afterwards. The word is one of the pool's settings, and zero in pools of format 1, which
+open unchanged and stay unprotected. So does a pool that exceeds its file system, such as a sparse 4 TB
+file, whose index alone would be 16 GB to write. One simulator seed in eight uses that format.
+
+The lock tables still use zero. A
+hole in them alone frees the locks in it undetected.
+
+## A destroyed header
+
+An object whose header fails its check counts as whichever absent key has its bucket and its 16-bit
+fingerprint. `DestroyedHeaderTest` forces that across tenants: no byte is returned and intact values are
+unaffected, but the other key reads as `corrupt`, and writing it makes the damaged key read as absent. With two
+buckets per key and four keys of capacity per bucket, a given key collides with a given damaged object with
+probability 2 / (capacity / 4) / 65,535: 1 in 9 billion at a capacity of 2^20. The hash is seeded per pool.
+
+It was left as a limit. The slot is all that remains outside the fault box, so a call for the damaged
+key and one for the other key see identical state, and must act alike.
+
+| Option | Why not |
+|---|---|
+| Insert beside the damaged object | Right for both keys after a put, but the object is never freed, and the key turns `corrupt` again after an erase |
+| Erase by publishing a tombstone beside it | An erase would need a block and a slot, so it fails on a full pool, and both stay for ever |
+| Only an operator removes such objects | Breaks "corrupt until overwritten or erased" for every damaged header, to protect one call in billions |
+| A second word per slot | Doubles the index and the lines of each lookup, and only lowers the probability |

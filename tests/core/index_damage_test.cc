@@ -1,0 +1,189 @@
+// What lookups and writes answer when the index, or the header that it references, is destroyed.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include "core/rack_fixture.h"
+#include "fabric/link.h"
+#include "fabric/mapped/pool_file.h"
+#include "index/slot.h"
+#include "page_cache/page_fixture.h"
+
+namespace rackpool::test {
+namespace {
+
+class IndexDamageTest : public RackFixture {
+ protected:
+  void format_pool(std::uint64_t index_capacity, const FormatTuning& tuning) {
+    const PoolOptions options{.pool_bytes = 64 * kMebibyte,
+                              .node_count = 4,
+                              .index_capacity = index_capacity,
+                              .cache_mode = CacheMode::adversarial};
+    layout_ = get_or_throw(plan_pool(options, 1, 1, tuning).and_then(Layout::parse));
+    ASSERT_THAT(create_pool_file(directory_ / "pool", layout_.geometry, layout_.get_initial_fill()),
+                IsOk());
+    file_ = FileDescriptor(::open((directory_ / "pool").c_str(), O_RDWR | O_CLOEXEC));
+  }
+
+  [[nodiscard]] off_t get_file_offset(PoolOffset offset) const {
+    return PoolFileLayout(layout_.geometry).address_space + to_integer(offset);
+  }
+  void punch_hole(PoolOffset offset, std::uint64_t size) const {
+    ASSERT_EQ(::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                          get_file_offset(offset), size),
+              0);
+  }
+
+  // Returns the value, or the name of the error.
+  static std::string get_answer(Session& session, Key key) {
+    std::string output(100, '\0');
+    const Result<ValueInfo> info = session.get(key, to_mutable_bytes(output));
+    return info ? output.substr(0, info->size) : std::string(to_string(info.error().code));
+  }
+
+  static constexpr int kKeyCount = 2000;
+
+  static void put_keys(Session& session) {
+    for (int index = 0; index < kKeyCount; ++index) {
+      const std::string name = std::to_string(index);
+      ASSERT_THAT(session.put({"t", name}, to_bytes(name)), IsOk());
+    }
+  }
+
+  // Returns the keys that read as `corrupt`. Every other one must have its value.
+  static std::vector<std::string> list_lost_keys(Session& session) {
+    std::vector<std::string> names;
+    for (int index = 0; index < kKeyCount; ++index) {
+      const std::string name = std::to_string(index);
+      const std::string answer = get_answer(session, {"t", name});
+      EXPECT_THAT(answer, testing::AnyOf(name, "corrupt"));
+      if (answer != name) names.push_back(name);
+    }
+    return names;
+  }
+
+  Layout layout_{};
+  FileDescriptor file_;
+};
+
+// With few fingerprint bits, most misses first examine another key's object.
+class LostIndexTest : public IndexDamageTest, public testing::WithParamInterface<std::uint64_t> {
+  void SetUp() override { format_pool(4096, {.fingerprint_bits = GetParam()}); }
+};
+
+TEST_P(LostIndexTest, NoSavedKeyReadsAsAbsent) {
+  std::vector<std::string> lost_names;
+  {
+    Node node = join_node(0);
+    Session session = get_or_throw(node.open_session());
+    put_keys(session);
+    punch_hole(PoolOffset{round_up(to_integer(layout_.index.offset), 4096)}, 4096);
+    lost_names = list_lost_keys(session);
+    ASSERT_FALSE(lost_names.empty());
+    for (const std::string& name : lost_names) {
+      EXPECT_THAT(session.erase({"t", name}), FailsWith(ErrorCode::corrupt, "lost its memory"));
+      EXPECT_THAT(session.put({"t", name}, {}, kAbsent), FailsWith(ErrorCode::corrupt));
+    }
+    // Neither values nor pages that come and go make the loss look like an absence.
+    CountingSource("s", 3 * 64 * kMebibyte).read_all(session);
+    for (int index = 0; index < 4 * kKeyCount; ++index) {
+      const std::string name = std::to_string(index);
+      if (session.put({"other", name}, {})) {
+        ASSERT_THAT(session.erase({"other", name}), IsOk());
+      }
+    }
+  }
+  Node node = join_node(1);
+  Session session = get_or_throw(node.open_session());
+  EXPECT_EQ(list_lost_keys(session), lost_names);
+  EXPECT_THAT(get_or_throw(open_inspector().check()).problems,
+              testing::ElementsAre("512 index slots have lost their memory"));
+}
+
+TEST_P(LostIndexTest, PagesAreServedWithoutAnyIndex) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  CountingSource source("s", 3 * kMebibyte);
+  source.read_all(session);
+  punch_hole(layout_.index.offset, layout_.index.bucket_count * kLineBytes);
+  EXPECT_GE(source.read_all(session), 3 * kMebibyte);
+  EXPECT_THAT(session.put({"t", "new"}, {}), FailsWith(ErrorCode::corrupt, "lost its memory"));
+}
+
+INSTANTIATE_TEST_SUITE_P(FingerprintBits, LostIndexTest, testing::Values(16, 2));
+
+TEST_F(IndexDamageTest, PoolOfFormatVersionOneKeepsItsZeroSlots) {
+  format_pool(4096, {.empty_slot_word = 0});
+  PoolHeader header{.format_version = 1, .geometry = layout_.geometry};
+  header.checksum = XXH3_64bits(&header, offsetof(PoolHeader, checksum));
+  for (const off_t offset : {std::uint64_t{0}, PoolFileLayout(layout_.geometry).trailer}) {
+    ASSERT_EQ(::pwrite(file_.get(), &header, sizeof header, offset), sizeof header);
+  }
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  put_keys(session);
+  EXPECT_THAT(list_lost_keys(session), testing::IsEmpty());
+  ASSERT_THAT(session.erase({"t", "0"}), IsOk());
+  EXPECT_EQ(get_answer(session, {"t", "0"}), "not_found");
+  expect_consistent();
+}
+
+TEST_F(IndexDamageTest, PoolThatExceedsItsFileSystemStaysSparse) {
+  ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = std::uint64_t{4} << 40}), IsOk());
+  struct stat file_status{};
+  ASSERT_EQ(::stat((directory_ / "pool").c_str(), &file_status), 0);
+  EXPECT_LT(file_status.st_blocks * 512, 16 * kMebibyte);
+}
+
+// With two buckets and one fingerprint, the index cannot tell any two keys apart.
+class DestroyedHeaderTest : public IndexDamageTest {
+ protected:
+  static constexpr Key kDamagedKey{"a", "key"};
+  static constexpr Key kIntactKey{"b", "key"};
+  static constexpr Key kAbsentKey{"c", "key"};
+
+  void SetUp() override {
+    format_pool(8, {.fingerprint_bits = 1});
+    Node writer = join_node(0);
+    Session session = get_or_throw(writer.open_session());
+    ASSERT_THAT(session.put(kDamagedKey, to_bytes("secret of a")), IsOk());
+    std::array<std::uint64_t, kPairSlotCount> words{};
+    ASSERT_EQ(
+        ::pread(file_.get(), words.data(), sizeof words, get_file_offset(layout_.index.offset)),
+        sizeof words);
+    ASSERT_THAT(session.put(kIntactKey, to_bytes("value of b")), IsOk());
+    // The key and the value after the header stay readable.
+    punch_hole(Slot(std::ranges::max(words)).get_offset(), 32);
+    session_.emplace(get_or_throw(node_.emplace(join_node(1)).open_session()));
+  }
+
+  std::optional<Node> node_;
+  std::optional<Session> session_;
+};
+
+TEST_F(DestroyedHeaderTest, NoTenantGetsItsBytesAndIntactValuesAreUnaffected) {
+  EXPECT_EQ(get_answer(*session_, kDamagedKey), "corrupt");
+  EXPECT_EQ(get_answer(*session_, kAbsentKey), "corrupt");
+  EXPECT_EQ(get_answer(*session_, kIntactKey), "value of b");
+  ASSERT_THAT(session_->put(kIntactKey, to_bytes("second value of b")), IsOk());
+  EXPECT_EQ(get_answer(*session_, kDamagedKey), "corrupt");
+
+  ASSERT_THAT(session_->erase(kDamagedKey), IsOk());
+  EXPECT_EQ(get_answer(*session_, kDamagedKey), "not_found");
+  EXPECT_EQ(get_answer(*session_, kAbsentKey), "not_found");
+  EXPECT_EQ(get_answer(*session_, kIntactKey), "second value of b");
+  expect_consistent();
+}
+
+// The limit that docs/promises.md states.
+TEST_F(DestroyedHeaderTest, WritingAnAbsentKeyWithItsFingerprintReplacesIt) {
+  EXPECT_THAT(session_->put(kAbsentKey, {}, kAbsent), FailsWith(ErrorCode::conflict));
+  ASSERT_THAT(session_->put(kAbsentKey, to_bytes("value of c")), IsOk());
+  EXPECT_EQ(get_answer(*session_, kAbsentKey), "value of c");
+  EXPECT_EQ(get_answer(*session_, kDamagedKey), "not_found");
+  EXPECT_EQ(get_answer(*session_, kIntactKey), "value of b");
+  expect_consistent();
+}
+
+}  // namespace
+}  // namespace rackpool::test
