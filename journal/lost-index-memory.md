@@ -29,6 +29,16 @@ key's other bucket, as it would overwrite a damaged value; an erase or a conditi
 
 ## Cost
 
+Five alternating runs with 32 nodes and 16 million keys, as ranges in millions a second. Three runs of the
+new code and two of the old were disturbed by the host; the medians lie inside the other's range.
+
+| | Before | After |
+|---|---|---|
+| Single lookups | 54.7 to 59.6 | 53.3 to 60.5 |
+| Batched lookups | 136 to 182 | 138 to 180 |
+| Publishes | 25.3 to 31.6 | 27.9 to 32.0 |
+| `rackpool up` with 1 GiB; with 32 GiB (median) | 39 ms; 38 ms | 41 ms; 52 ms |
+
 Creating a pool writes the index, 16 bytes a key, so `rackpool up` checks the memory before it creates the
 file instead of afterwards. The word is one of the pool's settings, and zero in pools of format 1, which
 open unchanged and stay unprotected. So does a pool that exceeds its file system, such as a sparse 4 TB

@@ -83,7 +83,7 @@ resident pages then did not return in 20 s.
 | Keep one request for each thread | Threads can be created and ended without limit |
 | Turn off `FUSE_CAP_ASYNC_READ` | Removes the counter, but also read-ahead's overlap with every start. Not measured |
 | One mount for each tenant | The real isolation; it needs a keeper and a journal for each |
-| At most 4,096 waiting reads for each tenant, then `EIO` | Chosen. Only that tenant loses. Four such tenants together still block the rest |
+| At most 4,096 waiting reads for each tenant, then `EIO` | Chosen, and later [replaced](waiting-reads-and-load-limits.md). Only that tenant loses. Four such tenants together still block the rest |
 
 ### 6. Deep trees
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "base/runtime.h"
 #include "image/chain_state.h"
 
 namespace rackpool::image {
@@ -56,7 +55,8 @@ Status prefetch_pages(detail::ChainState& chain, std::uint32_t index, std::uint3
     if (resident_count == count) continue;
     // This also fetches the following pages of the same span.
     std::array<std::byte, 1> first_byte{};
-    RACKPOOL_TRY(chain.read_missing_page({index++, 0, 1}, first_byte, stop_token));
+    RACKPOOL_TRY(chain.read_missing_page({index++, 0, 1}, first_byte,
+                                         std::chrono::steady_clock::now(), stop_token));
   }
   return {};
 }
@@ -65,15 +65,16 @@ Status prefetch_pages(detail::ChainState& chain, std::uint32_t index, std::uint3
 
 const FileTree& Chain::get_tree() const { return state_->get_tree().tree; }
 
-Result<std::size_t> Chain::read(InodeNumber file, std::uint64_t offset, MutableBytes output) const {
+Result<std::size_t> Chain::read(InodeNumber file, std::uint64_t offset, MutableBytes output,
+                                TimePoint arrival_time) const {
   Context& context = state_->get_context();
   const auto read_batch = [&](std::span<Lookup> lookups, std::uint32_t page_index) -> Status {
-    RACKPOOL_TRY(context.pool.look_up_pages(lookups, page_cache::PageAccess::read));
+    RACKPOOL_TRY(context.pool.look_up_pages(lookups, page_cache::PageAccess::read, arrival_time));
     for (const Lookup& lookup : lookups) {
       const PageSlice slice{page_index++, static_cast<std::uint32_t>(lookup.offset)};
       if (is_page_hit(lookup)) continue;
-      RACKPOOL_TRY(
-          state_->read_missing_page(slice, lookup.output, context.stop_source.get_token()));
+      RACKPOOL_TRY(state_->read_missing_page(slice, lookup.output, arrival_time,
+                                             context.stop_source.get_token()));
     }
     return {};
   };
@@ -120,18 +121,35 @@ ChainState::ChainState(Context& context, const ImageRecord& record,
       chain_id_(image::get_chain_id(layers)),
       tree_(std::move(tree)) {}
 
-Status ChainState::read_missing_page(PageSlice slice, MutableBytes output,
+// The timeout ends no attempt, since a large span may take longer. A read that has spent it in a
+// queue makes no attempt of its own if the latest one failed meanwhile: each can take over a
+// minute.
+Status ChainState::read_missing_page(PageSlice slice, MutableBytes output, TimePoint arrival_time,
                                      const std::stop_token& stop_token) {
-  const TimePoint deadline =
-      add_saturating(std::chrono::steady_clock::now(), context_.options.retry_timeout);
+  const auto has_expired = [&] {
+    return std::chrono::steady_clock::now() - arrival_time >= context_.options.retry_timeout;
+  };
   while (true) {
-    Status status = refetch_page(slice, output, stop_token);
-    if (!has_error(status, ErrorCode::io_error) || std::chrono::steady_clock::now() >= deadline) {
-      return status;
+    if (has_expired()) {
+      const std::lock_guard lock(mutex_);
+      if (last_failure_ && last_failure_->time >= arrival_time) {
+        return tl::unexpected(last_failure_->error);
+      }
     }
-    sleep_unless_stopped(kRegistryRetryDelay, stop_token);
+    Status status = refetch_page(slice, output, stop_token);
     RACKPOOL_TRY(check_not_stopped(stop_token));
+    if (!record_attempt(status) || has_expired()) return status;
+    sleep_unless_stopped(kRegistryRetryDelay, stop_token);
   }
+}
+
+bool ChainState::record_attempt(const Status& status) {
+  const std::lock_guard lock(mutex_);
+  last_failure_.reset();
+  if (has_error(status, ErrorCode::io_error)) {
+    last_failure_ = {status.error(), std::chrono::steady_clock::now()};
+  }
+  return last_failure_.has_value();
 }
 
 Status ChainState::refetch_page(PageSlice slice, MutableBytes output,

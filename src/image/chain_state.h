@@ -20,18 +20,25 @@ class ChainState {
   [[nodiscard]] const OpenTree& get_tree() const { return tree_; }
   [[nodiscard]] Context& get_context() const { return context_; }
 
-  // Fills `output` with `slice`, whose page the pool lacks. Retries while the registry is failing.
+  // Fills `output` with `slice`, whose page the pool lacks. Retries while the registry is failing,
+  // until the retry timeout after `arrival_time`.
   [[nodiscard]] Status read_missing_page(PageSlice slice, MutableBytes output,
-                                         const std::stop_token& stop_token);
+                                         TimePoint arrival_time, const std::stop_token& stop_token);
   // Frees the memory and the spill files of refetchers that have not been used for kSpillTimeout.
   void close_idle_refetchers();
 
  private:
   struct RefetcherEntry {
     std::shared_ptr<Refetcher> refetcher;
-    std::chrono::steady_clock::time_point last_use_time;
+    TimePoint last_use_time;
+  };
+  struct RegistryFailure {
+    Error error;
+    TimePoint time;
   };
 
+  // Returns whether `status`, the outcome of a refetch, is a failure that a retry may overcome.
+  [[nodiscard]] bool record_attempt(const Status& status);
   [[nodiscard]] Status refetch_page(PageSlice slice, MutableBytes output,
                                     const std::stop_token& stop_token);
   [[nodiscard]] Result<std::shared_ptr<Refetcher>> open_refetcher(
@@ -45,6 +52,8 @@ class ChainState {
   std::mutex mutex_;
   // By the digest of the blob.
   std::map<Digest, RefetcherEntry> refetchers_;
+  // Of the latest refetch.
+  std::optional<RegistryFailure> last_failure_;
 };
 
 }  // namespace rackpool::image::detail

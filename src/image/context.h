@@ -2,15 +2,19 @@
 #pragma once
 
 #include <atomic>
+#include <semaphore>
 #include <shared_mutex>
 #include <stop_token>
 
 #include "image/catalog.h"
+#include "image/load_limiter.h"
 #include "image/pool_access.h"
 #include "image/store.h"
 #include "image/table_store.h"
 
 namespace rackpool::image {
+
+inline constexpr std::ptrdiff_t kMaxConcurrentMergeCount = 4;
 
 // Every member is immutable or thread-safe.
 struct Context {
@@ -27,6 +31,9 @@ struct Context {
   PoolAccess pool;
   TableStore tables;
   Catalog catalog;
+  LoadLimiter load_limiter;
+  // A merge holds its tree in memory. It waits for no registry, so tenants share the permits.
+  std::counting_semaphore<> merge_permits{kMaxConcurrentMergeCount};
   // Held shared by whoever writes a table or opens a chain, and exclusively to delete unused files.
   std::shared_mutex deletion_mutex;
 

@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kProgressInterval = 100ms;
+constexpr Duration kPermitPollInterval = 50ms;
 constexpr unsigned kMaxWorkerCount = 16;
 constexpr unsigned kRemotePoolWorkerCount = 48;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
@@ -168,21 +169,39 @@ Status LayerProvider::run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_
 
 Status LayerProvider::run_job(Job& job, Duration timeout) {
   const ImageLayer& layer = *job.layer;
-  const auto load = [&](const std::function<void()>& report_progress) -> Status {
+  const auto load = [&](const LoadRights& rights) -> Status {
     RACKPOOL_ASSIGN(is_proven, prove_access_to_source(layer));
-    if (!is_proven) RACKPOOL_TRY(download_layer(job, report_progress));
+    if (!is_proven) RACKPOOL_TRY(download_layer(job, rights));
     return {};
   };
-  RACKPOOL_TRY(
-      name_layer_in_error(layer, context_.pool.run_single_flight(
-                                     {.name = make_origin_name(record_.reference.repository, layer),
-                                      .is_loaded = [&] { return find_origin(layer); },
-                                      .load = load,
-                                      .stall_timeout = context_.options.stall_timeout,
-                                      .timeout = timeout,
-                                      .stop_token = stop_source_.get_token()})));
+  RACKPOOL_TRY(run_load(layer, [&] { return find_origin(layer); }, load, timeout));
   if (job.state == LayerState::waiting) job.state = LayerState::cached;
   return {};
+}
+
+// The rack's lock is not held during the wait for a permit, so a less busy node can load the layer.
+Status LayerProvider::run_load(const ImageLayer& layer,
+                               const std::function<Result<bool>()>& is_loaded,
+                               const std::function<Status(const LoadRights&)>& load,
+                               Duration timeout) {
+  while (true) {
+    bool lacks_permit = false;
+    const auto load_with_permit = [&](const std::function<void()>& report_progress) {
+      const auto permit = context_.load_limiter.try_acquire(record_.tenant);
+      lacks_permit = permit == nullptr;
+      return permit ? load({*permit, report_progress}) : Status{};
+    };
+    RACKPOOL_TRY(name_layer_in_error(
+        layer, context_.pool.run_single_flight(
+                   {.name = make_origin_name(record_.reference.repository, layer),
+                    .is_loaded = is_loaded,
+                    .load = load_with_permit,
+                    .stall_timeout = context_.options.stall_timeout,
+                    .timeout = timeout,
+                    .stop_token = stop_source_.get_token()})));
+    if (!lacks_permit) return {};
+    sleep_unless_stopped(kPermitPollInterval, stop_source_.get_token());
+  }
 }
 
 Result<bool> LayerProvider::find_origin(const ImageLayer& layer) {
@@ -224,33 +243,23 @@ Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer) {
     opened = parsed;
     return true;
   };
-  const auto load = [&](const std::function<void()>& report_progress) {
+  const auto load = [&](const LoadRights& rights) {
     Job job{&layer};
-    return download_layer(job, report_progress).map([&](const OpenLayer& loaded) {
-      opened = loaded;
-    });
+    return download_layer(job, rights).map([&](const OpenLayer& loaded) { opened = loaded; });
   };
   RACKPOOL_ASSIGN(is_found, name_layer_in_error(layer, find_table()));
-  if (is_found) return *opened;
-  RACKPOOL_TRY(
-      name_layer_in_error(layer, context_.pool.run_single_flight(
-                                     {.name = make_origin_name(record_.reference.repository, layer),
-                                      .is_loaded = find_table,
-                                      .load = load,
-                                      .stall_timeout = context_.options.stall_timeout,
-                                      .stop_token = stop_source_.get_token()})));
+  if (!is_found) RACKPOOL_TRY(run_load(layer, find_table, load, Duration::max()));
   return *opened;
 }
 
-Result<OpenLayer> LayerProvider::download_layer(Job& job,
-                                                const std::function<void()>& report_progress) {
+Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadRights& rights) {
   const ImageLayer& layer = *job.layer;
   const registry::Repository& repository = record_.reference.repository;
   job.state = LayerState::loading;
   const auto stream_blob = [&](const registry::BlobSink& sink, const std::stop_token& stop_token) {
     const auto count_bytes = [&](Bytes bytes) {
       job.fetched_bytes += bytes.size();
-      report_progress();
+      rights.report_progress();
       return sink(bytes);
     };
     const CombinedStopSource stop_source(stop_token, stop_source_.get_token());
@@ -266,21 +275,22 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job,
   };
   const auto store_page = [&](const Digest& digest, Bytes page) -> Status {
     RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
-    report_progress();
+    rights.report_progress();
     RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(digest), page));
     uncached_page_count_ += is_stored ? 0 : 1;
     context_.uncached_page_count += is_stored ? 0 : 1;
     return {};
   };
   const auto write_table = [&](int descriptor) {
-    return load_layer({.blob = layer.blob,
-                       .stream_blob = stream_blob,
-                       .store_page = store_page,
-                       .table_descriptor = descriptor,
-                       .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
-                       .inflate_in_parallel = context_.options.inflate_in_parallel,
-                       .limits = context_.options.limits},
-                      workers_);
+    return load_layer(
+        {.blob = layer.blob,
+         .stream_blob = stream_blob,
+         .store_page = store_page,
+         .table_descriptor = descriptor,
+         .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
+         .inflate_in_parallel = context_.options.inflate_in_parallel && rights.permit.is_shared(),
+         .limits = context_.options.limits},
+        workers_);
   };
   auto file = context_.tables.create_table(make_layer_table_name(layer), write_table);
   if (!file) RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));

@@ -45,6 +45,12 @@ class LayerProvider {
     std::atomic<std::uint64_t> fetched_bytes{0};
   };
 
+  // What the loader of a layer holds: the node's permit, and the rack's lock, which needs reports.
+  struct LoadRights {
+    const LoadLimiter::Permit& permit;
+    const std::function<void()>& report_progress;
+  };
+
   // Returns whether an origin page permits the tenant to use the layer.
   [[nodiscard]] Result<bool> find_origin(const ImageLayer& layer);
   // Tries to prove the tenant's access to the repository that the layer was first fetched from.
@@ -52,8 +58,12 @@ class LayerProvider {
   [[nodiscard]] Status run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_jobs);
   // Fails with `timeout` if another thread of the rack is loading the layer for that long.
   [[nodiscard]] Status run_job(Job& job, Duration timeout);
-  [[nodiscard]] Result<OpenLayer> download_layer(Job& job,
-                                                 const std::function<void()>& report_progress);
+  // Runs `load` unless `is_loaded` returns true first. `timeout` is as for `run_job`.
+  [[nodiscard]] Status run_load(const ImageLayer& layer,
+                                const std::function<Result<bool>()>& is_loaded,
+                                const std::function<Status(const LoadRights&)>& load,
+                                Duration timeout);
+  [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadRights& rights);
   [[nodiscard]] Status publish_layer(const ImageLayer& layer, const OpenLayer& loaded);
   void report_jobs(const ProgressCallback& on_progress) const;
 

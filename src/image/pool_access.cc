@@ -4,7 +4,6 @@
 #include <condition_variable>
 
 #include "base/errors.h"
-#include "base/runtime.h"
 
 namespace rackpool::image {
 namespace {
@@ -67,29 +66,31 @@ Status PoolAccess::run_in_session(const Operation& operation, Duration open_time
 
 Status PoolAccess::run_once(const Operation& operation) { return run_in_session(operation, {}); }
 
-Status PoolAccess::run_with_retry(const Operation& operation) {
+Status PoolAccess::run_with_retry(const Operation& operation, std::optional<TimePoint> start_time) {
   RACKPOOL_TRY(check_not_stopped(stop_token_));
   Status status = run_once(operation);
-  if (!is_fence_error(status)) return status;
-  const TimePoint deadline = add_saturating(std::chrono::steady_clock::now(), retry_timeout_);
-  while (true) {
-    status = run_in_session(operation, kOpenSessionTimeout);
-    if (!is_fence_error(status)) return status;
-    if (std::chrono::steady_clock::now() >= deadline) {
+  while (is_fence_error(status)) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (!start_time) start_time = now;
+    if (now - *start_time >= retry_timeout_) {
       return make_error(ErrorCode::unavailable,
                         concatenate("the node has not rejoined the pool within ",
                                     retry_timeout_ / 1ms, " ms: ", status.error().describe()));
     }
     sleep_unless_stopped(1ms, stop_token_);
     RACKPOOL_TRY(check_not_stopped(stop_token_));
+    status = run_in_session(operation, kOpenSessionTimeout);
   }
+  return status;
 }
 
-Status PoolAccess::look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access) {
+Status PoolAccess::look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access,
+                                 std::optional<TimePoint> start_time) {
   while (!lookups.empty()) {
     const auto batch = lookups.first(std::min(lookups.size(), page_cache::kMaxPageBatchSize));
     RACKPOOL_TRY(run_with_retry(
-        [&](Session& session) { return page_cache::look_up_pages(session, batch, access); }));
+        [&](Session& session) { return page_cache::look_up_pages(session, batch, access); },
+        start_time));
     lookups = lookups.subspan(batch.size());
   }
   return {};

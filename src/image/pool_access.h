@@ -9,6 +9,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "base/runtime.h"
 #include "image/table_format.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
@@ -54,11 +55,14 @@ class PoolAccess {
 
   // Runs `operation` without waiting for a rejoin.
   [[nodiscard]] Status run_once(const Operation& operation);
-  // Repeats `operation` on a new session while it fails because the node is fenced.
-  [[nodiscard]] Status run_with_retry(const Operation& operation);
+  // Repeats `operation` on a new session while it fails because the node is fenced, until the
+  // retry timeout after `start_time`, which by default is the first failure.
+  [[nodiscard]] Status run_with_retry(const Operation& operation,
+                                      std::optional<TimePoint> start_time = {});
 
   // Performs any number of `lookups` in batches. is_page_hit tells the outcome of each.
-  [[nodiscard]] Status look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access);
+  [[nodiscard]] Status look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access,
+                                     std::optional<TimePoint> start_time = {});
   // Fills `output` from `offset` and returns true, unless the page is absent. For polling: it
   // counts as neither a hit nor a miss.
   [[nodiscard]] Result<bool> probe_page(Key key, std::size_t offset, MutableBytes output);

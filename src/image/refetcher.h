@@ -35,8 +35,6 @@ class Refetcher {
   [[nodiscard]] Status read_page(const Request& request);
 
  private:
-  using TimePoint = std::chrono::steady_clock::time_point;
-
   [[nodiscard]] Status fetch_span(const Request& request, std::size_t span_index,
                                   const std::function<void()>& report_progress);
   [[nodiscard]] bool was_refetched_recently(std::size_t span_index);

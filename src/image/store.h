@@ -13,6 +13,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/runtime.h"
 #include "image/file_tree.h"
 #include "image/limits.h"
 #include "rackpool/node.h"
@@ -140,9 +141,11 @@ class Chain {
   [[nodiscard]] const FileTree& get_tree() const;
 
   // Fills `output` from `offset` of the regular file `file`, and returns the byte count, which is
-  // short only at the end of the file. Fetches missing pages from the registry.
-  [[nodiscard]] Result<std::size_t> read(InodeNumber file, std::uint64_t offset,
-                                         MutableBytes output) const;
+  // short only at the end of the file. Fetches missing pages from the registry. The retry timeout
+  // counts from `arrival_time`.
+  [[nodiscard]] Result<std::size_t> read(
+      InodeNumber file, std::uint64_t offset, MutableBytes output,
+      TimePoint arrival_time = std::chrono::steady_clock::now()) const;
   // As `read`, but returns nullopt instead of waiting for the registry or for a rejoin, and for
   // any error.
   [[nodiscard]] std::optional<std::size_t> read_cached(InodeNumber file, std::uint64_t offset,

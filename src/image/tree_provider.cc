@@ -41,6 +41,9 @@ Result<OpenTree> open_tree(Context& context, const ImageRecord& record,
     tables.reserve(opened.size());
     for (const OpenLayer& layer : opened) tables.push_back(layer.table);
     RACKPOOL_ASSIGN(created, context.tables.create_table(name, [&](int descriptor) {
+      context.merge_permits.acquire();
+      const std::unique_ptr<Context, void (*)(Context*)> permit(
+          &context, [](Context* owner) { owner->merge_permits.release(); });
       return build_tree(tables, context.options.limits, descriptor);
     }));
     file = created;

@@ -1,6 +1,7 @@
 #include "mount/fuse_channel.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
@@ -93,20 +94,20 @@ void FuseChannel::request_worker() {
   }
 }
 
-bool FuseChannel::defer_request(const std::string& tenant, std::function<void()> reply) {
+void FuseChannel::defer_request(const std::string& tenant,
+                                std::function<void(bool is_dropped)> reply) {
   const auto buffer = journal_->store_deferred_request(current_request);
   if (!buffer) {
     request_worker();
-    reply();
-    return true;
+    return reply(/*is_dropped=*/false);
   }
-  const bool is_queued =
-      executor_.submit(tenant, [this, buffer = *buffer, reply = std::move(reply)] {
-        reply();
-        journal_->release_deferred_request(buffer);
-      });
-  if (!is_queued) journal_->release_deferred_request(*buffer);
-  return is_queued;
+  const auto& header = *reinterpret_cast<const fuse_in_header*>(current_request.data());
+  auto reply_and_release = [this, buffer = *buffer, reply = std::move(reply)](bool is_dropped) {
+    reply(is_dropped);
+    journal_->release_deferred_request(buffer);
+  };
+  executor_.submit_read(
+      tenant, {static_cast<pid_t>(header.pid), header.unique, std::move(reply_and_release)});
 }
 
 void FuseChannel::dispatch_request(RequestBuffer buffer) {

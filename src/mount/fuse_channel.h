@@ -29,9 +29,8 @@ class FuseChannel {
 
   // For a handler that is about to take long: lets another worker take requests meanwhile.
   void request_worker();
-  // For the READ handler: runs `reply`, which may block, on a thread of `tenant`. Returns false
-  // instead if too many of the tenant's requests are waiting.
-  [[nodiscard]] bool defer_request(const std::string& tenant, std::function<void()> reply);
+  // For the READ handler: runs `reply` as a DeferredRead of `tenant`.
+  void defer_request(const std::string& tenant, std::function<void(bool is_dropped)> reply);
 
   [[nodiscard]] const MountDescriptors& get_descriptors() const { return descriptors_; }
   [[nodiscard]] RequestJournal& get_journal() { return *journal_; }

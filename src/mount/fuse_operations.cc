@@ -69,9 +69,10 @@ fuse_entry_param build_entry(const Tree& tree, image::InodeNumber number) {
 
 void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
   // Everything else is off. FUSE_CAP_AUTO_INVAL_DATA would check attributes before each read.
+  // With FUSE_CAP_ASYNC_DIO, TenantExecutor could not tell a direct read from read-ahead.
   connection->want =
-      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS |
-                             FUSE_CAP_READDIRPLUS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_POSIX_ACL);
+      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_READDIRPLUS |
+                             FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_POSIX_ACL);
   // libfuse derives the largest read from this.
   connection->max_write = kMaxReadBytes;
   // The kernel holds back all read-ahead above this count, and deferred requests are part of it.
@@ -138,10 +139,11 @@ void reply_with_data(fuse_req_t request, std::span<const char> data) {
   ::fuse_reply_buf(request, data.data(), data.size());
 }
 
-void read_blocking(fuse_req_t request, const Inode& file, std::size_t size, off_t offset) {
+void read_blocking(fuse_req_t request, const Inode& file, std::size_t size, off_t offset,
+                   TimePoint arrival_time) {
   const auto buffer = get_reply_buffer(size);
   const auto byte_count =
-      file.tree->chain.read(file.number, offset, std::as_writable_bytes(buffer));
+      file.tree->chain.read(file.number, offset, std::as_writable_bytes(buffer), arrival_time);
   if (byte_count) return reply_with_data(request, buffer.first(*byte_count));
   ++get_file_system(request).failed_read_count;
   spdlog::error("read of {} bytes at offset {} of inode {} in tree {} failed: {}", size, offset,
@@ -164,11 +166,11 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
     return reply_with_data(request, buffer.first(*byte_count));
   }
   ++file_system.deferred_read_count;
-  const auto reply = [=] { read_blocking(request, *file, size, offset); };
-  if (file_system.channel->defer_request(file->tree->tenant, reply)) return;
-  // If this was read-ahead, the kernel requests the pages again when a process needs them.
-  ++file_system.failed_read_count;
-  ::fuse_reply_err(request, EIO);
+  const TimePoint arrival_time = std::chrono::steady_clock::now();
+  file_system.channel->defer_request(file->tree->tenant, [=](bool is_dropped) {
+    if (!is_dropped) return read_blocking(request, *file, size, offset, arrival_time);
+    ::fuse_reply_err(request, EIO);
+  });
 }
 
 // An entry's position is its index after the dot entries, so a listing continues across a restart.

@@ -1,6 +1,10 @@
 #include "mount/tenant_executor.h"
 
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
 #include <thread>
+#include <unordered_map>
 #include <utility>
 
 namespace rackpool::mount {
@@ -10,30 +14,54 @@ TenantExecutor::~TenantExecutor() {
   queue_removed_.wait(lock, [&] { return queues_.empty(); });
 }
 
-bool TenantExecutor::submit(const std::string& tenant, std::function<void()> task) {
+void TenantExecutor::submit_read(const std::string& tenant, DeferredRead read) {
   std::unique_lock lock(mutex_);
   const auto entry = queues_.try_emplace(tenant).first;
-  if (entry->second.tasks.size() == kMaxQueuedTasksPerTenant) return false;
-  entry->second.tasks.push_back(std::move(task));
-  if (entry->second.thread_count == kMaxThreadsPerTenant) return true;
-  ++entry->second.thread_count;
+  Queue& queue = entry->second;
+  queue.reads.push_back(std::move(read));
+  std::vector<DeferredRead> dropped_reads;
+  if (queue.reads.size() > queue.base_size + kMaxReadAheadCount) {
+    dropped_reads = remove_read_ahead(queue);
+  }
+  const bool needs_thread = queue.thread_count < kMaxThreadsPerTenant;
+  if (needs_thread) ++queue.thread_count;
   lock.unlock();
+  for (const DeferredRead& dropped : dropped_reads) dropped.reply(/*is_dropped=*/true);
+  if (!needs_thread) return;
   try {
     std::thread(&TenantExecutor::drain_queue, this, entry).detach();
   } catch (const std::system_error&) {
     drain_queue(entry);  // The process is at its thread limit.
   }
-  return true;
+}
+
+std::vector<DeferredRead> TenantExecutor::remove_read_ahead(Queue& queue) {
+  std::unordered_map<pid_t, std::uint64_t> latest_sequences;
+  for (const DeferredRead& read : queue.reads) {
+    std::uint64_t& latest = latest_sequences[read.thread_id];
+    latest = std::max(latest, read.sequence);
+  }
+  const auto may_block_thread = [&](const DeferredRead& read) {
+    return read.thread_id == 0 || (read.sequence == latest_sequences[read.thread_id] &&
+                                   (::kill(read.thread_id, 0) == 0 || errno != ESRCH));
+  };
+  const auto read_ahead = std::ranges::stable_partition(queue.reads, may_block_thread);
+  std::vector<DeferredRead> removed(std::make_move_iterator(read_ahead.begin()),
+                                    std::make_move_iterator(read_ahead.end()));
+  queue.reads.erase(read_ahead.begin(), read_ahead.end());
+  queue.base_size = queue.reads.size();
+  return removed;
 }
 
 void TenantExecutor::drain_queue(QueueMap::iterator entry) {
   Queue& queue = entry->second;
   std::unique_lock lock(mutex_);
-  while (!queue.tasks.empty()) {
-    auto task = std::move(queue.tasks.front());
-    queue.tasks.pop_front();
+  while (!queue.reads.empty()) {
+    auto reply = std::move(queue.reads.front().reply);
+    queue.reads.pop_front();
+    queue.base_size = std::min(queue.base_size, queue.reads.size());
     lock.unlock();
-    std::exchange(task, nullptr)();
+    std::exchange(reply, nullptr)(/*is_dropped=*/false);
     lock.lock();
   }
   if (--queue.thread_count == 0) {

@@ -165,6 +165,32 @@ TEST_F(ChainTest, ReadWaitsForTheRejoinAndFailsAfterTheTimeout) {
               FailsWith(ErrorCode::unavailable, "100 ms"));
 }
 
+TEST_F(ChainTest, TimeoutCountsFromTheArrivalOfARead) {
+  options_.retry_timeout = 1h;
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  const InodeNumber file = chain.get_tree().resolve_path(file_.path).value();
+  const auto read_expired = [&] {
+    std::array<std::byte, 1> output{};
+    return chain.read(file, 0, output, std::chrono::steady_clock::now() - 1h);
+  };
+  // A working registry is used however long the read has waited.
+  evict_all_pages();
+  EXPECT_THAT(read_expired(), IsOk());
+
+  evict_all_pages();
+  registry_.set_available(false);
+  EXPECT_THAT(read_expired(), FailsWith(ErrorCode::io_error, "503"));
+  const std::uint64_t request_count = client_.get_counters().request_count;
+  EXPECT_THAT(read_expired(), FailsWith(ErrorCode::io_error, "503"));
+  EXPECT_EQ(client_.get_counters().request_count, request_count);
+
+  registry_.set_available(true);
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  inject_fault(0, LinkFault::cut);
+  EXPECT_THAT(read_expired(), FailsWith(ErrorCode::unavailable, "has not rejoined"));
+}
+
 TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {
   start_rack(2);
   const auto keychain = registry_.set_password("app", "secret");

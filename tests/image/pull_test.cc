@@ -2,6 +2,7 @@
 #include <future>
 
 #include "base/errors.h"
+#include "image/load_limiter.h"
 #include "image/store_fixture.h"
 
 namespace rackpool::image::testing {
@@ -208,6 +209,59 @@ TEST_F(PullTest, AccessToTheFirstRepositoryAvoidsTheDownloadForThatTenantOnly) {
   EXPECT_LT(registry_.take_layer_bytes(), 10);
   ASSERT_THAT(mount_image(0, derived, "b"), IsOk());
   EXPECT_GE(registry_.take_layer_bytes(), layer.blob.size());
+}
+
+TEST_F(PullTest, ConcurrentLoadsAreLimitedAndBlockNoOtherTenantOrNode) {
+  constexpr std::size_t kPermitCount = LoadLimiter::kSharedPermitCount + 1;
+  options_.stall_timeout = 1h;
+  start_rack(2);
+  std::atomic<std::size_t> stalled_count = 0;
+  std::atomic<bool> is_stalling = true;
+  registry_.set_layer_hook([&](const MockRequest&, MockResponse& response) {
+    if (!is_stalling) return;
+    ++stalled_count;
+    response.sent_byte_count = 1;
+    response.stalls = true;
+  });
+  const auto push_image = [&](const std::string& name) {
+    return registry_.push_image(name, {TestLayer({make_file(name, name)})});
+  };
+  std::vector<std::jthread> stalled_pulls;
+  for (std::size_t index = 0; index < kPermitCount; ++index) {
+    stalled_pulls.emplace_back([&, index](std::stop_token stop_token) {
+      EXPECT_FALSE(get_store().pull({.tenant = "a",
+                                     .reference = push_image("slow" + std::to_string(index)),
+                                     .stop_token = std::move(stop_token)}));
+    });
+  }
+  ASSERT_TRUE(wait_until([&] { return stalled_count == kPermitCount; }));
+  is_stalling = false;
+  const auto start_pull = [&](const registry::Reference& reference) {
+    return std::async(std::launch::async, [=, this] { return get_store().pull({"a", reference}); });
+  };
+  const auto reference = push_image("first");
+  auto first_pull = start_pull(reference);
+  auto second_pull = start_pull(push_image("second"));
+  EXPECT_EQ(first_pull.wait_for(300ms), std::future_status::timeout);
+
+  EXPECT_THAT(get_store().pull({"b", push_image("other")}), IsOk());
+  EXPECT_THAT(get_store(1).pull({"b", reference}), IsOk());
+  EXPECT_THAT(first_pull.get(), IsOk());
+  EXPECT_EQ(second_pull.wait_for(0s), std::future_status::timeout);
+  stalled_pulls.pop_back();
+  EXPECT_THAT(second_pull.get(), IsOk());
+}
+
+TEST(LoadLimiterTest, BoundsTheLoadsOfAnyNumberOfTenants) {
+  LoadLimiter limiter;
+  std::vector<std::unique_ptr<LoadLimiter::Permit>> permits;
+  for (int tenant = 0; tenant < 1000; ++tenant) {
+    if (auto permit = limiter.try_acquire(std::to_string(tenant)))
+      permits.push_back(std::move(permit));
+  }
+  EXPECT_EQ(permits.size(), LoadLimiter::kSharedPermitCount + LoadLimiter::kReservedPermitCount);
+  permits.pop_back();
+  EXPECT_NE(limiter.try_acquire("next"), nullptr);
 }
 
 TEST_F(PullTest, StalledRepositoryDelaysNoOther) {

@@ -242,6 +242,59 @@ def test_waiting_read_ahead_of_one_tenant_blocks_no_other_tenant(make_rack, regi
             rack.run_command("down")
 
 
+def test_no_read_fails_early_behind_any_amount_of_read_ahead(rack, registry):
+    page_count, reader_count = len(DATA) // 4096, 1200
+    path = rack.mount_image(push_data_image(registry)) / "data"
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+
+    def wait_for_deferred_reads(count):
+        wait_until(lambda: rack.get_metrics()["rackpool_mount_deferred_reads_total"] >= count)
+
+    def request_read_ahead(page_indexes):
+        for index in page_indexes:
+            os.posix_fadvise(file.fileno(), index * 4096, 4096, os.POSIX_FADV_WILLNEED)
+
+    def read_page(index):
+        if index % 2 == 0:
+            return read_uncached(path, index * 4096, 4096)
+        return os.pread(file.fileno(), 4096, index * 4096)
+
+    with open(path, "rb") as file, ThreadPoolExecutor(reader_count) as executor:
+        try:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+            request_read_ahead(range(5000))
+            wait_for_deferred_reads(5000)
+            # Their pages' read-ahead is in progress, dropped or still queued.
+            indexes = range(0, 3 * reader_count, 3)
+            reads = [executor.submit(read_page, index) for index in indexes]
+            wait_for_deferred_reads(5000 + reader_count * 9 // 10)
+            request_read_ahead(range(5000, page_count))
+            assert not any(read.done() for read in reads)
+            rack.inject_fault("heal", 0)
+            assert [read.result(120) for read in reads] == [
+                DATA[index * 4096:(index + 1) * 4096] for index in indexes]
+            assert rack.get_metrics()["rackpool_mount_read_failures_total"] == 0
+        finally:
+            rack.run_command("down")
+
+
+def test_queued_reads_fail_one_timeout_after_their_arrival(make_rack, registry):
+    rack = make_rack(nodes=2, pool_size="128MiB", retry_timeout="2s")
+    path = rack.mount_image(push_data_image(registry)) / "data"
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+    start_time = time.monotonic()
+    # With a timeout from the dequeue, 16 threads would take 80 s.
+    with ThreadPoolExecutor(640) as executor:
+        try:
+            reads = [executor.submit(read_uncached, path, 0, 4096) for _ in range(640)]
+            assert {read.exception(60).errno for read in reads} == {errno.EIO}
+            assert 2 <= time.monotonic() - start_time < 60
+        finally:
+            rack.run_command("down")
+
+
 def test_directory_listing_continues_across_a_restart_without_the_registry(rack, registry):
     names = [f"file-{index:05}" for index in range(5000)]
     root = rack.mount_image(push_data_image(registry, **{name: name.encode() for name in names}))

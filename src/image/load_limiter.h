@@ -1,0 +1,46 @@
+// Bounds the layer loads of one node, and with them its memory.
+//
+// All tenants compete for the shared permits, which a slow registry can hold for long. So a tenant
+// can also get one reserved permit, for a load with smaller buffers.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+
+namespace rackpool::image {
+
+// Thread-safe. It must outlive its permits.
+class LoadLimiter {
+ public:
+  static constexpr std::size_t kSharedPermitCount = 8;
+  static constexpr std::size_t kReservedPermitCount = 56;
+
+  class Permit {
+   public:
+    Permit(const Permit&) = delete;
+    ~Permit();
+
+    [[nodiscard]] bool is_shared() const { return tenant_.empty(); }
+
+   private:
+    friend class LoadLimiter;
+    Permit(LoadLimiter& limiter, std::string tenant)
+        : limiter_(limiter), tenant_(std::move(tenant)) {}
+
+    LoadLimiter& limiter_;
+    // Whose reserved permit this is, or empty.
+    std::string tenant_;
+  };
+
+  // Returns null if no permit is free for `tenant`, which is not empty.
+  [[nodiscard]] std::unique_ptr<Permit> try_acquire(const std::string& tenant);
+
+ private:
+  std::mutex mutex_;
+  std::size_t shared_count_ = 0;
+  std::set<std::string> reserving_tenants_;
+};
+
+}  // namespace rackpool::image
