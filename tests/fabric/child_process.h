@@ -26,11 +26,11 @@ class ChildProcess {
     wait_for_exit();
   }
 
-  void stop() const {
+  void pause_process() const {
     kill(process_id_, SIGSTOP);
     waitpid(process_id_, nullptr, WUNTRACED);
   }
-  void resume() const { kill(process_id_, SIGCONT); }
+  void resume_process() const { kill(process_id_, SIGCONT); }
   int wait_for_exit() {
     int status = 0;
     waitpid(std::exchange(process_id_, 0), &status, 0);

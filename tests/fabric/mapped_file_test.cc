@@ -17,7 +17,7 @@ using testing::HasSubstr;
 
 void run_on_mapped_file(const Geometry& geometry, const ContractBackend::Body& body) {
   const TemporaryPool pool(geometry);
-  body(*pool.open().value(), get_system_runtime());
+  body(*pool.open_pool().value(), get_system_runtime());
 }
 
 INSTANTIATE_TEST_SUITE_P(MappedFile, FabricContract,
@@ -25,18 +25,18 @@ INSTANTIATE_TEST_SUITE_P(MappedFile, FabricContract,
 
 class PoolFileTest : public testing::Test {
  protected:
-  void overwrite(std::uint64_t offset, const std::string& bytes) const {
+  void overwrite_bytes(std::uint64_t offset, const std::string& bytes) const {
     std::fstream file(path_, std::ios::in | std::ios::out | std::ios::binary);
     file.seekp(static_cast<std::streamoff>(offset)) << bytes;
   }
   void expect_refusal(const char* cause) const {
-    const auto fabric = pool_.open();
+    const auto fabric = pool_.open_pool();
     ASSERT_TRUE(has_error(fabric, ErrorCode::corrupt));
     EXPECT_THAT(fabric.error().message, HasSubstr(cause));
   }
   // Checks that `lose_memory` detaches a running node instead of serving it zeros or a signal.
   void expect_loss_is_detected(const std::function<void()>& lose_memory) const {
-    const auto fabric = pool_.open().value();
+    const auto fabric = pool_.open_pool().value();
     TestPort port(*fabric, runtime_, 0);
     Port inspection(fabric->open_inspection_link().value(), geometry_, runtime_, CacheMode::fast,
                     4096);
@@ -60,14 +60,14 @@ TEST_F(PoolFileTest, IsPrivateAndNeverOverwritten) {
   using std::filesystem::perms;
   EXPECT_EQ(std::filesystem::status(path_).permissions(), perms::owner_read | perms::owner_write);
   EXPECT_FALSE(create_pool_file(path_, geometry_));
-  EXPECT_TRUE(pool_.open());
+  EXPECT_TRUE(pool_.open_pool());
 }
 
 TEST_F(PoolFileTest, OpensThroughASymbolicLink) {
   std::filesystem::rename(path_, pool_.get_directory() / "memory");
-  EXPECT_TRUE(has_error(pool_.open(), ErrorCode::not_found));
+  EXPECT_TRUE(has_error(pool_.open_pool(), ErrorCode::not_found));
   std::filesystem::create_symlink("memory", path_);
-  EXPECT_TRUE(TestPort(*pool_.open().value(), runtime_, 0).is_attached());
+  EXPECT_TRUE(TestPort(*pool_.open_pool().value(), runtime_, 0).is_attached());
 }
 
 TEST_F(PoolFileTest, RefusesAForeignFile) {
@@ -76,12 +76,12 @@ TEST_F(PoolFileTest, RefusesAForeignFile) {
 }
 
 TEST_F(PoolFileTest, RefusesAnotherFormatVersion) {
-  overwrite(offsetof(PoolHeader, format_version), "\x63");
+  overwrite_bytes(offsetof(PoolHeader, format_version), "\x63");
   expect_refusal("format version 99");
 }
 
 TEST_F(PoolFileTest, RefusesADamagedHeader) {
-  overwrite(offsetof(PoolHeader, geometry) + 16, "\x01");
+  overwrite_bytes(offsetof(PoolHeader, geometry) + 16, "\x01");
   expect_refusal("damaged header");
 }
 
@@ -97,8 +97,8 @@ TEST_F(PoolFileTest, RefusesATruncatedFile) {
 }
 
 TEST_F(PoolFileTest, RefusesAFileThatWasInUseWhenTheMachineRestarted) {
-  EXPECT_TRUE(pool_.open().value()->attach({}));
-  overwrite(kBootIdOffset, "another boot");
+  EXPECT_TRUE(pool_.open_pool().value()->attach({}));
+  overwrite_bytes(kBootIdOffset, "another boot");
   expect_refusal("machine restarted");
 }
 
@@ -114,7 +114,7 @@ TEST_F(PoolFileTest, ZeroingDetachesARunningNode) {
 }
 
 TEST_F(PoolFileTest, RefusesToAttachToAReplacedFile) {
-  const auto fabric = pool_.open().value();
+  const auto fabric = pool_.open_pool().value();
   std::filesystem::remove(path_);
   ASSERT_TRUE(create_pool_file(path_, geometry_));
   EXPECT_TRUE(has_error(fabric->attach({}), ErrorCode::corrupt));
@@ -127,7 +127,7 @@ TEST(PoolGeometry, FourTerabytesAreSparseAndAddressable) {
                           .segment_shift = 21,
                           .control_bytes = std::uint64_t{13} << 30};
   const TemporaryPool pool(geometry);
-  const auto fabric = pool.open();
+  const auto fabric = pool.open_pool();
 #ifdef RACKPOOL_THREAD_SANITIZER
   if (!fabric) GTEST_SKIP() << "the thread sanitizer leaves no 4 TB of address space";
 #endif
@@ -154,7 +154,7 @@ TEST(LatencyProfile, ChargesRoundTripsAndSerialisesAtomics) {
   geometry.round_trip_latency_ns = Duration(4ms).count();
   const TemporaryPool pool(geometry);
   Runtime& runtime = get_system_runtime();
-  TestPort port(*pool.open().value(), runtime, 0);
+  TestPort port(*pool.open_pool().value(), runtime, 0);
   std::vector<WordOperation> batch(
       21, {WordOperation::Kind::fetch_add, geometry.get_control_offset(), 1});
   const TimePoint start = runtime.get_time();

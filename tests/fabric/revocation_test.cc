@@ -31,7 +31,7 @@ class RevocationTest : public testing::Test {
     sigset_t signals;
     sigfillset(&signals);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    TestPort port(*pool_.open().value(), runtime_, 1);
+    TestPort port(*pool_.open_pool().value(), runtime_, 1);
     const PoolOffset segment = port.claim_segment(0);
     std::list<std::jthread> threads;
     for (int index = 0; index < kThreadCount; ++index) {
@@ -68,11 +68,11 @@ class RevocationTest : public testing::Test {
         while (load_written_words()[index] < initial[index] + 100)
           std::this_thread::sleep_for(50us);
       }
-      if (should_stop) victim.stop();
+      if (should_stop) victim.pause_process();
       const Incarnation incarnation = revoker_.load_port_word(1).incarnation;
       revoke(incarnation);
       const auto at_revocation = load_written_words();
-      victim.resume();
+      victim.resume_process();
       EXPECT_EQ(victim.wait_for_exit(), 0) << "the node must resume and find itself detached";
       late_count += load_written_words() != at_revocation;
       EXPECT_TRUE(revoker_.change_permission(0, {incarnation, true}, {}));
@@ -84,7 +84,7 @@ class RevocationTest : public testing::Test {
   const PoolOffset control_ = geometry_.get_control_offset();
   const TemporaryPool pool_{geometry_};
   Runtime& runtime_ = get_system_runtime();
-  const std::shared_ptr<Fabric> fabric_ = pool_.open().value();
+  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool().value();
   TestPort revoker_{*fabric_, runtime_, 0};
 };
 
@@ -129,7 +129,7 @@ TEST_F(RevocationTest, AnotherNodeFinishesAnAbandonedRevocation) {
 TEST_F(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
   {
     const ChildProcess holder([&] {
-      const TestPort port(*pool_.open().value(), runtime_, 1);
+      const TestPort port(*pool_.open_pool().value(), runtime_, 1);
       // The kernel releases the address space of a multi-threaded process later.
       const std::jthread thread(pause);
       while (true) pause();
@@ -137,7 +137,7 @@ TEST_F(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
     });
     while (revoker_.load_port_word(1).state != PortState::attached)
       std::this_thread::sleep_for(1ms);
-    holder.stop();
+    holder.pause_process();
     EXPECT_TRUE(has_error(fabric_->attach({.node_id = NodeId{1}}), ErrorCode::conflict));
   }
   EXPECT_TRUE(fabric_->attach({.node_id = NodeId{1}}));
@@ -170,7 +170,7 @@ TEST_F(RevocationTest, RefusesANodeInAnotherPidNamespace) {
   ChildProcess outer([&] {
     if (unshare(CLONE_NEWPID) != 0) return kNoPermission;
     return ChildProcess([&] {
-             const auto link = pool_.open().value()->attach({.node_id = NodeId{1}});
+             const auto link = pool_.open_pool().value()->attach({.node_id = NodeId{1}});
              return has_error(link, ErrorCode::access_denied) ? 0 : 1;
            })
         .wait_for_exit();

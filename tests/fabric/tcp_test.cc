@@ -29,7 +29,7 @@ void run_over_tcp(bool uses_tls, const Geometry& geometry, const ContractBackend
   ASSERT_TRUE(!uses_tls || create_credentials(credentials));
   const auto server = PoolServer::start({pool.get_path(), "127.0.0.1:0", credentials, 3}).value();
   std::ofstream(pool.get_directory() / "pool.address") << server->get_address() << "\r\n";
-  body(*pool.open().value(), get_system_runtime());
+  body(*pool.open_pool().value(), get_system_runtime());
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -51,7 +51,7 @@ class RawClient {
   void send_values(const Values&... values) {
     (send(socket_.get(), &values, sizeof values, MSG_NOSIGNAL), ...);
   }
-  Incarnation attach(NodeId node_id) {
+  Incarnation attach_node(NodeId node_id) {
     send_values(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)},
                 OpenRequest{.role = OpenRequest::Role::attach, .node_id = node_id});
     struct {
@@ -208,7 +208,7 @@ TEST_F(TcpTest, SilentPoolProcessBlocksNoCallerPastTheTimeout) {
   start_server_process();
   const auto fabric = connect_fabric().value();
   TestPort port(*fabric, runtime_, 0, {.link_timeout = 1s});
-  process_->stop();
+  process_->pause_process();
   const TimePoint start = runtime_.get_time();
   {
     std::list<std::jthread> threads;
@@ -220,7 +220,7 @@ TEST_F(TcpTest, SilentPoolProcessBlocksNoCallerPastTheTimeout) {
   EXPECT_FALSE(port.confirm_round_trips());
   EXPECT_TRUE(has_error(fabric->attach({.node_id = NodeId{1}, .link_timeout = 100ms}),
                         ErrorCode::unavailable));
-  process_->resume();
+  process_->resume_process();
   EXPECT_FALSE(port.is_attached()) << "detachment is latched";
 }
 
@@ -288,12 +288,12 @@ TEST_F(TcpTest, NeverMixesTwoPools) {
 
 TEST_F(TcpTest, FileHasOneKindOfWriter) {
   {
-    const TestPort mapped(*pool_.open().value(), runtime_, 0);
+    const TestPort mapped(*pool_.open_pool().value(), runtime_, 0);
     EXPECT_TRUE(has_error(PoolServer::start({pool_.get_path()}), ErrorCode::conflict));
   }
   start_server();
   EXPECT_TRUE(has_error(PoolServer::start({pool_.get_path()}), ErrorCode::conflict));
-  EXPECT_TRUE(has_error(pool_.open().value()->attach({}), ErrorCode::access_denied));
+  EXPECT_TRUE(has_error(pool_.open_pool().value()->attach({}), ErrorCode::access_denied));
 }
 
 TEST_F(TcpTest, RejectsBadAddresses) {

@@ -19,7 +19,7 @@ class TemporaryPool {
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_.get_path(); }
   [[nodiscard]] std::filesystem::path get_path() const { return get_directory() / "pool"; }
-  [[nodiscard]] Result<std::shared_ptr<Fabric>> open() const {
+  [[nodiscard]] Result<std::shared_ptr<Fabric>> open_pool() const {
     return open_fabric({.rack_directory = get_directory()});
   }
 
