@@ -171,7 +171,7 @@ TEST_F(TcpTest, MalformedFrameClosesOnlyItsConnection) {
   };
   for (const auto& send_malformed_frame : senders) {
     RawClient client(address_);
-    client.attach(NodeId{1});
+    client.attach_node(NodeId{1});
     send_malformed_frame(client);
     EXPECT_EQ(client.receive_until_closed(), "");
     EXPECT_EQ(bystander.load_port_word(1).state, PortState::detached);
@@ -194,7 +194,7 @@ TEST_F(TcpTest, BytesInFlightNeverLandAfterRevocation) {
   start_server();
   TestPort revoker(*connect_fabric().value(), runtime_, 0);
   RawClient victim(address_);
-  const Incarnation incarnation = victim.attach(NodeId{1});
+  const Incarnation incarnation = victim.attach_node(NodeId{1});
   victim.send_values(FrameHeader{FrameType::execute, 1, sizeof(WireOperation)});
   revoker.revoke_one(incarnation);
   victim.send_values(WireOperation{to_integer(WordOperation::Kind::fetch_add), control_, 1, 0});
