@@ -40,13 +40,21 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
 
 Port::~Port() = default;
 
+// Delay-based congestion control. The pause grows with the square of the queueing delay, so that
+// thousands of threads hold that delay near 30 ms, while a few hold it near 10 ms.
 void Port::yield_to_leases() {
   using namespace std::chrono_literals;
-  // An attempt is several round trips, so this leaves a poller idle for most of the time.
-  constexpr int kDelayFactor = 12;
   constexpr Duration kToleratedDelay = 10ms;
-  const Duration excess = link_->get_queueing_delay() - kToleratedDelay;
-  if (excess > 0ms) runtime_.sleep_for(std::min<Duration>(kDelayFactor * excess, 1s));
+  constexpr Duration kMaxExcess = 30ms;
+  // It sleeps in growing steps, so that a short delay causes no long pause.
+  for (Duration pause{};;) {
+    const Duration excess = std::min(link_->get_queueing_delay() - kToleratedDelay, kMaxExcess);
+    const Duration remaining = excess * (excess / 1us) / 1000 - pause;
+    if (excess <= 0ms || remaining <= 0ms) return;
+    const Duration step = std::min(remaining, std::max(pause, kToleratedDelay));
+    runtime_.sleep_for(step);
+    pause += step;
+  }
 }
 
 void Port::load_batch_through_link(std::span<const CachedLoad> loads) {

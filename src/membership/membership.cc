@@ -34,7 +34,8 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
       sections_(RACKPOOL_MUTANT(load_first_epoch_before_attach)
                     ? Epoch{port.load_word(record_offset_) & kEpochMask}
-                    : load_epoch()),
+                    : load_epoch(),
+                port.is_remote() ? &port : nullptr),
       history_(layout.parameters.renew_deadline),
       scanner_(port, layout),
       quiescent_epoch_(sections_.get_node_epoch()),

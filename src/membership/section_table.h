@@ -11,6 +11,7 @@
 
 #include "base/priority_boost.h"
 #include "base/runtime.h"
+#include "fabric/port.h"
 #include "membership/node_record.h"
 
 namespace rackpool {
@@ -30,13 +31,18 @@ class SectionTable {
     std::atomic<bool> is_boosted{false};
   };
 
-  explicit SectionTable(Epoch epoch) : node_epoch_(epoch), quiescent_epoch_(epoch) {}
+  // `remote_port` is the node's port if its round trips cross a network.
+  explicit SectionTable(Epoch epoch, Port* remote_port = nullptr)
+      : node_epoch_(epoch), remote_port_(remote_port), quiescent_epoch_(epoch) {}
 
   // Returns nullptr if every slot is claimed. Thread-safe.
   [[nodiscard]] Slot* claim_slot();
 
   // Opens a section in `slot` and returns its epoch.
   [[nodiscard]] Epoch enter(Slot& slot) {
+    // A section takes up to a dozen round trips, which must end within the lease. Under overload,
+    // threads therefore queue here and not in the network.
+    if (remote_port_ != nullptr) remote_port_->yield_to_leases();
     slot.thread_id.store(get_current_thread_id(), std::memory_order_relaxed);
     const Epoch announced = node_epoch_.load(std::memory_order_relaxed);
     RACKPOOL_SCHEDULE_POINT();
@@ -76,6 +82,7 @@ class SectionTable {
 
   // Written by the agent, read by every section.
   alignas(kLineBytes) std::atomic<Epoch> node_epoch_;
+  Port* const remote_port_;
   Epoch quiescent_epoch_;
   // Agent thread only.
   std::vector<Boost> boosts_;

@@ -7,6 +7,8 @@
 namespace rackpool::tcp {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr std::size_t kMaxConnectionCount = 256;
 constexpr std::size_t kMaxEagerConnectionCount = 8;
 
@@ -74,10 +76,16 @@ TimePoint TcpLink::compute_deadline() const {
 void TcpLink::record_lease_round_trip(TimePoint start) {
   const TimePoint now = get_system_runtime().get_time();
   silence_deadline_.store(add_saturating(now, timeout_));
-  shortest_round_trip_ = std::min(shortest_round_trip_, now - start);
-  // A node that joins a congested rack has seen no short round trip.
-  const Duration baseline = std::min<Duration>(shortest_round_trip_, std::chrono::milliseconds(10));
-  queueing_delay_.store((3 * queueing_delay_.load() + (now - start - baseline)) / 4);
+  baseline_round_trip_.store(std::min(baseline_round_trip_.load(), now - start));
+  record_round_trip(now - start);
+}
+
+// One retransmission or preemption raises the average by a few milliseconds only. Concurrent
+// updates may overwrite each other.
+void TcpLink::record_round_trip(Duration duration) {
+  const Duration average = queueing_delay_.load();
+  const Duration sample = std::min(duration - baseline_round_trip_.load(), 2 * average + 20ms);
+  queueing_delay_.store((3 * average + std::max(sample, Duration{})) / 4);
 }
 
 void TcpLink::reserve_lease_channel() {
@@ -105,7 +113,11 @@ bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries) {
     has_succeeded ? record_lease_round_trip(start) : detach();
   } else {
     Connection* const connection = acquire_connection(deadline);
+    // Small exchanges of words show the delay that sections meet, in the run queue too.
+    const bool is_timed = Codec::kType == FrameType::execute && entries.size() <= 4;
+    const TimePoint start = is_timed ? get_system_runtime().get_time() : TimePoint{};
     has_succeeded = connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_);
+    if (is_timed) record_round_trip(get_system_runtime().get_time() - start);
     has_succeeded ? release_connection(connection) : detach();
   }
   return has_succeeded;

@@ -56,6 +56,7 @@ class TcpLink final : public Link {
   [[nodiscard]] TimePoint compute_deadline() const;
   // The caller holds `lease_mutex_`.
   void record_lease_round_trip(TimePoint start);
+  void record_round_trip(Duration duration);
   // Returns null if the link is or becomes detached.
   [[nodiscard]] Connection* acquire_connection(TimePoint deadline);
   // Opens another connection, and unlocks `lock` first. Returns null on failure.
@@ -75,8 +76,9 @@ class TcpLink final : public Link {
   // Guards the use of `lease_connection_`.
   std::mutex lease_mutex_;
   Connection* lease_connection_ = nullptr;
-  Duration shortest_round_trip_ = Duration::max();
-  // A moving average of how far its round trips exceed the shortest.
+  // Its shortest round trip. A node that joins a congested rack sees no short one, hence the limit.
+  std::atomic<Duration> baseline_round_trip_{std::chrono::milliseconds(10)};
+  // A moving average of how far small round trips exceed the baseline.
   std::atomic<Duration> queueing_delay_;
   // `timeout_` after the latest answer on the lease connection. Until then the link is not silent.
   std::atomic<TimePoint> silence_deadline_;
