@@ -104,7 +104,7 @@ Each was read again against its promise, separately from the work that made it. 
 A wild store also excused `corrupt` whichever node had written the value, so P6 was not checked for adopted values. The block checker now remembers each
 object's first writer. No object may be linked in a writable segment of another incarnation, and only the writer's own wild stores excuse `corrupt`.
 `adopt_as_writable` and `publish_merge_before_sealing` fail in the first five seeds. `skip_merge_read_back` took about 7,000 seeds with wild stores, 56 s, since a copy
-is exposed for a few steps; a fault that waits for an evacuation's next line brought that to 0.4 s.
+is exposed for a few steps; a fault that waits for an evacuation's next line brought that to 0.4 s. The stricter checks found nothing in 300,000 new seeds.
 
 ## Coverage
 

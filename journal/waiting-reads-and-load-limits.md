@@ -44,7 +44,7 @@ Each pull ran four loads of about 150 MiB, and a node accepts 768 commands.
 |---|---|
 | One semaphore for the node | A tenant with a slow registry holds all of it |
 | A limit for each tenant | No bound for the node |
-| **8 shared permits, and one more for each of up to 56 tenants** | Chosen. A load on a reserved permit has no speculation, which is most of the memory |
+| **8 shared permits, and one more for each of up to 56 tenants** | Chosen. A load on a reserved permit has no speculation, which is most of the memory: a 210 MB layer peaked at 35 MiB without it and 88 MiB with it |
 
 A permit is tried while the rack's load lock is held, and the lock is released if there is none. Waiting
 under the lock would block other nodes that could load the layer; taking the permit first would spend it on

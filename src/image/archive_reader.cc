@@ -94,12 +94,6 @@ class ArchiveReader {
     return bytes.size();
   }
 
-  static Status check_limit(std::string_view quantity, std::uint64_t value, std::uint64_t limit) {
-    if (value <= limit) return {};
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate(quantity, " (", value, ") exceeds the limit of ", limit));
-  }
-
   // A name outside ASCII gives a warning in the "C" locale, and is then kept byte for byte.
   bool is_encoding_warning() const {
     return to_text(archive_error_string(archive_.get())).find("can't be converted") !=

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 #include "image/chain_state.h"
 
 namespace rackpool::image {

@@ -34,7 +34,8 @@ struct Context {
   LoadLimiter load_limiter;
   // A merge holds its tree in memory. It waits for no registry, so tenants share the permits.
   std::counting_semaphore<> merge_permits{kMaxConcurrentMergeCount};
-  // Held shared by whoever writes a table or opens a chain, and exclusively to delete unused files.
+  // Held shared by each thread that writes a table or opens a chain, and exclusively to delete
+  // unused files.
   std::shared_mutex deletion_mutex;
 
   std::atomic<std::uint64_t> layer_hit_count{0};

@@ -132,7 +132,7 @@ std::uint64_t load_bits(Bytes input, std::size_t bit_offset) {
   return bits >> (bit_offset % 8);
 }
 
-std::optional<std::size_t> guess_block_start(Bytes input) {
+std::optional<std::size_t> find_block_candidate(Bytes input) {
   if (input.size() < kScanMarginBytes) return std::nullopt;
   constexpr std::size_t kStepBytes = 7;
   const std::size_t end = std::min(input.size() - kScanMarginBytes, kMaxScanBytes);

@@ -6,8 +6,6 @@
 
 #include "base/errors.h"
 #include "image/limits.h"
-#include "image/path.h"
-#include "registry/text.h"
 
 namespace rackpool::image {
 
@@ -78,35 +76,6 @@ DirectoryEntry FileTree::get_child(InodeNumber directory, std::uint32_t index) c
 
 InodeNumber FileTree::get_parent(InodeNumber directory) const {
   return S_ISDIR(inodes_[directory].mode) ? inodes_[directory].size : kRootInode;
-}
-
-Result<InodeNumber> FileTree::resolve_path(std::string_view path) const {
-  std::vector<std::string_view> pending = split_path(path);
-  std::ranges::reverse(pending);
-  InodeNumber current = kRootInode;
-  for (int link_count = 0; !pending.empty();) {
-    const std::string_view name = pending.back();
-    pending.pop_back();
-    const bool is_parent = name == ".." && S_ISDIR(inodes_[current].mode);
-    const auto child = is_parent ? get_parent(current) : find_child(current, name);
-    if (!child) {
-      return make_error(ErrorCode::not_found,
-                        concatenate("the image has no file ", registry::quote_text(path)));
-    }
-    if (!S_ISLNK(inodes_[*child].mode)) {
-      current = *child;
-      continue;
-    }
-    if (++link_count > kMaxSymbolicLinkCount) {
-      return make_error(ErrorCode::invalid_argument,
-                        concatenate("too many symbolic links in ", registry::quote_text(path)));
-    }
-    const std::string_view target = get_link_target(*child);
-    if (target.starts_with('/')) current = kRootInode;
-    const auto names = split_path(target);
-    pending.insert(pending.end(), names.rbegin(), names.rend());
-  }
-  return current;
 }
 
 std::string_view FileTree::get_link_target(InodeNumber inode) const {

@@ -69,8 +69,6 @@ class FileTree {
   [[nodiscard]] DirectoryEntry get_child(InodeNumber directory, std::uint32_t index) const;
   // The root is its own parent.
   [[nodiscard]] InodeNumber get_parent(InodeNumber directory) const;
-  // Resolves `path` from the root and follows symbolic links, which cannot leave the tree.
-  [[nodiscard]] Result<InodeNumber> resolve_path(std::string_view path) const;
 
   // Followed by a zero byte. Empty unless `inode` is a symbolic link.
   [[nodiscard]] std::string_view get_link_target(InodeNumber inode) const;

@@ -47,11 +47,12 @@ bool GzipDecoder::is_complete() const { return state_ == State::header && header
 
 Status GzipDecoder::decode(Bytes input) {
   while (is_checkpoint_due()) {
-    const auto bit_offset = guess_block_start(input);
+    const auto bit_offset = find_block_candidate(input);
     if (!bit_offset) break;
     RACKPOOL_ASSIGN(is_block_start, probe_block_start(input, *bit_offset));
     input = input.subspan(count_probe_bytes(*bit_offset));
-    // One wrong guess is likely to be followed by more, from a compressed file in a stored block.
+    // One false candidate is likely to be followed by more, from a compressed file in a stored
+    // block.
     if (!is_block_start) break;
   }
   return consume_input(input);

@@ -18,7 +18,7 @@ class GzipDecoder final : public Decoder {
   explicit GzipDecoder(const DecoderOptions& options);
 
   Status decode(Bytes input) override;
-  // As `decode`. If `speculation`, made from `input`, guessed a true block start, uses its output
+  // As `decode`. If `speculation`, made from `input`, began at a true block start, uses its output
   // instead of inflating that part again.
   [[nodiscard]] Status decode_with_speculation(Bytes input, Speculation speculation);
 

@@ -169,11 +169,8 @@ class LayerLoader {
 
   Status push_output(const Block& block) {
     summary_.stream_bytes += block.size;
-    if (summary_.stream_bytes > request_.limits.max_layer_bytes) {
-      return make_error(ErrorCode::invalid_argument,
-                        concatenate("the uncompressed size exceeds the limit of ",
-                                    request_.limits.max_layer_bytes, " bytes"));
-    }
+    RACKPOOL_TRY(check_limit("the uncompressed size", summary_.stream_bytes,
+                             request_.limits.max_layer_bytes));
     stream_hash_.add_block(block);
     return output_.push(block) ? Status{} : make_error(ErrorCode::unavailable);
   }
@@ -221,11 +218,7 @@ class LayerLoader {
 }  // namespace
 
 Status load_layer(const LayerLoadRequest& request, WorkerPool& workers) {
-  if (request.blob.size > request.limits.max_layer_bytes) {
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate("the blob size (", request.blob.size, ") exceeds the limit of ",
-                                  request.limits.max_layer_bytes));
-  }
+  RACKPOOL_TRY(check_limit("the blob size", request.blob.size, request.limits.max_layer_bytes));
   return LayerLoader(request, workers).load();
 }
 

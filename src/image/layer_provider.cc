@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 #include "image/layer_loader.h"
 
 namespace rackpool::image {
@@ -77,7 +78,7 @@ Result<OpenLayer> parse_layer(const ImageLayer& layer, const MappedTable& file) 
 }
 
 template <typename T>
-Result<T> name_layer_in_error(const ImageLayer& layer, Result<T> result) {
+Result<T> add_layer_to_error(const ImageLayer& layer, Result<T> result) {
   if (!result) {
     result.error().message =
         concatenate("layer ", layer.blob.digest.to_string(), ": ", result.error().describe());
@@ -116,7 +117,7 @@ Result<bool> LayerProvider::provide_layers(const ProgressCallback& on_progress) 
     }
     if (!is_new) continue;
     Job& job = jobs_.emplace_back(&layer);
-    RACKPOOL_ASSIGN(is_cached, name_layer_in_error(layer, find_origin(layer)));
+    RACKPOOL_ASSIGN(is_cached, add_layer_to_error(layer, find_origin(layer)));
     if (is_cached) {
       job.state = LayerState::cached;
     } else {
@@ -169,9 +170,9 @@ Status LayerProvider::run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_
 
 Status LayerProvider::run_job(Job& job, Duration timeout) {
   const ImageLayer& layer = *job.layer;
-  const auto load = [&](const LoadRights& rights) -> Status {
+  const auto load = [&](const LoadPermits& permits) -> Status {
     RACKPOOL_ASSIGN(is_proven, prove_access_to_source(layer));
-    if (!is_proven) RACKPOOL_TRY(download_layer(job, rights));
+    if (!is_proven) RACKPOOL_TRY(download_layer(job, permits));
     return {};
   };
   RACKPOOL_TRY(run_load(layer, [&] { return find_origin(layer); }, load, timeout));
@@ -182,7 +183,7 @@ Status LayerProvider::run_job(Job& job, Duration timeout) {
 // The rack's lock is not held during the wait for a permit, so a less busy node can load the layer.
 Status LayerProvider::run_load(const ImageLayer& layer,
                                const std::function<Result<bool>()>& is_loaded,
-                               const std::function<Status(const LoadRights&)>& load,
+                               const std::function<Status(const LoadPermits&)>& load,
                                Duration timeout) {
   while (true) {
     bool lacks_permit = false;
@@ -191,7 +192,7 @@ Status LayerProvider::run_load(const ImageLayer& layer,
       lacks_permit = permit == nullptr;
       return permit ? load({*permit, report_progress}) : Status{};
     };
-    RACKPOOL_TRY(name_layer_in_error(
+    RACKPOOL_TRY(add_layer_to_error(
         layer, context_.pool.run_single_flight(
                    {.name = make_origin_name(record_.reference.repository, layer),
                     .is_loaded = is_loaded,
@@ -243,23 +244,23 @@ Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer) {
     opened = parsed;
     return true;
   };
-  const auto load = [&](const LoadRights& rights) {
+  const auto load = [&](const LoadPermits& permits) {
     Job job{&layer};
-    return download_layer(job, rights).map([&](const OpenLayer& loaded) { opened = loaded; });
+    return download_layer(job, permits).map([&](const OpenLayer& loaded) { opened = loaded; });
   };
-  RACKPOOL_ASSIGN(is_found, name_layer_in_error(layer, find_table()));
+  RACKPOOL_ASSIGN(is_found, add_layer_to_error(layer, find_table()));
   if (!is_found) RACKPOOL_TRY(run_load(layer, find_table, load, Duration::max()));
   return *opened;
 }
 
-Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadRights& rights) {
+Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& permits) {
   const ImageLayer& layer = *job.layer;
   const registry::Repository& repository = record_.reference.repository;
   job.state = LayerState::loading;
   const auto stream_blob = [&](const registry::BlobSink& sink, const std::stop_token& stop_token) {
     const auto count_bytes = [&](Bytes bytes) {
       job.fetched_bytes += bytes.size();
-      rights.report_progress();
+      permits.report_progress();
       return sink(bytes);
     };
     const CombinedStopSource stop_source(stop_token, stop_source_.get_token());
@@ -275,22 +276,22 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadRights& righ
   };
   const auto store_page = [&](const Digest& digest, Bytes page) -> Status {
     RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
-    rights.report_progress();
+    permits.report_progress();
     RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(digest), page));
     uncached_page_count_ += is_stored ? 0 : 1;
     context_.uncached_page_count += is_stored ? 0 : 1;
     return {};
   };
   const auto write_table = [&](int descriptor) {
-    return load_layer(
-        {.blob = layer.blob,
-         .stream_blob = stream_blob,
-         .store_page = store_page,
-         .table_descriptor = descriptor,
-         .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
-         .inflate_in_parallel = context_.options.inflate_in_parallel && rights.permit.is_shared(),
-         .limits = context_.options.limits},
-        workers_);
+    return load_layer({.blob = layer.blob,
+                       .stream_blob = stream_blob,
+                       .store_page = store_page,
+                       .table_descriptor = descriptor,
+                       .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
+                       .inflate_in_parallel =
+                           context_.options.inflate_in_parallel && permits.node_permit.is_shared(),
+                       .limits = context_.options.limits},
+                      workers_);
   };
   auto file = context_.tables.create_table(make_layer_table_name(layer), write_table);
   if (!file) RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));

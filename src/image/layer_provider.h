@@ -46,8 +46,8 @@ class LayerProvider {
   };
 
   // What the loader of a layer holds: the node's permit, and the rack's lock, which needs reports.
-  struct LoadRights {
-    const LoadLimiter::Permit& permit;
+  struct LoadPermits {
+    const LoadLimiter::Permit& node_permit;
     const std::function<void()>& report_progress;
   };
 
@@ -61,9 +61,9 @@ class LayerProvider {
   // Runs `load` unless `is_loaded` returns true first. `timeout` is as for `run_job`.
   [[nodiscard]] Status run_load(const ImageLayer& layer,
                                 const std::function<Result<bool>()>& is_loaded,
-                                const std::function<Status(const LoadRights&)>& load,
+                                const std::function<Status(const LoadPermits&)>& load,
                                 Duration timeout);
-  [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadRights& rights);
+  [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadPermits& permits);
   [[nodiscard]] Status publish_layer(const ImageLayer& layer, const OpenLayer& loaded);
   void report_jobs(const ProgressCallback& on_progress) const;
 

@@ -217,10 +217,7 @@ Result<StackInode*> LayerStack::create_parents(const Names& names) {
   directory = roots_.back();
   for (std::size_t index = 0; index < path.names.size(); ++index) {
     path_bytes += path.names[index].size() + 1;
-    if (path_bytes > kMaxPathBytes) {
-      return make_error(ErrorCode::invalid_argument,
-                        concatenate("the resolved path exceeds ", kMaxPathBytes, " bytes"));
-    }
+    RACKPOOL_TRY(check_limit("the resolved path length", path_bytes, kMaxPathBytes));
     StackInode* child = find_child(directory, path.names[index]);
     if (child == nullptr) {
       child = &create_inode(kDefaultDirectoryMode);
@@ -259,16 +256,8 @@ StackInode& LayerStack::create_inode(std::uint32_t mode) {
 }
 
 Status LayerStack::link_inode(StackInode& parent, std::string_view name, StackInode& inode) {
-  if (name.size() > kMaxNameBytes) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        concatenate("a file name length (", name.size(), ") exceeds the limit of ", kMaxNameBytes));
-  }
-  if (++entry_count_ > limits_.max_entry_count) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        concatenate("the image's entry count exceeds ", "the limit of ", limits_.max_entry_count));
-  }
+  RACKPOOL_TRY(check_limit("a file name length", name.size(), kMaxNameBytes));
+  RACKPOOL_TRY(check_limit("the image's entry count", ++entry_count_, limits_.max_entry_count));
   if (!parent.children.emplace(name, &inode).second) {
     return make_error(ErrorCode::corrupt, "the hard link names itself");
   }
@@ -286,11 +275,8 @@ Status LayerStack::charge_lookups(std::uint64_t count) {
 
 Status LayerStack::charge_metadata(std::uint64_t size) {
   metadata_bytes_ += size;
-  if (metadata_bytes_ <= limits_.max_metadata_bytes) return {};
-  return make_error(
-      ErrorCode::invalid_argument,
-      concatenate("the size of the image's names and attributes exceeds the limit of ",
-                  limits_.max_metadata_bytes));
+  return check_limit("the size of the image's names and attributes", metadata_bytes_,
+                     limits_.max_metadata_bytes);
 }
 
 }  // namespace rackpool::image

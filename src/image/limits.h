@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "base/errors.h"
+
 namespace rackpool::image {
 
 // Linux's own limits.
@@ -29,5 +31,12 @@ struct ImageLimits {
   // Bytes of a layer's stream after the end of its archive.
   std::uint64_t max_trailing_bytes = 64 << 20;
 };
+
+[[nodiscard]] inline Status check_limit(std::string_view quantity, std::uint64_t value,
+                                        std::uint64_t limit) {
+  if (value <= limit) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate(quantity, " (", value, ") exceeds the limit of ", limit));
+}
 
 }  // namespace rackpool::image

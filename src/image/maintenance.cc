@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 
 namespace rackpool::image {
 namespace {

@@ -1,9 +1,9 @@
 #include "image/pool_access.h"
 
 #include <algorithm>
-#include <condition_variable>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 
 namespace rackpool::image {
 namespace {
@@ -32,12 +32,6 @@ std::string make_name(std::string_view kind, std::initializer_list<std::string_v
 Status check_not_stopped(const std::stop_token& stop_token) {
   if (!stop_token.stop_requested()) return {};
   return make_error(ErrorCode::unavailable, "the operation was cancelled");
-}
-
-void sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
 }
 
 Status PoolAccess::run_in_session(const Operation& operation, Duration open_timeout) {

@@ -42,8 +42,6 @@ using DigestSet = std::unordered_set<Digest, DigestHash>;
 
 // Returns `unavailable` if `stop_token` has a request.
 [[nodiscard]] Status check_not_stopped(const std::stop_token& stop_token);
-// Returns early after a request on `stop_token`.
-void sleep_unless_stopped(Duration duration, const std::stop_token& stop_token);
 
 // Thread-safe.
 class PoolAccess {
@@ -60,7 +58,7 @@ class PoolAccess {
   [[nodiscard]] Status run_with_retry(const Operation& operation,
                                       std::optional<TimePoint> start_time = {});
 
-  // Performs any number of `lookups` in batches. is_page_hit tells the outcome of each.
+  // Performs any number of `lookups` in batches. is_page_hit returns the outcome of each.
   [[nodiscard]] Status look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access,
                                      std::optional<TimePoint> start_time = {});
   // Fills `output` from `offset` and returns true, unless the page is absent. For polling: it

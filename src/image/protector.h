@@ -19,7 +19,7 @@ class Protector {
  public:
   explicit Protector(Context& context) : context_(context) {}
 
-  // Protects `chains` for a few protection intervals, and gives up all other chains.
+  // Protects `chains` for a few protection intervals, and releases all other chains.
   [[nodiscard]] Status protect_chains(std::span<const std::shared_ptr<detail::ChainState>> chains);
   [[nodiscard]] std::uint64_t get_protected_bytes() const { return protected_bytes_; }
 

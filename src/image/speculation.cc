@@ -37,7 +37,7 @@ bool inflate_slice(Inflater& inflater, Bytes& slice, Block& output, std::size_t 
 }  // namespace
 
 std::optional<Speculation> inflate_speculatively(Bytes input, BufferPool& buffers) {
-  const auto bit_offset = guess_block_start(input);
+  const auto bit_offset = find_block_candidate(input);
   if (!bit_offset) return std::nullopt;
   Speculation result{.bit_offset = *bit_offset,
                      .consumed_bytes = *bit_offset / 8 + 1,

@@ -14,7 +14,7 @@
 namespace rackpool::image {
 
 struct Speculation {
-  // The guessed start of a block in the input.
+  // The candidate start of a block in the input.
   std::size_t bit_offset = 0;
   // How many bytes of the input `inflater` has consumed.
   std::size_t consumed_bytes = 0;
@@ -28,8 +28,8 @@ struct Speculation {
   void resolve_output(Bytes window);
 };
 
-// Inflates `input` from a guessed block start, as far as a buffer of `buffers` is likely to hold.
-// Returns nullopt if there is no usable guess.
+// Inflates `input` from a candidate block start, as far as a buffer of `buffers` is likely to hold.
+// Returns nullopt if there is no usable candidate.
 [[nodiscard]] std::optional<Speculation> inflate_speculatively(Bytes input, BufferPool& buffers);
 
 }  // namespace rackpool::image

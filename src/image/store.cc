@@ -200,8 +200,6 @@ std::vector<std::pair<std::string, Digest>> Store::list_pinned_images(std::strin
   return images;
 }
 
-void Store::request_stop() { state_->context.stop_source.request_stop(); }
-
 StoreCounters Store::get_counters() const {
   const Context& context = state_->context;
   return {.pull_count = state_->pull_count,
@@ -210,7 +208,6 @@ StoreCounters Store::get_counters() const {
           .layer_load_count = context.layer_load_count,
           .refetch_count = context.refetch_count,
           .uncached_page_count = context.uncached_page_count,
-          .open_chain_count = state_->maintenance.list_chains().size(),
           .protected_bytes = state_->maintenance.get_protected_bytes()};
 }
 

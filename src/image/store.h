@@ -129,8 +129,7 @@ struct StoreCounters {
   std::uint64_t refetch_count = 0;
   // Pages that were loaded but did not fit in the pool.
   std::uint64_t uncached_page_count = 0;
-  // Current values.
-  std::uint64_t open_chain_count = 0;
+  // The current value.
   std::uint64_t protected_bytes = 0;
 };
 
@@ -192,9 +191,6 @@ class Store {
   // Returns the tenant and the manifest digest of each image that has `pin`.
   [[nodiscard]] std::vector<std::pair<std::string, Digest>> list_pinned_images(
       std::string_view pin) const;
-
-  // Makes calls in progress and later calls fail soon with `unavailable`.
-  void request_stop();
 
   [[nodiscard]] StoreCounters get_counters() const;
 

@@ -95,11 +95,7 @@ Status build_tree(std::span<const LayerTable> layers, const ImageLimits& limits,
   for (const LayerTable& layer : layers) {
     layer_offsets.push_back(page_count);
     page_count += layer.shared.pages.size();
-    if (page_count > limits.max_page_count) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          concatenate("the image's page count exceeds the limit of ", limits.max_page_count));
-    }
+    RACKPOOL_TRY(check_limit("the image's page count", page_count, limits.max_page_count));
     RACKPOOL_TRY(stack.add_layer(layer, layer_offsets.back()));
   }
   TableWriter writer(descriptor);

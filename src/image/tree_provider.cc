@@ -7,6 +7,18 @@
 namespace rackpool::image {
 namespace {
 
+class MergePermit {
+ public:
+  explicit MergePermit(std::counting_semaphore<>& permits) : permits_(permits) {
+    permits.acquire();
+  }
+  MergePermit(const MergePermit&) = delete;
+  ~MergePermit() { permits_.release(); }
+
+ private:
+  std::counting_semaphore<>& permits_;
+};
+
 Result<std::vector<OpenLayer>> open_layers(Context& context, const ImageRecord& record,
                                            std::span<const ImageLayer> layers,
                                            const std::stop_token& stop_token) {
@@ -41,9 +53,7 @@ Result<OpenTree> open_tree(Context& context, const ImageRecord& record,
     tables.reserve(opened.size());
     for (const OpenLayer& layer : opened) tables.push_back(layer.table);
     RACKPOOL_ASSIGN(created, context.tables.create_table(name, [&](int descriptor) {
-      context.merge_permits.acquire();
-      const std::unique_ptr<Context, void (*)(Context*)> permit(
-          &context, [](Context* owner) { owner->merge_permits.release(); });
+      const MergePermit permit(context.merge_permits);
       return build_tree(tables, context.options.limits, descriptor);
     }));
     file = created;

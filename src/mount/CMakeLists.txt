@@ -15,6 +15,6 @@ add_library(rackpool_mount STATIC file_read_ahead.cc fuse_channel.cc fuse_mount.
                                   fuse_operations.cc mount_server.cc request_journal.cc
                                   tenant_executor.cc tree_record.cc)
 target_compile_definitions(rackpool_mount PRIVATE FUSE_USE_VERSION=312)
-target_link_libraries(rackpool_mount PUBLIC rackpool_container $<TARGET_NAME_IF_EXISTS:rackpool_image>
+target_link_libraries(rackpool_mount PUBLIC rackpool_container rackpool_image
                       PRIVATE PkgConfig::fuse3 spdlog::spdlog)
 add_dependencies(rackpool_mount rackpool-mount-keeper)

@@ -14,6 +14,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "base/waiting.h"
 #include "mount/image_files.h"
 #include "mount/mount_layout.h"
 #include "mount/process.h"

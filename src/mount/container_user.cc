@@ -3,12 +3,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <charconv>
 #include <iomanip>
 #include <optional>
 #include <string>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "mount/image_files.h"
 
 namespace rackpool::mount {
@@ -34,10 +34,8 @@ std::vector<std::string_view> split_text(std::string_view text, char separator) 
 
 // Accepts the range that runc accepts, 0 to 2^31 - 1.
 std::optional<std::uint32_t> parse_id(std::string_view text) {
-  std::int32_t id = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
-  if (error != std::errc() || end != text.end() || id < 0) return std::nullopt;
-  return id;
+  const auto id = parse_integer<std::uint32_t>(text);
+  return id && std::in_range<std::int32_t>(*id) ? std::optional(*id) : std::nullopt;
 }
 
 // Returns an empty text if the image has no such file.

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 #include "mount/mount_layout.h"
 #include "mount/process.h"
 

@@ -3,9 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysmacros.h>
 
-#include <charconv>
-
 #include "base/errors.h"
+#include "base/units.h"
 
 namespace rackpool::mount {
 namespace {
@@ -69,7 +68,7 @@ fuse_entry_param build_entry(const Tree& tree, image::InodeNumber number) {
 
 void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
   // Everything else is off. FUSE_CAP_AUTO_INVAL_DATA would check attributes before each read.
-  // With FUSE_CAP_ASYNC_DIO, TenantExecutor could not tell a direct read from read-ahead.
+  // With FUSE_CAP_ASYNC_DIO, TenantExecutor could not distinguish a direct read from read-ahead.
   connection->want =
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_READDIRPLUS |
                              FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_POSIX_ACL);
@@ -81,8 +80,7 @@ void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
 }
 
 void look_up_tree(fuse_req_t request, std::string_view name) {
-  std::uint64_t number = 0;
-  std::from_chars(name.begin(), name.end(), number);
+  const std::uint64_t number = parse_integer<std::uint64_t>(name).value_or(0);
   const auto tree = get_file_system(request).trees.find_tree(number);
   if (!tree || tree->get_name() != name) {
     ::fuse_reply_err(request, ENOENT);  // Not cached: a later tree may get this name.

@@ -13,6 +13,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 #include "mount/mount_layout.h"
 #include "mount/process.h"
 
@@ -71,7 +72,7 @@ void send_descriptors(const FileDescriptor& connection, const MountDescriptors& 
 
 Status unmount_directory(const fs::path& mount_point) {
   if (::geteuid() != 0) {
-    // It also fails if nothing is mounted, which the caller's rmdir tells apart.
+    // It also fails if nothing is mounted, which the caller's rmdir distinguishes.
     std::ignore = run_process({"fusermount3", "-u", "-z", mount_point});
   } else {
     while (::umount2(mount_point.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) {

@@ -1,6 +1,6 @@
 // The keeper is a process that holds a mount's descriptors, so that the kernel does not abort the
-// mount when its server dies. It gives them to whoever connects to its socket, and it exits when
-// the mount is gone.
+// mount when its server dies. It gives them to each process that connects to its socket, and it
+// exits when the mount is gone.
 #pragma once
 
 #include <filesystem>

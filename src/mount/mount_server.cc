@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <charconv>
 #include <condition_variable>
 #include <thread>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "mount/fuse_mount.h"
 #include "mount/mount_layout.h"
 #include "mount/tree_record.h"
@@ -100,9 +100,8 @@ class MountServer::State {
   }
 
   Status restore_tree(const fs::path& record_path) {
-    const std::string name = record_path.filename();
-    std::uint64_t first_inode_number = 0;
-    std::from_chars(name.data(), name.data() + name.size(), first_inode_number);
+    RACKPOOL_ASSIGN(first_inode_number,
+                    parse_integer<std::uint64_t>(record_path.filename().native()));
     RACKPOOL_ASSIGN(key, TreeRecord(record_path).read_key());
     if (first_inode_number <= FUSE_ROOT_ID || attachments_.contains(key)) {
       return make_error(ErrorCode::corrupt, "its name is not valid, or its chain has another tree");

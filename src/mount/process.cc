@@ -1,15 +1,14 @@
 #include "mount/process.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <spawn.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 
 namespace rackpool::mount {
 
@@ -81,14 +80,6 @@ void close_descriptors_except(std::vector<int> kept) {
     first = std::max(first, number + 1);
   }
   ::closefrom(first);
-}
-
-FileDescriptor open_process(pid_t pid) { return FileDescriptor(::syscall(SYS_pidfd_open, pid, 0)); }
-
-bool wait_until_readable(const FileDescriptor& descriptor, Duration timeout) {
-  pollfd entry{.fd = descriptor.get(), .events = POLLIN};
-  const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-  return TEMP_FAILURE_RETRY(::poll(&entry, 1, timeout_ms)) > 0;
 }
 
 }  // namespace rackpool::mount

@@ -7,9 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/file_descriptor.h"
 #include "rackpool/result.h"
-#include "rackpool/types.h"
 
 namespace rackpool::mount {
 
@@ -36,11 +34,5 @@ struct SpawnOptions {
 
 // Redirects the standard streams to /dev/null, and closes every other descriptor but `kept`.
 void close_descriptors_except(std::vector<int> kept);
-
-// Returns a descriptor that becomes readable when the process has ended.
-[[nodiscard]] FileDescriptor open_process(pid_t pid);
-
-// Returns whether `descriptor` became readable within `timeout`.
-[[nodiscard]] bool wait_until_readable(const FileDescriptor& descriptor, Duration timeout);
 
 }  // namespace rackpool::mount

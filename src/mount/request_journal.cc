@@ -12,7 +12,8 @@ namespace rackpool::mount {
 namespace {
 
 constexpr std::size_t kMemoryPageBytes = 4096;
-// The kernel demands room for a write of the negotiated size, although a read-only mount gets none.
+// The kernel requires buffer space for a write of the negotiated size, although a read-only mount
+// gets none.
 constexpr std::size_t kReceiveBufferBytes = kMaxReadBytes + kMemoryPageBytes;
 // A header and a name of up to PATH_MAX bytes.
 constexpr std::size_t kResidentBufferBytes = 2 * kMemoryPageBytes;

@@ -9,9 +9,9 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 #include "daemon/channel.h"
 #include "daemon/files.h"
-#include "mount/process.h"
 
 namespace rackpool::rack {
 namespace {
@@ -61,7 +61,7 @@ tl::unexpected<Error> make_start_error(const daemon::ProcessLayout& layout,
 
 }  // namespace
 
-Process::Process(pid_t pid) : pid_(pid), descriptor_(mount::open_process(pid)) {}
+Process::Process(pid_t pid) : pid_(pid), descriptor_(open_process(pid)) {}
 
 std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout) {
   const FileDescriptor file(::open(layout.get_lock_file().c_str(), O_RDONLY | O_CLOEXEC));

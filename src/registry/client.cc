@@ -1,9 +1,8 @@
 #include "registry/client.h"
 
-#include <condition_variable>
-
 #include "base/errors.h"
 #include "base/runtime.h"
+#include "base/waiting.h"
 #include "registry/endpoint_client.h"
 
 namespace rackpool::registry {
@@ -18,14 +17,6 @@ constexpr std::string_view kManifestTypes =
 // Bounds a transfer whose every attempt delivers a few bytes and then fails.
 constexpr unsigned kMaxTotalAttemptCount = 1000;
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
-
-// Returns false if a stop was requested.
-bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
-  return !stop_token.stop_requested();
-}
 
 // The random part keeps the nodes of a rack from retrying together.
 Duration get_retry_delay(Duration first_delay, unsigned failure_count, Duration retry_after) {
@@ -58,7 +49,8 @@ struct Client::State {
       const Duration delay = has_progressed ? Duration{}
                                             : get_retry_delay(options.retry_delay, failure_count,
                                                               result.error().retry_after);
-      if (!sleep_unless_stopped(delay, request.stop_token)) {
+      sleep_unless_stopped(delay, request.stop_token);
+      if (request.stop_token.stop_requested()) {
         return make_failure(ErrorCode::io_error, "the request was cancelled", Scope::call);
       }
       ++retry_count;
@@ -151,7 +143,6 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
     image.layers.push_back({std::move(manifest.layers[index]), config->diff_ids[index]});
   }
   image.runtime_config = std::move(config->runtime_config);
-  image.config_json = std::move(text);
   return image;
 }
 

@@ -1,17 +1,15 @@
 #include "registry/credential_helper.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <spawn.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
 
 #include "base/errors.h"
-#include "base/file_descriptor.h"
+#include "base/waiting.h"
 #include "registry/json_document.h"
 #include "registry/reference.h"
 #include "registry/text.h"
@@ -28,21 +26,14 @@ struct ProgramResult {
   std::string output;
 };
 
-bool wait_until_readable(int descriptor, Clock::time_point deadline) {
-  pollfd request{.fd = descriptor, .events = POLLIN};
-  while (Clock::now() < deadline) {
-    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
-    if (::poll(&request, 1, std::max<int>(remaining.count(), 0)) > 0) return true;
-  }
-  return false;
-}
-
 // Returns nullopt at `deadline`, or after kMaxOutputBytes.
-std::optional<std::string> read_until_end(int descriptor, Clock::time_point deadline) {
+std::optional<std::string> read_until_end(const FileDescriptor& descriptor,
+                                          Clock::time_point deadline) {
   std::string output;
   std::array<char, 4096> buffer{};
-  while (output.size() <= kMaxOutputBytes && wait_until_readable(descriptor, deadline)) {
-    const ssize_t byte_count = ::read(descriptor, buffer.data(), buffer.size());
+  while (output.size() <= kMaxOutputBytes && Clock::now() < deadline &&
+         wait_until_readable(descriptor, deadline - Clock::now())) {
+    const ssize_t byte_count = ::read(descriptor.get(), buffer.data(), buffer.size());
     if (byte_count <= 0) return output;
     output.append(buffer.data(), byte_count);
   }
@@ -81,9 +72,10 @@ Result<ProgramResult> run_helper_program(const std::string& program, std::string
   writer = {};
 
   const auto deadline = Clock::now() + timeout;
-  const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
-  auto output = read_until_end(reader.get(), deadline);
-  const bool has_finished = output && (!process || wait_until_readable(process.get(), deadline));
+  const FileDescriptor process = open_process(pid);
+  auto output = read_until_end(reader, deadline);
+  const bool has_finished =
+      output && (!process || wait_until_readable(process, deadline - Clock::now()));
   if (!has_finished) ::kill(pid, SIGKILL);
   int wait_status = 0;
   TEMP_FAILURE_RETRY(::waitpid(pid, &wait_status, 0));

@@ -37,7 +37,7 @@ class Download : public BodyReader {
   [[nodiscard]] virtual std::uint64_t get_delivered_bytes() const = 0;
   // Whether the caller has every byte, even though the connection then failed.
   [[nodiscard]] virtual bool is_complete() const = 0;
-  // Judges a 2xx response that ended without a transport failure.
+  // Validates a 2xx response that ended without a transport failure.
   [[nodiscard]] virtual Attempt<void> finish_attempt() = 0;
 };
 

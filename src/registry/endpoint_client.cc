@@ -84,7 +84,7 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
          other_reply.outcome.failure == TransportFailure::certificate)) {
       endpoint = std::move(other_endpoint);
       reply = std::move(other_reply);
-      remember_scheme(endpoint);
+      cache_scheme(endpoint);
     } else if (other_reply.outcome.failure != TransportFailure::none) {
       other_scheme_error = "; " + other_reply.origin + ": " + other_reply.outcome.failure_message;
     }
@@ -221,7 +221,7 @@ bool EndpointClient::has_used_tls(const Endpoint& endpoint) {
   return tls_hosts_.contains(endpoint.credentials_host);
 }
 
-void EndpointClient::remember_scheme(const Endpoint& endpoint) {
+void EndpointClient::cache_scheme(const Endpoint& endpoint) {
   const std::lock_guard lock(mutex_);
   if (endpoint.url.is_tls) {
     tls_hosts_.insert(endpoint.credentials_host);

@@ -48,7 +48,7 @@ class EndpointClient {
   static Attempt<void> check_reply(const Reply& reply, Download& download);
 
   bool has_used_tls(const Endpoint& endpoint);
-  void remember_scheme(const Endpoint& endpoint);
+  void cache_scheme(const Endpoint& endpoint);
 
   const ClientOptions& options_;
   HttpTransport& transport_;

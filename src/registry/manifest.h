@@ -56,8 +56,6 @@ struct ResolvedImage {
   // Bottom layer first.
   std::vector<Layer> layers;
   RuntimeConfig runtime_config;
-  // The configuration blob, byte for byte.
-  std::string config_json;
 };
 
 struct Manifest {

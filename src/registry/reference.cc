@@ -1,9 +1,9 @@
 #include "registry/reference.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "registry/text.h"
 
 namespace rackpool::registry {
@@ -23,15 +23,9 @@ bool has_only_alphanumerics_or(std::string_view text, std::string_view punctuati
   });
 }
 
-bool is_valid_port(std::string_view text) {
-  std::uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
-  return error == std::errc() && end == text.end() && port != 0;
-}
-
 bool is_valid_registry(std::string_view registry) {
   if (const std::size_t colon = registry.rfind(':'); colon != kNone && !registry.ends_with(']')) {
-    if (!is_valid_port(registry.substr(colon + 1))) return false;
+    if (parse_integer<std::uint16_t>(registry.substr(colon + 1)).value_or(0) == 0) return false;
     registry = registry.substr(0, colon);
   }
   if (registry.size() > 2 && registry.starts_with('[') && registry.ends_with(']')) {

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "image/file_tree.h"
+#include "image/resolve_path.h"
 
 namespace rackpool::image::testing {
 
@@ -13,7 +14,7 @@ inline void walk_tree(const FileTree& tree) {
   for (InodeNumber inode = 0; inode < tree.get_inode_count(); ++inode) {
     const Attributes attributes = tree.get_attributes(inode);
     RACKPOOL_ASSERT(tree.get_parent(inode) < tree.get_inode_count());
-    static_cast<void>(tree.resolve_path(tree.get_link_target(inode)));
+    static_cast<void>(resolve_path(tree, tree.get_link_target(inode)));
     for (const auto& xattr : tree.get_extended_attributes(inode)) {
       text.assign(xattr.name).append(xattr.value);
     }

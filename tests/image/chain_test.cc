@@ -2,6 +2,7 @@
 #include <future>
 
 #include "base/errors.h"
+#include "image/resolve_path.h"
 #include "image/store_fixture.h"
 #include "rackpool/page_cache.h"
 
@@ -21,7 +22,7 @@ class ChainTest : public StoreFixture {
 
   static Result<std::string> read_bytes(const Chain& chain, std::string_view path,
                                         std::uint64_t offset, std::size_t size) {
-    RACKPOOL_ASSIGN(file, chain.get_tree().resolve_path(path));
+    RACKPOOL_ASSIGN(file, resolve_path(chain.get_tree(), path));
     std::string bytes(size, '\0');
     RACKPOOL_ASSIGN(count, chain.read(file, offset, std::as_writable_bytes(std::span(bytes))));
     return bytes.substr(0, count);
@@ -29,7 +30,8 @@ class ChainTest : public StoreFixture {
 
   static bool is_cached(const Chain& chain, std::string_view path) {
     std::array<std::byte, 10> bytes{};
-    return chain.read_cached(chain.get_tree().resolve_path(path).value(), 0, bytes) == bytes.size();
+    return chain.read_cached(resolve_path(chain.get_tree(), path).value(), 0, bytes) ==
+           bytes.size();
   }
 
   std::uint64_t sum_protected_bytes() {
@@ -169,7 +171,7 @@ TEST_F(ChainTest, TimeoutCountsFromTheArrivalOfARead) {
   options_.retry_timeout = 1h;
   start_rack(1);
   const Chain chain = mount_image(0, reference_).value();
-  const InodeNumber file = chain.get_tree().resolve_path(file_.path).value();
+  const InodeNumber file = resolve_path(chain.get_tree(), file_.path).value();
   const auto read_expired = [&] {
     std::array<std::byte, 1> output{};
     return chain.read(file, 0, output, std::chrono::steady_clock::now() - 1h);
@@ -195,11 +197,12 @@ TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {
   start_rack(2);
   const auto keychain = registry_.set_password("app", "secret");
   ASSERT_THAT(mount_image(0, reference_, "a", keychain), IsOk());
-  const auto inode = mount_image(1, reference_, "a", keychain)->get_tree().resolve_path(file_.path);
+  const auto inode =
+      resolve_path(mount_image(1, reference_, "a", keychain)->get_tree(), file_.path);
   registry_.set_available(false);
   restart_store(1);
   const Chain chain = get_store(1).open_chain("a", layer_.diff_id).value();
-  EXPECT_EQ(chain.get_tree().resolve_path(file_.path).value(), inode.value());
+  EXPECT_EQ(resolve_path(chain.get_tree(), file_.path).value(), inode.value());
   EXPECT_THAT(verify_files(chain, layer_), IsOk());
   evict_all_pages();
   registry_.set_available(true);
@@ -208,14 +211,14 @@ TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {
 
 TEST_F(ChainTest, TablesLostOnDiskAndInThePoolAreRebuiltIdentically) {
   start_rack(1);
-  const auto inode = mount_image(0, reference_)->get_tree().resolve_path(file_.path);
+  const auto inode = resolve_path(mount_image(0, reference_)->get_tree(), file_.path);
   restart_store(0);
   evict_all_pages();
   for (const auto& file : std::filesystem::directory_iterator(directory_ / "0/tables")) {
     std::filesystem::resize_file(file, file.file_size() / 2);
   }
   const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
-  EXPECT_EQ(chain.get_tree().resolve_path(file_.path).value(), inode.value());
+  EXPECT_EQ(resolve_path(chain.get_tree(), file_.path).value(), inode.value());
   EXPECT_THAT(verify_files(chain, layer_), IsOk());
 }
 

@@ -5,6 +5,7 @@
 #include "image/gzip_decoder.h"
 #include "image/layer_builder.h"
 #include "image/offline_image.h"
+#include "image/resolve_path.h"
 #include "registry/client_fixture.h"
 
 namespace rackpool::image::testing {
@@ -93,7 +94,7 @@ TEST_P(EncodingTest, GivesTheSameTreeAndRefetchesEveryPage) {
     EXPECT_EQ(image.layers[0].summary.diff_id, registry::compute_digest(to_bytes(tar)));
     EXPECT_TRUE(to_text(image.tree_file.get_bytes()) == to_text(expected.tree_file.get_bytes()));
     for (const TarEntry& entry : entries) {
-      ASSERT_TRUE(image.read_file(*image.tree.resolve_path(entry.path)) == entry.contents);
+      ASSERT_TRUE(image.read_file(*resolve_path(image.tree, entry.path)) == entry.contents);
     }
     if (GetParam().has_checkpoints) {
       EXPECT_GE(image.layers[0].checkpoints.size(), 4);

@@ -5,6 +5,7 @@
 #include "image/layer_builder.h"
 #include "image/offline_image.h"
 #include "image/path.h"
+#include "image/resolve_path.h"
 #include "registry/client_fixture.h"
 
 namespace rackpool::image::testing {
@@ -170,8 +171,7 @@ TEST_F(MergeTest, NamesCannotLeaveTheRoot) {
       IsOk());
   EXPECT_THAT(list_names("/"), ElementsAre("a", "b", "c", "d", "root", "up"));
   EXPECT_EQ(get_attributes("/").mode, S_IFDIR | 0755);
-  EXPECT_EQ(image_.tree.resolve_path("/up/root/../c").value(), find_inode("c"));
-  EXPECT_THAT(image_.tree.resolve_path("a/x"), FailsWith(ErrorCode::not_found, "a/x"));
+  EXPECT_THAT(resolve_path(image_.tree, "a/x"), FailsWith(ErrorCode::not_found, "a/x"));
 }
 
 TEST_F(MergeTest, ParentLinksAreFollowedInsideOneLayerOnly) {

@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "image/load_limiter.h"
+#include "image/resolve_path.h"
 #include "image/store_fixture.h"
 
 namespace rackpool::image::testing {
@@ -115,7 +116,7 @@ TEST_F(PullTest, ImageWith127LayersAndRepeatedLayers) {
   }
   const Chain chain = mount_image(0, registry_.push_image("app", layers)).value();
   EXPECT_THAT(verify_files(chain, repeated), IsOk());
-  EXPECT_EQ(chain.get_tree().get_child_count(chain.get_tree().resolve_path("d").value()), 84);
+  EXPECT_EQ(chain.get_tree().get_child_count(resolve_path(chain.get_tree(), "d").value()), 84);
   EXPECT_EQ(get_store().get_counters().layer_load_count, 85);
 }
 

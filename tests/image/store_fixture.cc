@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "image/resolve_path.h"
 #include "rackpool/page_cache.h"
 #include "registry/base64.h"
 #include "support/wait_until.h"
@@ -136,7 +137,7 @@ Result<Chain> StoreFixture::mount_image(std::size_t index, const registry::Refer
 
 Status StoreFixture::verify_files(const Chain& chain, const TestLayer& layer) {
   for (const TarEntry& entry : layer.entries) {
-    RACKPOOL_ASSIGN(file, chain.get_tree().resolve_path(entry.path));
+    RACKPOOL_ASSIGN(file, resolve_path(chain.get_tree(), entry.path));
     std::string bytes(entry.contents.size() + 1, '\0');
     RACKPOOL_ASSIGN(size, chain.read(file, 0, std::as_writable_bytes(std::span(bytes))));
     if (bytes.substr(0, size) != entry.contents) {

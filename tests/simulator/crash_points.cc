@@ -236,21 +236,21 @@ RunResult CrashEnumeration::run_scenario(const Case& failure, std::ostream* trac
     scenario.prepare(stage);
 
     bool is_performing = true;
-    bool has_struck = false;
+    bool is_injected = false;
     const StepPolicy::Trigger trigger = [&](const Task& task, std::uint32_t, bool) {
       return is_performing && task.process->node_index == static_cast<int>(to_integer(kVictim)) &&
              std::ranges::count(scenario.task_names, task.name) != 0 &&
              step_count++ == failure.step_index;
     };
     world.scheduler.start_task(world.scheduler.create_process("faults"), "trigger", [&] {
-      has_struck = world.policy.wait_for_step(trigger, Duration::max()) != nullptr;
+      is_injected = world.policy.wait_for_step(trigger, Duration::max()) != nullptr;
       faults.start_fault(failure.fault, kVictim, world.configuration.pool.lease_duration);
     });
     const std::uint64_t previous_count = get_case_counts()[scenario.expected_case];
     scenario.perform(stage);
     is_performing = false;
     if (failure.step_index == kNoStep ? get_case_counts()[scenario.expected_case] == previous_count
-                                      : !has_struck) {
+                                      : !is_injected) {
       world.recorder.report_violation(
           "coverage", "scenario ", scenario.name, " did not reach ",
           failure.step_index == kNoStep ? scenario.expected_case : "its step");

@@ -25,7 +25,7 @@ class CrashEnumeration {
  private:
   struct Case {
     std::uint64_t schedule_seed;
-    // The failure strikes before this step of the operation, if there is one.
+    // The failure is injected before this step of the operation, if there is one.
     std::uint64_t step_index;
     FaultKind fault;
   };

@@ -1,7 +1,6 @@
 #include "fabric/mapped/revocation.h"
 
 #include <linux/membarrier.h>
-#include <poll.h>
 #include <sys/syscall.h>
 
 #include <cerrno>
@@ -9,6 +8,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 
 namespace rackpool {
 namespace {
@@ -75,11 +75,8 @@ bool register_for_revocation(ThreadTable& table, Incarnation incarnation) {
 }
 
 bool has_process_exited(const ThreadTable& table) {
-  const FileDescriptor process(
-      static_cast<int>(syscall(SYS_pidfd_open, table.process_id.load(), 0)));
-  if (!process) return errno == ESRCH;
-  pollfd request{.fd = process.get(), .events = POLLIN};
-  return poll(&request, 1, 0) > 0;
+  const FileDescriptor process = open_process(static_cast<pid_t>(table.process_id.load()));
+  return process ? wait_until_readable(process, Duration::zero()) : errno == ESRCH;
 }
 
 bool complete_revocations(const PoolFile& file, const PoolMapping& mapping,

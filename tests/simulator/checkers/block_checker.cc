@@ -156,7 +156,7 @@ void BlockChecker::end_section(TaskState& task) {
   task.held_slots.clear();
 }
 
-void BlockChecker::on_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) {
+void BlockChecker::handle_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) {
   if (!is_index_word(offset) || !is_committed(word)) return;
   TaskState& task = get_task_state(scheduler_.get_current_task());
   if (!task.is_in_section) task.unprotected_load_times[word] = scheduler_.get_time();
@@ -168,7 +168,7 @@ void BlockChecker::on_word_load(Incarnation issuer, PoolOffset offset, std::uint
 }
 
 // The precondition of ABA: the expected block has been freed since the task loaded the slot.
-void BlockChecker::on_compare_exchange(Incarnation issuer, const WordOperation& operation) {
+void BlockChecker::handle_compare_exchange(Incarnation issuer, const WordOperation& operation) {
   if (!is_index_word(operation.offset) || !is_committed(operation.expected) ||
       !fences_.is_attached(issuer))
     return;
@@ -181,8 +181,8 @@ void BlockChecker::on_compare_exchange(Incarnation issuer, const WordOperation& 
                              " in a slot, but it was freed since the slot's load");
 }
 
-void BlockChecker::on_word_change(Incarnation issuer, const WordOperation& operation,
-                                  std::uint64_t previous, std::uint64_t current) {
+void BlockChecker::handle_word_change(Incarnation issuer, const WordOperation& operation,
+                                      std::uint64_t previous, std::uint64_t current) {
   if (is_index_word(operation.offset))
     return change_slot(issuer, operation.offset, previous, current);
   if (operation.offset == safe_epoch_) {
@@ -232,7 +232,7 @@ void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_
   check_fault_box(range, get_permission(range.begin));
 }
 
-void BlockChecker::on_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
+void BlockChecker::handle_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
   const LineRange range = get_range(to_integer(offset), kLineBytes);
   Line& line = lines_[range.begin];
   line.is_damaged = fences_.is_task_wild();

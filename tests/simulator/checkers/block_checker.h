@@ -29,11 +29,11 @@ class BlockChecker final : public PoolObserver {
   [[nodiscard]] bool has_tentative_slots() const { return !tentative_slots_.empty(); }
   [[nodiscard]] std::vector<PoolOffset> list_linked_blocks() const;
 
-  void on_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) override;
-  void on_compare_exchange(Incarnation issuer, const WordOperation& operation) override;
-  void on_word_change(Incarnation issuer, const WordOperation& operation, std::uint64_t previous,
-                      std::uint64_t current) override;
-  void on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
+  void handle_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) override;
+  void handle_compare_exchange(Incarnation issuer, const WordOperation& operation) override;
+  void handle_word_change(Incarnation issuer, const WordOperation& operation,
+                          std::uint64_t previous, std::uint64_t current) override;
+  void handle_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
 
  private:
   struct Line {

@@ -34,11 +34,11 @@ void DeadlineChecker::begin_join(NodeId node_id) {
 }
 
 bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_time) {
-  const bool has_witness = std::ranges::any_of(nodes_, [&](const NodeHealth& node) {
+  const bool has_healthy_node = std::ranges::any_of(nodes_, [&](const NodeHealth& node) {
     return node.is_attached && node.attach_time <= failure_time &&
            node.is_healthy_since(failure_time);
   });
-  if (!is_enabled_ || !has_witness) return false;
+  if (!is_enabled_ || !has_healthy_node) return false;
   RACKPOOL_COUNT_CASE("deadlines.fence");
   if (!fences_.is_revoked(incarnation)) {
     recorder_.report_violation("deadlines", format_incarnation(incarnation), " failed at ",
@@ -79,7 +79,8 @@ bool DeadlineChecker::is_fence_justified(const NodeHealth& victim, Incarnation a
   return !revoker.is_healthy_since(window_start) && !victim.is_healthy_since(victim.attach_time);
 }
 
-void DeadlineChecker::on_port_change(Incarnation incarnation, PortState state, Incarnation actor) {
+void DeadlineChecker::handle_port_change(Incarnation incarnation, PortState state,
+                                         Incarnation actor) {
   NodeHealth& node = nodes_[to_integer(get_node_id(incarnation))];
   if (state == PortState::attached) {
     node.incarnation = incarnation;

@@ -28,7 +28,7 @@ class DeadlineChecker final : public PoolObserver {
   // ended at `resume_time`.
   void check_detached(Incarnation incarnation, Duration resume_time);
 
-  void on_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
+  void handle_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
 
  private:
   struct NodeHealth {

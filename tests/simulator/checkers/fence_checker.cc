@@ -50,14 +50,14 @@ void FenceChecker::check_error(const Call& call, const Error* error,
   }
 }
 
-void FenceChecker::on_port_change(Incarnation incarnation, PortState state, Incarnation) {
+void FenceChecker::handle_port_change(Incarnation incarnation, PortState state, Incarnation) {
   if (state == PortState::attached) return;
   Lifetime& lifetime = lifetimes_[incarnation];
   lifetime.detached = std::min(lifetime.detached, advance_time());
   if (state == PortState::revoked) lifetime.revoked = advance_time();
 }
 
-void FenceChecker::on_denial(Incarnation issuer, PoolOffset offset) {
+void FenceChecker::handle_denial(Incarnation issuer, PoolOffset offset) {
   RACKPOOL_COUNT_CASE("fault_box.denied_store");
   if (is_task_wild() || !is_attached(issuer)) return;
   recorder_.report_violation("fault_box", "the fabric denied an access of the undamaged ",
@@ -70,8 +70,8 @@ void FenceChecker::check_issuer(Incarnation issuer, PoolOffset offset) {
                              format_hex(to_integer(offset)));
 }
 
-void FenceChecker::on_word_change(Incarnation issuer, const WordOperation& operation,
-                                  std::uint64_t previous, std::uint64_t) {
+void FenceChecker::handle_word_change(Incarnation issuer, const WordOperation& operation,
+                                      std::uint64_t previous, std::uint64_t) {
   check_issuer(issuer, operation.offset);
   const Geometry& geometry = pool_.get_geometry();
   const PoolOffset offset = operation.offset;
@@ -89,7 +89,7 @@ void FenceChecker::on_word_change(Incarnation issuer, const WordOperation& opera
                              format_hex(to_integer(offset)), " without permission");
 }
 
-void FenceChecker::on_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
+void FenceChecker::handle_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
   check_issuer(issuer, offset);
   const Geometry& geometry = pool_.get_geometry();
   const std::uint64_t index =

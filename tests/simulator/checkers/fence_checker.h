@@ -50,11 +50,11 @@ class FenceChecker final : public PoolObserver {
     check_error(call, result ? nullptr : &result.error(), allowed_errors, output);
   }
 
-  void on_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
-  void on_denial(Incarnation issuer, PoolOffset offset) override;
-  void on_word_change(Incarnation issuer, const WordOperation& operation, std::uint64_t previous,
-                      std::uint64_t current) override;
-  void on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
+  void handle_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
+  void handle_denial(Incarnation issuer, PoolOffset offset) override;
+  void handle_word_change(Incarnation issuer, const WordOperation& operation,
+                          std::uint64_t previous, std::uint64_t current) override;
+  void handle_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
 
  private:
   struct Lifetime {

@@ -69,7 +69,7 @@ class Search {
   }
 
  private:
-  // No operation can tell apart two undamaged values that no precondition names.
+  // No operation can distinguish two undamaged values that no precondition names.
   void merge_unobserved_values() {
     std::vector<bool> is_named = is_damaged_;
     is_named[kNoValue] = true;

@@ -232,9 +232,9 @@ void ValueChecker::check_linearizability() {
   }
 }
 
-// A reader can fetch only whole lines, so a line with words of two values would hand one writer's
+// A reader can fetch only whole lines, so a line with words of two values would expose one writer's
 // bytes to the other's readers, if only as padding.
-void ValueChecker::on_line_change(Incarnation, PoolOffset offset, Bytes line) {
+void ValueChecker::handle_line_change(Incarnation, PoolOffset offset, Bytes line) {
   if (fences_.is_task_wild()) return;
   ValueId first = kNoValue;
   visit_pattern_words(line, [&](ValueId value) {

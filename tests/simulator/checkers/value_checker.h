@@ -57,7 +57,7 @@ class ValueChecker final : public PoolObserver {
 
   void check_linearizability();
 
-  void on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
+  void handle_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
 
  private:
   struct Value {

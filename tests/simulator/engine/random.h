@@ -9,7 +9,8 @@
 
 namespace rackpool::simulation {
 
-// The finalizer of SplitMix64.
+// The finalizer of SplitMix64. The core's own mix_bits is not used, so that a change there does not
+// change what a seed draws.
 [[nodiscard]] constexpr std::uint64_t mix_bits(std::uint64_t bits) {
   bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
   bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;

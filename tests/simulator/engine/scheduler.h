@@ -76,7 +76,6 @@ class Scheduler {
 
   [[nodiscard]] Duration get_time() const { return now_; }
   [[nodiscard]] std::uint64_t get_step_count() const { return step_count_; }
-  [[nodiscard]] bool is_in_task() const { return current_ != nullptr; }
   [[nodiscard]] Task& get_current_task() const { return *current_; }
 
   // The following are called by tasks.

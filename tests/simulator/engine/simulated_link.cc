@@ -120,7 +120,7 @@ void SimulatedLink::read_words(PoolOffset offset, std::byte* line, std::uint64_t
     std::memcpy(line + done, &word, kWordBytes);
     if (word == 0) continue;
     for (PoolObserver* observer : pool_.observers_) {
-      observer->on_word_load(incarnation_, offset + done, word);
+      observer->handle_word_load(incarnation_, offset + done, word);
     }
   }
 }

@@ -89,12 +89,12 @@ void SimulatedPool::notify_port_change(Incarnation incarnation, PortState state,
   RACKPOOL_TRACE(recorder_, "port: ", format_incarnation(incarnation), " is ",
                  kStateNames[to_integer(state)]);
   scheduler_.wake_all(&ports_[to_integer(get_node_id(incarnation))]);
-  for (PoolObserver* observer : observers_) observer->on_port_change(incarnation, state, actor);
+  for (PoolObserver* observer : observers_) observer->handle_port_change(incarnation, state, actor);
 }
 
 void SimulatedPool::notify_denial(Incarnation issuer, PoolOffset offset) {
   RACKPOOL_TRACE(recorder_, "denied: ", describe_offset(offset));
-  for (PoolObserver* observer : observers_) observer->on_denial(issuer, offset);
+  for (PoolObserver* observer : observers_) observer->handle_denial(issuer, offset);
   notify_port_change(issuer, PortState::detached, issuer);
 }
 
@@ -126,7 +126,7 @@ void SimulatedPool::apply_word_operation(Incarnation issuer, WordOperation& oper
                : 0;
   };
   if (operation.kind == WordOperation::Kind::compare_exchange) {
-    for (PoolObserver* observer : observers_) observer->on_compare_exchange(issuer, operation);
+    for (PoolObserver* observer : observers_) observer->handle_compare_exchange(issuer, operation);
   }
   const std::uint64_t previous = load_word();
   apply_in_flight(issuer, operation.offset, [&] { device_.execute(issuer, operation); });
@@ -137,12 +137,12 @@ void SimulatedPool::apply_word_operation(Incarnation issuer, WordOperation& oper
   if (current != previous) {
     history_hash_ = mix_bits(history_hash_ ^ current) + scheduler_.get_time().count();
     for (PoolObserver* observer : observers_) {
-      observer->on_word_change(issuer, operation, previous, current);
+      observer->handle_word_change(issuer, operation, previous, current);
     }
   }
   if (previous != 0 && device_.is_attached(issuer)) {
     for (PoolObserver* observer : observers_) {
-      observer->on_word_load(issuer, operation.offset, previous);
+      observer->handle_word_load(issuer, operation.offset, previous);
     }
   }
 }
@@ -157,7 +157,7 @@ void SimulatedPool::apply_line_write(Incarnation issuer, PoolOffset offset, Byte
   if (was_stored || !is_stored()) return;
   RACKPOOL_TRACE(recorder_, "  write_line ", describe_offset(offset));
   history_hash_ = mix_bits(history_hash_ ^ device_.get_word(offset).load());
-  for (PoolObserver* observer : observers_) observer->on_line_change(issuer, offset, line);
+  for (PoolObserver* observer : observers_) observer->handle_line_change(issuer, offset, line);
 }
 
 Status SimulatedPool::inject_fault(NodeId node_id, LinkFault fault, Duration amount) {

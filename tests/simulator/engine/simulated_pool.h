@@ -20,16 +20,17 @@ class PoolObserver {
 
   // `actor` is the incarnation that caused the change, if any. A detachment is reported when the
   // link latches it, which may be before the port word changes.
-  virtual void on_port_change(Incarnation /*incarnation*/, PortState /*state*/,
-                              Incarnation /*actor*/) {}
-  virtual void on_denial(Incarnation /*issuer*/, PoolOffset /*offset*/) {}
-  virtual void on_word_load(Incarnation /*issuer*/, PoolOffset /*offset*/, std::uint64_t /*word*/) {
-  }
+  virtual void handle_port_change(Incarnation /*incarnation*/, PortState /*state*/,
+                                  Incarnation /*actor*/) {}
+  virtual void handle_denial(Incarnation /*issuer*/, PoolOffset /*offset*/) {}
+  virtual void handle_word_load(Incarnation /*issuer*/, PoolOffset /*offset*/,
+                                std::uint64_t /*word*/) {}
   // Before the operation is applied.
-  virtual void on_compare_exchange(Incarnation /*issuer*/, const WordOperation& /*operation*/) {}
-  virtual void on_word_change(Incarnation /*issuer*/, const WordOperation& /*operation*/,
-                              std::uint64_t /*previous*/, std::uint64_t /*current*/) {}
-  virtual void on_line_change(Incarnation /*issuer*/, PoolOffset /*offset*/, Bytes /*line*/) {}
+  virtual void handle_compare_exchange(Incarnation /*issuer*/, const WordOperation& /*operation*/) {
+  }
+  virtual void handle_word_change(Incarnation /*issuer*/, const WordOperation& /*operation*/,
+                                  std::uint64_t /*previous*/, std::uint64_t /*current*/) {}
+  virtual void handle_line_change(Incarnation /*issuer*/, PoolOffset /*offset*/, Bytes /*line*/) {}
 };
 
 struct LinkOptions {

@@ -29,8 +29,8 @@ struct ScheduleOptions {
 
 class StepPolicy {
  public:
-  // Decides whether a fault strikes at the step that `task` is about to take. `is_sampled` is true
-  // for a sample of the steps in which every site is about equally frequent.
+  // Decides whether a fault is injected at the step that `task` is about to take. `is_sampled` is
+  // true for a sample of the steps in which every site is about equally frequent.
   using Trigger = std::function<bool(const Task& task, std::uint32_t site, bool is_sampled)>;
 
   StepPolicy(Scheduler& scheduler, Recorder& recorder, const ScheduleOptions& options,

@@ -1,4 +1,4 @@
-// One application thread. Each method performs calls of the public API and hands what was sent and
+// One application thread. Each method performs calls of the public API and passes what was sent and
 // returned to the checkers.
 #pragma once
 

@@ -36,14 +36,15 @@ void FaultInjector::wait_for_healing() {
     world_.scheduler.join_task(*tasks_[index]);
 }
 
-void FaultInjector::on_port_change(Incarnation incarnation, PortState state, Incarnation actor) {
+void FaultInjector::handle_port_change(Incarnation incarnation, PortState state,
+                                       Incarnation actor) {
   if (state == PortState::revoking && actor != incarnation) {
     recovering_task_ = &world_.scheduler.get_current_task();
   }
 }
 
-void FaultInjector::on_word_change(Incarnation issuer, const WordOperation& operation,
-                                   std::uint64_t previous, std::uint64_t current) {
+void FaultInjector::handle_word_change(Incarnation issuer, const WordOperation& operation,
+                                       std::uint64_t previous, std::uint64_t current) {
   if (operation.offset == world_.layout.epoch) ticker_ = get_node_id(issuer);
   if (operation.offset < world_.pool.get_geometry().get_record_offset({}) && previous != 0 &&
       current != 0 && Permission::decode(previous).owner != issuer) {
@@ -51,7 +52,7 @@ void FaultInjector::on_word_change(Incarnation issuer, const WordOperation& oper
   }
 }
 
-void FaultInjector::on_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
+void FaultInjector::handle_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
   if (world_.scheduler.get_current_task().name == "pool-reclaimer") last_copy_ = {issuer, offset};
 }
 

@@ -11,15 +11,15 @@ class FaultInjector final : public PoolObserver {
 
   // Schedules the configuration's faults, from now on.
   void start_random_faults();
-  // Strikes before any node takes another step, and undoes the fault about `duration` later.
+  // Injects the fault before any node takes another step, and undoes it about `duration` later.
   void start_fault(FaultKind kind, NodeId id, Duration duration);
   // Returns when every fault is undone.
   void wait_for_healing();
 
-  void on_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
-  void on_word_change(Incarnation issuer, const WordOperation& operation, std::uint64_t previous,
-                      std::uint64_t current) override;
-  void on_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
+  void handle_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
+  void handle_word_change(Incarnation issuer, const WordOperation& operation,
+                          std::uint64_t previous, std::uint64_t current) override;
+  void handle_line_change(Incarnation issuer, PoolOffset offset, Bytes line) override;
 
  private:
   void start_task(std::function<void()> body);

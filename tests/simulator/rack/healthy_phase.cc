@@ -27,7 +27,8 @@ class HealthyPhase {
     if (world_.random.draw_percent(10)) take_over_stalled_load();
     for (std::uint32_t id = 0; id < std::min(rack_.get_node_count(), 5U); ++id) {
       run_client(NodeId{id}, [&](Client& client) {
-        require(client.put_value(0, 16) && client.get_value(0) && client.erase_value(0), "write");
+        require_condition(client.put_value(0, 16) && client.get_value(0) && client.erase_value(0),
+                          "write");
       });
     }
     run_client(draw_node(), [&](Client& client) { erase_everything(client); });
@@ -42,7 +43,7 @@ class HealthyPhase {
     return world_.pool.get_device().get_word(offset);
   }
 
-  void require(bool has_succeeded, const char* operation) {
+  void require_condition(bool has_succeeded, const char* operation) {
     if (has_succeeded) return;
     world_.recorder.report_violation("liveness", "a healthy node failed to ", operation);
   }
@@ -55,14 +56,14 @@ class HealthyPhase {
     return rack_.start_application_task(
         rack_.get_process(id), "operator", [this, body](Node& node) {
           Client client(world_, node);
-          require(client.ensure_session(world_.configuration.pool.lease_duration),
-                  "open a session");
+          require_condition(client.ensure_session(world_.configuration.pool.lease_duration),
+                            "open a session");
           body(client);
         });
   }
 
-  // A fence that was earned before the faults ended may still be carried out. None is pending once
-  // the grace period has passed several times with every node attached.
+  // A fence that was justified before the faults ended may still be carried out. None is pending
+  // once the grace period has passed several times with every node attached.
   void wait_for_renewals() {
     std::vector<std::uint64_t> ports(rack_.get_node_count());
     std::uint64_t stable_epoch = 0;
@@ -96,20 +97,22 @@ class HealthyPhase {
     wait_for_renewals();
   }
 
-  // In a large rack, the nodes share out the keys and locks.
+  // In a large rack, the nodes partition the keys and locks.
   void read_everything(Client& client, std::uint32_t id) {
     const WorkloadOptions& workload = world_.configuration.workload;
     const std::uint32_t stride = (rack_.get_node_count() + 1) / 2;
     for (KeyIndex key = id % stride; key < workload.key_count; key += stride) client.get_value(key);
     for (std::uint32_t lock = id; lock < workload.lock_count; lock += rack_.get_node_count()) {
-      require(client.run_under_lock(lock, Duration::zero(), [] {}), "acquire a free lock");
+      require_condition(client.run_under_lock(lock, Duration::zero(), [] {}),
+                        "acquire a free lock");
     }
-    require(client.read_pages(id % workload.page_source_count, false), "read a page");
+    require_condition(client.read_pages(id % workload.page_source_count, false), "read a page");
   }
 
   void erase_everything(Client& client) {
     for (KeyIndex key = 0; key < world_.values.get_key_count(); ++key) client.erase_value(key);
-    require(page_cache::evict_all_pages(client.get_session()).has_value(), "evict the pages");
+    require_condition(page_cache::evict_all_pages(client.get_session()).has_value(),
+                      "evict the pages");
   }
 
   // Every node reads the same new source at once.
@@ -118,7 +121,7 @@ class HealthyPhase {
     world_.pages.add_source("", "cold", world_.configuration.tuning.page_bytes);
     for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id) {
       start_client(NodeId{id}, [this, index](Client& client) {
-        require(client.read_pages(index, false), "read a page");
+        require_condition(client.read_pages(index, false), "read a page");
       });
     }
     rack_.wait_for_application_tasks();
@@ -134,11 +137,12 @@ class HealthyPhase {
     const Duration tick = world_.configuration.pool.tick_interval;
     run_client(draw_node(), [&](Client& holder) {
       auto lock = page_cache::acquire_load_lock(holder.get_session(), key, {});
-      require(lock && *lock, "acquire a free load lock");
+      require_condition(lock && *lock, "acquire a free load lock");
       const Task& waiter_task = start_client(draw_node(), [&](Client& waiter) {
         const LoadLockOptions options{.timeout = 16 * tick, .stall_timeout = 3 * tick};
-        require(page_cache::acquire_load_lock(waiter.get_session(), key, options).has_value(),
-                "take over a stalled load");
+        require_condition(
+            page_cache::acquire_load_lock(waiter.get_session(), key, options).has_value(),
+            "take over a stalled load");
       });
       for (int count = 0; count < 6; ++count) {
         world_.scheduler.sleep_for(tick);
@@ -152,7 +156,7 @@ class HealthyPhase {
     });
   }
 
-  void wait_for_segments(const char* checker, const char* complaint,
+  void wait_for_segments(const char* checker, const char* message,
                          const std::function<bool(const Permission&)>& is_expected) {
     std::uint32_t segment = 0;
     const auto are_all_expected = [&] {
@@ -163,7 +167,7 @@ class HealthyPhase {
       return true;
     };
     world_.wait_until(are_all_expected, checker,
-                      [&] { return concatenate("segment ", segment, " ", complaint); });
+                      [&] { return concatenate("segment ", segment, " ", message); });
   }
 
   void wait_for_empty_pool() {
