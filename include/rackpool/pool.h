@@ -48,6 +48,8 @@ struct PoolOptions {
 // Creates the pool file at `path`, accessible to its owner only. Fails if the file exists. Nodes
 // find a rack's pool as the file or symbolic link `pool` in the rack directory.
 [[nodiscard]] Status create_pool(const std::filesystem::path& path, const PoolOptions& options);
+// Returns the size of the file that `create_pool` makes: the segments, the index and the rest.
+[[nodiscard]] Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options);
 
 enum class NodeState { absent, live, fenced };
 

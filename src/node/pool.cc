@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "fabric/mapped/pool_file.h"
 #include "heap/segment_table.h"
 #include "membership/lease_scan.h"
 #include "node/access.h"
@@ -140,6 +141,11 @@ Status create_pool(const std::filesystem::path& path, const PoolOptions& options
   }
   RACKPOOL_ASSIGN(layout, Layout::parse(geometry));
   return create_pool_file(path, geometry, layout.get_initial_fill());
+}
+
+Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options) {
+  RACKPOOL_ASSIGN(geometry, plan_pool(options, /*pool_id=*/1, /*hash_seed=*/0));
+  return PoolFileLayout(geometry).file_bytes;
 }
 
 Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric, Runtime& runtime) {

@@ -9,8 +9,6 @@
 #include "base/errors.h"
 #include "base/runtime.h"
 #include "base/units.h"
-#include "fabric/mapped/pool_file.h"
-#include "membership/layout.h"
 
 namespace rackpool::rack {
 namespace {
@@ -71,8 +69,8 @@ Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
   };
   RACKPOOL_TRY(check_size(options.pool_bytes));
   // The file also holds the control region, most of which create_pool writes.
-  RACKPOOL_ASSIGN(geometry, plan_pool(options, /*pool_id=*/1, /*hash_seed=*/0));
-  RACKPOOL_TRY(check_size(PoolFileLayout(geometry).file_bytes));
+  RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(options));
+  RACKPOOL_TRY(check_size(file_bytes));
   return create_pool(path, options);
 }
 
