@@ -65,8 +65,9 @@ class Heap {
   void retire(std::vector<Block>& blocks);
   void end_grace_period(SegmentId id);
 
-  // A merge fills one newly claimed segment with drafts for adopted values, and seals it for good
-  // before it publishes any. `is_full` says that the rest of the segment is an unusable remnant.
+  // A merge fills one newly claimed segment with drafts for adopted values, and seals it
+  // permanently before it publishes any. `is_full` says that the rest of the segment is an unusable
+  // remainder.
   void add_merge_segment(SegmentId id);
   [[nodiscard]] std::optional<Block> append_to_merge_segment(SegmentId id, SizeClass size_class);
   void seal_merge_segment(SegmentId id, bool is_full);
@@ -74,7 +75,7 @@ class Heap {
   // Stops allocation from a segment. Fails if it has drafts.
   [[nodiscard]] bool begin_drain(SegmentId id);
   void cancel_drain(SegmentId id);
-  // Gives up a sealed segment with its objects, for another node to adopt. Fails if some of its
+  // Abandons a sealed segment with its objects, for another node to adopt. Fails if some of its
   // blocks are in a grace period.
   [[nodiscard]] bool abandon_segment(SegmentId id);
   // Returns empty segments to the pool: those that are idle or draining, or all of them.

@@ -53,7 +53,7 @@ WordOperation SegmentTable::make_change(SegmentId segment, Permission expected,
           .expected = expected.encode()};
 }
 
-bool SegmentTable::change(SegmentId segment, Permission expected, Permission desired) {
+bool SegmentTable::change_permission(SegmentId segment, Permission expected, Permission desired) {
   WordOperation operation = make_change(segment, expected, desired);
   port_.execute({&operation, 1});
   return operation.result == operation.expected;
@@ -75,7 +75,8 @@ std::optional<SegmentId> SegmentTable::claim(ObjectKind kind) {
     });
     if (candidates.empty()) return std::nullopt;
     const SegmentId segment = candidates[runtime_.get_random() % candidates.size()];
-    if (change(segment, {}, {port_.get_incarnation(), true, get_label(kind)})) return segment;
+    if (change_permission(segment, {}, {port_.get_incarnation(), true, get_label(kind)}))
+      return segment;
     first = runtime_.get_random() % segment_count;
   }
 }

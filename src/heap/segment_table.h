@@ -35,7 +35,7 @@ class SegmentTable {
   [[nodiscard]] std::vector<PortWord> load_ports();
   [[nodiscard]] WordOperation make_change(SegmentId segment, Permission expected,
                                           Permission desired) const;
-  [[nodiscard]] bool change(SegmentId segment, Permission expected, Permission desired);
+  [[nodiscard]] bool change_permission(SegmentId segment, Permission expected, Permission desired);
 
   // Claims a free segment as writable. Returns nullopt if none is free.
   [[nodiscard]] std::optional<SegmentId> claim(ObjectKind kind);

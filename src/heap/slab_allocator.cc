@@ -86,7 +86,7 @@ bool SlabAllocator::create_slab(SizeClass size_class) {
       choose_slab_bytes(block_bytes, unit_bytes, layout_.geometry.get_segment_bytes());
   std::optional<PoolOffset> offset = extents_.allocate(bytes);
   if (!offset) {
-    // A remnant that holds a single block is still better than another segment.
+    // A remainder that holds a single block is still better than another segment.
     bytes = round_up(block_bytes, unit_bytes);
     offset = extents_.allocate(bytes);
   }

@@ -35,7 +35,7 @@ std::optional<Block> ThreadCache::allocate(SizeClass size_class) {
     const std::uint64_t count = std::clamp<std::uint64_t>(
         registry_.refill_bytes_ / get_block_bytes(size_class), 1, kMaxRefillCount);
     registry_.heap_.allocate_values(size_class, count, blocks);
-    registry_.note_activity();
+    registry_.record_activity();
     may_have_blocks_ = true;
     if (blocks.empty()) return std::nullopt;
   }
@@ -50,7 +50,7 @@ void ThreadCache::add_hint(PoolOffset block, std::vector<PoolOffset>& batch) {
   const std::lock_guard lock(mutex_);
   hints_.push_back(block);
   if (hints_.size() >= kHintBatchSize) hints_.swap(batch);
-  registry_.note_activity();
+  registry_.record_activity();
 }
 
 void ThreadCache::release_blocks() {

@@ -48,7 +48,7 @@ class ThreadCacheRegistry {
   // Whether any thread has allocated or unlinked since the last `consume_activity`.
   [[nodiscard]] bool has_activity() const { return has_activity_.load(); }
   [[nodiscard]] bool consume_activity() { return has_activity_.exchange(false); }
-  void note_activity() {
+  void record_activity() {
     if (!has_activity()) has_activity_.store(true);
   }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "fabric/port.h"
@@ -18,23 +19,32 @@ namespace rackpool {
           .expected = word};
 }
 
-// Calls `visit(slot_offset, word)` for each word of `buckets` other than `empty_word`, in order,
-// until it returns false. Returns whether the scan reached the end. It reads each word once, at an
-// unspecified time.
-template <typename Visitor>
-bool scan_buckets(Port& port, const BucketArray& buckets, std::uint64_t empty_word, Visitor visit) {
+// Calls `visit(slot_offset, word)` for each word of `buckets` for which `is_relevant(word)`, in
+// order. It reads each word once, at an unspecified time. Returns false if the port is detached or
+// `is_cancelled` ended the scan. Half of all slots are empty at random, so a branch in
+// `is_relevant` costs several times as much as the load.
+template <typename Filter, typename Visitor>
+bool scan_buckets(Port& port, const BucketArray& buckets, Filter is_relevant, Visitor visit,
+                  const std::function<bool()>& is_cancelled = {}) {
   // A chunk fits the host's cache, unless each one costs a round trip over a network.
-  const std::uint64_t chunk_word_count = port.is_remote() ? 1 << 18 : 1 << 15;
+  const std::uint64_t chunk_word_count = port.is_remote() ? 1 << 19 : 1 << 15;
   const std::uint64_t word_count = buckets.bucket_count * kWordsPerLine;
   std::vector<std::uint64_t> words;
+  std::vector<std::uint32_t> relevant(std::min(chunk_word_count, word_count));
   for (std::uint64_t first = 0; first < word_count; first += words.size()) {
+    if (first != 0 && is_cancelled && is_cancelled()) return false;
     words.resize(std::min(chunk_word_count, word_count - first));
     const PoolOffset offset = buckets.offset + first * kWordBytes;
     port.load_words(offset, words);
-    for (std::size_t index = 0; index < words.size(); ++index) {
-      if (words[index] == empty_word) continue;
-      if (words[index] == kAllOnes && !port.is_attached()) return false;
-      if (!visit(offset + index * kWordBytes, words[index])) return false;
+    // Detachment is latched, so the last word shows it.
+    if (words.back() == kAllOnes && !port.is_attached()) return false;
+    std::size_t count = 0;
+    for (std::uint32_t index = 0; index < words.size(); ++index) {
+      relevant[count] = index;
+      count += is_relevant(words[index]) ? 1 : 0;
+    }
+    for (const std::uint32_t index : std::span(relevant).first(count)) {
+      visit(offset + index * kWordBytes, words[index]);
     }
   }
   return true;

@@ -8,8 +8,8 @@ namespace {
 using Outcome = Commit::Outcome;
 
 // Bit masks over the positions of one bucket of a pair.
-struct BucketCensus {
-  BucketCensus(PairWords words, std::size_t bucket, std::uint64_t empty_word) {
+struct BucketOccupancy {
+  BucketOccupancy(PairWords words, std::size_t bucket, std::uint64_t empty_word) {
     for (std::size_t index = 0; index < kWordsPerLine; ++index) {
       const std::size_t position = bucket * kWordsPerLine + index;
       const Slot slot(words[position]);
@@ -57,7 +57,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::find_occupant(const Probe& pro
   std::optional<Occupant> damaged;
   for (std::uint32_t matches = match_tag(words, probe.tag); matches != 0; matches &= matches - 1) {
     const auto position = static_cast<std::size_t>(std::countr_zero(matches));
-    std::optional<Occupant> occupant = examine(probe, Slot(words[position]));
+    std::optional<Occupant> occupant = examine_slot(probe, Slot(words[position]));
     if (!occupant) continue;
     occupant->position = position;
     if (occupant->header) return occupant;
@@ -66,7 +66,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::find_occupant(const Probe& pro
   return damaged;
 }
 
-std::optional<IndexWriter::Occupant> IndexWriter::examine(const Probe& probe, Slot slot) {
+std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe, Slot slot) {
   if (slot.is_in_bounds(layout_)) {
     const std::size_t size = round_up(make_header(probe.key, 0).get_key_end(), kLineBytes);
     const Bytes object = load_prefix(port_, slot, std::span(prefix_).first(size));
@@ -87,7 +87,7 @@ Commit IndexWriter::replace(const Probe& probe, const Occupant& occupant, Slot o
   // unless it has the old version, which means that it is an evacuated copy. A conditional winner
   // has asserted its predecessor, so nothing can be ordered before it.
   if (absorbs_writes_ && is_unconditional && seen.get_tag() == probe.tag && occupant.header) {
-    const std::optional<Occupant> winner = examine(probe, seen);
+    const std::optional<Occupant> winner = examine_slot(probe, seen);
     if (winner && winner->header &&
         (winner->header->is_unconditional || RACKPOOL_MUTANT(absorb_into_conditional_write)) &&
         (winner->header->get_version(layout_) != occupant.header->get_version(layout_) ||
@@ -103,15 +103,15 @@ Commit IndexWriter::insert(const Probe& probe, PairWords words, Slot object) {
   const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
   if (yield_to_tentative_rival(port_, probe.buckets, words, empty_word_, is_rival))
     return {Outcome::retry};
-  const BucketCensus first(words, 0, empty_word_);
-  const BucketCensus second(words, 1, empty_word_);
+  const BucketOccupancy first(words, 0, empty_word_);
+  const BucketOccupancy second(words, 1, empty_word_);
   const bool is_value = probe.get_kind() == ObjectKind::value;
-  const auto get_rank = [is_value](const BucketCensus& census) {
-    const int empty_count = std::popcount(census.empty);
-    return is_value ? std::pair(census.count_usable(), empty_count)
-                    : std::pair(empty_count, census.count_usable());
+  const auto get_rank = [is_value](const BucketOccupancy& occupancy) {
+    const int empty_count = std::popcount(occupancy.empty);
+    return is_value ? std::pair(occupancy.count_usable(), empty_count)
+                    : std::pair(empty_count, occupancy.count_usable());
   };
-  const BucketCensus& bucket = get_rank(second) > get_rank(first) ? second : first;
+  const BucketOccupancy& bucket = get_rank(second) > get_rank(first) ? second : first;
 
   // The last slot of each bucket is kept from the tenant that holds most of the pair. One tenant
   // therefore cannot fill the index against the others, and no counter is involved.
@@ -124,7 +124,7 @@ Commit IndexWriter::insert(const Probe& probe, PairWords words, Slot object) {
   const auto position = static_cast<std::size_t>(std::countr_zero(bucket.empty));
   const InsertOutcome outcome = insert_tentatively(
       port_, probe.buckets, position, object.get_word(), empty_word_, is_rival,
-      [&](std::uint64_t word) { return examine(probe, Slot(word)).has_value(); });
+      [&](std::uint64_t word) { return examine_slot(probe, Slot(word)).has_value(); });
   if (outcome == InsertOutcome::committed) {
     return {Outcome::committed, probe.buckets.get_slot_offset(position)};
   }

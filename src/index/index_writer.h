@@ -55,7 +55,7 @@ class IndexWriter {
   };
 
   std::optional<Occupant> find_occupant(const Probe& probe, PairWords words);
-  std::optional<Occupant> examine(const Probe& probe, Slot slot);
+  std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
   Commit replace(const Probe& probe, const Occupant& occupant, Slot object, bool is_unconditional);
   Commit insert(const Probe& probe, PairWords words, Slot object);
   Commit displace_page(const Probe& probe, PairWords words, std::uint32_t page_positions);

@@ -9,7 +9,7 @@
 namespace rackpool {
 
 // Queues a node's threads that wait for the same lock, so that only the first polls the pool.
-// A new arrival may try the lock ahead of the queue, which spares a hot lock one thread switch per
+// A new arrival may try the lock ahead of the queue, which saves a hot lock one thread switch per
 // acquisition, unless the first waiter is starving. Thread-safe.
 class LockQueue {
  public:

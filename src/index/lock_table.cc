@@ -92,11 +92,14 @@ bool LockTable::erase_if_revoked(const LockEntry& entry) {
 
 void LockTable::erase_revoked(std::span<const PortWord> ports) {
   std::vector<WordOperation> clears;
-  scan_buckets(port_, buckets_, kFreeWord, [&](PoolOffset slot, std::uint64_t word) {
-    if (is_revoked(get_holder(word), ports))
-      clears.push_back(make_slot_clear(slot, word, kFreeWord));
-    return true;
-  });
+  scan_buckets(
+      port_, buckets_,
+      [ports](std::uint64_t word) {
+        return word != kFreeWord && is_revoked(get_holder(word), ports);
+      },
+      [&](PoolOffset slot, std::uint64_t word) {
+        clears.push_back(make_slot_clear(slot, word, kFreeWord));
+      });
   port_.execute(clears);
 }
 

@@ -3,7 +3,7 @@
 // An inserter writes a tentative word, rereads both buckets, and commits only if no rival is left.
 // Two inserters of one key each write before they reread, so at least one of them sees the other:
 // it clears a tentative rival, and withdraws before a committed one. No step waits for another
-// node, so an inserter that dies blocks nobody.
+// node, so an inserter that dies blocks no node.
 #pragma once
 
 #include "fabric/port.h"

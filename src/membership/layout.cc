@@ -28,7 +28,7 @@ std::uint64_t count_buckets(std::uint64_t capacity) {
 }
 
 template <typename T>
-T choose(T requested, T default_value) {
+T apply_default(T requested, T default_value) {
   return requested == T{} ? default_value : requested;
 }
 
@@ -50,10 +50,11 @@ PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_
   const Duration renew_deadline = std::min<Duration>(options.renew_deadline, 24h);
   return {
       .node_count = options.node_count,
-      .index_capacity = choose(options.index_capacity,
-                               std::max(pool_bytes / 4096, std::min(pool_bytes / 256, kMebibyte))),
-      .lock_capacity = choose(options.lock_capacity, std::uint64_t{16384}),
-      .inbox_word_count = choose(
+      .index_capacity =
+          apply_default(options.index_capacity,
+                        std::max(pool_bytes / 4096, std::min(pool_bytes / 256, kMebibyte))),
+      .lock_capacity = apply_default(options.lock_capacity, std::uint64_t{16384}),
+      .inbox_word_count = apply_default(
           tuning.inbox_word_count,
           std::bit_floor(std::clamp<std::uint64_t>(pool_bytes / 1024 / node_count, 1024, 1 << 17))),
       .hash_seed = hash_seed,
@@ -62,8 +63,9 @@ PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_
       .incoherence_bound = options.incoherence_bound,
       .is_adversarial = options.cache_mode == CacheMode::adversarial,
       .renew_deadline = options.renew_deadline,
-      .lease_duration = choose(options.lease_duration, std::max<Duration>(2 * renew_deadline, 2s)),
-      .tick_interval = choose(options.tick_interval, std::min(tick, renew_deadline / 16)),
+      .lease_duration =
+          apply_default(options.lease_duration, std::max<Duration>(2 * renew_deadline, 2s)),
+      .tick_interval = apply_default(options.tick_interval, std::min(tick, renew_deadline / 16)),
       .empty_slot_word = tuning.empty_slot_word,
   };
 }
@@ -103,26 +105,27 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
 Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters) {
   Layout layout{.geometry = geometry, .parameters = parameters};
   PoolOffset next = geometry.get_control_offset();
-  const auto reserve = [&next](std::uint64_t bytes) {
+  const auto reserve_bytes = [&next](std::uint64_t bytes) {
     return std::exchange(next, next + round_up(bytes, kLineBytes));
   };
-  const auto reserve_buckets = [&reserve](std::uint64_t capacity) {
-    return BucketArray{reserve(count_buckets(capacity) * kLineBytes), count_buckets(capacity)};
+  const auto reserve_buckets = [&reserve_bytes](std::uint64_t capacity) {
+    return BucketArray{reserve_bytes(count_buckets(capacity) * kLineBytes),
+                       count_buckets(capacity)};
   };
-  layout.epoch = reserve(kLineBytes);
-  layout.safe_epoch = reserve(kLineBytes);
-  layout.signals = reserve(to_integer(Signal::count) * kWordBytes);
-  layout.lock_tokens = reserve(kTokenStripeCount * kLineBytes);
-  layout.segment_usage = reserve(geometry.segment_count * 2 * kWordBytes);
+  layout.epoch = reserve_bytes(kLineBytes);
+  layout.safe_epoch = reserve_bytes(kLineBytes);
+  layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
+  layout.lock_tokens = reserve_bytes(kTokenStripeCount * kLineBytes);
+  layout.segment_usage = reserve_bytes(geometry.segment_count * 2 * kWordBytes);
   layout.load_history_entry_count =
       2 * geometry.segment_count *
       std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
-  layout.load_history = reserve(kLineBytes + layout.load_history_entry_count * kWordBytes);
+  layout.load_history = reserve_bytes(kLineBytes + layout.load_history_entry_count * kWordBytes);
   layout.locks = reserve_buckets(parameters.lock_capacity);
   layout.load_locks = reserve_buckets(parameters.lock_capacity);
-  layout.load_progress = reserve(layout.load_locks.bucket_count * kLineBytes);
-  layout.inboxes =
-      reserve(geometry.port_count * (2 * kLineBytes + parameters.inbox_word_count * kWordBytes));
+  layout.load_progress = reserve_bytes(layout.load_locks.bucket_count * kLineBytes);
+  layout.inboxes = reserve_bytes(geometry.port_count *
+                                 (2 * kLineBytes + parameters.inbox_word_count * kWordBytes));
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});
   layout.data_end = geometry.get_end_offset();
@@ -137,7 +140,8 @@ std::uint64_t compute_control_bytes(const Layout& layout) {
 
 Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
                            std::uint64_t hash_seed, const FormatTuning& tuning) {
-  const std::uint64_t segment_bytes = choose(options.segment_bytes, choose_segment_bytes(options));
+  const std::uint64_t segment_bytes =
+      apply_default(options.segment_bytes, choose_segment_bytes(options));
   if (!std::has_single_bit(segment_bytes)) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("segment_bytes is ", segment_bytes, ", not a power of two"));

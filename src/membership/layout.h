@@ -47,7 +47,7 @@ enum class Signal : std::uint64_t {
   reclamation,
   // The number of revoked incarnations whose partial updates are rolled back.
   recovered,
-  // A segment was given up with objects in it.
+  // A segment was abandoned with objects in it.
   abandonment,
   count,
 };

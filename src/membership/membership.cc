@@ -165,7 +165,7 @@ std::optional<Epoch> Membership::try_tick(Epoch epoch, TimePoint now) {
   return epoch + 1;
 }
 
-// The ticker fences nobody if it joined recently or its clock has stopped. Every other node
+// The ticker fences no node if it joined recently or its clock has stopped. Every other node
 // therefore scans too once a record is overdue, after a random delay so that few of them do.
 bool Membership::is_fencing_overdue(TimePoint now) {
   if (safe_epoch_.load() >= history_.get_deadline_epoch()) {

@@ -11,7 +11,7 @@ constexpr int kMaxLeaseCount = 5;
 Allocator::Allocator(Member& member)
     : member_(member),
       prefaulter_(member.port),
-      quiet_timeout_(2 * get_housekeeping_interval(member.layout) +
+      quiet_timeout_(2 * get_maintenance_interval(member.layout) +
                      (member.layout.parameters.incoherence_bound + 12) *
                          member.layout.parameters.tick_interval) {}
 
@@ -25,25 +25,25 @@ Result<Block> Allocator::allocate(ThreadCache& cache, const AllocationRequest& r
 
 void Allocator::release(const Block& block) {
   member_.heap.release({&block, 1});
-  member_.caches.note_activity();
+  member_.caches.record_activity();
 }
 
 std::optional<Block> Allocator::take_block(ThreadCache& cache, const AllocationRequest& request) {
   if (request.kind == ObjectKind::value) return cache.allocate(request.size_class);
-  member_.caches.note_activity();
+  member_.caches.record_activity();
   return member_.heap.allocate_page(request.size_class);
 }
 
 Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const AllocationRequest& request) {
   const PoolParameters& parameters = member_.layout.parameters;
   SignalBoard& signals = member_.signals;
-  // A value outwaits several failures in a row, each of which stalls the grace period until its
-  // fence. A page does not: its reader is better served uncached. Ticks are counted as well as
+  // A value waits through several failures in a row, each of which stalls the grace period until
+  // its fence. A page does not: its reader is better served uncached. Ticks are counted as well as
   // time, so a stopped clock ends the wait too.
   const bool is_value = request.kind == ObjectKind::value;
   const Duration total_timeout =
       quiet_timeout_ + (is_value ? kMaxLeaseCount : 0) * parameters.lease_duration;
-  Duration waited{};
+  Duration wait_duration{};
   // The absence of progress is measured in passes of this node's reclaimer, about one per tick, so
   // that a thread which gets no processor does not turn into a refusal.
   const std::uint64_t quiet_pass_count = quiet_timeout_ / parameters.tick_interval;
@@ -74,9 +74,9 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
     signals.raise_with_next_poll(Signal::pressure);
     if (awaits_eviction) signals.raise_with_next_poll(Signal::value_priority);
     if (!request.may_wait && !RACKPOOL_MUTANT(wait_inside_section))
-      return refuse(request, shortage);
+      return refuse_allocation(request, shortage);
     if (!pressure && !awaits_eviction && repeats_refusal(request.kind, shortage))
-      return refuse(request, shortage);
+      return refuse_allocation(request, shortage);
     if (!pressure) pressure.emplace(signals, Signal::pressure);
     priority.reset();
     if (awaits_eviction) priority.emplace(signals, Signal::value_priority);
@@ -85,13 +85,13 @@ Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const Allocatio
         member_.membership.is_grace_period_stalled()) {
       progress_pass = pass;
     }
-    if (waited >= total_timeout || pass - progress_pass >= quiet_pass_count) {
+    if (wait_duration >= total_timeout || pass - progress_pass >= quiet_pass_count) {
       last_refusal_ = {request.kind, shortage, member_.runtime.get_time(), load_signal_sum()};
-      return refuse(request, shortage);
+      return refuse_allocation(request, shortage);
     }
     lock.unlock();
-    const Duration slept = back_off(member_.runtime.get_time() - locked_time);
-    waited += std::max(slept, member_.runtime.get_time() - attempt_time);
+    const Duration sleep_duration = back_off(member_.runtime.get_time() - locked_time);
+    wait_duration += std::max(sleep_duration, member_.runtime.get_time() - attempt_time);
   }
 }
 
@@ -114,7 +114,7 @@ Duration Allocator::back_off(Duration attempt_duration) {
 Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
   const bool is_value = request.kind == ObjectKind::value;
   if (is_value) {
-    // Housekeeping also reports, but a node can fill a small pool between two of its runs.
+    // Periodic maintenance also reports, but a node can fill a small pool between two of its runs.
     if (value_claim_count_ >= next_report_claim_count_) {
       next_report_claim_count_ += 1 + value_claim_count_ / 8;
       member_.quota.report_shares();
@@ -137,7 +137,7 @@ Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
     // Other nodes may have passed the first check at the same time.
     const Shortage shortage = check_value_limits(request.tenant, true);
     if (shortage != Shortage::none) {
-      static_cast<void>(member_.segments.change(
+      static_cast<void>(member_.segments.change_permission(
           *segment, {member_.port.get_incarnation(), true, kValueLabel}, {}));
       return shortage;
     }
@@ -174,12 +174,13 @@ std::uint64_t Allocator::load_signal_sum() {
          member_.signals.load_value(Signal::reclamation);
 }
 
-tl::unexpected<Error> Allocator::refuse(const AllocationRequest& request, Shortage shortage) {
+tl::unexpected<Error> Allocator::refuse_allocation(const AllocationRequest& request,
+                                                   Shortage shortage) {
   RACKPOOL_EVENT(allocation_refused);
   member_.counters->refused_count.fetch_add(1, std::memory_order_relaxed);
   const Layout& layout = member_.layout;
   const std::string detail =
-      concatenate("no room for a block of ", get_block_bytes(request.size_class),
+      concatenate("no free space for a block of ", get_block_bytes(request.size_class),
                   " bytes in a pool of ", layout.data_end - layout.data_begin, " bytes");
   if (shortage != Shortage::tenant_quota) {
     return make_error(ErrorCode::full, "the pool is full: " + detail);

@@ -49,7 +49,7 @@ class Allocator {
   Shortage check_value_limits(std::string_view tenant, bool is_claimed);
   std::uint64_t load_signal_sum();
   bool repeats_refusal(ObjectKind kind, Shortage shortage);
-  tl::unexpected<Error> refuse(const AllocationRequest& request, Shortage shortage);
+  tl::unexpected<Error> refuse_allocation(const AllocationRequest& request, Shortage shortage);
 
   Member& member_;
   SegmentPrefaulter prefaulter_;

@@ -44,8 +44,8 @@ class Poller {
 
   void sleep(std::uint32_t ticket, Duration limit) {
     const Duration delay = std::min(limit, backoff_.get_next_delay());
-    if (slept_ >= starvation_timeout_) waiter_.mark_starving();
-    slept_ += delay;
+    if (sleep_duration_ >= starvation_timeout_) waiter_.mark_starving();
+    sleep_duration_ += delay;
     if (was_woken_ && !waiter_.is_starving()) return runtime_.sleep_for(delay);
     waiter_.get_event().wait(ticket, delay);
     was_woken_ = waiter_.get_event().get_ticket() != ticket;
@@ -57,7 +57,7 @@ class Poller {
   LockQueue::Waiter& waiter_;
   Duration starvation_timeout_;
   Backoff backoff_;
-  Duration slept_{};
+  Duration sleep_duration_{};
   bool was_woken_ = false;
 };
 

@@ -6,7 +6,7 @@
 namespace rackpool {
 namespace {
 
-// An idle node runs its housekeeping this many times less often.
+// An idle node runs its periodic maintenance this many times less often.
 constexpr int kIdleSlowdown = 5;
 // A sweep also runs at this multiple of `renew_deadline`, for hints that were lost unnoticed.
 constexpr int kSweepPeriodFactor = 15;
@@ -17,7 +17,7 @@ constexpr int kAdoptionIdleFactor = 4;
 
 }  // namespace
 
-Duration get_housekeeping_interval(const Layout& layout) {
+Duration get_maintenance_interval(const Layout& layout) {
   return std::max(
       std::min<Duration>(layout.parameters.renew_deadline / 10, std::chrono::milliseconds(100)),
       2 * layout.parameters.tick_interval);
@@ -25,7 +25,7 @@ Duration get_housekeeping_interval(const Layout& layout) {
 
 Maintenance::Maintenance(Member& member)
     : member_(member),
-      housekeeping_interval_(get_housekeeping_interval(member.layout)),
+      maintenance_interval_(get_maintenance_interval(member.layout)),
       lease_tick_count_(member.layout.parameters.lease_duration /
                         member.layout.parameters.tick_interval),
       sender_(member.port, member.layout),
@@ -114,10 +114,10 @@ Duration Maintenance::run_reclaimer() {
                                                   std::memory_order_relaxed);
     member_.heap.release_empty_segments(false);
   }
-  has_more_work |= relieve_pressure();
-  if (now - housekeeping_time_ >= housekeeping_interval_) {
-    housekeeping_time_ = now;
-    run_housekeeping();
+  has_more_work |= reclaim_under_pressure();
+  if (now - maintenance_time_ >= maintenance_interval_) {
+    maintenance_time_ = now;
+    run_periodic_maintenance();
   }
 
   if (has_more_work) return Duration::zero();
@@ -125,7 +125,7 @@ Duration Maintenance::run_reclaimer() {
     return parameters.tick_interval;
   }
   const bool is_idle = !has_heap_changed_ && !has_exposed_segments_;
-  return housekeeping_interval_ * (is_idle ? kIdleSlowdown : 1);
+  return maintenance_interval_ * (is_idle ? kIdleSlowdown : 1);
 }
 
 void Maintenance::exchange_hints() {
@@ -168,14 +168,14 @@ void Maintenance::install_adopted_segments() {
   reclaimer_.begin_adoption_grace_period(std::move(ids));
   // Hints that arrived between the scan and now named segments that the heap did not have.
   request_sweep();
-  housekeeping_time_ = {};
+  maintenance_time_ = {};
 }
 
 bool Maintenance::has_recent_pressure() const {
   return member_.signals.was_raised_within(Signal::pressure, lease_tick_count_);
 }
 
-bool Maintenance::relieve_pressure() {
+bool Maintenance::reclaim_under_pressure() {
   using Outcome = Evacuator::Outcome;
   if (!member_.signals.is_active(Signal::pressure)) return false;
   member_.caches.release_blocks();
@@ -204,15 +204,15 @@ bool Maintenance::relieve_pressure() {
   return false;
 }
 
-void Maintenance::run_housekeeping() {
+void Maintenance::run_periodic_maintenance() {
   member_.caches.release_blocks();
   member_.heap.release_empty_segments(false);
   member_.heap.seal_idle_segments(member_.membership.get_sections().get_node_epoch());
   are_shares_outdated_ |= std::exchange(has_heap_changed_, false);
-  if (are_shares_outdated_ && housekeeping_time_ - share_report_time_ >=
+  if (are_shares_outdated_ && maintenance_time_ - share_report_time_ >=
                                   kShareReportTickCount * member_.layout.parameters.tick_interval) {
     are_shares_outdated_ = false;
-    share_report_time_ = housekeeping_time_;
+    share_report_time_ = maintenance_time_;
     member_.quota.report_shares();
   }
 

@@ -12,7 +12,7 @@ namespace rackpool {
 struct Member;
 
 // How often an active node seals idle segments and updates its record's statistics.
-[[nodiscard]] Duration get_housekeeping_interval(const Layout& layout);
+[[nodiscard]] Duration get_maintenance_interval(const Layout& layout);
 
 class Maintenance {
  public:
@@ -42,13 +42,13 @@ class Maintenance {
   void request_sweep();
   void install_adopted_segments();
   // Returns whether more can be done at once.
-  bool relieve_pressure();
-  void run_housekeeping();
+  bool reclaim_under_pressure();
+  void run_periodic_maintenance();
   Duration run_recovery();
   void recover_segments();
 
   Member& member_;
-  Duration housekeeping_interval_;
+  Duration maintenance_interval_;
   std::uint64_t lease_tick_count_;
 
   // Reclaimer's thread only.
@@ -58,9 +58,9 @@ class Maintenance {
   Evacuator evacuator_;
   std::vector<PoolOffset> hints_;
   std::uint64_t seen_recovered_ = 0;
-  TimePoint housekeeping_time_{};
+  TimePoint maintenance_time_{};
   TimePoint sweep_time_;
-  // Whether blocks were allocated or freed since the last housekeeping.
+  // Whether blocks were allocated or freed since the last periodic maintenance.
   bool has_heap_changed_ = false;
   // The same since the last report of the tenants' shares.
   bool are_shares_outdated_ = false;

@@ -11,15 +11,6 @@ namespace rackpool {
 
 Result<Node> detail::Access::join(FabricFactory open_pool, Runtime& runtime,
                                   const JoinOptions& options, const Tuning& tuning) {
-  constexpr std::size_t kMinCacheBytes = 1024;
-  constexpr std::size_t kMaxCacheBytes = std::size_t{1} << 30;
-  if (!std::has_single_bit(options.cache_bytes) || options.cache_bytes < kMinCacheBytes ||
-      options.cache_bytes > kMaxCacheBytes) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        concatenate("cache_bytes is ", options.cache_bytes, ", but must be a power of two from ",
-                    kMinCacheBytes, " to ", kMaxCacheBytes));
-  }
   auto core = std::make_unique<NodeCore>(
       std::move(open_pool), runtime,
       MemberSettings{options, tuning, std::make_shared<SharedCounters>()});
@@ -39,10 +30,14 @@ Session detail::Access::make_session(std::unique_ptr<SessionState> state) {
 }
 
 Result<Node> Node::join(const JoinOptions& options) {
-  if (options.cache_bytes < 4096) {
+  constexpr std::size_t kMinCacheBytes = 4096;
+  constexpr std::size_t kMaxCacheBytes = std::size_t{1} << 30;
+  if (!std::has_single_bit(options.cache_bytes) || options.cache_bytes < kMinCacheBytes ||
+      options.cache_bytes > kMaxCacheBytes) {
     return make_error(
         ErrorCode::invalid_argument,
-        concatenate("cache_bytes is ", options.cache_bytes, ", but must be at least 4096"));
+        concatenate("cache_bytes is ", options.cache_bytes, ", but must be a power of two from ",
+                    kMinCacheBytes, " to ", kMaxCacheBytes));
   }
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
   PoolLocation location = options.location;

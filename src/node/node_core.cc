@@ -83,7 +83,7 @@ Status NodeCore::join() {
   node_id_ = member->get_id();
   rejoin_backoff_.emplace(
       runtime_, layout.parameters.tick_interval,
-      std::max(get_housekeeping_interval(layout), layout.parameters.tick_interval));
+      std::max(get_maintenance_interval(layout), layout.parameters.tick_interval));
   member->start([this](const char* reason) {
     detachment_reason_.store(reason);
     supervisor_.wake();

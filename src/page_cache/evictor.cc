@@ -111,7 +111,7 @@ bool Evictor::take_first_pass(std::uint64_t position_hash) {
   return true;
 }
 
-void Evictor::protect(SegmentId segment, Duration duration) {
+void Evictor::protect_segment(SegmentId segment, Duration duration) {
   const std::uint64_t end_epoch =
       get_epoch() + std::max(duration, Duration{}) / member_.layout.parameters.tick_interval;
   update_word(get_usage_offset(segment) + kWordBytes,
@@ -129,14 +129,15 @@ void Evictor::request_eviction(bool is_waiting) {
   std::uint64_t free_count = 0;
   std::vector<Candidate> candidates = list_candidates(free_count);
   page_segment_count_.store(candidates.size(), std::memory_order_relaxed);
-  // Where values leave little room, keeping that many free would evict every page.
+  // Where values leave little space, keeping that many free would evict every page.
   const std::uint64_t available_count = free_count + candidates.size();
   target_count = std::min(target_count, is_waiting ? available_count / 2 + 1 : available_count / 3);
   free_count += std::erase_if(
       candidates, [](const Candidate& candidate) { return (candidate.usage & kMarkedBit) != 0; });
   if (free_count >= target_count) return;
   rank_candidates(candidates);
-  mark(std::span(candidates).first(std::min(candidates.size(), target_count - free_count)));
+  mark_segments(
+      std::span(candidates).first(std::min(candidates.size(), target_count - free_count)));
 }
 
 void Evictor::rank_candidates(std::span<Candidate> candidates) const {
@@ -155,7 +156,7 @@ void Evictor::rank_candidates(std::span<Candidate> candidates) const {
 
 void Evictor::mark_all_segments() {
   std::uint64_t free_count = 0;
-  mark(list_candidates(free_count));
+  mark_segments(list_candidates(free_count));
 }
 
 bool Evictor::evict_marked_segments(Reclaimer& reclaimer) {
@@ -223,7 +224,7 @@ std::vector<Evictor::Candidate> Evictor::list_candidates(std::uint64_t& free_cou
   return candidates;
 }
 
-void Evictor::mark(std::span<const Candidate> victims) {
+void Evictor::mark_segments(std::span<const Candidate> victims) {
   std::vector<WordOperation> marks;
   std::vector<PoolOffset> first_blocks;
   for (const Candidate& victim : victims) {

@@ -32,7 +32,7 @@ class Evictor final : public PageService {
   void note_first_pass(std::uint64_t position_hash);
   // Removes the position, and returns whether it was in the set.
   [[nodiscard]] bool take_first_pass(std::uint64_t position_hash);
-  void protect(SegmentId segment, Duration duration);
+  void protect_segment(SegmentId segment, Duration duration);
   void mark_all_segments();
 
  private:
@@ -52,7 +52,7 @@ class Evictor final : public PageService {
   // Returns whether the page was last loaded so recently that a cache which evicted its oldest
   // reused segments too would still hold it.
   [[nodiscard]] bool is_reload(std::uint64_t previous_entry, std::uint64_t entry) const;
-  void mark(std::span<const Candidate> victims);
+  void mark_segments(std::span<const Candidate> victims);
   void unlink_pages(std::span<const PublishedBlock> blocks);
   // Replaces the word at `offset` with `update(word)`, atomically.
   template <typename Update>

@@ -99,7 +99,7 @@ Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, D
       segments.insert(member.layout.get_segment_id(found[index].slot.get_offset()));
     }
   }
-  for (const SegmentId segment : segments) get_evictor(member).protect(segment, duration);
+  for (const SegmentId segment : segments) get_evictor(member).protect_segment(segment, duration);
   return present_count;
 }
 

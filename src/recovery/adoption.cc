@@ -42,12 +42,13 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
                                                     bool is_rollback_pending,
                                                     const std::function<bool()>& is_cancelled) {
   const std::vector<Permission> permissions = table.load_all();
-  const auto needs_rollback = [ports](const Permission& permission) {
-    return is_unrecovered(permission, ports);
-  };
+  // By segment id. The last entry stands for every offset outside the segments.
+  std::vector<std::uint8_t> needs_rollback(permissions.size() + 1);
+  std::ranges::transform(
+      permissions, needs_rollback.begin(),
+      [ports](const Permission& permission) { return is_unrecovered(permission, ports); });
   std::vector<AdoptedSegment> segments = claim_orphans(port, table, permissions, ports);
-  if (segments.empty() &&
-      !(is_rollback_pending && std::ranges::any_of(permissions, needs_rollback)))
+  if (segments.empty() && !(is_rollback_pending && std::ranges::count(needs_rollback, 1) != 0))
     return {};
   RACKPOOL_EVENT(adoption_started, segments.size());
   std::vector<AdoptedSegment*> by_id(layout.geometry.segment_count);
@@ -56,24 +57,25 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
   // The clears of tentative slots, then the permission changes that mark the segments as scanned.
   std::vector<WordOperation> changes;
   const std::uint64_t empty_word = layout.parameters.empty_slot_word;
-  std::uint16_t visit_count = 0;
-  const bool is_complete =
-      scan_buckets(port, layout.index, empty_word, [&](PoolOffset slot_offset, std::uint64_t word) {
-        if (++visit_count == 0 && is_cancelled()) return false;
-        const Slot slot(word);
-        if (!slot.is_in_bounds(layout)) return true;
-        const std::size_t id = to_integer(layout.get_segment_id(slot.get_offset()));
-        if (!slot.is_tentative()) {
-          if (by_id[id] == nullptr) return true;
-          by_id[id]->blocks.push_back({slot.get_offset(), slot_offset, slot.get_size_class()});
-        } else if (needs_rollback(permissions[id]) &&
-                   !RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) {
-          RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
-          changes.push_back(make_slot_clear(slot_offset, word, empty_word));
-        }
-        return true;
-      });
-  if (!is_complete) return {};
+  const auto is_relevant = [flags = needs_rollback.data(), last_id = permissions.size(),
+                            data_begin = layout.data_begin,
+                            shift = layout.geometry.segment_shift](std::uint64_t word) {
+    return flags[std::min<std::uint64_t>((Slot(word).get_offset() - data_begin) >> shift,
+                                         last_id)] != 0;
+  };
+  const auto visit = [&](PoolOffset slot_offset, std::uint64_t word) {
+    const Slot slot(word);
+    if (!slot.is_in_bounds(layout)) return;
+    AdoptedSegment* const segment = by_id[to_integer(layout.get_segment_id(slot.get_offset()))];
+    if (!slot.is_tentative()) {
+      if (segment == nullptr) return;
+      segment->blocks.push_back({slot.get_offset(), slot_offset, slot.get_size_class()});
+    } else if (!RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) {
+      RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
+      changes.push_back(make_slot_clear(slot_offset, word, empty_word));
+    }
+  };
+  if (!scan_buckets(port, layout.index, is_relevant, visit, is_cancelled)) return {};
   if (RACKPOOL_MUTANT(claim_segments_after_scan)) {
     std::ranges::move(claim_orphans(port, table, table.load_all(), table.load_ports()),
                       std::back_inserter(segments));

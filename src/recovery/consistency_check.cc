@@ -22,15 +22,16 @@ class Checker {
 
   CheckReport run() {
     std::uint64_t lost_count = 0;
-    scan_buckets(port_, layout_.index, layout_.parameters.empty_slot_word,
-                 [&](PoolOffset slot_offset, std::uint64_t word) {
-                   if (is_lost_slot(layout_, word)) {
-                     ++lost_count;
-                   } else {
-                     check_slot({slot_offset, Slot(word)});
-                   }
-                   return true;
-                 });
+    scan_buckets(
+        port_, layout_.index,
+        [this](std::uint64_t word) { return word != layout_.parameters.empty_slot_word; },
+        [&](PoolOffset slot_offset, std::uint64_t word) {
+          if (is_lost_slot(layout_, word)) {
+            ++lost_count;
+          } else {
+            check_slot({slot_offset, Slot(word)});
+          }
+        });
     if (lost_count != 0) {
       ++report_.problem_count;
       report_.problems.insert(report_.problems.begin(),

@@ -6,7 +6,7 @@ namespace rackpool {
 namespace {
 
 // A segment is worth moving once 1 / kMinGainDivisor of it has been freed. Bytes that were never in
-// use do not count: they are remnants that no block fitted in, and a copy would have them too.
+// use do not count: they are remainders that no block fitted in, and a copy would have them too.
 constexpr std::uint64_t kMinGainDivisor = 16;
 
 // Returns the value segments that are not being drained, sparsest first.

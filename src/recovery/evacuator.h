@@ -25,7 +25,7 @@ class Evacuator {
   // Takes one step towards freeing a segment, if the unused bytes of the node's own segments, or of
   // its adopted ones, add up to a whole segment.
   [[nodiscard]] Outcome evacuate_segment();
-  // Gives up an idle segment that is less than half full, so that its adopter can merge it with
+  // Abandons an idle segment that is less than half full, so that its adopter can merge it with
   // those of other nodes. Returns `busy` while such a segment has not been idle for long enough.
   [[nodiscard]] Outcome abandon_sparse_segment(Epoch epoch);
 

@@ -117,7 +117,7 @@ void HintInbox::read_cells(std::uint64_t first, std::uint64_t count, bool tracks
   }
 }
 
-// Returns whether a cell was given up.
+// Returns whether a cell timed out.
 bool HintInbox::read_unfilled_cells() {
   if (unfilled_cells_.empty()) return false;
   std::vector<WordOperation> loads;

@@ -53,7 +53,7 @@ void TenantQuota::report_shares() {
   std::map<std::uint64_t, std::uint64_t> counts;
   for (const CachedLoad& load : loads) {
     const auto* tenant = reinterpret_cast<const char*>(load.output.data()) + sizeof(ObjectHeader);
-    ++counts[hash_tenant({tenant, ObjectHeader::decode(load.output.data()).tenant_size})];
+    ++counts[get_share_tag({tenant, ObjectHeader::decode(load.output.data()).tenant_size})];
   }
   std::vector<std::uint64_t> shares;
   shares.reserve(counts.size());
@@ -95,7 +95,7 @@ bool TenantQuota::permits_segment(std::string_view tenant, bool is_claimed) {
     footprint += kWholeShare * segment_counts[id];
   }
   const std::uint64_t limit = segment_limit_ * kWholeShare;
-  const std::uint64_t hash = hash_tenant(tenant);
+  const std::uint64_t hash = get_share_tag(tenant);
   std::span<const NodeId> unread = owners;
   for (std::size_t count = 64; footprint > limit && !unread.empty(); count *= 2) {
     const std::span batch = unread.first(std::min(count, unread.size()));
@@ -127,7 +127,7 @@ std::vector<std::uint64_t> TenantQuota::load_shares(std::span<const NodeId> node
   return shares;
 }
 
-std::uint64_t TenantQuota::hash_tenant(std::string_view tenant) const {
+std::uint64_t TenantQuota::get_share_tag(std::string_view tenant) const {
   return hash_text(tenant, layout_.parameters.hash_seed) & ~kShareMask;
 }
 

@@ -26,7 +26,7 @@ class TenantQuota {
   // Returns the share that each of `nodes` reports for the tenant.
   [[nodiscard]] std::vector<std::uint64_t> load_shares(std::span<const NodeId> nodes,
                                                        std::uint64_t tenant_hash);
-  [[nodiscard]] std::uint64_t hash_tenant(std::string_view tenant) const;
+  [[nodiscard]] std::uint64_t get_share_tag(std::string_view tenant) const;
   [[nodiscard]] PoolOffset get_shares_offset(NodeId node_id) const;
 
   Port& port_;

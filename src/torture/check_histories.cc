@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
+#include <boost/algorithm/string/replace.hpp>
 #include <sstream>
 
 #include "base/errors.h"
+#include "daemon/files.h"
 #include "torture/checks/history_checker.h"
 #include "torture/torture.h"
 
@@ -88,14 +89,16 @@ bool add_external_fault(const std::string& line, const Record& header, HistoryCh
 
 Status add_external_faults(const std::filesystem::path& path, const Record& header,
                            HistoryChecker& checker) {
-  std::ifstream file(path);
-  if (!file) return make_system_error("open " + path.string());
+  RACKPOOL_ASSIGN(text, daemon::read_file(path));
+  boost::replace_all(text, "\r\n", "\n");
+  std::ranges::replace(text, '\r', '\n');
+  std::istringstream file(text);
   std::string line;
   for (int line_number = 1; std::getline(file, line); ++line_number) {
     if (line.starts_with("\xef\xbb\xbf")) line.erase(0, 3);
     line.erase(std::min(line.find('#'), line.size()));
     std::ranges::transform(line, line.begin(), [](unsigned char c) { return std::tolower(c); });
-    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    if (line.find_first_not_of(" \t") == std::string::npos) continue;
     if (add_external_fault(line, header, checker)) continue;
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("{}:{}: expected START END FIRST_NODE LAST_NODE [outage], with "
@@ -109,7 +112,7 @@ Status add_external_faults(const std::filesystem::path& path, const Record& head
 
 Result<Report> check_histories(const std::vector<std::filesystem::path>& directories,
                                const std::filesystem::path& external_faults_path) {
-  RACKPOOL_TRY(raise_file_limit());
+  daemon::raise_descriptor_limit();
   std::vector<MachineHistory> machines;
   for (const std::filesystem::path& directory : directories) {
     RACKPOOL_ASSIGN(machine, read_machine_history(directory));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "daemon/files.h"
 #include "rack/launcher.h"
 #include "rack/memory_pool.h"
 #include "rack/teardown.h"
@@ -14,28 +15,25 @@ namespace {
 
 constexpr std::uint32_t kMinNodeCount = 4;
 
-bool has_kind(const RunOptions& options, FaultKind kind) {
-  return options.faults.kinds[static_cast<std::size_t>(kind)];
-}
-
 Status validate_options(const RunOptions& options, bool is_whole_rack) {
   if (is_whole_rack && options.node_count < kMinNodeCount) {
     return make_error(
         ErrorCode::invalid_argument,
         fmt::format("torture needs at least {} nodes, not {}", kMinNodeCount, options.node_count));
   }
-  if (has_kind(options, FaultKind::pool_restart) && !options.has_own_pool_process()) {
+  if (options.faults.has_kind(FaultKind::pool_restart) && !options.has_own_pool_process()) {
     return make_error(ErrorCode::invalid_argument, "the fault pool-restart needs --transport tcp");
   }
-  if (!has_kind(options, FaultKind::quarter_rack) && !has_kind(options, FaultKind::whole_rack)) {
+  if (!options.faults.has_kind(FaultKind::quarter_rack) &&
+      !options.faults.has_kind(FaultKind::whole_rack)) {
     return {};
   }
   if (!is_whole_rack) {
     return make_error(ErrorCode::invalid_argument,
                       "the faults quarter-rack and whole-rack need all nodes on one machine");
   }
-  if (!has_kind(options, FaultKind::kill) && !has_kind(options, FaultKind::pause) &&
-      !has_kind(options, FaultKind::stall) && !has_kind(options, FaultKind::cut)) {
+  if (!options.faults.has_kind(FaultKind::kill) && !options.faults.has_kind(FaultKind::pause) &&
+      !options.faults.has_kind(FaultKind::stall) && !options.faults.has_kind(FaultKind::cut)) {
     return make_error(
         ErrorCode::invalid_argument,
         "the faults quarter-rack and whole-rack need one of kill, pause, stall and cut");
@@ -52,13 +50,13 @@ Status prepare_history_directory(const std::filesystem::path& directory) {
                                 error ? ": " + error.message() : " is not empty"));
 }
 
-PoolOptions size_pool(const RunOptions& options) {
+PoolOptions make_pool_options(const RunOptions& options) {
   PoolOptions pool = options.pool;
   pool.node_count = options.node_count;
   const std::uint64_t bulk_key_count =
       options.load.has_bulk_load() ? options.load.bulk_key_count : 0;
   if (pool.pool_bytes == 0) {
-    // The bulk load needs room for its values, and for what it frees while a node is paused.
+    // The bulk load needs space for its values, and for what it frees while a node is paused.
     const auto paused_update_count =
         static_cast<std::uint64_t>(2 * options.load.bulk_updates_per_s);
     pool.pool_bytes = (std::uint64_t{96} << 20) + (std::uint64_t{options.node_count} << 21) +
@@ -84,8 +82,9 @@ Result<Report> run_on_pool(const RunOptions& options, HistoryCursor::Retention r
 Result<Report> run_in_directory(RunOptions options, HistoryCursor::Retention retention) {
   if (options.location) return run_on_pool(options, retention);
   const daemon::RackLayout rack{options.history_directory / "rack"};
-  const daemon::Settings settings{
-      .pool = size_pool(options), .transport = options.transport, .listen_address = "127.0.0.1:0"};
+  const daemon::Settings settings{.pool = make_pool_options(options),
+                                  .transport = options.transport,
+                                  .listen_address = "127.0.0.1:0"};
   options.location = {.rack_directory = rack.directory};
   const Status started = options.transport == daemon::Transport::tcp
                              ? rack::start_pool_process(rack, settings, rack::StartMode::detached)
@@ -102,7 +101,7 @@ Result<Report> run_in_directory(RunOptions options, HistoryCursor::Retention ret
 
 Result<Report> run_torture(const RunOptions& options) {
   RACKPOOL_TRY(validate_options(options, /*is_whole_rack=*/true));
-  RACKPOOL_TRY(raise_file_limit());
+  daemon::raise_descriptor_limit();
   handle_interruptions();
   if (!options.history_directory.empty()) {
     RACKPOOL_TRY(prepare_history_directory(options.history_directory));
@@ -129,7 +128,7 @@ Result<Report> run_torture(const RunOptions& options) {
 
 Status record_history(const RunOptions& options, bool is_reference) {
   RACKPOOL_TRY(validate_options(options, /*is_whole_rack=*/false));
-  RACKPOOL_TRY(raise_file_limit());
+  daemon::raise_descriptor_limit();
   handle_interruptions();
   RACKPOOL_TRY(prepare_history_directory(options.history_directory));
   RACKPOOL_ASSIGN(run, MachineRun::create(options, is_reference));

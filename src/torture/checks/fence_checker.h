@@ -10,7 +10,7 @@ namespace rackpool::torture {
 //
 // A deadline is missed only if a sample that started after it shows the work unfinished, so a slow
 // observer causes no violation. The reported times are upper bounds. While the whole rack is down
-// nobody can fence, so a deadline that overlaps such an outage restarts at its end.
+// no node can fence, so a deadline that overlaps such an outage restarts at its end.
 void check_fences(const Timeline& timeline, Duration lease_duration, Report& report);
 
 }  // namespace rackpool::torture

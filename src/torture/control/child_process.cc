@@ -8,16 +8,14 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "rack/process.h"
 
 namespace rackpool::torture {
 
-Result<ChildProcess> ChildProcess::spawn(std::vector<std::string> arguments,
+Result<ChildProcess> ChildProcess::spawn(const std::vector<std::string>& arguments,
                                          const std::filesystem::path& log_path,
                                          int blocked_signal) {
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
+  const std::vector<char*> pointers = rack::make_argument_vector(arguments);
 
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);

@@ -15,7 +15,7 @@ namespace rackpool::torture {
 class ChildProcess {
  public:
   // Both output streams are appended to `log_path`. `blocked_signal` starts blocked, unless 0.
-  [[nodiscard]] static Result<ChildProcess> spawn(std::vector<std::string> arguments,
+  [[nodiscard]] static Result<ChildProcess> spawn(const std::vector<std::string>& arguments,
                                                   const std::filesystem::path& log_path,
                                                   int blocked_signal = 0);
 

@@ -70,7 +70,7 @@ Status FaultInjector::apply_fault(std::uint32_t node, FaultKind kind, Duration a
       supervisor_.send_command(node, NodeCommand::scribble);
       return {};
     case FaultKind::stuck_reader:
-      supervisor_.send_command(node, NodeCommand::stick_in_section);
+      supervisor_.send_command(node, NodeCommand::block_in_section);
       return {};
     default:
       RACKPOOL_ASSERT(kind == FaultKind::leave);

@@ -21,7 +21,7 @@ class FaultInjector {
   // Ends the faults that are due by `time`. A node that was killed or left is started again, as
   // soon as its process has ended.
   [[nodiscard]] Status end_due_faults(Timestamp time);
-  // Makes the node leave for good.
+  // Makes the node leave permanently.
   void remove_node(std::uint32_t node);
 
   [[nodiscard]] bool has_fault(std::uint32_t node) const { return faults_.contains(node); }

@@ -21,7 +21,7 @@ FaultSchedule::FaultSchedule(Context context, const FaultOptions& options)
   if (options_.faults_per_s == 0) options_.faults_per_s = 0.6 * std::sqrt(nodes_.size() + 1);
   for (const FaultKind kind :
        {FaultKind::kill, FaultKind::cut, FaultKind::pause, FaultKind::stall}) {
-    if (has_kind(kind)) fatal_kinds_.push_back(kind);
+    if (options_.has_kind(kind)) fatal_kinds_.push_back(kind);
   }
   outage_count_ = random_.draw_below(4);
 }
@@ -66,18 +66,19 @@ Status FaultSchedule::wait_until(Timestamp time, const std::function<bool()>& is
 }
 
 Status FaultSchedule::inject_single_fault() {
-  if (deck_.empty()) {
+  if (pending_kinds_.empty()) {
     for (auto kind = FaultKind::kill; kind < FaultKind::quarter_rack;
          kind = static_cast<FaultKind>(static_cast<int>(kind) + 1)) {
-      const bool is_frequent = deck_count_ != 0 && kind <= FaultKind::pause;
-      if (has_kind(kind)) deck_.insert(deck_.end(), is_frequent ? 2 : 1, kind);
+      const bool is_frequent = round_count_ != 0 && kind <= FaultKind::pause;
+      if (options_.has_kind(kind))
+        pending_kinds_.insert(pending_kinds_.end(), is_frequent ? 2 : 1, kind);
     }
-    std::ranges::shuffle(deck_, random_);
-    ++deck_count_;
+    std::ranges::shuffle(pending_kinds_, random_);
+    ++round_count_;
   }
   std::vector<std::uint32_t> victims = list_victims();
-  if (deck_.empty()) return {};
-  const FaultKind kind = deck_.back();
+  if (pending_kinds_.empty()) return {};
+  const FaultKind kind = pending_kinds_.back();
   if (kind == FaultKind::scribble || kind == FaultKind::stuck_reader) {
     // These need an attached node.
     const Timestamp settle_start = get_timestamp() - pool_.renew_deadline.count();
@@ -86,7 +87,7 @@ Status FaultSchedule::inject_single_fault() {
     });
   }
   if (victims.empty()) return {};
-  deck_.pop_back();
+  pending_kinds_.pop_back();
   context_.supervisor.send_command(victims[0], NodeCommand::burst);
   std::this_thread::sleep_for(random_.draw_between(1ms, 5ms));
   const Duration delay =
@@ -95,16 +96,17 @@ Status FaultSchedule::inject_single_fault() {
 }
 
 Status FaultSchedule::inject_wave(std::uint64_t index) {
-  if (index % 3 == 1) return has_kind(FaultKind::whole_rack) ? fail_whole_rack() : Status();
-  if (index % 3 == 2 && has_kind(FaultKind::pool_restart)) return restart_pool_process();
-  return has_kind(FaultKind::quarter_rack) ? fail_quarter_rack() : Status();
+  if (index % 3 == 1)
+    return options_.has_kind(FaultKind::whole_rack) ? fail_whole_rack() : Status();
+  if (index % 3 == 2 && options_.has_kind(FaultKind::pool_restart)) return restart_pool_process();
+  return options_.has_kind(FaultKind::quarter_rack) ? fail_quarter_rack() : Status();
 }
 
 Status FaultSchedule::fail_quarter_rack() {
   const std::size_t victim_count = (nodes_.size() + 3) / 4;
   RACKPOOL_TRY(wait_until(get_timestamp() + kMaxCallDuration.count(),
                           [&] { return list_victims().size() > victim_count; }));
-  RACKPOOL_ASSIGN(recovering_node, provoke_recovery());
+  RACKPOOL_ASSIGN(recovering_node, trigger_recovery());
   std::vector<std::uint32_t> preferred;
   if (recovering_node) preferred.push_back(*recovering_node);
   if (const auto ticking_node = context_.observer.get_status()->ticking_node) {
@@ -124,7 +126,7 @@ Status FaultSchedule::fail_quarter_rack() {
 }
 
 // Fails one node, and returns the node that revokes it as soon as that has happened.
-Result<std::optional<std::uint32_t>> FaultSchedule::provoke_recovery() {
+Result<std::optional<std::uint32_t>> FaultSchedule::trigger_recovery() {
   const std::vector<std::uint32_t> victims = list_victims();
   if (victims.empty()) return std::nullopt;
   const std::filesystem::path path = context_.history_directory / kRecoveryNoticeFile;
@@ -224,7 +226,7 @@ Duration FaultSchedule::draw_fatal_duration() {
 
 Duration FaultSchedule::draw_duration(FaultKind kind) {
   if (kind == FaultKind::scribble) return 100ms;
-  if (kind == FaultKind::stuck_reader || deck_count_ == 1) return draw_fatal_duration();
+  if (kind == FaultKind::stuck_reader || round_count_ == 1) return draw_fatal_duration();
   switch (random_.draw_below(4)) {
     case 0:
       return random_.draw_between(0ms, pool_.renew_deadline / 4);

@@ -15,6 +15,10 @@ struct FaultOptions {
   double faults_per_s = 0;
   // Selects the sequence of faults. The operating system's scheduling is not reproducible.
   std::uint64_t seed = 0;
+
+  [[nodiscard]] bool has_kind(FaultKind kind) const {
+    return kinds[static_cast<std::size_t>(kind)];
+  }
 };
 
 class FaultSchedule {
@@ -45,11 +49,8 @@ class FaultSchedule {
   [[nodiscard]] Status restart_pool_process();
   [[nodiscard]] Status end_all_faults();
   [[nodiscard]] Status inject_wave(std::uint64_t index);
-  [[nodiscard]] Result<std::optional<std::uint32_t>> provoke_recovery();
+  [[nodiscard]] Result<std::optional<std::uint32_t>> trigger_recovery();
 
-  [[nodiscard]] bool has_kind(FaultKind kind) const {
-    return options_.kinds[static_cast<std::size_t>(kind)];
-  }
   // Returns the running nodes without a fault in random order, less enough that stay healthy to
   // fence them. Those in `preferred` come first.
   [[nodiscard]] std::vector<std::uint32_t> list_victims(
@@ -64,9 +65,9 @@ class FaultSchedule {
   std::vector<std::uint32_t> nodes_;
   // The selected kinds among kill, cut, pause and stall.
   std::vector<FaultKind> fatal_kinds_;
-  // The kinds that come next. Dealing from a shuffled deck makes a short run use each kind.
-  std::vector<FaultKind> deck_;
-  std::uint64_t deck_count_ = 0;
+  // The kinds that come next. Each round is a permutation, so a short run uses every kind.
+  std::vector<FaultKind> pending_kinds_;
+  std::uint64_t round_count_ = 0;
   std::uint64_t outage_count_ = 0;
   Timestamp next_crash_check_ = 0;
 };

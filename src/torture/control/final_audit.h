@@ -12,7 +12,9 @@ void record_audit(const HistoryWriter& history, Check check, std::uint64_t case_
                   std::string_view failure);
 
 // Joins as an application node. Reads every key for the last time, checks the pool's consistency,
-// erases every key, evicts every page, and expects the whole pool to become free.
-[[nodiscard]] Status audit_pool(const Workload& workload, const HistoryWriter& history);
+// erases every key, evicts every page, and expects the whole pool to become free. An error from
+// `check_running` ends it early.
+[[nodiscard]] Status audit_pool(const Workload& workload, const HistoryWriter& history,
+                                std::function<Status()> check_running);
 
 }  // namespace rackpool::torture

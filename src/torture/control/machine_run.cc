@@ -1,6 +1,7 @@
 #include "torture/control/machine_run.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 
 #include "base/errors.h"
 #include "rack/launcher.h"
@@ -99,7 +100,7 @@ Status MachineRun::run_phases() {
     return checker_->get_progress().drained_client_count ==
            std::size_t{options_.node_count} * options_.load.get_client_count();
   }));
-  RACKPOOL_TRY(audit_pool(workload_, history_));
+  RACKPOOL_TRY(audit_pool(workload_, history_, [this] { return check_running(); }));
   RACKPOOL_TRY(read_cold_source());
   return remove_nodes();
 }
@@ -109,7 +110,7 @@ Status MachineRun::run_part_of_rack() {
   RACKPOOL_TRY(inject_faults());
   RACKPOOL_TRY(remove_nodes());
   if (!is_reference_) return {};
-  // The last nodes may have failed instead of leaving, with nobody left to fence them.
+  // The last nodes may have failed instead of leaving, with no node left to fence them.
   Result<Node> fencing_node = Node::join({.location = *options_.location});
   RACKPOOL_TRY(fencing_node);
   // A node that is only absent because of a fault is back before this.
@@ -119,10 +120,14 @@ Status MachineRun::run_part_of_rack() {
     if (count_live_nodes() != 0) last_live_time = get_timestamp();
     return get_timestamp() - last_live_time > quiet_ns;
   }));
-  return audit_pool(workload_, history_);
+  return audit_pool(workload_, history_, [this] { return check_running(); });
 }
 
 Status MachineRun::start_nodes() {
+  // On a saturated machine this thread would take many seconds to inject or end a wave of faults.
+  // The call fails without CAP_SYS_NICE, which only delays the faults.
+  const sched_param priority{.sched_priority = 1};
+  ::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &priority);
   for (const std::uint32_t node : supervisor_.list_nodes()) {
     RACKPOOL_TRY(check_running());
     RACKPOOL_TRY(supervisor_.start_node(node));

@@ -51,12 +51,12 @@ Timestamp ClockAlignment::get_latest(Timestamp time) const {
 }
 
 void ClockAlignment::tighten_bounds(std::vector<Bound>& bounds) {
-  const auto tighten = [](Bound& bound, const Bound& neighbour) {
+  const auto tighten_bound = [](Bound& bound, const Bound& neighbour) {
     bound.offset =
         std::min(bound.offset, neighbour.offset + get_max_drift(bound.time, neighbour.time));
   };
-  for (std::size_t i = 1; i < bounds.size(); ++i) tighten(bounds[i], bounds[i - 1]);
-  for (std::size_t i = bounds.size() - 1; i > 0; --i) tighten(bounds[i - 1], bounds[i]);
+  for (std::size_t i = 1; i < bounds.size(); ++i) tighten_bound(bounds[i], bounds[i - 1]);
+  for (std::size_t i = bounds.size() - 1; i > 0; --i) tighten_bound(bounds[i - 1], bounds[i]);
 }
 
 std::int64_t ClockAlignment::interpolate_bound(const std::vector<Bound>& bounds, Timestamp time) {

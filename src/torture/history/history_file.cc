@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <cstdio>
 
@@ -31,14 +30,6 @@ std::filesystem::path get_control_history_path(const std::filesystem::path& dire
 std::filesystem::path get_node_history_path(const std::filesystem::path& directory,
                                             std::uint32_t node) {
   return directory / fmt::format("node-{}{}", node, kHistoryExtension);
-}
-
-Status raise_file_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) return make_system_error("raise RLIMIT_NOFILE");
-  return {};
 }
 
 Result<HistoryWriter> HistoryWriter::open(const std::filesystem::path& path) {

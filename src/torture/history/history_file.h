@@ -18,9 +18,6 @@ inline constexpr std::string_view kHistoryExtension = ".history";
 [[nodiscard]] std::filesystem::path get_node_history_path(const std::filesystem::path& directory,
                                                           std::uint32_t node);
 
-// Allows this process to keep the history files of every node open.
-[[nodiscard]] Status raise_file_limit();
-
 // Appends to a history file. Thread-safe; several processes may append to one file.
 class HistoryWriter {
  public:

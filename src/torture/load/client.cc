@@ -179,7 +179,7 @@ void Client::run_operation(std::uint64_t percentile) {
 
 void Client::execute_command(NodeCommand command) {
   if (command == NodeCommand::scribble) issue_wild_stores();
-  if (command == NodeCommand::stick_in_section) stick_in_section();
+  if (command == NodeCommand::block_in_section) block_in_section();
   if (command == NodeCommand::read_cold_source) read_cold_source(session_);
 }
 
@@ -201,7 +201,7 @@ void Client::issue_wild_stores() {
   history_.append_event(fault);
 }
 
-void Client::stick_in_section() {
+void Client::block_in_section() {
   if (session_.check_attached() != Outcome::ok) return;
   Record fault = make_fault_record(session_, FaultKind::stuck_reader, session_.get_random()());
   const ReadSection section = session_.get_session().begin_read();

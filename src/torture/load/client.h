@@ -54,7 +54,7 @@ class Client {
   void run_operation(std::uint64_t percentile);
   void execute_command(NodeCommand command);
   void issue_wild_stores();
-  void stick_in_section();
+  void block_in_section();
 
   Node& node_;
   const HistoryWriter& history_;

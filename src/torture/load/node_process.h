@@ -14,7 +14,7 @@ enum class NodeCommand {
   // Runs without pacing for a moment, so that a fault that follows lands inside a call.
   burst,
   scribble,
-  stick_in_section,
+  block_in_section,
   // Ends the load. The node stays in the rack.
   drain,
   read_cold_source,

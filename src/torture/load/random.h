@@ -5,16 +5,10 @@
 #include <cstdint>
 #include <random>
 
+#include "base/hash.h"
 #include "rackpool/types.h"
 
 namespace rackpool::torture {
-
-// The SplitMix64 finaliser, a bijection.
-[[nodiscard]] constexpr std::uint64_t mix_bits(std::uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
 
 // A generator that is cheap enough for 20M draws a second.
 class Random {
@@ -29,7 +23,7 @@ class Random {
   result_type operator()() { return mix_bits(state_ += 0x9e3779b97f4a7c15); }
 
   [[nodiscard]] std::uint64_t draw_below(std::uint64_t limit) {
-    return static_cast<std::uint64_t>((static_cast<__uint128_t>((*this)()) * limit) >> 64);
+    return reduce_to_range((*this)(), limit);
   }
   [[nodiscard]] bool draw_one_in(std::uint64_t count) { return draw_below(count) == 0; }
   [[nodiscard]] std::uint64_t draw_between(std::uint64_t low, std::uint64_t high) {
