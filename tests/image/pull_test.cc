@@ -228,6 +228,7 @@ TEST_F(PullTest, ConcurrentLoadsAreLimitedAndBlockNoOtherTenantOrNode) {
     return registry_.push_image(name, {TestLayer({make_file(name, name)})});
   };
   std::vector<std::jthread> stalled_pulls;
+  stalled_pulls.reserve(kPermitCount);
   for (std::size_t index = 0; index < kPermitCount; ++index) {
     stalled_pulls.emplace_back([&, index](std::stop_token stop_token) {
       EXPECT_FALSE(get_store().pull({.tenant = "a",
