@@ -11,6 +11,9 @@ namespace rackpool {
 namespace {
 
 constexpr std::size_t kMaxListedProblems = 100;
+// A batch of objects takes four round trips, and ends at either limit.
+constexpr std::size_t kMaxBatchSize = 256;
+constexpr std::size_t kMaxBatchBytes = std::size_t{256} << 10;
 constexpr int kMaxConfirmationAttempts = 100;
 
 // Null if there is no problem.
@@ -20,7 +23,7 @@ class Checker {
  public:
   Checker(Port& port, const Layout& layout) : port_(port), layout_(layout), ranges_(port) {}
 
-  CheckReport run() {
+  CheckReport check_pool() {
     std::uint64_t lost_count = 0;
     scan_buckets(
         port_, layout_.index,
@@ -37,6 +40,7 @@ class Checker {
       report_.problems.insert(report_.problems.begin(),
                               concatenate(lost_count, " index slots have lost their memory"));
     }
+    check_batch();
     check_overlaps();
     return std::move(report_);
   }
@@ -47,6 +51,13 @@ class Checker {
     Slot slot;
   };
 
+  struct Finding {
+    Reference reference;
+    Problem problem = nullptr;
+    // Valid until the next call of `find_problems`.
+    std::optional<IdentifiedObject> object;
+  };
+
   void check_slot(const Reference& reference) {
     if (reference.slot.is_tentative()) {
       ++report_.tentative_count;
@@ -55,8 +66,23 @@ class Checker {
     ++(reference.slot.get_kind() == ObjectKind::page ? report_.page_count : report_.value_count);
     report_.referenced_bytes += reference.slot.get_block_bytes();
     references_.push_back(reference);
-    if (find_problem(reference) == nullptr) return;
-    confirm(reference, [&] { return is_linked(reference) ? find_problem(reference) : nullptr; });
+    batch_.push_back({reference});
+    batch_bytes_ += reference.slot.get_block_bytes();
+    if (batch_.size() == kMaxBatchSize || batch_bytes_ >= kMaxBatchBytes) check_batch();
+  }
+
+  void check_batch() {
+    find_problems(batch_);
+    for (const Finding& finding : batch_) {
+      if (finding.problem == nullptr) continue;
+      confirm_problem(finding.reference, [&] {
+        Finding repeated{finding.reference};
+        if (is_linked(finding.reference)) find_problems({&repeated, 1});
+        return repeated.problem;
+      });
+    }
+    batch_.clear();
+    batch_bytes_ = 0;
   }
 
   void check_overlaps() {
@@ -67,7 +93,7 @@ class Checker {
       const Reference& second = references_[index];
       if (first.slot.get_offset() + first.slot.get_block_bytes() <= second.slot.get_offset())
         continue;
-      confirm(second, [&] {
+      confirm_problem(second, [&] {
         return is_linked(first) && is_linked(second) ? "overlaps another block" : nullptr;
       });
     }
@@ -76,7 +102,7 @@ class Checker {
   // The checker holds no read section, so a block can be reused while it is examined. A problem is
   // real only if no grace period can have ended during the examination that found it.
   template <typename Examination>
-  void confirm(const Reference& reference, Examination examine) {
+  void confirm_problem(const Reference& reference, Examination examine) {
     for (int attempt = 0; attempt < kMaxConfirmationAttempts; ++attempt) {
       const std::uint64_t epoch = port_.load_word(layout_.epoch);
       const Problem problem = examine();
@@ -99,30 +125,95 @@ class Checker {
     return port_.load_word(reference.slot_offset) == reference.slot.get_word();
   }
 
-  Problem find_problem(const Reference& reference) {
-    const Slot slot = reference.slot;
-    if (!slot.is_in_bounds(layout_)) return "lies outside the segments";
-    const Permission permission = Permission::decode(port_.load_word(
-        layout_.geometry.get_permission_offset(layout_.get_segment_id(slot.get_offset()))));
-    if (permission == Permission{}) return "lies in a free segment";
-    if (get_kind(permission) != slot.get_kind()) return "lies in a segment of the other kind";
-
-    const std::optional<IdentifiedObject> object = load_identity(port_, layout_, slot, prefix_);
-    if (!object) return "has a damaged header or key";
-    if (!object->probe.buckets.contains(reference.slot_offset)) return "is in the wrong bucket";
-    if (object->header.value_size != 0) {
-      value_.resize(object->header.value_size);
-      RangeReader::Request request{slot, object->header,
-                                   object->header.compute_identity(object->probe.hash), 0, value_};
-      ranges_.read({&request, 1});
-      if (!request.is_intact) return "has damaged bytes";
+  // Each step takes one round trip, and passes on the objects that have no problem so far.
+  void find_problems(std::span<Finding> findings) {
+    std::vector<Finding*> remaining;
+    for (Finding& finding : findings) {
+      if (finding.reference.slot.is_in_bounds(layout_)) {
+        remaining.push_back(&finding);
+      } else {
+        finding.problem = "lies outside the segments";
+      }
     }
-    return has_duplicate(reference, object->probe) ? "shares its key with another slot" : nullptr;
+    for (const auto step : {&Checker::check_permissions, &Checker::check_headers,
+                            &Checker::check_values, &Checker::check_buckets}) {
+      if (remaining.empty()) return;
+      (this->*step)(remaining);
+      std::erase_if(remaining, [](const Finding* finding) { return finding->problem != nullptr; });
+    }
   }
 
-  bool has_duplicate(const Reference& reference, const Probe& probe) {
-    std::array<std::uint64_t, kPairSlotCount> words;
-    port_.load_word_lines(probe.buckets.lines, words);
+  void check_permissions(std::span<Finding* const> findings) {
+    std::vector<WordOperation> loads;
+    for (const Finding* finding : findings) {
+      const SegmentId segment = layout_.get_segment_id(finding->reference.slot.get_offset());
+      loads.push_back({.offset = layout_.geometry.get_permission_offset(segment)});
+    }
+    port_.execute(loads);
+    for (std::size_t index = 0; index < findings.size(); ++index) {
+      const Permission permission = Permission::decode(loads[index].result);
+      if (permission == Permission{}) {
+        findings[index]->problem = "lies in a free segment";
+      } else if (get_kind(permission) != findings[index]->reference.slot.get_kind()) {
+        findings[index]->problem = "lies in a segment of the other kind";
+      }
+    }
+  }
+
+  void check_headers(std::span<Finding* const> findings) {
+    std::vector<CachedLoad> loads;
+    for (const Finding* finding : findings) {
+      const Slot slot = finding->reference.slot;
+      const std::size_t size = std::min<std::size_t>(kMaxPrefixBytes, slot.get_block_bytes());
+      loads.push_back({slot.get_offset(), std::span(prefixes_[loads.size()]).first(size), true});
+    }
+    port_.load_batch(loads);
+    for (std::size_t index = 0; index < findings.size(); ++index) {
+      Finding& finding = *findings[index];
+      finding.object = identify_object(layout_, finding.reference.slot, loads[index].output);
+      if (!finding.object) {
+        finding.problem = "has a damaged header or key";
+      } else if (!finding.object->probe.buckets.contains(finding.reference.slot_offset)) {
+        finding.problem = "is in the wrong bucket";
+      }
+    }
+  }
+
+  void check_values(std::span<Finding* const> findings) {
+    std::vector<Finding*> nonempty;
+    std::vector<RangeReader::Request> requests;
+    MutableBytes space = values_;
+    for (Finding* finding : findings) {
+      const auto& [header, probe] = *finding->object;
+      if (header.value_size == 0) continue;
+      nonempty.push_back(finding);
+      requests.push_back({finding->reference.slot, header, header.compute_identity(probe.hash), 0,
+                          space.first(header.value_size)});
+      space = space.subspan(header.value_size);
+    }
+    ranges_.read(requests);
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      if (!requests[index].is_intact) nonempty[index]->problem = "has damaged bytes";
+    }
+  }
+
+  void check_buckets(std::span<Finding* const> findings) {
+    std::vector<PoolOffset> lines;
+    for (const Finding* finding : findings) {
+      std::ranges::copy(finding->object->probe.buckets.lines, std::back_inserter(lines));
+    }
+    std::vector<std::uint64_t> words(findings.size() * kPairSlotCount);
+    port_.load_word_lines(lines, words);
+    for (std::size_t index = 0; index < findings.size(); ++index) {
+      Finding& finding = *findings[index];
+      const PairWords pair(&words[index * kPairSlotCount], kPairSlotCount);
+      if (has_duplicate(finding.reference, finding.object->probe, pair)) {
+        finding.problem = "shares its key with another slot";
+      }
+    }
+  }
+
+  bool has_duplicate(const Reference& reference, const Probe& probe, PairWords words) {
     for (std::uint32_t matches = match_tag(words, probe.tag); matches != 0;
          matches &= matches - 1) {
       const auto position = static_cast<std::size_t>(std::countr_zero(matches));
@@ -142,8 +233,11 @@ class Checker {
   Port& port_;
   const Layout& layout_;
   RangeReader ranges_;
-  PrefixBuffer prefix_;
-  std::vector<std::byte> value_;
+  std::vector<Finding> batch_;
+  std::size_t batch_bytes_ = 0;
+  std::vector<PrefixBuffer> prefixes_{kMaxBatchSize};
+  // A header has 21 bits for the size, and a block holds its whole value.
+  std::vector<std::byte> values_{kMaxBatchBytes + 2 * kMaxValueBytes};
   std::vector<Reference> references_;
   CheckReport report_;
 };
@@ -151,7 +245,7 @@ class Checker {
 }  // namespace
 
 CheckReport check_consistency(Port& port, const Layout& layout) {
-  return Checker(port, layout).run();
+  return Checker(port, layout).check_pool();
 }
 
 }  // namespace rackpool

@@ -32,7 +32,8 @@ def expect_pass(report_path, *arguments):
 @pytest.mark.parametrize("transport, node_count", [
     pytest.param("file", min(32, 4 * CORE_COUNT), id="file-32"),
     pytest.param("file", 1000 if CORE_COUNT >= 32 else 12 * CORE_COUNT, id="file-1000"),
-    pytest.param("tcp", min(32, 4 * CORE_COUNT), id="tcp-32")])
+    pytest.param("tcp", min(32, 4 * CORE_COUNT), id="tcp-32"),
+    pytest.param("tcp", min(256, 8 * CORE_COUNT), id="tcp-256")])
 def test_rack_keeps_every_promise(tmp_path, transport, node_count):
     report = expect_pass(tmp_path / "report.json", "--nodes", node_count, "--transport", transport,
                          "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S)
@@ -108,6 +109,9 @@ def test_histories_of_several_machines_are_merged(create_rack, tmp_path):
                       f"{outage_start} {outage_end} 3 3 Outage\r\n")
     report = expect_pass(tmp_path / "report.json", "check", *histories, "--external-faults", faults)
     assert report["max_clock_uncertainty_ms"] > 0
+
+    faults.write_bytes(faults.read_bytes().replace(b"\r\n", b"\r"))
+    expect_pass(tmp_path / "report.json", "check", *histories, "--external-faults", faults)
 
     result = run_torture("check", *histories)
     assert result.returncode == EXIT_OTHER and "Violation of false_fence: node 3" in result.stdout

@@ -1,0 +1,80 @@
+# A thousand nodes over TCP
+
+## Problem
+
+No run of 1,000 nodes over TCP had passed the checked history, on one machine or on 33 (see
+[tcp-separate-machines.md](tcp-separate-machines.md)). Each earlier fix had been a guess about which
+traffic mattered. This time a preloaded library took the stack of one `send` in 64, and of sleeping
+threads.
+
+`torture --nodes 1000 --transport tcp --duration 30s --operations-per-s 4000`, on 20 cores. The pool
+has 1,048 segments, so it is always under pressure. Each column is one run.
+
+| Round trips a second | Before | After |
+|---|---|---|
+| Waiting allocations and segment claims | about 42,000 | about 9,000 |
+| Each node asking whether merges are deferred | 8,000 | 0 |
+| Statistics and tenant shares | 10,200 | 900 |
+| Leases | 13,200 | 12,700 |
+| All | 103,900 | 72,700 |
+| Bytes, MB/s | 394, of which 194 were all 1,000 records for each quota check | 225 |
+| Threads waiting for a segment, on average | 460 | 58 |
+| Updates a second; refused | 1,472; 293 | 2,272; 0 |
+| Result | Failed | Passed |
+
+The clients' own calls had been about a sixth of the traffic.
+
+## What changed
+
+The changes were made together, and were not measured apart. The first four rows of the table show
+what each group removed.
+
+- **Signals and statistics ride on the renewal.** A waiter holds a counter that the agent adds to the
+  pressure word on each tick. That costs no round trip, cannot lapse while the waiter sleeps, and
+  tells every node how many threads wait.
+- **Waiters back off by that number**, so that the rack has about two attempts in flight.
+- **A sparse segment is abandoned only after 32 idle ticks.** Before, any pressure made all idle nodes
+  abandon theirs. Each then needed a new one for its next put, and so kept up the pressure: one
+  quarter-rack failure started a thrash that never ended. The threshold is the time that an abandoned
+  segment takes to become free.
+- **Evacuation, merging, eviction, sweeps, sealing and releases are batched.** A merge took five round
+  trips for each value, and marking 131 segments took 262 under the claim mutex. With batches, the two
+  special cases for remote pools (16 moves a pass, and deferred merges) were deleted.
+- **Only the owner learns of an eviction mark**, by an ordinary hint. A rack-wide signal had made every
+  node reread its marks on every tick.
+- **The quota check stops reading reports** once they prove the tenant to be under its limit.
+
+Not built: a ticket queue for freed segments, which the earlier entry proposed. Tickets of refused and
+dead waiters need a second mechanism to skip them, and once the thrash was gone nothing starved.
+
+The simulator found two defects in the first version, in 5 of 4,800 seeds. A node's new page segment is
+the coldest in the rack, so its own eviction request marked it, and the now prompt hint evicted it
+before its first block, for ever; the block is now taken first. And the priority of values kept pages
+out of a completely free pool for three ticks; pages now leave one segment for each waiting value.
+
+## Wrong guesses
+
+- I took the calls that blocked for 20 s for starved allocations. Some were pauses that the test
+  itself had prolonged: each injected fault opened a new TLS connection, so a wave of 250 took 17 s on
+  the busy machine. The connection is now reused, and the injecting thread has real-time priority.
+- On separate machines I had blamed the tunnel alone. Each of the 32 recorders also read a whole status
+  of 320 KB every 50 ms, only to align its clock: up to 200 MB/s, on a network that carries 200 to 300.
+  They now read the epoch.
+- The tracing library caused thousands of false fences under CPU overload. Lease threads wrote to its
+  one log file, whose lock a starved thread held. Overload runs must be untraced.
+
+## Overload
+
+With Tundra's 20M lookups and 2M updates a second offered over TCP, every client thread always has a
+request outstanding, and the queues grow until a section's dozen round trips outlast the lease. Only
+background work had yielded to queueing delay. Now the start of each outermost section does too, and the
+pause grows with the square of the delay: a linear pause of 12 times the excess would settle at about
+60 ms for 3,000 threads on the tunnel (computed, not measured). The delay is sampled from small round
+trips of all threads, because on one machine it is in the run queue, which the real-time lease thread
+never sees.
+
+The price is that a link with a constant round trip above about 20 ms is throttled as if it were
+congested. No rack has such links.
+
+That run also showed that `rackpool check` took four round trips for each object, or minutes for a
+million keys on loopback. It now takes four for 256.
