@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
 #include <iostream>
 
 #include "base/errors.h"
@@ -19,7 +20,11 @@ void raise_limits() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  setpriority(PRIO_PROCESS, 0, -15);
+  constexpr int kNiceValue = -15;
+  setpriority(PRIO_PROCESS, 0, kNiceValue);
+  // With autogroups, a nice value counts only inside its session, and a detached process has its
+  // own.
+  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceValue;
 }
 
 Status serve_until_signal(const PoolServerOptions& options) {
