@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/cores.h"
 #include "base/errors.h"
 #include "base/hash.h"
 #include "benchmark.h"
@@ -69,7 +70,7 @@ void measure_roofline(Json& result, const replay::MemcpyPeer& peer, std::uint64_
               static_cast<void>(hash_bytes({&buffer[position], 4096}));
             }
           }));
-  const std::uint32_t core_count = replay::get_core_count();
+  const std::uint32_t core_count = get_core_count();
   const double seconds = measure_seconds([&] {
     std::vector<std::jthread> threads;
     threads.reserve(core_count);

@@ -1,12 +1,18 @@
 #include "rack/memory_pool.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
+#include <thread>
 
+#include "base/cores.h"
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "base/runtime.h"
 #include "base/units.h"
 
@@ -93,6 +99,28 @@ Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& opt
   Status status = create_pool_behind_link(rack_directory, options);
   if (!status) std::ignore = remove_memory_pool(rack_directory);
   return status;
+}
+
+Status populate_pool(const fs::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return make_system_error(concatenate("cannot open ", path.native()));
+  constexpr std::size_t kPartBytes = std::size_t{64} << 20;
+  const std::size_t size = ::lseek(file.get(), 0, SEEK_END);
+  void* const mapping = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (mapping == MAP_FAILED) return make_system_error("cannot map the pool");
+  std::atomic<std::size_t> next_offset{0};
+  std::vector<std::jthread> threads(get_core_count());
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t offset = 0; (offset = next_offset.fetch_add(kPartBytes)) < size;) {
+        ::madvise(static_cast<std::byte*>(mapping) + offset, std::min(kPartBytes, size - offset),
+                  MADV_POPULATE_WRITE);
+      }
+    });
+  }
+  threads.clear();
+  ::munmap(mapping, size);
+  return {};
 }
 
 Status remove_memory_pool(const fs::path& rack_directory) {

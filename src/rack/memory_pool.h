@@ -14,6 +14,9 @@ namespace rackpool::rack {
 [[nodiscard]] Status create_memory_pool(const std::filesystem::path& rack_directory,
                                         const PoolOptions& options);
 
+// Has the kernel allocate and zero every page of the pool file at `path`, on all cores.
+[[nodiscard]] Status populate_pool(const std::filesystem::path& path);
+
 // Removes all that create_memory_pool made inside `rack_directory`, even if that call crashed, and
 // nothing else. Succeeds if there is nothing to remove.
 [[nodiscard]] Status remove_memory_pool(const std::filesystem::path& rack_directory);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/cores.h"
 #include "base/errors.h"
 
 namespace rackpool::replay {

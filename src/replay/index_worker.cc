@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/cores.h"
 #include "base/errors.h"
 
 namespace rackpool::replay {

@@ -1,40 +1,13 @@
 #include "replay/private_rack.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 
 #include <cstdlib>
-#include <thread>
 
 #include "base/errors.h"
 #include "rack/memory_pool.h"
-#include "replay/shared_state.h"
 
 namespace rackpool::replay {
-namespace {
-
-// Has the kernel allocate and zero every page of `file`, on all cores.
-Status populate_file(const FileDescriptor& file) {
-  constexpr std::size_t kPartBytes = std::size_t{64} << 20;
-  const std::size_t size = ::lseek(file.get(), 0, SEEK_END);
-  void* const mapping = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (mapping == MAP_FAILED) return make_system_error("cannot map the pool");
-  std::atomic<std::size_t> next_offset{0};
-  std::vector<std::jthread> threads(get_core_count());
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (std::size_t offset = 0; (offset = next_offset.fetch_add(kPartBytes)) < size;) {
-        ::madvise(static_cast<std::byte*>(mapping) + offset, std::min(kPartBytes, size - offset),
-                  MADV_POPULATE_WRITE);
-      }
-    });
-  }
-  threads.clear();
-  ::munmap(mapping, size);
-  return {};
-}
-
-}  // namespace
 
 PrivateRack::~PrivateRack() {
   std::error_code error;
@@ -68,7 +41,7 @@ Result<FileDescriptor> PrivateRack::create_unnamed_pool(const PoolOptions& optio
       FileDescriptor(::open((staging_directory / "pool").c_str(), O_RDWR | O_CLOEXEC));
   if (!*file) file = make_system_error("cannot open the pool");
   RACKPOOL_TRY(rack::remove_memory_pool(staging_directory));
-  if (file) RACKPOOL_TRY(populate_file(*file));
+  if (file) RACKPOOL_TRY(rack::populate_pool(concatenate("/proc/self/fd/", file->get())));
   return file;
 }
 

@@ -1,8 +1,6 @@
 #include "replay/shared_state.h"
 
 #include <linux/futex.h>
-#include <sched.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <climits>
@@ -14,11 +12,6 @@ constexpr double kRegistryBytesPerSecond = 1.25e9;
 constexpr Duration kRegistryFirstByteLatency = std::chrono::milliseconds(5);
 
 }  // namespace
-
-std::uint32_t get_core_count() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-}
 
 SharedState::SharedState(const Workload& workload, std::uint32_t writer_count, bool has_memcpy_peer)
     : nodes(workload.node_count),

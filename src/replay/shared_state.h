@@ -21,9 +21,6 @@ using Clock = std::chrono::steady_clock;
 [[nodiscard]] inline double to_seconds(Duration duration) { return duration.count() / 1e9; }
 [[nodiscard]] inline double to_milliseconds(Duration duration) { return duration.count() / 1e6; }
 
-// Returns how many cores this process may run on.
-[[nodiscard]] std::uint32_t get_core_count();
-
 // The coordinator advances the phase. Each node confirms every phase but `run`.
 enum class Phase : std::uint32_t { none, join, insert_keys, run, stop, erase_all };
 
