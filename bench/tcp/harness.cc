@@ -13,6 +13,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "rack/process.h"
 
 namespace rackpool::tcp_benchmark {
 namespace {
@@ -93,10 +94,7 @@ void wait_until(const std::string& description, const std::function<bool()>& is_
 }
 
 ServerProcess::ServerProcess(const Settings& settings, const std::vector<std::string>& arguments) {
-  std::vector<char*> pointers(arguments.size() + 1);
-  for (std::size_t index = 0; index < arguments.size(); ++index) {
-    pointers[index] = const_cast<char*>(arguments[index].c_str());
-  }
+  const std::vector<char*> pointers = rack::make_argument_vector(arguments);
   process_id_ = fork();
   if (process_id_ < 0) get_or_throw<void>(make_system_error("cannot start " + arguments[0]));
   if (process_id_ != 0) return;

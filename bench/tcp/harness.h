@@ -15,6 +15,7 @@
 
 #include "rackpool/result.h"
 #include "rackpool/types.h"
+#include "support/get_or_throw.h"
 
 namespace rackpool::tcp_benchmark {
 
@@ -33,12 +34,6 @@ struct Settings {
   std::uint64_t content_bytes;
   Duration run_duration;
 };
-
-template <typename T>
-T get_or_throw(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error().describe());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
 
 // One client thread's request. Returns how many keys or bytes it received and checked.
 using Step = std::function<std::uint64_t(std::mt19937_64& generator)>;

@@ -66,7 +66,7 @@ struct Rates {
   std::array<double, kRepeatCount> values{};
 
   [[nodiscard]] double get_median() const { return values[kRepeatCount / 2]; }
-  [[nodiscard]] std::string describe() const {
+  [[nodiscard]] std::string format_range() const {
     return concatenate(round_to_hundredths(get_median()), " (", round_to_hundredths(values.front()),
                        " to ", round_to_hundredths(values.back()), ")");
   }
@@ -81,16 +81,16 @@ struct Comparison {
     return round_to_hundredths(plain.get_median() / peer.get_median());
   }
   [[nodiscard]] Json make_row(std::size_t first_column) const {
-    return {first_column,     peer.describe(),
-            plain.describe(), get_ratio(),
-            tls.describe(),   round_to_hundredths(tls.get_median() / plain.get_median())};
+    return {first_column,         peer.format_range(),
+            plain.format_range(), get_ratio(),
+            tls.format_range(),   round_to_hundredths(tls.get_median() / plain.get_median())};
   }
   [[nodiscard]] Json make_target(const std::string& name, const char* target, double minimum_ratio,
                                  const char* unit) const {
     return {{"name", name},
             {"target", target},
-            {"measured", concatenate(get_ratio(), "x: ", plain.describe(), " against ",
-                                     peer.describe(), " ", unit)},
+            {"measured", concatenate(get_ratio(), "x: ", plain.format_range(), " against ",
+                                     peer.format_range(), " ", unit)},
             {"is_met", get_ratio() >= minimum_ratio},
             {"value", plain.get_median()},
             {"unit", unit}};

@@ -9,6 +9,7 @@
 
 #include "harness.h"
 #include "rackpool/node.h"
+#include "support/temporary_directory.h"
 
 namespace rackpool::tcp_benchmark {
 
@@ -50,12 +51,8 @@ class TcpRack {
   [[nodiscard]] Step make_read_step(std::size_t node_index);
 
  private:
-  struct RackDirectory {
-    RackDirectory();
-    RackDirectory(const RackDirectory&) = delete;
-    RackDirectory& operator=(const RackDirectory&) = delete;
+  struct RackDirectory : TemporaryDirectory {
     ~RackDirectory();
-    std::filesystem::path path;
   };
 
   void load_data(std::size_t node_index);

@@ -23,21 +23,14 @@ PageSource make_page_source(const Settings& settings) {
 
 }  // namespace
 
-TcpRack::RackDirectory::RackDirectory() {
-  std::string name = std::filesystem::temp_directory_path() / "rackpool-tcp-benchmark-XXXXXX";
-  if (mkdtemp(name.data()) == nullptr) get_or_throw<void>(make_system_error("mkdtemp " + name));
-  path = name;
-}
-
 TcpRack::RackDirectory::~RackDirectory() {
-  std::error_code ignored;
-  if (rack::remove_memory_pool(path)) std::filesystem::remove_all(path, ignored);
+  static_cast<void>(rack::remove_memory_pool(get_path()));
 }
 
 TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls)
     : settings_(settings) {
   get_or_throw(rack::create_memory_pool(
-      directory_.path,
+      directory_.get_path(),
       {.pool_bytes = 2 * settings.content_bytes + 2 * settings.key_count * settings.value_bytes +
                      (std::uint64_t{1} << 30),
        .node_count = static_cast<std::uint32_t>(node_count),
@@ -45,9 +38,9 @@ TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls
        .is_remote = true}));
   PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port())};
   std::vector<std::string> arguments{rack::get_sibling_program("rackpool-pool"), "--pool-file",
-                                     directory_.path / "pool", "--listen", location.address};
+                                     directory_.get_path() / "pool", "--listen", location.address};
   if (uses_tls) {
-    location.credentials_directory = directory_.path / "credentials";
+    location.credentials_directory = directory_.get_path() / "credentials";
     get_or_throw(create_credentials(location.credentials_directory));
     arguments.insert(arguments.end(), {"--credentials", location.credentials_directory});
   }
