@@ -21,7 +21,7 @@ class CacheAdversary {
   // Whether a store is followed by an unrequested write-back.
   [[nodiscard]] bool should_write_back() { return flip_coin(4); }
   // Whether a fill of `line_count` lines leaves the lines in its slots cached. A page read seldom
-  // evicts, so that it does not wash out the stale lines of small objects.
+  // evicts, so that it does not evict the stale lines of small objects.
   [[nodiscard]] bool should_retain_victims(int line_count) {
     return is_enabled_ && !flip_coin(line_count < 16 ? 2 : 16);
   }

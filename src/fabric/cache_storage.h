@@ -88,6 +88,13 @@ struct CacheChunk {
   void invalidate_clean_lines() const {
     ++group->generation;
     const std::uint64_t pinned = group->dirty | group->writing;
+    if (pinned == 0 && get_size() == CacheGroup::kMaxLineCount * kLineBytes) {
+      // A page read does this for each frame, so it is written to be vectorised.
+      const std::uint32_t own_tag = tag;
+      for (std::uint32_t& value : group->tags)
+        value = value == own_tag ? CacheGroup::kInvalidTag : value;
+      return;
+    }
     for (std::uint32_t line = get_first_line(); line < get_end_line(); ++line) {
       if (group->tags[line] == tag && (pinned >> line & 1) == 0) {
         group->tags[line] = CacheGroup::kInvalidTag;

@@ -24,6 +24,9 @@ struct DirectAccess {
   const std::atomic<std::uint64_t>* fault_word = nullptr;
 };
 
+// Receives the size of each further part of a batch of reads that is complete, in their order.
+using ReadObserver = std::function<void(std::size_t completed_bytes)>;
+
 // One incarnation's link to the pool. Each call is one round trip, and is complete on return.
 // Once the link is detached, reads return all-ones and writes are dropped. Thread-safe.
 class Link {
@@ -36,6 +39,11 @@ class Link {
   virtual void execute(std::span<WordOperation> operations) = 0;
   // Reads from any part of the address space. Each aligned word is read atomically.
   virtual void read_lines(std::span<const LineRead> reads) = 0;
+  // As `read_lines`, but may report parts to `observer` while the rest is in flight. If the link is
+  // lost meanwhile, reported parts may become all-ones too.
+  virtual void stream_lines(std::span<const LineRead> reads, const ReadObserver& /*observer*/) {
+    read_lines(reads);
+  }
   virtual void write_lines(std::span<const LineWrite> writes) = 0;
   // Returns when no operation of `incarnations` can reach the pool again, unless this link is
   // detached. A link may revoke its own incarnation.

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <mutex>
 #include <utility>
+#include "fabric/line_copy.h"
 
 namespace rackpool {
 namespace {
@@ -30,6 +31,14 @@ void copy_to_output(const CacheChunk& chunk, int first, int count, const std::by
   std::memcpy(output + (begin - chunk.begin), source + (begin - run_begin), end - begin);
 }
 
+// Overlaps the processor's cache misses on the tags and first lines of a batch of small loads.
+[[gnu::always_inline]] inline void prefetch_chunk(const CacheChunk& chunk) {
+  __builtin_prefetch(chunk.group);
+  __builtin_prefetch(&chunk.group->tags[chunk.get_first_line()]);
+  __builtin_prefetch(chunk.lines + chunk.begin);
+  __builtin_prefetch(chunk.lines + chunk.begin + kLineBytes);
+}
+
 }  // namespace
 
 LinkCache::LinkCache(CacheStorage& storage, MeteredLink& link, Runtime& runtime,
@@ -42,6 +51,8 @@ LinkCache::LinkCache(CacheStorage& storage, MeteredLink& link, Runtime& runtime,
 void LinkCache::load_batch(std::span<const CachedLoad> loads) {
   std::vector<Fill> fills;
   fills.reserve(2 * loads.size());
+  for (const CachedLoad& load : loads)
+    prefetch_chunk(storage_.get_chunk(load.offset, load.output.size()));
   for (const CachedLoad& load : loads) plan_load(load, fills);
   if (adversary_.is_enabled() && !fills.empty()) {
     const CachedLoad& last = loads.back();
@@ -86,36 +97,42 @@ void LinkCache::plan_speculative_fill(PoolRange range, std::vector<Fill>& fills)
   });
 }
 
-void LinkCache::execute_fills(std::span<const Fill> fills) {
+void LinkCache::execute_fills(std::span<Fill> fills) {
   if (fills.empty()) return;
-  const auto get_staged_bytes = [](const Fill& fill) {
-    return fill.is_in_place() ? 0 : std::popcount(fill.mask) * kLineBytes;
-  };
   std::size_t staging_bytes = 0;
-  for (const Fill& fill : fills) staging_bytes += get_staged_bytes(fill);
+  for (const Fill& fill : fills) staging_bytes += fill.is_in_place() ? 0 : fill.get_size();
   const auto staging = std::make_unique_for_overwrite<std::byte[]>(staging_bytes);
-  const auto for_each_fill = [&](auto visit) {
-    std::byte* staged = staging.get();
-    for (const Fill& fill : fills) {
-      visit(fill, fill.is_in_place() ? fill.output : staged);
-      staged += get_staged_bytes(fill);
-    }
-  };
 
   std::vector<LineRead> reads;
   reads.reserve(fills.size());
-  for_each_fill([&](const Fill& fill, std::byte* destination) {
+  std::byte* staged = staging.get();
+  for (Fill& fill : fills) {
+    fill.lines = fill.is_in_place() ? fill.output : std::exchange(staged, staged + fill.get_size());
+    std::byte* destination = fill.lines;
     for_each_run(fill.mask, [&](int first, int count) {
       append_transfer(reads, {storage_.get_line_offset(fill.chunk.tag, first),
                               {destination, count * kLineBytes}});
       destination += count * kLineBytes;
     });
+  }
+  // Each part is installed while the processor's cache holds it and the next is in flight.
+  struct {
+    std::span<Fill> fills;
+    std::size_t received_bytes = 0;
+  } pending{fills};
+  link_.read_lines(reads, [this, &pending](std::size_t size) {
+    pending.received_bytes += size;
+    while (!pending.fills.empty() && pending.fills.front().get_size() <= pending.received_bytes) {
+      pending.received_bytes -= pending.fills.front().get_size();
+      complete_fill(pending.fills.front());
+      pending.fills = pending.fills.subspan(1);
+    }
   });
-  link_.read_lines(reads);
-  for_each_fill([&](const Fill& fill, const std::byte* source) { complete_fill(fill, source); });
+  for (const Fill& fill : pending.fills) complete_fill(fill);
 }
 
-void LinkCache::complete_fill(const Fill& fill, const std::byte* source) {
+void LinkCache::complete_fill(const Fill& fill) {
+  const std::byte* source = fill.lines;
   const CacheChunk& chunk = fill.chunk;
   CacheGroup& group = *chunk.group;
   const bool should_retain = adversary_.should_retain_victims(std::popcount(fill.mask));
@@ -139,8 +156,8 @@ void LinkCache::complete_fill(const Fill& fill, const std::byte* source) {
       copy_to_output(chunk, first, count, run, fill.output);
     const std::uint64_t run_mask = kAllOnes >> (CacheGroup::kMaxLineCount - count);
     for_each_run(installable >> first & run_mask, [&](int skipped, int installed) {
-      std::memcpy(chunk.lines + (first + skipped) * kLineBytes, run + skipped * kLineBytes,
-                  installed * kLineBytes);
+      copy_lines(run + skipped * kLineBytes, chunk.lines + (first + skipped) * kLineBytes,
+                 installed * kLineBytes);
       std::fill_n(group.tags.data() + first + skipped, installed, chunk.tag);
     });
   });

@@ -41,19 +41,22 @@ class LinkCache {
     std::uint32_t generation;
     // Where the chunk's first byte goes, or null for a speculative fill.
     std::byte* output;
+    // Where the link puts the lines.
+    std::byte* lines = nullptr;
 
     // Whether the lines are exactly the output, so that the link can read straight into it.
     [[nodiscard]] bool is_in_place() const {
       return output != nullptr && mask == chunk.get_mask() &&
              (chunk.begin | chunk.end) % kLineBytes == 0;
     }
+    [[nodiscard]] std::size_t get_size() const { return std::popcount(mask) * kLineBytes; }
   };
 
   void plan_load(const CachedLoad& load, std::vector<Fill>& fills);
   void plan_speculative_fill(PoolRange range, std::vector<Fill>& fills);
-  void execute_fills(std::span<const Fill> fills);
-  // Copies the lines at `source` to the output and the cache.
-  void complete_fill(const Fill& fill, const std::byte* source);
+  void execute_fills(std::span<Fill> fills);
+  // Copies the received lines to the output and the cache.
+  void complete_fill(const Fill& fill);
 
   // Returns when no line that `select(chunk, dirty_or_writing)` picks in `flushes` is dirty or
   // being written. Without other writers of those lines, that takes one round trip.

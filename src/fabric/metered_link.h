@@ -12,7 +12,6 @@ namespace rackpool {
 // them off, so a round-trip latency of 1 ns counts everything.
 struct FabricCounters {
   std::uint64_t round_trip_count = 0;
-  std::uint64_t read_line_count = 0;
   std::uint64_t flushed_line_count = 0;
   std::uint64_t atomic_count = 0;
   // Over all nodes since the pool was created. Needs the latency profile.
@@ -28,9 +27,9 @@ class MeteredLink {
     count_round_trip(atomic_count_, std::ranges::count_if(operations, &WordOperation::is_atomic));
     link_.execute(operations);
   }
-  void read_lines(std::span<const LineRead> reads) {
-    count_round_trip(read_line_count_, count_lines(reads));
-    link_.read_lines(reads);
+  void read_lines(std::span<const LineRead> reads, const ReadObserver& observer = {}) {
+    round_trip_count_.fetch_add(1, std::memory_order_relaxed);
+    link_.stream_lines(reads, observer);
   }
   void write_lines(std::span<const LineWrite> writes) {
     count_round_trip(flushed_line_count_, count_lines(writes));
@@ -38,8 +37,8 @@ class MeteredLink {
   }
 
   [[nodiscard]] FabricCounters get_counters() const {
-    return {round_trip_count_.load(), read_line_count_.load(), flushed_line_count_.load(),
-            atomic_count_.load(), link_.count_busiest_line_atomics()};
+    return {round_trip_count_.load(), flushed_line_count_.load(), atomic_count_.load(),
+            link_.count_busiest_line_atomics()};
   }
 
  private:
@@ -50,7 +49,6 @@ class MeteredLink {
 
   Link& link_;
   alignas(kLineBytes) std::atomic<std::uint64_t> round_trip_count_{0};
-  std::atomic<std::uint64_t> read_line_count_{0};
   std::atomic<std::uint64_t> flushed_line_count_{0};
   std::atomic<std::uint64_t> atomic_count_{0};
 };

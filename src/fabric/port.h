@@ -17,8 +17,8 @@
 namespace rackpool {
 
 // Thread-safe. A detached port is silent: cache hits succeed, misses and uncached operations
-// return all-ones, and flushes are dropped. Only `is_attached` tells. An access outside the pool
-// is denied, which detaches the port.
+// return all-ones, and flushes are dropped. Only `is_attached` reports it. An access outside the
+// pool is denied, which detaches the port.
 class Port {
  public:
   // `cache_bytes` is a power of two, and at least 4 KiB if the pool exceeds 256 GiB.

@@ -65,7 +65,7 @@ class SourceReader {
   };
 
   // Speculation is a fixed share of the sequential run before this read, which bounds the bytes
-  // that are fetched in vain by that share. One large read alone causes none.
+  // that are fetched and never read by that share. One large read alone causes none.
   void update_window(std::uint64_t begin, std::uint64_t end, std::uint64_t announced_begin,
                      std::uint64_t announced_end) {
     // Unsigned: a step backwards is a long jump.
@@ -74,7 +74,8 @@ class SourceReader {
       run_begin_ = begin;
       next_ahead_extent_ = 0;
     } else if (step > 1) {
-      // Each skipped extent may have been loaded in vain, and shortens the run by what earned it.
+      // Each skipped extent may have been loaded needlessly, so the run loses the bytes that
+      // allowed it.
       run_begin_ = std::min(
           begin, run_begin_ + (step - 1) * (tuning_.read_ahead_divisor + 1) * extent_bytes_);
     }
@@ -182,7 +183,7 @@ class SourceReader {
     return {slot.buffer.get(), extent_bytes_};
   }
 
-  // Starts a load of each extent of the window that is absent and that nobody else is loading.
+  // Starts a load of each extent of the window that is absent and that no other thread is loading.
   void read_ahead(Session& session, std::uint64_t extent_index) {
     const std::uint64_t last_extent =
         std::min(last_window_extent_, extent_index + slots_.size() - 1);
@@ -232,7 +233,7 @@ class SourceReader {
   // The current sequential run: its first byte and its last extent so far.
   std::uint64_t run_begin_ = 0;
   std::uint64_t last_extent_ = UINT64_MAX / 2;
-  // Read-ahead has dealt with the extents before the first, and may go up to the second.
+  // Read-ahead has processed the extents before the first, and may go up to the second.
   std::uint64_t next_ahead_extent_ = 0;
   std::uint64_t last_window_extent_ = 0;
   // Reads before this extent continue the read-ahead even if they hit.

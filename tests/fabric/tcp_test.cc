@@ -13,6 +13,7 @@
 #include "fabric/contract_suite.h"
 #include "fabric/mapped/pool_file.h"
 #include "fabric/pool_process/pool_server.h"
+#include "fabric/tcp/byte_queue.h"
 #include "fabric/tcp/credentials.h"
 #include "fabric/tcp/protocol.h"
 #include "fabric/temporary_pool.h"
@@ -61,10 +62,17 @@ class RawClient {
     EXPECT_EQ(recv(socket_.get(), &response, sizeof response, MSG_WAITALL), sizeof response);
     return response.body.incarnation;
   }
+  void wait_for_response() {
+    char byte = 0;
+    EXPECT_EQ(recv(socket_.get(), &byte, 1, MSG_PEEK), 1);
+  }
   // Returns all that the server sends until it closes the connection.
   std::string receive_until_closed() {
     std::string received;
-    for (char byte = 0; recv(socket_.get(), &byte, 1, 0) == 1;) received += byte;
+    std::array<char, 4096> buffer;
+    for (ssize_t size = 0; (size = recv(socket_.get(), buffer.data(), buffer.size(), 0)) > 0;) {
+      received.append(buffer.data(), size);
+    }
     return received;
   }
 
@@ -114,9 +122,13 @@ class TcpTest : public testing::Test {
   std::optional<ChildProcess> process_;
 };
 
-TEST_F(TcpTest, PipelinesBatchesThatExceedAFrame) {
-  start_server();
-  const auto fabric = connect_fabric().value();
+class TcpPipelineTest : public TcpTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, TcpPipelineTest, testing::Bool());
+
+TEST_P(TcpPipelineTest, PipelinesBatchesThatExceedAFrame) {
+  const auto credentials = GetParam() ? make_credentials("own") : "";
+  start_server(credentials);
+  const auto fabric = connect_fabric(credentials).value();
   TestPort port(*fabric, runtime_, 0, {.cache_bytes = 4 << 20});
   const PoolOffset offset = port.claim_segment(0);
   const auto bytes = make_pattern(1, 7 << 20);
@@ -202,6 +214,53 @@ TEST_F(TcpTest, BytesInFlightNeverLandAfterRevocation) {
   ASSERT_EQ(response.size(), sizeof(FrameHeader));
   EXPECT_EQ(read_wire_value<FrameHeader>(to_bytes(response)).type, FrameType::detached);
   EXPECT_EQ(revoker.load_word(control_), 0U);
+}
+
+// The responses exceed the socket buffers, so the revocation interrupts one of them.
+TEST_F(TcpTest, LargeReadsServeNothingThatIsWrittenAfterRevocation) {
+  constexpr std::size_t kRequestCount = 200;
+  start_server();
+  TestPort owner(*connect_fabric().value(), runtime_, 0);
+  const PoolOffset offset = owner.claim_segment(0);
+  owner.write_through(offset, std::vector(kMaxDataBytes, std::byte{'o'}));
+  RawClient victim(address_);
+  const Incarnation incarnation = victim.attach_node(NodeId{1});
+  struct Request {
+    FrameHeader header{FrameType::read_lines, 1, sizeof(PoolRange)};
+    PoolRange range;
+  };
+  std::array<Request, kRequestCount> requests;
+  requests.fill({.range = {offset, kMaxDataBytes}});
+  victim.send_values(requests);
+  victim.wait_for_response();
+  owner.revoke_one(incarnation);
+  owner.write_through(offset, std::vector(kMaxDataBytes, std::byte{'n'}));
+  const std::string received = victim.receive_until_closed();
+  EXPECT_NE(received.find('o'), std::string::npos);
+  EXPECT_EQ(received.find('n'), std::string::npos);
+  EXPECT_LT(received.size(), kRequestCount * kMaxDataBytes);
+}
+
+// The pool process then sends each range in several parts, which end anywhere in a line.
+TEST_F(TcpTest, SlowReaderReceivesEveryByteOfLargeReads) {
+  constexpr std::size_t kRequestCount = 100;
+  start_server();
+  TestPort owner(*connect_fabric().value(), runtime_, 0);
+  const PoolOffset offset = owner.claim_segment(0);
+  const auto pattern = make_pattern(1, kMaxDataBytes);
+  owner.write_through(offset, pattern);
+  RawClient reader(address_);
+  reader.attach_node(NodeId{1});
+  ByteQueue expected;
+  for (std::size_t index = 0; index < kRequestCount; ++index) {
+    reader.send_values(FrameHeader{FrameType::read_lines, 1, sizeof(PoolRange)},
+                       PoolRange{offset, kMaxDataBytes});
+    expected.append(get_wire_bytes(FrameHeader{FrameType::success, 0, kMaxDataBytes}));
+    expected.append(pattern);
+  }
+  // A malformed frame makes the pool process close the connection after the last response.
+  reader.send_values(FrameHeader{FrameType::success});
+  EXPECT_TRUE(std::ranges::equal(to_bytes(reader.receive_until_closed()), expected.get_bytes()));
 }
 
 TEST_F(TcpTest, SilentPoolProcessBlocksNoCallerPastTheTimeout) {

@@ -51,7 +51,7 @@ void deliver_bytes(ClientSession& session, Bytes input, std::size_t piece_bytes)
     input = input.subspan(size);
     session.commit_input(size);
     do {
-      action = session.process();
+      action = session.process_requests();
       RACKPOOL_ASSERT(session.get_output().get_size() <= 2 * kMaxDataBytes);
       session.get_output().truncate(0);
     } while (action == Action::resume);

@@ -17,15 +17,17 @@ class ClientSession {
   // What the connection does once it has sent the output.
   enum class Action {
     receive,
-    // Calls `process` again.
+    // Calls `process_requests` again.
     resume,
-    // Calls `process` again at `get_resume_time`: an injected fault holds the next request.
+    // Calls `process_requests` again at `get_resume_time`: an injected fault holds the next
+    // request.
     wait,
     close,
   };
 
-  explicit ClientSession(PoolService& service, int socket = -1)
-      : service_(service), socket_(socket) {}
+  // Unless the connection `is_encrypted`, the session sends large reads on `socket` itself.
+  explicit ClientSession(PoolService& service, int socket = -1, bool is_encrypted = true)
+      : service_(service), socket_(socket), is_encrypted_(is_encrypted) {}
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() { service_.release(incarnation_); }
@@ -34,7 +36,7 @@ class ClientSession {
   [[nodiscard]] MutableBytes reserve_input();
   void commit_input(std::size_t size);
   // Executes queued requests, until the output is large enough to send.
-  [[nodiscard]] Action process();
+  [[nodiscard]] Action process_requests();
   [[nodiscard]] ByteQueue& get_output() { return output_; }
 
   [[nodiscard]] bool is_open() const { return is_open_; }
@@ -51,12 +53,18 @@ class ClientSession {
   [[nodiscard]] Result<Incarnation> admit_client(const OpenRequest& request);
   [[nodiscard]] Status inject_fault(const FaultRequest& request);
   void read_lines(const Frame& frame);
+  void append_lines(PoolRange range);
+  // Sends the output and then the start of `range`, and returns how much of `range` it sent.
+  [[nodiscard]] std::size_t send_from_pool(PoolRange range);
   void write_lines(const Frame& frame);
   void append_header(FrameType type, std::size_t payload_bytes, std::uint16_t entry_count = 0);
   void append_failure(const Error& error);
 
   PoolService& service_;
   int socket_;
+  bool is_encrypted_;
+  // What `send_from_pool` has sent during this call of `process_requests`.
+  std::size_t sent_bytes_ = 0;
   bool is_open_ = false;
   Incarnation incarnation_ = Incarnation::none;
   ByteQueue input_;

@@ -1,15 +1,13 @@
 #include "fabric/pool_process/pool_server.h"
 
 #include "base/errors.h"
-#include "fabric/pool_process/client_session.h"
+#include "fabric/pool_process/client_connection.h"
 #include "fabric/pool_process/peer_user.h"
 #include "fabric/tcp/spin_policy.h"
 
-#include <boost/asio/bind_executor.hpp>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <thread>
@@ -18,10 +16,7 @@ namespace rackpool::tcp {
 namespace {
 
 using namespace std::chrono_literals;
-using Action = ClientSession::Action;
 
-// For the TLS handshake and the `open` request.
-constexpr Duration kOpenTimeout = 10s;
 // After the descriptors or the memory ran out.
 constexpr Duration kAcceptRetryDelay = 50ms;
 
@@ -37,97 +32,6 @@ void configure_socket(Socket& socket) {
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
 }
-
-// Lives as long as one of its handlers is pending. `Stream` is a Socket or a TLS stream.
-template <typename Stream>
-class ClientConnection : public std::enable_shared_from_this<ClientConnection<Stream>> {
- public:
-  template <typename... StreamArguments>
-  explicit ClientConnection(PoolService& service, StreamArguments&&... arguments)
-      : stream_(std::forward<StreamArguments>(arguments)...),
-        timer_(stream_.get_executor()),
-        open_timer_(stream_.get_executor(), kOpenTimeout),
-        session_(service, stream_.lowest_layer().native_handle()) {}
-
-  // A TLS handshake runs on `handshakes`. On the event loop, a thousand joins would delay every
-  // lease.
-  void start([[maybe_unused]] asio::io_context* handshakes) {
-    open_timer_.async_wait([weak = this->weak_from_this()](const SystemError& /*error*/) {
-      const auto self = weak.lock();
-      if (self && !self->session_.is_open())
-        shutdown(self->stream_.lowest_layer().native_handle(), SHUT_RDWR);
-    });
-    if constexpr (std::is_same_v<Stream, Socket>) {
-      receive();
-    } else {
-      asio::post(*handshakes, [self = this->shared_from_this(), handshakes] {
-        self->stream_.async_handshake(
-            asio::ssl::stream_base::server,
-            asio::bind_executor(*handshakes, [self](const SystemError& error) {
-              asio::post(self->stream_.get_executor(),
-                         [self, error] { error ? self->close_gracefully() : self->receive(); });
-            }));
-      });
-    }
-  }
-
- private:
-  void receive() {
-    const MutableBytes space = session_.reserve_input();
-    stream_.async_read_some(
-        asio::buffer(space.data(), space.size()),
-        [self = this->shared_from_this()](const SystemError& error, std::size_t size) {
-          if (error) return;
-          self->session_.commit_input(size);
-          self->process();
-        });
-  }
-
-  void process() { send(session_.process()); }
-
-  void send(Action action) {
-    const Bytes output = session_.get_output().get_bytes();
-    if (output.empty()) return perform(action);
-    stream_.async_write_some(
-        asio::buffer(output.data(), output.size()),
-        [self = this->shared_from_this(), action](const SystemError& error, std::size_t size) {
-          if (error) return;
-          self->session_.get_output().consume(size);
-          self->send(action);
-        });
-  }
-
-  void perform(Action action) {
-    switch (action) {
-      case Action::receive:
-        return receive();
-      case Action::resume:
-        return process();
-      case Action::wait:
-        timer_.expires_at(session_.get_resume_time());
-        return timer_.async_wait([self = this->shared_from_this()](const SystemError& /*error*/) {
-          if (!has_peer_closed(self->stream_.lowest_layer().native_handle())) self->process();
-        });
-      case Action::close:
-        return;
-    }
-  }
-
-  // Closing with unread input would reset the connection, and the peer could miss the TLS alert
-  // that names the cause.
-  void close_gracefully() {
-    SystemError ignored;
-    stream_.lowest_layer().shutdown(Socket::shutdown_send, ignored);
-    timer_.expires_after(1s);
-    timer_.async_wait([self = this->shared_from_this()](const SystemError& /*error*/) {});
-  }
-
-  Stream stream_;
-  asio::steady_timer timer_;
-  asio::steady_timer open_timer_;
-  // Last, so that the incarnation is detached before the peer sees the connection close.
-  ClientSession session_;
-};
 
 class EventLoop {
  public:
@@ -151,7 +55,7 @@ class EventLoop {
   };
 
   void run() {
-    SpinPolicy spin_policy;
+    SpinPolicy spin_policy(300us);
     while (!context_.stopped()) {
       spin_policy.wait([&] { return context_.poll_one() != 0; }, [&] { context_.run_one(); });
       context_.poll();
@@ -230,11 +134,11 @@ class AsioPoolServer final : public PoolServer {
     configure_socket(socket);
     const auto socket_number = static_cast<std::size_t>(socket.native_handle());
     if (tls_context_) {
-      std::make_shared<ClientConnection<asio::ssl::stream<Socket>>>(*service_, std::move(socket),
-                                                                    *tls_context_)
-          ->start(&handshake_loops_[socket_number % handshake_loops_.size()].get_context());
+      const TlsSettings tls{
+          *tls_context_, handshake_loops_[socket_number % handshake_loops_.size()].get_context()};
+      serve_client(*service_, std::move(socket), &tls);
     } else if (const auto user = find_peer_user(socket); user == geteuid() || user == 0U) {
-      std::make_shared<ClientConnection<Socket>>(*service_, std::move(socket))->start(nullptr);
+      serve_client(*service_, std::move(socket), nullptr);
     }
   }
 

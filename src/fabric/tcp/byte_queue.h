@@ -35,6 +35,13 @@ class ByteQueue {
     begin_ += size;
     if (begin_ == end_) begin_ = end_ = 0;
   }
+  // Dequeues as many bytes as are queued and fit into `destination`, and returns their count.
+  [[nodiscard]] std::size_t move_to(MutableBytes destination) {
+    const std::size_t size = std::min(destination.size(), get_size());
+    std::ranges::copy(get_bytes().first(size), destination.begin());
+    consume(size);
+    return size;
+  }
 
  private:
   void move_to_front(std::size_t required_bytes) {

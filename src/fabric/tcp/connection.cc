@@ -5,10 +5,10 @@
 #include "base/errors.h"
 #include "fabric/tcp/endpoint.h"
 #include "fabric/tcp/spin_policy.h"
+#include "fabric/tcp/tls_engine.h"
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ssl/stream.hpp>
-#include <boost/asio/write.hpp>
+#include <boost/asio/ssl/error.hpp>
 #include <mutex>
 #include <optional>
 
@@ -27,6 +27,8 @@ namespace {
 
 // A read of at least this size goes straight to its destination.
 constexpr std::size_t kInputBufferBytes = 16384;
+constexpr std::size_t kMaxCiphertextBytes = std::size_t{128} << 10;
+constexpr std::size_t kMaxPacketBytes = 65536;
 constexpr Duration kMaxExtension = std::chrono::seconds(10);
 
 // A synchronous stream whose operations end at a deadline, which Asio's own do not.
@@ -39,29 +41,36 @@ class DeadlineSocket : public Socket {
     extension_ = extension;
   }
 
-  template <typename Buffers>
-  std::size_t read_some(const Buffers& buffers, SystemError& error) {
+  // About `expected_bytes` are on their way.
+  std::size_t receive_some(MutableBytes bytes, std::size_t expected_bytes, SystemError& error) {
+    std::size_t size = 0;
+    const auto try_read = [&] {
+      size = read_some(asio::buffer(bytes.data(), bytes.size()), error);
+      return error != asio::error::would_block;
+    };
     // After a request, the response cannot have arrived yet.
-    if (std::exchange(has_written_, false) && !wait_until_ready(POLLIN, error)) return 0;
-    return retry(POLLIN, error, [&] { return Socket::read_some(buffers, error); });
+    if (!std::exchange(has_written_, false) && try_read()) return size;
+    // A read saves a call of `poll`, but takes the socket's lock, which delays a stream of packets.
+    pollfd request{.fd = native_handle(), .events = POLLIN};
+    const bool is_one_packet = expected_bytes <= kMaxPacketBytes;
+    spin_policy_.wait([&] { return (is_one_packet || poll(&request, 1, 0) > 0) && try_read(); },
+                      [&] {
+                        while (wait_until_ready(POLLIN, error) && !try_read()) {
+                        }
+                      });
+    return size;
   }
 
-  template <typename Buffers>
-  std::size_t write_some(const Buffers& buffers, SystemError& error) {
+  void send_all(ByteQueue& queue, SystemError& error) {
     has_written_ = true;
-    return retry(POLLOUT, error, [&] { return Socket::write_some(buffers, error); });
+    while (queue.get_size() != 0 && !error) {
+      queue.consume(write_some(to_buffer(queue.get_bytes()), error));
+      if (error == asio::error::would_block) wait_until_ready(POLLOUT, error);
+    }
   }
 
   bool wait_until_ready(short events, SystemError& error) {
     pollfd request{.fd = native_handle(), .events = events};
-    spin_policy_.wait([&] { return poll(&request, 1, 0) > 0; },
-                      [&] { block_until_ready(request); });
-    if (request.revents == 0) error = asio::error::timed_out;
-    return request.revents != 0;
-  }
-
- private:
-  void block_until_ready(pollfd& request) const {
     while (true) {
       const TimePoint deadline =
           extension_ == nullptr
@@ -70,21 +79,17 @@ class DeadlineSocket : public Socket {
       const Duration remaining = std::max(deadline - get_system_runtime().get_time(), Duration{});
       const timespec timeout{.tv_sec = remaining.count() / std::nano::den,
                              .tv_nsec = remaining.count() % std::nano::den};
-      if (ppoll(&request, 1, &timeout, nullptr) > 0 || remaining == Duration::zero()) return;
+      const bool is_ready = ppoll(&request, 1, &timeout, nullptr) > 0;
+      error = is_ready ? SystemError() : asio::error::timed_out;
+      if (is_ready || remaining == Duration::zero()) return is_ready;
     }
   }
 
-  template <typename Operation>
-  std::size_t retry(short events, SystemError& error, Operation operation) {
-    while (true) {
-      const std::size_t size = operation();
-      if (error != asio::error::would_block || !wait_until_ready(events, error)) return size;
-    }
-  }
-
+ private:
   TimePoint deadline_;
   const std::atomic<TimePoint>* extension_ = nullptr;
-  SpinPolicy spin_policy_;
+  // Long enough for a response that is queued behind the page reads of other nodes.
+  SpinPolicy spin_policy_{std::chrono::milliseconds(1)};
   bool has_written_ = false;
 };
 
@@ -122,13 +127,46 @@ struct Connection::Transport {
     return !error;
   }
 
-  std::size_t read_some(MutableBytes bytes) {
-    const auto buffer = asio::buffer(bytes.data(), bytes.size());
-    return tls ? tls->read_some(buffer, error) : socket.read_some(buffer, error);
+  bool complete_handshake() {
+    while (true) {
+      tls->continue_handshake(error);
+      SystemError send_error;
+      socket.send_all(tls->get_output(), send_error);
+      if (!error) error = send_error;
+      if (error || tls->is_established()) return !error;
+      receive_ciphertext();
+      if (error) return false;
+    }
+  }
+
+  void receive_ciphertext() {
+    ByteQueue& input = tls->get_input();
+    const MutableBytes space =
+        input.reserve(std::clamp(expected_bytes, kInputBufferBytes, kMaxCiphertextBytes));
+    input.commit(socket.receive_some(space, expected_bytes, error));
+  }
+
+  std::size_t receive_some(MutableBytes bytes) {
+    std::size_t size = 0;
+    if (!tls) size = socket.receive_some(bytes, expected_bytes, error);
+    while (tls && !error && (size = tls->decrypt_input(bytes, error)) == 0 && !error) {
+      receive_ciphertext();
+    }
+    expected_bytes -= std::min(expected_bytes, size);
+    return size;
+  }
+
+  void send_all(ByteQueue& plaintext) {
+    while (plaintext.get_size() != 0 && !error) {
+      if (tls) tls->refill_output(plaintext, error);
+      socket.send_all(tls ? tls->get_output() : plaintext, error);
+    }
   }
 
   DeadlineSocket socket;
-  std::optional<asio::ssl::stream<DeadlineSocket&>> tls;
+  std::optional<TlsEngine> tls;
+  // The response bytes that are announced and that `receive_some` has yet to return.
+  std::size_t expected_bytes = 0;
   // The result of the latest operation.
   SystemError error;
   // Guards the socket's descriptor against `shut_down`.
@@ -170,7 +208,7 @@ tl::unexpected<Error> Connection::describe_failure() const {
                       concatenate("TLS with ", peer, " failed: ", error.message(),
                                   "; both sides need credentials from the same directory"));
   }
-  if (error == asio::error::eof || error == asio::ssl::error::stream_truncated) {
+  if (error == asio::error::eof) {
     return make_error(ErrorCode::unavailable,
                       concatenate(peer, " closed the connection; if that persists, check that ",
                                   "both sides or neither use TLS credentials"));
@@ -192,9 +230,8 @@ Status Connection::connect() {
     return describe_failure();
   }
   if (dialer_->tls_context) {
-    transport.tls.emplace(transport.socket, *dialer_->tls_context);
-    transport.tls->handshake(asio::ssl::stream_base::client, transport.error);
-    if (transport.error) return describe_failure();
+    transport.tls.emplace(*dialer_->tls_context, TlsRole::node);
+    if (!transport.complete_handshake()) return describe_failure();
   }
   return {};
 }
@@ -202,12 +239,12 @@ Status Connection::connect() {
 Result<OpenResponse> Connection::open(const OpenRequest& request) {
   if (!transport_->socket.is_open()) RACKPOOL_TRY(connect());
   OpenResponse response;
-  RACKPOOL_TRY(call(FrameType::open, get_wire_bytes(request),
-                    std::as_writable_bytes(std::span(&response, 1))));
+  RACKPOOL_TRY(exchange_frame(FrameType::open, get_wire_bytes(request),
+                              std::as_writable_bytes(std::span(&response, 1))));
   return response;
 }
 
-Status Connection::call(FrameType type, Bytes payload, MutableBytes response) {
+Status Connection::exchange_frame(FrameType type, Bytes payload, MutableBytes response) {
   FrameHeader header{type, 0, static_cast<std::uint32_t>(payload.size())};
   output_.append(get_wire_bytes(header));
   output_.append(payload);
@@ -229,28 +266,20 @@ Status Connection::call(FrameType type, Bytes payload, MutableBytes response) {
 }
 
 bool Connection::send_queued() {
-  Transport& transport = *transport_;
-  const auto buffer = asio::buffer(output_.get_bytes().data(), output_.get_size());
-  // Without a completion condition, Asio sends at most 64 KiB per system call.
-  const auto send_all = [](const SystemError& error, std::size_t) { return error ? 0 : SIZE_MAX; };
-  output_.consume(transport.tls ? asio::write(*transport.tls, buffer, send_all, transport.error)
-                                : asio::write(transport.socket, buffer, send_all, transport.error));
-  return !transport.error;
+  transport_->send_all(output_);
+  return !transport_->error;
 }
 
+void Connection::expect_bytes(std::size_t size) { transport_->expected_bytes += size; }
+
 bool Connection::receive(MutableBytes bytes) {
-  while (!bytes.empty()) {
-    std::size_t size = std::min(bytes.size(), input_.get_size());
-    if (size != 0) {
-      std::memcpy(bytes.data(), input_.get_bytes().data(), size);
-      input_.consume(size);
-    } else if (bytes.size() >= kInputBufferBytes) {
-      size = transport_->read_some(bytes);
+  while (!(bytes = bytes.subspan(input_.move_to(bytes))).empty()) {
+    if (bytes.size() >= kInputBufferBytes) {
+      bytes = bytes.subspan(transport_->receive_some(bytes));
     } else {
-      input_.commit(transport_->read_some(input_.reserve(kInputBufferBytes)));
+      input_.commit(transport_->receive_some(input_.reserve(kInputBufferBytes)));
     }
     if (transport_->error) return false;
-    bytes = bytes.subspan(size);
   }
   return true;
 }

@@ -33,12 +33,15 @@ class Connection {
   // certificate.
   [[nodiscard]] Result<OpenResponse> open(const OpenRequest& request);
   // Sends one request, and receives a response of exactly the size of `response`.
-  [[nodiscard]] Status call(FrameType type, Bytes payload, MutableBytes response);
+  [[nodiscard]] Status exchange_frame(FrameType type, Bytes payload, MutableBytes response);
 
   // Requests that `send_queued` has yet to send.
   [[nodiscard]] ByteQueue& get_output() { return output_; }
   [[nodiscard]] bool send_queued();
   [[nodiscard]] bool receive(MutableBytes bytes);
+  // Announces that `size` more bytes of responses will arrive. It only guides waiting and
+  // buffering.
+  void expect_bytes(std::size_t size);
   // Receives a header, and returns whether it announces success with `payload_bytes`.
   [[nodiscard]] bool receive_success(std::size_t payload_bytes);
 

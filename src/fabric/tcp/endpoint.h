@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "rackpool/result.h"
+#include "rackpool/types.h"
 
 namespace rackpool::tcp {
 
@@ -19,6 +20,10 @@ namespace asio = boost::asio;
 using Endpoint = asio::ip::tcp::endpoint;
 using Socket = asio::ip::tcp::socket;
 using SystemError = boost::system::error_code;
+
+[[nodiscard]] inline asio::const_buffer to_buffer(Bytes bytes) {
+  return {bytes.data(), bytes.size()};
+}
 
 // Resolves HOST:PORT or [IPV6]:PORT to at least one endpoint, IPv4 first. Without credentials,
 // fails with `invalid_argument` unless all of them are loopback addresses.

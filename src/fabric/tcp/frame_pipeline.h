@@ -82,8 +82,10 @@ FramePlan append_frame(ByteQueue& output, std::span<typename Codec::Entry> entri
 template <typename Transfer>
 std::span<const Transfer> split_transfers(std::span<const Transfer> transfers,
                                           std::vector<Transfer>& pieces) {
-  const auto fits = [](const Transfer& transfer) { return transfer.bytes.size() <= kMaxDataBytes; };
-  if (std::ranges::all_of(transfers, fits)) return transfers;
+  const auto fits_in_frame = [](const Transfer& transfer) {
+    return transfer.bytes.size() <= kMaxDataBytes;
+  };
+  if (std::ranges::all_of(transfers, fits_in_frame)) return transfers;
   for (const auto& [offset, bytes] : transfers) {
     for (std::size_t done = 0; done < bytes.size(); done += kMaxDataBytes) {
       pieces.push_back(
@@ -95,13 +97,14 @@ std::span<const Transfer> split_transfers(std::span<const Transfer> transfers,
 
 template <typename Codec>
 bool run_pipeline(Connection& connection, std::span<typename Codec::Entry> entries,
-                  Duration timeout) {
+                  Duration timeout, const ReadObserver& observer = {}) {
   std::array<FramePlan, kPipelineDepth> plans;
   auto unsent = entries;
   for (std::size_t sent_count = 0, received_count = 0; !entries.empty(); ++received_count) {
     while (!unsent.empty() && sent_count - received_count < kPipelineDepth) {
       const FramePlan plan = append_frame<Codec>(connection.get_output(), unsent);
       plans[sent_count++ % kPipelineDepth] = plan;
+      connection.expect_bytes(sizeof(FrameHeader) + plan.response_bytes);
       unsent = unsent.subspan(plan.entry_count);
       if (connection.get_output().get_size() >= kMaxDataBytes / 2 && !connection.send_queued()) {
         return false;
@@ -113,8 +116,9 @@ bool run_pipeline(Connection& connection, std::span<typename Codec::Entry> entri
       if (!connection.receive(Codec::get_response(entry))) return false;
     }
     entries = entries.subspan(plan.entry_count);
-    // A link that makes progress is not silent.
     if (!entries.empty()) {
+      if (observer) observer(plan.response_bytes);
+      // A link that makes progress is not silent.
       connection.set_deadline(add_saturating(get_system_runtime().get_time(), timeout));
     }
   }

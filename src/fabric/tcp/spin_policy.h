@@ -2,8 +2,8 @@
 //
 // Waking a thread on an idle core costs several times a loopback round trip, above all in a virtual
 // machine. Polling avoids that, but wastes a core on a quiet connection. So a thread polls only
-// after a series of short waits in quick succession, and each poll that fails lengthens the series
-// that is required. See journal/tcp-round-trips.md.
+// while nearly all of its recent waits were short and in quick succession. See
+// journal/tcp-round-trips.md.
 #pragma once
 
 #include <sched.h>
@@ -16,30 +16,28 @@ namespace rackpool::tcp {
 // One thread uses it at a time.
 class SpinPolicy {
  public:
+  // A wait of less than `max_spin` is short, and polling ends after that time.
+  explicit SpinPolicy(std::chrono::microseconds max_spin) : max_spin_(max_spin) {}
+
   // Returns once `poll` has returned true or `block` has returned.
   template <typename Poll, typename Block>
   void wait(Poll poll, Block block) {
     const Clock::time_point start = Clock::now();
-    if (start - last_wait_end_ > kMaxGap) short_wait_count_ = 0;
-    const bool should_poll = short_wait_count_ >= required_count_;
-    if (!should_poll || !poll_until(start + kMaxSpin, poll)) block();
+    const Clock::time_point deadline = start + max_spin_;
+    if (start - last_wait_end_ > kMaxGap) score_ = 0;
+    if (score_ < kMinPollingScore || !poll_until(deadline, poll)) block();
     last_wait_end_ = Clock::now();
-    const bool was_short = last_wait_end_ - start < kMaxSpin;
-    short_wait_count_ = was_short ? std::min(short_wait_count_ + 1, kMaxRequiredCount) : 0;
-    if (should_poll) {
-      required_count_ = std::clamp(was_short ? required_count_ - 1 : required_count_ * 2,
-                                   kMinRequiredCount, kMaxRequiredCount);
-    }
+    score_ = std::clamp(score_ + (last_wait_end_ < deadline ? 1 : -kLongWaitPenalty), 0, kMaxScore);
   }
 
  private:
   using Clock = std::chrono::steady_clock;
 
-  static constexpr std::chrono::microseconds kMaxSpin{300};
   static constexpr std::chrono::microseconds kMaxGap{1000};
   // More than the round trips of one lease renewal, so that an idle rack never polls.
-  static constexpr int kMinRequiredCount = 12;
-  static constexpr int kMaxRequiredCount = 512;
+  static constexpr int kMinPollingScore = 12;
+  static constexpr int kMaxScore = 64;
+  static constexpr int kLongWaitPenalty = 8;
 
   template <typename Poll>
   static bool poll_until(Clock::time_point deadline, Poll& poll) {
@@ -50,9 +48,9 @@ class SpinPolicy {
     return true;
   }
 
+  std::chrono::microseconds max_spin_;
   Clock::time_point last_wait_end_;
-  int short_wait_count_ = 0;
-  int required_count_ = kMinRequiredCount;
+  int score_ = 0;
 };
 
 }  // namespace rackpool::tcp

@@ -61,7 +61,8 @@ class TcpFabric final : public Fabric {
     RACKPOOL_ASSIGN(opened, open_connection(dialer_, *spare_, {.pool_id = geometry_.pool_id},
                                             kInspectionTimeout));
     const FaultRequest request{node_id, static_cast<std::uint32_t>(fault), amount.count()};
-    RACKPOOL_TRY(opened.connection->call(FrameType::inject_fault, get_wire_bytes(request), {}));
+    RACKPOOL_TRY(
+        opened.connection->exchange_frame(FrameType::inject_fault, get_wire_bytes(request), {}));
     spare_->exchange(std::move(opened.connection));
     return {};
   }

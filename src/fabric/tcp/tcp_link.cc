@@ -100,7 +100,8 @@ void TcpLink::release_connection(Connection* connection) {
 }
 
 template <typename Codec>
-bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries) {
+bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
+                              const ReadObserver& observer) {
   const TimePoint deadline = compute_deadline();
   bool has_succeeded = false;
   if (is_lease_thread() && lease_connection_ != nullptr) {
@@ -116,7 +117,8 @@ bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries) {
     // Small exchanges of words show the delay that sections meet, in the run queue too.
     const bool is_timed = Codec::kType == FrameType::execute && entries.size() <= 4;
     const TimePoint start = is_timed ? get_system_runtime().get_time() : TimePoint{};
-    has_succeeded = connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_);
+    has_succeeded =
+        connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_, observer);
     if (is_timed) record_round_trip(get_system_runtime().get_time() - start);
     has_succeeded ? release_connection(connection) : detach();
   }
@@ -128,9 +130,9 @@ void TcpLink::execute(std::span<WordOperation> operations) {
   for (WordOperation& operation : operations) operation.result = kAllOnes;
 }
 
-void TcpLink::read_lines(std::span<const LineRead> reads) {
+void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& observer) {
   std::vector<LineRead> pieces;
-  if (exchange_frames<ReadCodec>(split_transfers(reads, pieces))) return;
+  if (exchange_frames<ReadCodec>(split_transfers(reads, pieces), observer)) return;
   for (const LineRead& read : reads) std::ranges::fill(read.bytes, std::byte{0xff});
 }
 

@@ -41,7 +41,8 @@ class TcpLink final : public Link {
 
   [[nodiscard]] Incarnation get_incarnation() const override { return join_request_.incarnation; }
   void execute(std::span<WordOperation> operations) override;
-  void read_lines(std::span<const LineRead> reads) override;
+  void read_lines(std::span<const LineRead> reads) override { stream_lines(reads, {}); }
+  void stream_lines(std::span<const LineRead> reads, const ReadObserver& observer) override;
   void write_lines(std::span<const LineWrite> writes) override;
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
@@ -65,7 +66,7 @@ class TcpLink final : public Link {
   // Sends `entries` as a pipeline of frames and receives their responses. Returns false, with the
   // link detached, unless all of them succeeded.
   template <typename Codec>
-  bool exchange_frames(std::span<typename Codec::Entry> entries);
+  bool exchange_frames(std::span<typename Codec::Entry> entries, const ReadObserver& observer = {});
 
   std::shared_ptr<Dialer> dialer_;
   OpenRequest join_request_;
