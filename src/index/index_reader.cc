@@ -14,8 +14,11 @@ void grow_to(std::vector<T>& elements, std::size_t size) {
   }
 }
 
+// Up to this many bytes in a batch, one more copy costs less than a round trip over a network.
+constexpr std::size_t kMaxWholeBlockBytes = std::size_t{192} << 10;
+
 // A block that may hold a small value is loaded whole; of a larger one, only the header and key.
-std::size_t get_load_bytes(Slot slot) {
+std::size_t get_min_load_bytes(Slot slot) {
   return slot.get_block_bytes() <= kMaxSmallBlockBytes ? slot.get_block_bytes() : kMaxPrefixBytes;
 }
 
@@ -69,29 +72,39 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
       continue;
     }
     RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
-    port_.prefetch_cached(slot.get_offset(), get_load_bytes(slot));
+    port_.prefetch_cached(slot.get_offset(), get_min_load_bytes(slot));
     if (stamps_ != nullptr) stamps_->prefetch(slot);
     candidates_[candidate_count_++] = {slot, index};
   } while (matches != 0);
 }
 
+[[gnu::always_inline]] inline std::size_t IndexReader::get_load_bytes(
+    const Batch& batch, const Candidate& candidate) const {
+  const std::size_t block_bytes = candidate.slot.get_block_bytes();
+  if (block_bytes <= kMaxSmallBlockBytes) [[likely]] {
+    return block_bytes;
+  }
+  const bool is_loaded_whole =
+      port_.is_remote() && block_bytes * batch.lookups.size() <= kMaxWholeBlockBytes &&
+      batch.lookups[candidate.lookup_index].output.size() >= block_bytes / 2;
+  return is_loaded_whole ? block_bytes : kMaxPrefixBytes;
+}
+
 // The invalidation follows the load of the slot: a line that was filled any earlier may be left
 // from the block's previous use.
 [[gnu::always_inline]] inline CachedLoad IndexReader::plan_load(Slot slot, Epoch epoch,
-                                                                std::byte* output) {
-  const std::size_t size = get_load_bytes(slot);
+                                                                MutableBytes output) {
   const bool is_trusted = is_stampable(slot) && stamps_->is_trusted(slot, epoch);
   if (is_trusted) RACKPOOL_EVENT(stamp_trusted);
   if (is_stampable(slot) && RACKPOOL_MUTANT(stamp_before_invalidate)) stamps_->record(slot, epoch);
-  return {slot.get_offset(),
-          {output, size},
+  return {slot.get_offset(), output,
           !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate) &&
               !RACKPOOL_MUTANT(invalidate_before_slot_load)};
 }
 
-[[gnu::always_inline]] inline bool IndexReader::deliver(const Batch& batch,
-                                                        const Candidate& candidate,
-                                                        const Probe& probe, Bytes object) {
+[[gnu::always_inline]] inline bool IndexReader::deliver_object(const Batch& batch,
+                                                               const Candidate& candidate,
+                                                               const Probe& probe, Bytes object) {
   const Slot slot = candidate.slot;
   Lookup& lookup = batch.lookups[candidate.lookup_index];
   if (is_stampable(slot)) stamps_->record(slot, batch.epoch);
@@ -107,9 +120,10 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
   if (!batch.found.empty()) [[unlikely]]
     batch.found[candidate.lookup_index] = {slot, *header, identity};
   if (header->is_large() || header->get_key_end() + size > object.size()) [[unlikely]] {
-    if (count == 0) return true;
-    range_requests_.push_back({slot, *header, identity, lookup.offset, lookup.output.first(count)});
-    range_lookup_indexes_.push_back(candidate.lookup_index);
+    if (count != 0) {
+      read_range(batch, candidate.lookup_index,
+                 {slot, *header, identity, lookup.offset, lookup.output.first(count)}, object);
+    }
     return true;
   }
   const Bytes value = object.subspan(header->get_key_end(), size);
@@ -120,6 +134,16 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
     std::memcpy(lookup.output.data(), value.data() + lookup.offset, count);
   }
   return true;
+}
+
+void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
+                             const RangeReader::Request& request, Bytes object) {
+  if (request.header.get_object_bytes() > object.size()) {
+    range_requests_.push_back(request);
+    range_lookup_indexes_.push_back(lookup_index);
+  } else if (!copy_verified_range(request, object)) {
+    batch.lookups[lookup_index].result = make_damage_error(request.slot);
+  }
 }
 
 void IndexReader::report_mismatch(Lookup& lookup, const Probe& probe, Slot slot, Bytes object) {
@@ -141,12 +165,13 @@ void IndexReader::report_mismatch(Lookup& lookup, const Probe& probe, Slot slot,
   port_.load_word_lines(probe.buckets.lines, words);
   candidate_count_ = 0;
   add_candidates(batch.lookups[0], 0, probe, words);
-  if (candidate_count_ == 1) [[likely]] {
-    const Candidate candidate{candidates_[0].slot, 0};
-    const CachedLoad load =
-        plan_load(candidate.slot, batch.epoch, reinterpret_cast<std::byte*>(objects_.data()));
+  const Candidate candidate{candidates_[0].slot, 0};
+  const std::size_t size = candidate_count_ == 1 ? get_load_bytes(batch, candidate) : SIZE_MAX;
+  if (size <= kMaxSmallBlockBytes) [[likely]] {
+    const CachedLoad load = plan_load(candidate.slot, batch.epoch,
+                                      {reinterpret_cast<std::byte*>(objects_.data()), size});
     port_.load_batch({&load, 1});
-    deliver(batch, candidate, probe, load.output);
+    deliver_object(batch, candidate, probe, load.output);
   } else {
     probes_[0] = probe;
     read_candidates(batch, 0, candidate_count_);
@@ -225,13 +250,14 @@ void IndexReader::read_candidates(const Batch& batch, std::size_t begin, std::si
   if (begin == end) return;
   const std::span candidates(&candidates_[begin], end - begin);
   std::size_t total_bytes = 0;
-  for (const Candidate& candidate : candidates) total_bytes += get_load_bytes(candidate.slot);
+  for (const Candidate& candidate : candidates) total_bytes += get_load_bytes(batch, candidate);
   grow_to(objects_, total_bytes / kLineBytes);
   grow_to(loads_, candidates.size());
   const std::span loads(loads_.data(), candidates.size());
   auto* output = reinterpret_cast<std::byte*>(objects_.data());
   for (std::size_t index = 0; index < loads.size(); ++index) {
-    loads[index] = plan_load(candidates[index].slot, batch.epoch, output);
+    loads[index] = plan_load(candidates[index].slot, batch.epoch,
+                             {output, get_load_bytes(batch, candidates[index])});
     output += loads[index].output.size();
   }
   port_.load_batch(loads);
@@ -241,7 +267,7 @@ void IndexReader::read_candidates(const Batch& batch, std::size_t begin, std::si
   for (std::size_t index = 0; index < loads.size(); ++index) {
     const Candidate& candidate = candidates[index];
     if (candidate.lookup_index != matched_index &&
-        deliver(batch, candidate, probes_[candidate.lookup_index], loads[index].output)) {
+        deliver_object(batch, candidate, probes_[candidate.lookup_index], loads[index].output)) {
       matched_index = candidate.lookup_index;
     }
   }

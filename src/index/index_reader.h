@@ -69,9 +69,15 @@ class IndexReader {
   [[nodiscard]] bool is_stampable(Slot slot) const {
     return stamps_ != nullptr && slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes);
   }
-  CachedLoad plan_load(Slot slot, Epoch epoch, std::byte* output);
+  // How much of the block the second round trip loads.
+  [[nodiscard]] std::size_t get_load_bytes(const Batch& batch, const Candidate& candidate) const;
+  CachedLoad plan_load(Slot slot, Epoch epoch, MutableBytes output);
   // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.
-  bool deliver(const Batch& batch, const Candidate& candidate, const Probe& probe, Bytes object);
+  bool deliver_object(const Batch& batch, const Candidate& candidate, const Probe& probe,
+                      Bytes object);
+  // Copies from `object` if that holds the whole value, and otherwise queues `request`.
+  void read_range(const Batch& batch, std::size_t lookup_index, const RangeReader::Request& request,
+                  Bytes object);
   void report_mismatch(Lookup& lookup, const Probe& probe, Slot slot, Bytes object);
   void read_large_values(std::span<Lookup> lookups);
 

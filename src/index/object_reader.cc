@@ -12,6 +12,12 @@ constexpr std::size_t kStreamPrefetchBytes = 3 * kChunkBytes;
 // One line this much further ahead starts the host's page walk early.
 constexpr std::size_t kTranslationPrefetchBytes = 18 * kChunkBytes;
 
+std::uint64_t read_checksum(Bytes table, std::size_t index) {
+  std::uint64_t checksum = 0;
+  std::memcpy(&checksum, &table[index * kWordBytes], kWordBytes);
+  return checksum;
+}
+
 }  // namespace
 
 std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot, Bytes object) {
@@ -94,7 +100,7 @@ void RangeReader::read(std::span<Request> requests) {
   for (std::size_t index = 0; index < requests.size(); ++index) {
     Request& request = requests[index];
     const ChunkPlan& plan = plans_[index];
-    request.is_intact = verify(request, plan) || RACKPOOL_MUTANT(skip_checksums);
+    request.is_intact = verify_chunks(request, plan) || RACKPOOL_MUTANT(skip_checksums);
     if (!request.is_intact) {
       std::ranges::fill(request.output, std::byte{0});
       continue;
@@ -113,15 +119,16 @@ void RangeReader::read(std::span<Request> requests) {
 
 // Large ranges are invalidated on every read. They outsize the cache, so a stamp would save little.
 void RangeReader::add_loads(const Request& request, const ChunkPlan& plan) {
-  const auto add = [this](PoolOffset offset, MutableBytes output) {
+  const auto add_load = [this](PoolOffset offset, MutableBytes output) {
     if (!output.empty())
       loads_.push_back({offset, output, !RACKPOOL_MUTANT(skip_range_invalidate)});
   };
   const PoolOffset object = request.slot.get_offset();
-  add(object + request.header.get_table_position() + plan.first_chunk * kWordBytes, plan.checksums);
+  add_load(object + request.header.get_table_position() + plan.first_chunk * kWordBytes,
+           plan.checksums);
   PoolOffset offset = object + request.header.get_value_position() + plan.first_chunk * kChunkBytes;
   for (const MutableBytes part : {plan.head, plan.middle, plan.tail}) {
-    if (!plan.is_streamed || part.data() != plan.middle.data()) add(offset, part);
+    if (!plan.is_streamed || part.data() != plan.middle.data()) add_load(offset, part);
     offset = offset + part.size();
   }
 }
@@ -157,15 +164,14 @@ bool RangeReader::stream_middle(const Request& request, const ChunkPlan& plan) {
     port_.prefetch_line(object + ahead + kTranslationPrefetchBytes);
     const std::uint64_t hash = hash_with_prefetch(chunk, prefetch_base + ahead);
     const std::size_t index = position / kChunkBytes;
-    std::uint64_t expected = 0;
-    std::memcpy(&expected, &plan.checksums[(skipped_count + index) * kWordBytes], kWordBytes);
+    const std::uint64_t expected = read_checksum(plan.checksums, skipped_count + index);
     is_intact &=
         expected == ObjectHeader::bind_checksum(request.identity, first_chunk + index, hash);
   }
   return is_intact;
 }
 
-bool RangeReader::verify(const Request& request, const ChunkPlan& plan) {
+bool RangeReader::verify_chunks(const Request& request, const ChunkPlan& plan) {
   if (plan.is_streamed && !stream_middle(request, plan)) return false;
   std::size_t index = 0;
   for (Bytes part : {plan.head, plan.middle, plan.tail}) {
@@ -176,16 +182,34 @@ bool RangeReader::verify(const Request& request, const ChunkPlan& plan) {
     for (; !part.empty(); ++index) {
       const Bytes chunk = part.first(std::min(part.size(), kChunkBytes));
       part = part.subspan(chunk.size());
-      std::uint64_t expected = request.header.value_checksum;
-      if (request.header.is_large()) {
-        std::memcpy(&expected, &plan.checksums[index * kWordBytes], kWordBytes);
-      }
+      const std::uint64_t expected = request.header.is_large()
+                                         ? read_checksum(plan.checksums, index)
+                                         : request.header.value_checksum;
       if (expected !=
           ObjectHeader::compute_checksum(request.identity, plan.first_chunk + index, chunk)) {
         return false;
       }
     }
   }
+  return true;
+}
+
+bool copy_verified_range(const RangeReader::Request& request, Bytes object) {
+  const Bytes value =
+      object.subspan(request.header.get_value_position(), request.header.value_size);
+  const Bytes checksums = object.subspan(request.header.get_table_position());
+  const std::size_t end = request.offset + request.output.size();
+  for (std::size_t index = request.offset / kChunkBytes; index * kChunkBytes < end; ++index) {
+    const std::size_t position = index * kChunkBytes;
+    const Bytes chunk = value.subspan(position, std::min(kChunkBytes, value.size() - position));
+    if (read_checksum(checksums, index) !=
+            ObjectHeader::compute_checksum(request.identity, index, chunk) &&
+        !RACKPOOL_MUTANT(skip_checksums)) {
+      std::ranges::fill(request.output, std::byte{0});
+      return false;
+    }
+  }
+  std::memcpy(request.output.data(), &value[request.offset], request.output.size());
   return true;
 }
 

@@ -101,12 +101,12 @@ class RangeReader {
     MutableBytes middle;
     MutableBytes tail;
     std::size_t scratch_bytes;
-    // Whether `verify` loads `middle` piece by piece, instead of the batch loading it whole.
+    // Whether `verify_chunks` loads `middle` piece by piece, instead of the batch loading it whole.
     bool is_streamed = false;
   };
 
   void add_loads(const Request& request, const ChunkPlan& plan);
-  bool verify(const Request& request, const ChunkPlan& plan);
+  bool verify_chunks(const Request& request, const ChunkPlan& plan);
   bool stream_middle(const Request& request, const ChunkPlan& plan);
 
   Port& port_;
@@ -114,5 +114,9 @@ class RangeReader {
   std::vector<ChunkPlan> plans_;
   std::vector<CachedLoad> loads_;
 };
+
+// Performs `request` on a large `object` that is already loaded whole. Returns false, with the
+// output zeroed, if the range is damaged.
+[[nodiscard]] bool copy_verified_range(const RangeReader::Request& request, Bytes object);
 
 }  // namespace rackpool

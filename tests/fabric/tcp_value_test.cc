@@ -1,0 +1,76 @@
+// Lookups over TCP, where a batch of a few large values is loaded in whole blocks.
+#include <fstream>
+
+#include "core/rack_fixture.h"
+#include "fabric/mapped/pool_file.h"
+#include "fabric/pool_process/pool_server.h"
+#include "node/access.h"
+#include "node/session_state.h"
+
+namespace rackpool::test {
+namespace {
+
+constexpr Key kKey{"tenant", "key"};
+
+class TcpValueTest : public RackFixture {
+ protected:
+  void SetUp() override {
+    create_rack({.is_remote = true});
+    server_ = get_or_throw(tcp::PoolServer::start({directory_ / "pool", "127.0.0.1:0", {}, 2}));
+    std::ofstream(directory_ / "pool.address") << server_->get_address();
+  }
+
+  // Inverts the byte at `position` of the value of kKey, in the pool file.
+  void damage_value(Session& session, std::size_t position) {
+    Lookup lookup{kKey};
+    FoundObject found{};
+    detail::SessionState& state = detail::Access::get_state(session);
+    ASSERT_THAT(state.look_up(ObjectKind::value, {&lookup, 1}, {&found, 1}), IsOk());
+    const PoolFileLayout layout(state.get_member().layout.geometry);
+    const auto offset =
+        static_cast<std::streamoff>(layout.address_space + to_integer(found.slot.get_offset()) +
+                                    found.header.get_value_position() + position);
+    std::fstream file(directory_ / "pool");
+    const auto inverted = static_cast<char>(~file.seekg(offset).get());
+    ASSERT_TRUE(file.seekp(offset).put(inverted).flush());
+  }
+
+  std::unique_ptr<tcp::PoolServer> server_;
+};
+
+TEST_F(TcpValueTest, ReadsEachRangeOfEachVersion) {
+  Node writing_node = join_node(0);
+  Node reading_node = join_node(1);
+  Session writer = get_or_throw(writing_node.open_session());
+  Session reader = get_or_throw(reading_node.open_session());
+  for (const std::size_t size : {4097, 5000, 8192, 20'001, 131'072, 190'000, 300'000}) {
+    for (const std::size_t offset : {0, 1, 4095, 4096}) {
+      const std::string value = make_value(size + offset, size);
+      ASSERT_THAT(writer.put(kKey, to_bytes(value)), IsOk());
+      for (const std::size_t output_size : {size / 4, size - offset - 1, 2 * size}) {
+        std::string output(output_size, '?');
+        std::string expected = value.substr(offset, output_size);
+        expected.resize(output_size, '?');
+        EXPECT_EQ(get_or_throw(reader.get(kKey, to_mutable_bytes(output), offset)).size, size);
+        ASSERT_TRUE(output == expected) << size << " " << offset << " " << output_size;
+      }
+    }
+  }
+}
+
+TEST_F(TcpValueTest, DetectsDamageOnlyInTheChunksThatItReads) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const std::string value = make_value(1, 10 * kChunkBytes + 1);
+  ASSERT_THAT(session.put(kKey, to_bytes(value)), IsOk());
+  damage_value(session, value.size() - 1);
+  std::string output(value.size(), '?');
+  EXPECT_TRUE(has_error(session.get(kKey, to_mutable_bytes(output)), ErrorCode::corrupt));
+  EXPECT_TRUE(output == std::string(value.size(), '\0'));
+  output.pop_back();
+  ASSERT_THAT(session.get(kKey, to_mutable_bytes(output)), IsOk());
+  EXPECT_TRUE(value.starts_with(output));
+}
+
+}  // namespace
+}  // namespace rackpool::test
