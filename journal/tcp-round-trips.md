@@ -12,8 +12,7 @@ the attachment check, and the pool process may not chase pointers: it does only 
 | One connection and a reader thread | Two more thread wake-ups per round trip, a lease renewal queues behind page data, and a node uses one core of the pool process. Not built |
 | A connection per concurrent caller | The caller does its own I/O and reads into its own buffer. Costs a handshake per connection, which mattered at 1,000 nodes (see [tcp-separate-machines.md](tcp-separate-machines.md)). Chosen |
 
-The pool process runs one Asio event loop per core. The link uses Asio's sockets and TLS stream
-synchronously with `ppoll`, because Asio's own synchronous calls have no deadline.
+The pool process runs one Asio event loop per core. The link uses Asio's sockets synchronously with `ppoll`, because Asio's own synchronous calls have no deadline.
 
 Revocation is a reader-writer lock per port: operations that write hold it shared, and the revoker
 takes it once after it has set `revoking`. Reads take none, since they check the port again afterwards.
@@ -42,16 +41,141 @@ The attachment check is free because a TCP link is not silent: the pool process 
 after each request, and the link latches a loss before any caller sees its all-ones. A call that has
 made a round trip therefore only reads that latch.
 
+## Second pass: profile first
+
+After those steps, batches of 16 were at 0.93 of memcached and page reads on 24 threads at 0.51 of a
+stream. All figures below are from an otherwise idle 32-vCPU AMD EPYC machine, with 8 cores a side and
+the kernel's default congestion control, BBR. A ratio is of the medians of three alternating runs.
+The same code varied by about 0.05 between such groups, so smaller differences mean nothing.
+
+### Where the time went
+
+| Load | Finding |
+|---|---|
+| Batches of 16 | A round trip took 26 us of a core on each side. 12% of the pool process's time was spent waking clients, although they were meant to poll, and about 20% in its own polling |
+| Page reads | 1,270 us per MiB and core, against 530 for a stream. The pool process spent 20% on wake-ups and timers, 16% on the kernel's copy and 11% on its own. The client spent 17% on the kernel's copy, 11% on the copy into the private cache, 9% on the benchmark's check and about 5% on the checksum |
+| Page reads, call graphs | Half of the first item was BBR's pacing timer. A response of 128 KiB and a header is two full loopback packets and a third of about 400 bytes. That one follows too soon, so it arms the timer, which is an exit from the virtual machine |
+| TLS page reads | About 600 us per MiB and side were in OpenSSL, although `openssl speed` on one core needs 290. Busy neighbouring vCPUs probably share a core's AES units |
+
+The roofline for a page read is the stream's cost on the server (530 us per MiB), and on the client
+the stream's plus about 110 us for the private cache and 50 for the checksum. Two small round trips add
+about 40 us to each side, and with three threads a core neither side is busy all the time. That
+allows about 0.75 to 0.8. With TLS, OpenSSL's 600 us more allow about 6 GB/s on 8 cores.
+
+### Lookups, batches of 16
+
+Each row changes one thing from the first, unless it says otherwise.
+
+| Variant | Ratio to memcached | Kept |
+|---|---|---|
+| All changes | 1.11, 1.22 | |
+| The old polling rule, `poll` before each read, no prefetch | 0.81 | |
+| `poll` before each read, instead of polling with the read itself | 0.99 | No |
+| No prefetch of the cache's tags and lines | 1.07 | No, but the difference is within the noise |
+| One long wait ends polling, as before, but without the doubling | 1.08 | No |
+| A long wait costs 4 short ones, not 16 | 1.11 | 8 |
+| Polling for 1 ms, not 300 us | 1.12 | On the client, for page reads |
+| No `sched_yield` before the first read | 1.03 | Yes: one call fewer, and later runs gave 1.08 |
+| No extra pass of the event loop after each wait | 1.13, 1.09 | No; batches of 1 fell from 0.98 to 0.90 |
+| No polling at all | 0.52 | No |
+
+The old rule doubled the required series of short waits after each long one, up to 512, and lowered
+it by one after a short one. A long wait in a few hundred therefore made a client sleep for much of
+the time. A score, which a long wait lowers by 8, tolerates that and still never polls on an idle
+connection.
+
+A private cache of each key's last location would save the second round trip. I did not build it:
+a node of the benchmark looks up about 100,000 of 500,000 uniform keys in a run, so it would mostly
+miss, and hot keys already take one round trip through their stamps.
+
+### Page reads, 24 threads
+
+| Variant | Ratio to the streams | Kept |
+|---|---|---|
+| All changes, polling for 300 us plus 4 ns a byte | 0.66, 0.75, 0.69 | |
+| Polling for 300 us only | 0.71, 0.71 | |
+| Polling for 1 ms | 0.77, 0.77 | Yes, without the term per byte. A small round trip waits behind other nodes' pages |
+| Copying in the pool process, not sending from the mapping | 0.57, 0.56 | No |
+| No `TCP_CORK` between pipelined responses | 0.60, 0.64 | No |
+| Neither of those two | 0.65 | No |
+| Installing lines after the last frame, not after each | 0.73, 0.79 | No. It is no worse here, but one thread with TLS read 0.76 GB/s, against 0.90 to 1.04 |
+| Non-temporal stores into the private cache | 0.73, 0.72 | No gain |
+| A receive buffer grown in advance | 0.69, 0.72 | No gain |
+
+Wrong guesses, from earlier runs whose base was 0.47 to 0.59:
+
+- **`SO_RCVLOWAT`**, to wake a sleeping client once per 256 KiB. It gave 0.52 and 0.59, against 0.65
+  without it, and 0.43 at 1 MiB.
+- **`MSG_MORE`**, to hold back the short last packet. Sending from the mapping with it alone lowered
+  one thread from 2.6 to 1.5 GB/s. My reading is that on loopback the acknowledgement arrives within
+  the same call and releases the packet, which `TCP_CORK` prevents.
+- **Polling with the read itself** during a large response: 0.69, against 0.76 with `poll`. A read takes the
+  socket's lock. It is used only if the response fits in one packet.
+- **Sending 512 KiB per turn** of the event loop: 0.45 and 0.39.
+- **Reno** instead of BBR sped up the streams (19 to 21 GB/s) and not the page reads.
+
+Not installing page lines in the private cache at all gave 0.60 against 0.52. That was a measurement
+only: object bytes always go through the cache.
+
+**Sending from the mapping** had been rejected, because the kernel could read the pool after a
+revocation. A non-blocking `sendmsg` copies before it returns, so a lock that the revoker takes is
+enough. It is not the port's other lock, because long sends would starve a change of permission. The
+last line of a range still goes through the output buffer, so a response is complete only after the
+attachment check. It applies to plain TCP alone: TLS must copy anyway.
+
+### TLS
+
+Asio's stream made a system call for each 16 KiB record and copied it through two more buffers.
+`TlsEngine` runs OpenSSL between two byte queues, and its user moves about 128 KiB per call. Parts of
+32, 64 and 256 KiB made no measurable difference. With the new polling rule, it raised page reads from 3.6 to
+between 4.3 and 5.3 GB/s. OpenSSL's read-ahead was not tried, and the kernel
+had no TLS module.
+
+### Whole blocks
+
+A value above 4 KiB took a third round trip, after its header. Over a network, a batch whose blocks
+total at most 192 KiB now loads them whole in the second, if the caller's buffer holds at least half of the
+block. The bytes go to private scratch, and reach the caller only after the key and the checksums match.
+
+| | Three round trips | Two |
+|---|---|---|
+| 16 KiB values, batches of 1 | 0.65 of memcached | 0.86 |
+| 16 KiB values, batches of 4 | 0.61 | 0.77 |
+| Reads of 128 KiB, 24 threads | 0.46 of the streams | 0.54 |
+
+Guessing a page's layout and loading it straight into the caller's buffer would do the same for 1 MiB.
+I rejected it: after a fingerprint collision, another tenant's bytes would be in that buffer.
+
+### Result
+
+Three alternating runs of `tcp_benchmark --batch-sizes 1 4 16 256` on each version.
+
+| | Ratio before | After | With TLS, before | After |
+|---|---|---|---|---|
+| Batches of 1 | 0.77, 0.88, 0.81 | 1.00, 0.97, 1.00 | 0.13 M/s | 0.17 to 0.18 |
+| Of 4 | 0.83, 0.89, 0.79 | 1.08, 1.02, 0.97 | 0.47 to 0.52 | 0.68 to 0.74 |
+| Of 16 | 1.03, 0.82, 0.83 | 1.10, 1.04, 1.02 | 1.71 to 1.86 | 2.45 to 2.85 |
+| Of 256 | 2.21, 2.17, 2.14 | 2.88, 2.51, 2.75 | 7.1 to 8.7 | 10.5 to 12.5 |
+| Page reads, 1 thread | 0.51, 0.77, 0.48 | 0.61, 0.63, 0.62 | 0.53 to 0.56 GB/s | 0.85 to 0.92 |
+| Page reads, 24 threads | 0.44, 0.46, 0.45 | 0.70, 0.70, 0.74 | 3.45 to 3.78 | 4.48 to 5.11 |
+
+Batches of 16 with 1 KiB values went from 0.85 to 0.98, in one group of runs each.
+
 ## What limits it
 
-- **Small batches:** two round trips against one. Only a cache of each key's last location, fetched
-  in the same round trip as the buckets, would remove the second. Not built.
-- **Page reads** miss 70% of a plain stream once the cores are saturated. A stream copies each byte
-  twice, in the kernel. A page read adds a copy in the pool process (the port is checked after the
-  copy and before any byte is sent), a copy into the private cache and a checksum, and its three
-  round trips do not overlap. Sending straight from the mapping was rejected: the kernel could then
-  read the pool after a revocation.
-- **TLS:** Asio's stream moves one 16 KiB record per system call, through two more buffers.
+- **Small batches:** two round trips against one. They draw level only because both sides poll, and
+  memcached sleeps. A polling client uses a whole core while it waits.
+- **Page reads on one thread** miss 70%. A stream overlaps everything with the sender's 320 us per MiB.
+  A read takes 510, because its two small round trips, the invalidation, the checksum and the caller's
+  own work are in series with the transfer. Verifying each frame as it arrives would save about 40 us.
+- **TLS:** OpenSSL's AES-GCM, at 3.6 GB/s on one idle core. Its ratio to plain page reads fell from 0.5 to 0.4,
+  because plain TCP gained more.
+- **A source larger than the pool** is bound by grace periods, not by round trips. The test that reads
+  20 MiB twice through 8 MiB took 7 s on the mapped file, 34 s over TCP with its tick of 16 ms, and
+  14.5 s over TCP with the file's tick of 4 ms (single runs on a busy machine).
+- **Storing a page** takes six round trips: the check for a duplicate, the flush, the buckets, the
+  tentative slot, the reread and the commit. The first repeats the check of the whole extent, and the
+  fourth and fifth could be one batch, since a batch executes in order. Neither is built.
 
 ## Plain TCP on loopback
 
