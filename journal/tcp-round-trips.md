@@ -159,7 +159,9 @@ Three alternating runs of `tcp_benchmark --batch-sizes 1 4 16 256` on each versi
 | Page reads, 1 thread | 0.51, 0.77, 0.48 | 0.61, 0.63, 0.62 | 0.53 to 0.56 GB/s | 0.85 to 0.92 |
 | Page reads, 24 threads | 0.44, 0.46, 0.45 | 0.70, 0.70, 0.74 | 3.45 to 3.78 | 4.48 to 5.11 |
 
-Batches of 16 with 1 KiB values went from 0.85 to 0.98, in one group of runs each.
+Batches of 16 with 1 KiB values went from 0.85 to 0.98, in one group of runs each. Lookups on
+the mapped file did not change: 32.7 against 32.3 M/s singly and 107 against 113 M/s in batches of 32
+(16 nodes, uniform keys, medians of five alternating runs, each inside the other's range).
 
 ## What limits it
 
