@@ -73,8 +73,23 @@ pause grows with the square of the delay: a linear pause of 12 times the excess 
 trips of all threads, because on one machine it is in the run queue, which the real-time lease thread
 never sees.
 
-The price is that a link with a constant round trip above about 20 ms is throttled as if it were
-congested. No rack has such links.
+The price is that a slow link is throttled as if it were congested: with 50 ms of injected delay, a `get`
+on a rack of a few nodes took 1,083 ms. The pause is therefore also proportional to the rack's ports
+times the node's sessions, up to 2,048.
+
+With pacing no healthy node was fenced, but the recovery after an outage of the whole rack took 7 s.
+The pool process's nice value had never had any effect: it is started in a session of its own, and
+with autogroups each session gets an equal share. It now raises its session's value too, which gave 1.4 s
+in the next run. A pipelined read of the index also got only one frame for each pass of a busy event loop,
+and now gets eight.
+
+On the mapped file, the same load at 1,000 nodes on 20 cores got 1,261 and 1,418 healthy nodes fenced in two
+runs, all in the first 25 s. Sampled kernel stacks showed readers inside their sections, waiting for the lock of a huge
+page of the pool file. The first touch of such a page takes 6 ms on this virtual machine, the cores were
+saturated, and the lock's holder had no priority. With the file populated beforehand, the same run fenced
+none and achieved 18.4M lookups a second instead of 11.8M. `torture` now does that for a bulk load. `up` does
+not, because it would commit all of the pool's memory and take 3 s of a core for each GiB; the limit is
+documented instead. Separate machines share no such lock.
 
 That run also showed that `rackpool check` took four round trips for each object, or minutes for a
 million keys on loopback. It now takes four for 256.

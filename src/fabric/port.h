@@ -37,9 +37,10 @@ class Port {
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
   void reserve_lease_channel() { link_->reserve_lease_channel(); }
-  // Polling loops and background work call this between attempts, outside any read section. It
-  // sleeps while the network is congested, so that they do not delay the leases further.
-  void yield_to_leases();
+  // Called outside any read section, before one opens and between the attempts of polling loops and
+  // background work. It sleeps while the network is congested, so that the caller does not delay
+  // the leases further. `thread_count` is how many threads of this node may do the same.
+  void yield_to_leases(std::size_t thread_count = 4);
 
   // Cached access to segments. A batch of loads takes at most one round trip, and its outputs
   // must not overlap.

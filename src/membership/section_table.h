@@ -42,7 +42,7 @@ class SectionTable {
   [[nodiscard]] Epoch enter(Slot& slot) {
     // A section takes up to a dozen round trips, which must end within the lease. Under overload,
     // threads therefore queue here and not in the network.
-    if (remote_port_ != nullptr) remote_port_->yield_to_leases();
+    if (remote_port_ != nullptr) remote_port_->yield_to_leases(used_slot_count_.load());
     slot.thread_id.store(get_current_thread_id(), std::memory_order_relaxed);
     const Epoch announced = node_epoch_.load(std::memory_order_relaxed);
     RACKPOOL_SCHEDULE_POINT();

@@ -17,6 +17,7 @@
 #include "fabric/tcp/credentials.h"
 #include "fabric/tcp/protocol.h"
 #include "fabric/temporary_pool.h"
+#include "membership/section_table.h"
 
 namespace rackpool::tcp {
 namespace {
@@ -121,6 +122,20 @@ class TcpTest : public testing::Test {
   std::unique_ptr<PoolServer> server_;
   std::optional<ChildProcess> process_;
 };
+
+TEST_F(TcpTest, QueueingDelayPostponesReadSections) {
+  start_server();
+  const auto fabric = connect_fabric().value();
+  TestPort port(*fabric, runtime_, 0);
+  SectionTable sections(Epoch{1}, &port);
+  const std::array slots{sections.claim_slot(), sections.claim_slot(), sections.claim_slot()};
+  ASSERT_TRUE(fabric->inject_fault(NodeId{0}, LinkFault::delay, 70ms));
+  for (int count = 0; count < 12; ++count) EXPECT_EQ(port.load_word(control_), 0);
+
+  const TimePoint start = runtime_.get_time();
+  EXPECT_EQ(sections.enter(*slots[0]), Epoch{1});
+  EXPECT_GE(runtime_.get_time() - start, 900ms);
+}
 
 class TcpPipelineTest : public TcpTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, TcpPipelineTest, testing::Bool());

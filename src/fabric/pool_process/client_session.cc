@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t kMinReceiveBytes = 16384;
 // The output is sent at this size, which also bounds how long one connection occupies a thread.
 constexpr std::size_t kSendThresholdBytes = 65536;
+// The same for reads of the control region. A recovery reads all of it against a deadline, and a
+// busy loop takes tens of milliseconds to return to a connection.
+constexpr std::size_t kControlSendThresholdBytes = std::size_t{2} << 20;
 // Below this size, a system call costs more than the copy that it saves.
 constexpr std::size_t kMinDirectSendBytes = 32768;
 // How often a held request checks for a heal, a cut or a closed connection.
@@ -27,7 +30,8 @@ void ClientSession::commit_input(std::size_t size) {
 }
 
 ClientSession::Action ClientSession::process_requests() {
-  for (sent_bytes_ = 0; sent_bytes_ + output_.get_size() < kSendThresholdBytes;) {
+  std::size_t threshold_bytes = kSendThresholdBytes;
+  for (sent_bytes_ = 0; sent_bytes_ + output_.get_size() < threshold_bytes;) {
     const ParsedRequest request = parse_request(input_.get_bytes());
     if (request.state == ParsedRequest::State::malformed ||
         (!is_open_ && request.frame_bytes > sizeof(FrameHeader) + sizeof(OpenRequest))) {
@@ -45,6 +49,7 @@ ClientSession::Action ClientSession::process_requests() {
     if (!(is_open_ && !is_reopening ? handle_request(request.frame) : handle_open(request.frame))) {
       return Action::close;
     }
+    if (is_control_read(request.frame)) threshold_bytes = kControlSendThresholdBytes;
     input_.consume(request.frame_bytes);
   }
   missing_bytes_ = 0;
@@ -59,6 +64,11 @@ void ClientSession::decode_operations(const Frame& frame) {
     operations_.push_back(
         {static_cast<WordOperation::Kind>(wire.kind), wire.offset, wire.operand, wire.expected});
   }
+}
+
+bool ClientSession::is_control_read(const Frame& frame) const {
+  return frame.header.type == FrameType::read_lines && frame.header.entry_count == 1 &&
+         service_.get_device().is_control_word(read_wire_value<PoolRange>(frame.payload).offset);
 }
 
 bool ClientSession::is_attached() const {

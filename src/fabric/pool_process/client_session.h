@@ -43,6 +43,7 @@ class ClientSession {
   [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
 
  private:
+  [[nodiscard]] bool is_control_read(const Frame& frame) const;
   [[nodiscard]] bool is_attached() const;
   // Returns whether the request, whose operations are decoded, must wait.
   [[nodiscard]] bool is_held_by_fault();

@@ -1,5 +1,6 @@
 #include "fabric/pool_process/pool_server.h"
 
+#include "base/cores.h"
 #include "base/errors.h"
 #include "fabric/pool_process/client_connection.h"
 #include "fabric/pool_process/peer_user.h"
@@ -67,19 +68,13 @@ class EventLoop {
   std::thread thread_;
 };
 
-unsigned count_usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
-                                                         : std::thread::hardware_concurrency();
-}
-
 class AsioPoolServer final : public PoolServer {
  public:
   AsioPoolServer(std::unique_ptr<PoolService> service,
                  std::unique_ptr<asio::ssl::context> tls_context, unsigned thread_count)
       : service_(std::move(service)),
         tls_context_(std::move(tls_context)),
-        loops_(thread_count != 0 ? thread_count : count_usable_cores()),
+        loops_(thread_count != 0 ? thread_count : get_core_count()),
         handshake_loops_(tls_context_ ? (loops_.size() + 1) / 2 : 0),
         listener_(std::make_unique<Listener>()) {}
 
