@@ -143,7 +143,7 @@ class Port {
   MeteredLink metered_link_;
   LinkCache link_cache_;
   // On a mapped pool, the permission check and the store are two steps. A wild store holds this
-  // across both, so that the node cannot give up the segment between them.
+  // across both, so that the node cannot release the segment between them.
   Mutex permission_mutex_;
 };
 

@@ -99,7 +99,7 @@ void Evictor::report_hit(SegmentId segment) {
   });
 }
 
-void Evictor::note_first_pass(std::uint64_t position_hash) {
+void Evictor::record_first_pass(std::uint64_t position_hash) {
   first_passes_[mix_bits(position_hash) % first_passes_.size()].store(position_hash,
                                                                       std::memory_order_relaxed);
 }

@@ -29,7 +29,7 @@ class Evictor final : public PageService {
   // Loads the usage word at most once per correlation period, and changes it less often.
   void report_hit(SegmentId segment);
   // A lossy set of the positions at which a reader may continue its first pass over loaded bytes.
-  void note_first_pass(std::uint64_t position_hash);
+  void record_first_pass(std::uint64_t position_hash);
   // Removes the position, and returns whether it was in the set.
   [[nodiscard]] bool take_first_pass(std::uint64_t position_hash);
   void protect_segment(SegmentId segment, Duration duration);

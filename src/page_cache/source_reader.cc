@@ -133,7 +133,7 @@ class SourceReader {
     bool is_first_pass = evictor.take_first_pass(source_hash_ + offset);
     RACKPOOL_TRY(copy_or_load(session, offset, output, is_first_pass, outcome));
     const std::uint64_t end = offset + output.size();
-    if (is_first_pass && end % extent_bytes_ != 0) evictor.note_first_pass(source_hash_ + end);
+    if (is_first_pass && end % extent_bytes_ != 0) evictor.record_first_pass(source_hash_ + end);
     return {};
   }
 
@@ -160,7 +160,7 @@ class SourceReader {
       if (is_present) return {};
 
       outcome.waited_for_load = is_first_pass = true;
-      note_missing_extent(extent_index);
+      record_missing_extent(extent_index);
       read_ahead(session, extent_index);
       RACKPOOL_ASSIGN(lock, pages_.lock_extent(session, extent_index, Duration::max()));
       if (!lock) continue;
@@ -171,7 +171,7 @@ class SourceReader {
     }
   }
 
-  void note_missing_extent(std::uint64_t extent_index) {
+  void record_missing_extent(std::uint64_t extent_index) {
     cold_end_extent_ = extent_index + slots_.size();
   }
 
@@ -192,7 +192,7 @@ class SourceReader {
       Slot& slot = slots_[next % slots_.size()];
       if (slot.is_loading.load()) return;
       if (pages_.contains_extent(session, next).value_or(true)) continue;
-      note_missing_extent(next);
+      record_missing_extent(next);
       Result<std::optional<LoadLock>> lock = pages_.lock_extent(session, next, Duration::zero());
       if (lock && *lock) start_load(session, slot, next, std::move(**lock));
     }
