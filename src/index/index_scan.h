@@ -27,7 +27,7 @@ template <typename Filter, typename Visitor>
 bool scan_buckets(Port& port, const BucketArray& buckets, Filter is_relevant, Visitor visit,
                   const std::function<bool()>& is_cancelled = {}) {
   // A chunk fits the host's cache, unless each one costs a round trip over a network.
-  const std::uint64_t chunk_word_count = port.is_remote() ? 1 << 19 : 1 << 15;
+  const std::uint64_t chunk_word_count = port.is_remote() ? 1 << 21 : 1 << 15;
   const std::uint64_t word_count = buckets.bucket_count * kWordsPerLine;
   std::vector<std::uint64_t> words;
   std::vector<std::uint32_t> relevant(std::min(chunk_word_count, word_count));

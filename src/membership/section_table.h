@@ -7,6 +7,7 @@
 
 #include <array>
 #include <atomic>
+#include <utility>
 #include <vector>
 
 #include "base/priority_boost.h"
@@ -38,11 +39,14 @@ class SectionTable {
   // Returns nullptr if every slot is claimed. Thread-safe.
   [[nodiscard]] Slot* claim_slot();
 
+  // A section takes up to a dozen round trips, which must end within the lease. Under overload,
+  // threads therefore queue here, before they open one, and not in the network.
+  void yield_to_leases() {
+    if (remote_port_ != nullptr) remote_port_->yield_to_leases(used_slot_count_.load());
+  }
+
   // Opens a section in `slot` and returns its epoch.
   [[nodiscard]] Epoch enter(Slot& slot) {
-    // A section takes up to a dozen round trips, which must end within the lease. Under overload,
-    // threads therefore queue here and not in the network.
-    if (remote_port_ != nullptr) remote_port_->yield_to_leases(used_slot_count_.load());
     slot.thread_id.store(get_current_thread_id(), std::memory_order_relaxed);
     const Epoch announced = node_epoch_.load(std::memory_order_relaxed);
     RACKPOOL_SCHEDULE_POINT();
@@ -100,6 +104,7 @@ class SectionStack {
 
   void enter() {
     if (depth_++ == 0 || RACKPOOL_MUTANT(reenter_nested_section)) {
+      if (is_paced_) table_.yield_to_leases();
       epoch_ = table_.enter(slot_);
       RACKPOOL_EVENT(section_opened, to_integer(epoch_));
     }
@@ -112,6 +117,20 @@ class SectionStack {
     }
   }
 
+  // While it exists, the thread's sections open without a pause. It is for work that other threads
+  // wait for.
+  class PacingExemption {
+   public:
+    explicit PacingExemption(SectionStack& stack)
+        : stack_(stack), was_paced_(std::exchange(stack.is_paced_, false)) {}
+    PacingExemption(const PacingExemption&) = delete;
+    ~PacingExemption() { stack_.is_paced_ = was_paced_; }
+
+   private:
+    SectionStack& stack_;
+    bool was_paced_;
+  };
+
   [[nodiscard]] bool is_open() const { return depth_ != 0; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   // Changes whenever the outermost section ends.
@@ -123,6 +142,7 @@ class SectionStack {
   std::uint64_t depth_ = 0;
   std::uint64_t serial_ = 0;
   Epoch epoch_{};
+  bool is_paced_ = true;
 };
 
 class SectionGuard {

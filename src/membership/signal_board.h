@@ -19,7 +19,7 @@ class SignalBoard {
   void raise(Signal signal) { port_.fetch_add(layout_.get_signal_offset(signal), 1); }
   void raise_to(Signal signal, std::uint64_t value) {
     const PoolOffset offset = layout_.get_signal_offset(signal);
-    for (std::uint64_t expected = 0; expected < value;) {
+    for (std::uint64_t expected = get_value(signal); expected < value;) {
       const std::uint64_t seen = port_.compare_exchange(offset, expected, value);
       expected = seen == expected ? value : seen;
     }
@@ -51,6 +51,10 @@ class SignalBoard {
 
   [[nodiscard]] std::uint64_t load_value(Signal signal) {
     return port_.load_word(layout_.get_signal_offset(signal));
+  }
+  // The value at the last poll.
+  [[nodiscard]] std::uint64_t get_value(Signal signal) const {
+    return values_[to_integer(signal)].load();
   }
   // By how much the signal rose between the last two polls.
   [[nodiscard]] std::uint64_t get_increase(Signal signal) const {

@@ -133,7 +133,8 @@ TEST_F(TcpTest, QueueingDelayPostponesReadSections) {
   for (int count = 0; count < 12; ++count) EXPECT_EQ(port.load_word(control_), 0);
 
   const TimePoint start = runtime_.get_time();
-  EXPECT_EQ(sections.enter(*slots[0]), Epoch{1});
+  SectionStack stack(sections, *slots[0]);
+  const SectionGuard section(stack);
   EXPECT_GE(runtime_.get_time() - start, 900ms);
 }
 

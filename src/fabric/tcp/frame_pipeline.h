@@ -13,6 +13,9 @@ namespace rackpool::tcp {
 // Frames in flight on one connection. Either their requests or their responses total at most
 // 64 KiB, which socket buffers hold, so the two sides never both block in a write.
 inline constexpr std::size_t kPipelineDepth = 8;
+// The same for a read of up to kMaxEntryCount ranges. An index scan is one, and would
+// otherwise get 2 MiB for each round trip.
+inline constexpr std::size_t kLargeReadPipelineDepth = 64;
 
 // A codec describes one request type: `encode` appends an entry to the frame's table, `get_data`
 // returns the bytes that follow the table, and `get_response` is where its response goes.
@@ -98,19 +101,23 @@ std::span<const Transfer> split_transfers(std::span<const Transfer> transfers,
 template <typename Codec>
 bool run_pipeline(Connection& connection, std::span<typename Codec::Entry> entries,
                   Duration timeout, const ReadObserver& observer = {}) {
-  std::array<FramePlan, kPipelineDepth> plans;
+  const std::size_t depth =
+      Codec::kType == FrameType::read_lines && entries.size() <= kMaxEntryCount
+          ? kLargeReadPipelineDepth
+          : kPipelineDepth;
+  std::array<FramePlan, kLargeReadPipelineDepth> plans;
   auto unsent = entries;
   for (std::size_t sent_count = 0, received_count = 0; !entries.empty(); ++received_count) {
-    while (!unsent.empty() && sent_count - received_count < kPipelineDepth) {
+    while (!unsent.empty() && sent_count - received_count < depth) {
       const FramePlan plan = append_frame<Codec>(connection.get_output(), unsent);
-      plans[sent_count++ % kPipelineDepth] = plan;
+      plans[sent_count++ % plans.size()] = plan;
       connection.expect_bytes(sizeof(FrameHeader) + plan.response_bytes);
       unsent = unsent.subspan(plan.entry_count);
       if (connection.get_output().get_size() >= kMaxDataBytes / 2 && !connection.send_queued()) {
         return false;
       }
     }
-    const FramePlan plan = plans[received_count % kPipelineDepth];
+    const FramePlan plan = plans[received_count % plans.size()];
     if (!connection.send_queued() || !connection.receive_success(plan.response_bytes)) return false;
     for (auto& entry : entries.first(plan.entry_count)) {
       if (!connection.receive(Codec::get_response(entry))) return false;
