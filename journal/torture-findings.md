@@ -18,10 +18,12 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 | 8 | Over TCP at 1,000 nodes, a node's first allocation takes about 1,000 round trips (20 s) and a recovery 5 s | `liveness`, `recovery_deadline` | Fixed; see 11 for what remains |
 | 9 | A joining node is fenced before its lease thread has run | `false_fence`, under the thread sanitizer and overload | The joining thread now gets a priority boost |
 | 10 | A healthy node's value becomes `corrupt` through another node's wild stores. It had given up a sparse segment, and the ticking node had merged that into a writable one | `damage_containment`: 8 values in 437 scribbles at 256 nodes | Fixed: such values move into a segment that is sealed and verified before the commit. 1,032 scribbles in the long runs then damaged no other node's value |
-| 11 | Over TCP at 1,000 nodes on one machine that other jobs also load, the rack collapses: calls block for 20 to 80 s, and up to 582 healthy nodes are fenced | `liveness`, `false_fence` | **Open.** Waiting allocations now back off and remote racks tick more slowly, but the run was not repeated after the last of those changes |
+| 11 | Over TCP at 1,000 nodes on one machine that other jobs also load, the rack collapses: calls block for 20 to 80 s, and up to 582 healthy nodes are fenced | `liveness`, `false_fence` | Fixed; see [thousand-nodes-over-tcp.md](thousand-nodes-over-tcp.md). Three runs of `d958b58` passed, two of them under overload |
 | 12 | A node that is detached during a revocation still reports `fenced_peer`, although the peer lives on | `failure_after_fence`, twice during 11 | Fixed. Not reproduced again, because it needs the overload of 11 |
-| 13 | The docs promised that lost memory is always detected, while a hole in the index alone reads as absent keys | Reading the docs against each other | The limit is now stated with the promise |
+| 13 | The docs promised that lost memory is always detected, while a hole in the index alone reads as absent keys | Reading the docs against each other | Fixed: empty slots are not zero ([lost-index-memory.md](lost-index-memory.md)) |
 | 14 | At 1,000 nodes, reads of the hottest source block for 22 s. Two of two long runs ended on a blocked call, after 29 s and 218 s; runs of 60 s and less had passed | `liveness` | A convoy: each holder of the load lock waited 0.7 s for space, and each handover counted as progress. Changed in `28fc6f8`. The second run's call was not identified, and one false fence during the first run's teardown is unexplained |
+| 15 | With the bulk load at 1,000 nodes on 20 cores, 1,261 and 1,418 healthy nodes are fenced while the kernel first touches the pool's pages | `false_fence` | **Open, and documented as a limit.** The test now populates its pool; the product does not |
+| 16 | The first pacing of read sections made a `get` on a rack of 3 nodes take 50, 203, 543 and 1,083 ms with 5, 20, 30 and 50 ms of injected delay, and no test covered it | Reading the change, then `rackpool fault delay` | The pause now scales with the rack's threads, and has a test. Not measured again here |
 
 ## In the check itself
 
@@ -42,3 +44,42 @@ At `d123618` both 10-minute runs failed: after 29 s, three page reads had blocke
 false fence while the run was being ended; after 218 s, one unidentified call had blocked for 20 s. The
 first was a convoy under a load lock ([eviction.md](eviction.md)). The one run after that fix, at
 `fc9e882`, passed with 24,712 faults.
+
+## The check of `d958b58`
+
+### The changes to the system
+
+Reading every change to the core and the TCP transport since `8100370` found no defect against P1 to P8. These
+were my suspicions, and all were wrong:
+
+| Suspicion | Why it is safe |
+|---|---|
+| The scan's new filter skips the blocks of an abandoned segment, which would then be freed | Every segment that can be claimed is also unrecovered, and the filter selects those |
+| One store of adjacent evacuated copies crosses into another segment | The device checks the permission of each segment in a write |
+| A copy loads its last word first, so the scan's one test of that word misses a detachment | The device checks the port after the copy, and then overwrites all of it |
+| The pool process sends lines straight from the pool after a revocation | The revocation waits for the send, and the last line of a response leaves only after the attachment check |
+| Frames that are installed early outlive a lost link | Each was acknowledged while the port was attached, and the loss fails the whole call |
+
+Mapping every statement of the manual to a test left seven groups without one; [promises.md](../docs/promises.md)
+lists them. A throwaway program confirmed the limits of 1,024 sessions and 48 applications, the forwarding of `SIGBUS`
+and the rule for `fork`.
+
+### The changes to the tests
+
+| Change | As strict as before? |
+|---|---|
+| Faults reuse a TLS connection and are injected at real-time priority | Yes. Deadlines start earlier, and the intervals that excuse a fence are shorter |
+| Machines other than the reference sample only the epoch | Yes. The checks never used the rest of those samples |
+| The final audit runs on 16 threads | Yes. It reads and erases the same keys, with the same checks |
+| The pool is populated before a bulk load on the mapped file | **No.** No check changed, but the run avoids a failure that the defaults keep (finding 15) |
+| `NewWorkingSetDisplacesAnOldOne` is back at five passes | Yes. It equals its first version, and passed 150 times of 150 |
+| The simulator's `false_fence`, `liveness` and `fault_box` checks | Stricter. Each change removes an excuse or adds a condition |
+
+### The runs
+
+[torture.md](../docs/torture.md#results) has the table. Each command ran once, and all passed, as did 1,000,000 new
+simulator seeds and all 68 mutants. With the default fault rate, the bulk load at 32 nodes reached only 17.0M lookups
+a second, so one more run with `--faults-per-s 1` was added, which reached 22.7M.
+
+The audits of the bulk runs logged up to 452 `corrupt` values, in runs with up to 98 bursts of wild stores. Only those of
+the sampled keys, one in 251, are traced to their writer's stores; the bulk runs do not judge the others.
