@@ -104,7 +104,7 @@ class SectionStack {
 
   void enter() {
     if (depth_++ == 0 || RACKPOOL_MUTANT(reenter_nested_section)) {
-      if (is_paced_) table_.yield_to_leases();
+      if ((serial_ & pacing_mask_) == 0) table_.yield_to_leases();
       epoch_ = table_.enter(slot_);
       RACKPOOL_EVENT(section_opened, to_integer(epoch_));
     }
@@ -117,18 +117,18 @@ class SectionStack {
     }
   }
 
-  // While it exists, the thread's sections open without a pause. It is for work that other threads
-  // wait for.
-  class PacingExemption {
+  // While it exists, the thread pauses before only every fourth section. It is for a long series of
+  // sections that other threads wait for.
+  class ReducedPacing {
    public:
-    explicit PacingExemption(SectionStack& stack)
-        : stack_(stack), was_paced_(std::exchange(stack.is_paced_, false)) {}
-    PacingExemption(const PacingExemption&) = delete;
-    ~PacingExemption() { stack_.is_paced_ = was_paced_; }
+    explicit ReducedPacing(SectionStack& stack)
+        : stack_(stack), previous_mask_(std::exchange(stack.pacing_mask_, 3)) {}
+    ReducedPacing(const ReducedPacing&) = delete;
+    ~ReducedPacing() { stack_.pacing_mask_ = previous_mask_; }
 
    private:
     SectionStack& stack_;
-    bool was_paced_;
+    std::uint64_t previous_mask_;
   };
 
   [[nodiscard]] bool is_open() const { return depth_ != 0; }
@@ -142,7 +142,7 @@ class SectionStack {
   std::uint64_t depth_ = 0;
   std::uint64_t serial_ = 0;
   Epoch epoch_{};
-  bool is_paced_ = true;
+  std::uint64_t pacing_mask_ = 0;
 };
 
 class SectionGuard {

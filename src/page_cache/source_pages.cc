@@ -94,7 +94,7 @@ Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t ext
                                              MutableBytes buffer, std::uint64_t required_offset,
                                              std::uint64_t required_size) {
   // An extent takes two sections for each page, all under its load lock.
-  const SectionStack::PacingExemption exemption(detail::Access::get_state(session).get_sections());
+  const SectionStack::ReducedPacing pacing(detail::Access::get_state(session).get_sections());
   RACKPOOL_ASSIGN(missing_range, find_missing_pages(session, extent_index));
   auto [begin, end] = missing_range;
   if (begin == end) return LoadedRange{};

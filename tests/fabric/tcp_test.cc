@@ -16,6 +16,7 @@
 #include "fabric/tcp/byte_queue.h"
 #include "fabric/tcp/credentials.h"
 #include "fabric/tcp/protocol.h"
+#include "fabric/tcp/sparse_lines.h"
 #include "fabric/temporary_pool.h"
 #include "membership/section_table.h"
 
@@ -154,6 +155,46 @@ TEST_P(TcpPipelineTest, PipelinesBatchesThatExceedAFrame) {
   port.execute(batch);
   for (std::uint64_t index = 0; index < batch.size(); ++index)
     ASSERT_EQ(batch[index].result, index);
+}
+
+TEST_P(TcpPipelineTest, ReadsSparseAndDenseTables) {
+  const auto credentials = GetParam() ? make_credentials("own") : "";
+  Geometry geometry = make_test_geometry();
+  geometry.control_bytes = 20 << 20;
+  const TemporaryPool pool(geometry);
+  const auto server = PoolServer::start({pool.get_path(), "127.0.0.1:0", credentials, 2}).value();
+  const auto fabric =
+      open_fabric({.address = server->get_address(), .credentials_directory = credentials}).value();
+  TestPort port(*fabric, runtime_, 0);
+  std::vector<std::uint64_t> expected(geometry.control_bytes / kWordBytes - 3);
+  std::vector<WordOperation> additions;
+  for (std::uint64_t index = 0; index < expected.size(); index += index < 70'000 ? 1 : 997) {
+    expected[index] = index * 0x9e3779b97f4a7c15 | 1;
+    additions.push_back({WordOperation::Kind::fetch_add,
+                         geometry.get_control_offset() + index * kWordBytes, expected[index]});
+  }
+  port.execute(additions);
+  std::vector<std::uint64_t> words(expected.size());
+  port.load_words(geometry.get_control_offset(), words);
+  EXPECT_TRUE(words == expected);
+  EXPECT_TRUE(port.is_attached());
+}
+
+TEST(SparseLinesTest, OmitsTheCommonWordAndRejectsAWrongSize) {
+  std::vector<std::uint64_t> words(800, 1);
+  words[0] = words[799] = 7;
+  const Bytes lines = std::as_bytes(std::span(words));
+  std::vector<std::byte> space(get_max_sparse_bytes(lines.size()));
+  const std::size_t size = encode_sparse_lines(lines, space);
+  EXPECT_EQ(size, kWordBytes + 100 + 2 * kWordBytes);
+
+  std::vector<std::uint64_t> decoded(words.size());
+  const MutableBytes output = std::as_writable_bytes(std::span(decoded));
+  ASSERT_TRUE(decode_sparse_lines(std::span(space).first(size), output));
+  EXPECT_EQ(decoded, words);
+  for (const std::size_t wrong_size : {std::size_t{0}, size - 1, size + kWordBytes}) {
+    EXPECT_FALSE(decode_sparse_lines(std::span(space).first(wrong_size), output));
+  }
 }
 
 TEST_F(TcpTest, HoldsAThousandNodes) {

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/errors.h"
+#include "fabric/tcp/sparse_lines.h"
 
 namespace rackpool::tcp {
 namespace {
@@ -10,9 +11,9 @@ namespace {
 constexpr std::size_t kMinReceiveBytes = 16384;
 // The output is sent at this size, which also bounds how long one connection occupies a thread.
 constexpr std::size_t kSendThresholdBytes = 65536;
-// The same for reads of the control region. A recovery reads all of it against a deadline, and a
+// The same for reads of tables. A recovery reads the whole index against a deadline, and a
 // busy loop takes tens of milliseconds to return to a connection.
-constexpr std::size_t kControlSendThresholdBytes = std::size_t{2} << 20;
+constexpr std::size_t kTableSendThresholdBytes = kMaxDataBytes * 3 / 4;
 // Below this size, a system call costs more than the copy that it saves.
 constexpr std::size_t kMinDirectSendBytes = 32768;
 // How often a held request checks for a heal, a cut or a closed connection.
@@ -49,7 +50,8 @@ ClientSession::Action ClientSession::process_requests() {
     if (!(is_open_ && !is_reopening ? handle_request(request.frame) : handle_open(request.frame))) {
       return Action::close;
     }
-    if (is_control_read(request.frame)) threshold_bytes = kControlSendThresholdBytes;
+    if (request.frame.header.type == FrameType::read_sparse_lines)
+      threshold_bytes = kTableSendThresholdBytes;
     input_.consume(request.frame_bytes);
   }
   missing_bytes_ = 0;
@@ -64,11 +66,6 @@ void ClientSession::decode_operations(const Frame& frame) {
     operations_.push_back(
         {static_cast<WordOperation::Kind>(wire.kind), wire.offset, wire.operand, wire.expected});
   }
-}
-
-bool ClientSession::is_control_read(const Frame& frame) const {
-  return frame.header.type == FrameType::read_lines && frame.header.entry_count == 1 &&
-         service_.get_device().is_control_word(read_wire_value<PoolRange>(frame.payload).offset);
 }
 
 bool ClientSession::is_attached() const {
@@ -150,6 +147,9 @@ bool ClientSession::handle_request(const Frame& frame) {
     case FrameType::read_lines:
       read_lines(frame);
       break;
+    case FrameType::read_sparse_lines:
+      read_sparse_lines(read_wire_value<PoolRange>(frame.payload));
+      break;
     case FrameType::write_lines:
       write_lines(frame);
       break;
@@ -195,6 +195,18 @@ void ClientSession::read_lines(const Frame& frame) {
   for (std::size_t index = 0; index < frame.header.entry_count; ++index) {
     append_lines(read_wire_value<PoolRange>(frame.payload, index));
   }
+}
+
+void ClientSession::read_sparse_lines(PoolRange range) {
+  // One pair for each event loop, not for each of its hundreds of connections.
+  thread_local ByteQueue lines;
+  thread_local ByteQueue encoding;
+  const MutableBytes bytes = lines.reserve(kMaxDataBytes).first(range.size);
+  service_.get_device().read_lines(incarnation_, {range.offset, bytes});
+  const MutableBytes space = encoding.reserve(get_max_sparse_bytes(range.size));
+  const std::size_t size = encode_sparse_lines(bytes, space);
+  append_header(FrameType::success, size);
+  output_.append(space.first(size));
 }
 
 void ClientSession::append_lines(PoolRange range) {

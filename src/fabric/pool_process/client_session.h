@@ -43,7 +43,6 @@ class ClientSession {
   [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
 
  private:
-  [[nodiscard]] bool is_control_read(const Frame& frame) const;
   [[nodiscard]] bool is_attached() const;
   // Returns whether the request, whose operations are decoded, must wait.
   [[nodiscard]] bool is_held_by_fault();
@@ -54,6 +53,7 @@ class ClientSession {
   [[nodiscard]] Result<Incarnation> admit_client(const OpenRequest& request);
   [[nodiscard]] Status inject_fault(const FaultRequest& request);
   void read_lines(const Frame& frame);
+  void read_sparse_lines(PoolRange range);
   void append_lines(PoolRange range);
   // Sends the output and then the start of `range`, and returns how much of `range` it sent.
   [[nodiscard]] std::size_t send_from_pool(PoolRange range);

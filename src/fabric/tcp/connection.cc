@@ -284,10 +284,11 @@ bool Connection::receive(MutableBytes bytes) {
   return true;
 }
 
-bool Connection::receive_success(std::size_t payload_bytes) {
+std::optional<std::size_t> Connection::receive_success() {
   FrameHeader header;
-  return receive(std::as_writable_bytes(std::span(&header, 1))) &&
-         header.type == FrameType::success && header.payload_bytes == payload_bytes;
+  if (!receive(std::as_writable_bytes(std::span(&header, 1))) || header.type != FrameType::success)
+    return std::nullopt;
+  return header.payload_bytes;
 }
 
 }  // namespace rackpool::tcp

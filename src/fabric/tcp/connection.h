@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "base/runtime.h"
 #include "fabric/tcp/byte_queue.h"
@@ -42,8 +43,8 @@ class Connection {
   // Announces that `size` more bytes of responses will arrive. It only guides waiting and
   // buffering.
   void expect_bytes(std::size_t size);
-  // Receives a header, and returns whether it announces success with `payload_bytes`.
-  [[nodiscard]] bool receive_success(std::size_t payload_bytes);
+  // Receives a header, and returns the size of its payload if it announces success.
+  [[nodiscard]] std::optional<std::size_t> receive_success();
 
   [[nodiscard]] bool has_peer_closed();
   // Makes the current and all later calls fail. Thread-safe.

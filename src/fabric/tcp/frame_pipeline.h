@@ -7,15 +7,16 @@
 
 #include "fabric/link.h"
 #include "fabric/tcp/connection.h"
+#include "fabric/tcp/sparse_lines.h"
 
 namespace rackpool::tcp {
 
 // Frames in flight on one connection. Either their requests or their responses total at most
 // 64 KiB, which socket buffers hold, so the two sides never both block in a write.
 inline constexpr std::size_t kPipelineDepth = 8;
-// The same for a read of up to kMaxEntryCount ranges. An index scan is one, and would
-// otherwise get 2 MiB for each round trip.
-inline constexpr std::size_t kLargeReadPipelineDepth = 64;
+// The same for the small requests of a table's read. An index scan would otherwise get 2 MiB for
+// each round trip.
+inline constexpr std::size_t kSparseReadPipelineDepth = 64;
 
 // A codec describes one request type: `encode` appends an entry to the frame's table, `get_data`
 // returns the bytes that follow the table, and `get_response` is where its response goes.
@@ -37,6 +38,11 @@ struct ReadCodec {
   static PoolRange encode(Entry& entry) { return {entry.offset, entry.bytes.size()}; }
   static Bytes get_data(Entry& /*entry*/) { return {}; }
   static MutableBytes get_response(Entry& entry) { return entry.bytes; }
+};
+
+// Each entry but the last fills a frame.
+struct SparseReadCodec : ReadCodec {
+  static constexpr FrameType kType = FrameType::read_sparse_lines;
 };
 
 struct WriteCodec {
@@ -98,30 +104,42 @@ std::span<const Transfer> split_transfers(std::span<const Transfer> transfers,
   return pieces;
 }
 
+// Receives the response to the frame that holds the first of `entries`.
+template <typename Codec>
+bool receive_response(Connection& connection, std::span<typename Codec::Entry> entries,
+                      const FramePlan& plan) {
+  const std::optional<std::size_t> size = connection.receive_success();
+  if constexpr (Codec::kType == FrameType::read_sparse_lines) {
+    if (!size || *size > get_max_sparse_bytes(plan.response_bytes)) return false;
+    std::vector<std::byte> encoding(*size);
+    return connection.receive(encoding) && decode_sparse_lines(encoding, entries.front().bytes);
+  } else {
+    return size == plan.response_bytes &&
+           std::ranges::all_of(entries.first(plan.entry_count), [&](auto& entry) {
+             return connection.receive(Codec::get_response(entry));
+           });
+  }
+}
+
 template <typename Codec>
 bool run_pipeline(Connection& connection, std::span<typename Codec::Entry> entries,
                   Duration timeout, const ReadObserver& observer = {}) {
-  const std::size_t depth =
-      Codec::kType == FrameType::read_lines && entries.size() <= kMaxEntryCount
-          ? kLargeReadPipelineDepth
-          : kPipelineDepth;
-  std::array<FramePlan, kLargeReadPipelineDepth> plans;
+  constexpr bool kIsSparse = Codec::kType == FrameType::read_sparse_lines;
+  std::array<FramePlan, kIsSparse ? kSparseReadPipelineDepth : kPipelineDepth> plans;
   auto unsent = entries;
   for (std::size_t sent_count = 0, received_count = 0; !entries.empty(); ++received_count) {
-    while (!unsent.empty() && sent_count - received_count < depth) {
+    while (!unsent.empty() && sent_count - received_count < plans.size()) {
       const FramePlan plan = append_frame<Codec>(connection.get_output(), unsent);
       plans[sent_count++ % plans.size()] = plan;
-      connection.expect_bytes(sizeof(FrameHeader) + plan.response_bytes);
+      if (!kIsSparse) connection.expect_bytes(sizeof(FrameHeader) + plan.response_bytes);
       unsent = unsent.subspan(plan.entry_count);
       if (connection.get_output().get_size() >= kMaxDataBytes / 2 && !connection.send_queued()) {
         return false;
       }
     }
     const FramePlan plan = plans[received_count % plans.size()];
-    if (!connection.send_queued() || !connection.receive_success(plan.response_bytes)) return false;
-    for (auto& entry : entries.first(plan.entry_count)) {
-      if (!connection.receive(Codec::get_response(entry))) return false;
-    }
+    if (!connection.send_queued() || !receive_response<Codec>(connection, entries, plan))
+      return false;
     entries = entries.subspan(plan.entry_count);
     if (!entries.empty()) {
       if (observer) observer(plan.response_bytes);

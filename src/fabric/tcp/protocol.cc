@@ -18,6 +18,8 @@ bool is_valid_header(const FrameHeader& header) {
       return size == count * sizeof(WireOperation);
     case FrameType::read_lines:
       return size == count * sizeof(PoolRange);
+    case FrameType::read_sparse_lines:
+      return count == 1 && size == sizeof(PoolRange);
     case FrameType::write_lines:
       return size >= count * sizeof(PoolRange) && size - count * sizeof(PoolRange) <= kMaxDataBytes;
     case FrameType::revoke:
@@ -50,6 +52,7 @@ bool is_valid_payload(const Frame& frame) {
       }
       return true;
     case FrameType::read_lines:
+    case FrameType::read_sparse_lines:
       return sum_range_sizes(frame).has_value();
     case FrameType::write_lines:
       return sum_range_sizes(frame) == frame.payload.size() - count * sizeof(PoolRange);

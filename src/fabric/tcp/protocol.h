@@ -11,6 +11,7 @@
 //   write_lines     entry_count PoolRanges, then their bytes
 //   revoke          entry_count Incarnations
 //   inject_fault    FaultRequest
+//   read_sparse_lines  one PoolRange                          its bytes, as in sparse_lines.h
 #pragma once
 
 #include <bit>
@@ -26,7 +27,7 @@ static_assert(std::endian::native == std::endian::little, "structures are sent a
 
 // "RPoolTCP", then the version. Both lead every version's `open` request.
 inline constexpr std::uint64_t kProtocolMagic = 0x5043546c6f6f5052;
-inline constexpr std::uint64_t kProtocolVersion = 1;
+inline constexpr std::uint64_t kProtocolVersion = 2;
 
 inline constexpr std::size_t kMaxEntryCount = 512;
 // Line bytes in one request or response.
@@ -40,6 +41,7 @@ enum class FrameType : std::uint16_t {
   write_lines,
   revoke,
   inject_fault,
+  read_sparse_lines,
   // Responses.
   success = 0x100,
   // The incarnation is not attached, and the request may have had no effect.

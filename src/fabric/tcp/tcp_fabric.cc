@@ -46,14 +46,14 @@ class TcpFabric final : public Fabric {
     const OpenRequest join_request{.role = OpenRequest::Role::join,
                                    .pool_id = geometry_.pool_id,
                                    .incarnation = opened.response.incarnation};
-    return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), join_request,
+    return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), join_request, geometry_,
                                      options.link_timeout);
   }
 
   [[nodiscard]] Result<std::unique_ptr<Link>> open_inspection_link() override {
     const OpenRequest request{.pool_id = geometry_.pool_id};
     RACKPOOL_ASSIGN(opened, open_connection(dialer_, *spare_, request, kInspectionTimeout));
-    return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), request,
+    return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), request, geometry_,
                                      kInspectionTimeout, spare_);
   }
 

@@ -10,15 +10,17 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxConnectionCount = 256;
+constexpr std::size_t kMinSparseReadBytes = 32768;
 constexpr std::size_t kMaxEagerConnectionCount = 8;
 
 }  // namespace
 
 TcpLink::TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
-                 const OpenRequest& join_request, Duration timeout,
+                 const OpenRequest& join_request, const Geometry& geometry, Duration timeout,
                  std::weak_ptr<SpareConnection> spare)
     : dialer_(std::move(dialer)),
       join_request_(join_request),
+      segments_begin_(geometry.get_segment_offset(SegmentId{0})),
       timeout_(timeout > Duration::zero() ? timeout : Duration::max()),
       spare_(std::move(spare)),
       idle_connections_{connection.get()} {
@@ -132,7 +134,14 @@ void TcpLink::execute(std::span<WordOperation> operations) {
 
 void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& observer) {
   std::vector<LineRead> pieces;
-  if (exchange_frames<ReadCodec>(split_transfers(reads, pieces), observer)) return;
+  const std::span<const LineRead> transfers = split_transfers(reads, pieces);
+  // The tables that precede the segments are mostly empty slots.
+  const bool is_table = reads.size() == 1 && reads[0].offset < segments_begin_ &&
+                        reads[0].bytes.size() >= kMinSparseReadBytes;
+  if (is_table ? exchange_frames<SparseReadCodec>(transfers, observer)
+               : exchange_frames<ReadCodec>(transfers, observer)) {
+    return;
+  }
   for (const LineRead& read : reads) std::ranges::fill(read.bytes, std::byte{0xff});
 }
 

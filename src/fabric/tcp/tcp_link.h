@@ -35,7 +35,7 @@ class TcpLink final : public Link {
   // `connection` is open. `join_request` opens further ones. A zero `timeout` means none. An
   // inspection link leaves a connection in `spare` when it is destroyed.
   TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
-          const OpenRequest& join_request, Duration timeout,
+          const OpenRequest& join_request, const Geometry& geometry, Duration timeout,
           std::weak_ptr<SpareConnection> spare = {});
   ~TcpLink() override;
 
@@ -70,6 +70,7 @@ class TcpLink final : public Link {
 
   std::shared_ptr<Dialer> dialer_;
   OpenRequest join_request_;
+  PoolOffset segments_begin_;
   Duration timeout_;
   std::weak_ptr<SpareConnection> spare_;
   std::atomic<bool> is_detached_{false};
