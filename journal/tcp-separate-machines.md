@@ -50,5 +50,5 @@ start, which pointed to handshakes inside read sections instead.
 In run 6, three puts of nodes that had just rejoined waited 20 to 25 s for a segment and then
 succeeded. Waiting nodes race for each freed segment, and nothing makes that race fair. In run 7, two
 page reads waited as long, and six recoveries missed 2 s; their causes were not examined. No run at
-1,000 nodes passed every check. The next steps would be a queue for freed segments, and pacing of all
-traffic other than leases and recovery.
+1,000 nodes passed every check. [thousand-nodes-over-tcp.md](thousand-nodes-over-tcp.md) continues
+from here.

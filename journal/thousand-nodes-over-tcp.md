@@ -81,7 +81,7 @@ With pacing no healthy node was fenced, but the recovery after an outage of the 
 The pool process's nice value had never had any effect: it is started in a session of its own, and
 with autogroups each session gets an equal share. It now raises its session's value too, which gave 1.4 s
 in the next run. A pipelined read of the index also got only one frame for each pass of a busy event loop,
-and now gets eight.
+and now gets 192 KiB of encoded frames.
 
 On the mapped file, the same load at 1,000 nodes on 20 cores got 1,261 and 1,418 healthy nodes fenced in two
 runs, all in the first 25 s. Sampled kernel stacks showed readers inside their sections, waiting for the lock of a huge
@@ -93,3 +93,50 @@ documented instead. Separate machines share no such lock.
 
 That run also showed that `rackpool check` took four round trips for each object, or minutes for a
 million keys on loopback. It now takes four for 256.
+
+## Separate machines again
+
+The same machines, flags and fault schedules as in [tcp-separate-machines.md](tcp-separate-machines.md).
+These are all the runs, in order. None gave a wrong answer, and every fence took under 1.5 s. The steal time
+is the pool machine's; I read it only after the sixth run at 1,000 nodes.
+
+| 1,000 nodes | Packets/s, steal | False fences | Slowest recovery | Liveness violations | Change before it |
+|---|---|---|---|---|---|
+| 1 | 52,500, 4% | 0 | 1,321 ms | 0 | The batching above, and recorders that sample only the epoch |
+| 2 | 44,700, 6% | 0 | 1,767 ms | 0 | Pacing |
+| 3 | 46,100, 5% | 0 | 1,423 ms | 2 | A deeper pipeline for scans |
+| 4 | 49,400, 6% | 0 | 1,848 ms | 0 | Page loads exempt from pacing |
+| 5 | 28,000, 16% | 1,859 | 1,828 ms | 4 | Sparse tables; page loads paced at a quarter |
+| 6 | 24,300, 37% | 2,207 | 1,804 ms | 15 | Attachment checks paced |
+| 7 | 51,400, 3% | 0 | 1,190 ms | 0 | None: other machines, to tell the host from the change |
+
+| The same with Tundra's load offered | Packets/s, steal | False fences | Slowest recovery | Liveness violations | Code as in run |
+|---|---|---|---|---|---|
+| 1, traced | 48,500, 6% | 1,364 | 3,295 ms | 0 | 1 |
+| 2 | 53,500, 0% | 2 | 1,715 ms | 4 | 2 |
+| 3 | 35,100, 26% | 2,093 | 7,384 ms | 1 | 4 |
+| 4 | 32,400, 16% | 1,476 | 1,460 ms | 2 | 5 |
+| 5 | 32,600, 27% | 1,392 | 1,654 ms | 0 | 6 |
+
+| 32 nodes | Slowest recovery | One recovery | Lookups/s | Change before it |
+|---|---|---|---|---|
+| 1 | **2,168 ms** | About 0.65 s | 19,290 | |
+| 2 | 1,717 ms | 0.36 to 0.67 s | 11,899 | 64 frames in flight for a scan |
+| 3 | **2,136 ms** | 0.5 to 0.8 s | 13,450 | Page loads exempt from pacing |
+| 4 | 1,277 ms | Up to 0.28 s | 2,688 | Sparse tables |
+| 5 | 1,297 ms | Not extracted | 3,436 | Attachment checks paced |
+
+Runs 4 and 5 at 32 nodes shared their machines with runs 5 and 6 at 1,000, which probably explains their low rates.
+
+- **Two recoveries in a row.** Nodes of one partition expire a tick or two apart, so the second waits for the
+  first one's scan of a 16 MB index. I took the scan to be bound by the pipeline's window, and run 2 passed; but the
+  scan had hardly become faster, and run 3 failed. It was bound by bandwidth, and 99% of the index was empty words. Leaving
+  those out cut a recovery to a quarter. A circular scan that later failures can join was not built: on a slow
+  link each joiner's own round trips lengthen everybody's lap.
+- **Page reads of 20 s.** A miss opens about twenty sections, and paused before each while it held the load lock.
+  Exempting it cut the longest call from 20.6 to 7.3 s. I then blamed the exemption for overload run 3, and paced loads at a
+  quarter. That run had 26% steal, so it proves nothing either way.
+- **Attachment checks** were paced after run 5, since idle clients' checks were a fifth of all round trips. Run 6 had
+  a still slower host, so the gain is not measured.
+- Below about 35,000 packets a second, every run at 1,000 nodes collapsed. The leases are 20,000 of those, and pacing
+  cannot reduce them. A tick that lengthens under congestion, or one lease connection for all nodes of a machine, would.
