@@ -55,3 +55,12 @@ ticking node was cut off with the victim, its successor's clock stopped before i
 the third crashed just after the revocation. The three takeovers, of 3 to 6 ticks each, cost 200, 240 and
 270 ms of the one second of slack. Long ticks now wait 2 to 3 intervals. No delay bounds an unlimited
 series of such failures; promises.md says so.
+
+## The scan's speed
+
+With Tundra's load at 1,000 nodes, a recovery of an index of 4 million keys took 2,053 ms. The scan tested
+each word for emptiness and then for its segment, and in a half-full table the first branch is a coin flip. It now
+first lists, without a branch, the words that point into a segment under recovery. In the index benchmark, where
+every key is adopted and so the filter saves least, the rate went from 42M to 59M slots a second; those
+are single runs, hours apart. The same torture load then had a slowest recovery of 1,269 ms, but on 32 cores
+instead of 20 and with a populated pool, so that gain is not the scan's alone. Several threads were not tried.
