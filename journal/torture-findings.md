@@ -18,14 +18,14 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 | 8 | Over TCP at 1,000 nodes, a node's first allocation takes about 1,000 round trips (20 s) and a recovery 5 s | `liveness`, `recovery_deadline` | Fixed; see 11 for what remains |
 | 9 | A joining node is fenced before its lease thread has run | `false_fence`, under the thread sanitizer and overload | The joining thread now gets a priority boost |
 | 10 | A healthy node's value becomes `corrupt` through another node's wild stores. It had given up a sparse segment, and the ticking node had merged that into a writable one | `damage_containment`: 8 values in 437 scribbles at 256 nodes | Fixed: such values move into a segment that is sealed and verified before the commit. 1,032 scribbles in the long runs then damaged no other node's value |
-| 11 | Over TCP at 1,000 nodes on one machine that other jobs also load, the rack collapses: calls block for 20 to 80 s, and up to 582 healthy nodes are fenced | `liveness`, `false_fence` | Fixed; see [thousand-nodes-over-tcp.md](thousand-nodes-over-tcp.md). Three runs of `d958b58` passed, two of them under overload. One of two runs of `f2cc354` failed; see 17 |
+| 11 | Over TCP at 1,000 nodes on one machine that other jobs also load, the rack collapses: calls block for 20 to 80 s, and up to 582 healthy nodes are fenced | `liveness`, `false_fence` | Fixed; see [thousand-nodes-over-tcp.md](thousand-nodes-over-tcp.md). Three runs of `d958b58` passed, two of them under overload. One of three runs of `f2cc354` failed; see 17 |
 | 12 | A node that is detached during a revocation still reports `fenced_peer`, although the peer lives on | `failure_after_fence`, twice during 11 | Fixed. Not reproduced again, because it needs the overload of 11 |
 | 13 | The docs promised that lost memory is always detected, while a hole in the index alone reads as absent keys | Reading the docs against each other | Fixed: empty slots are not zero ([lost-index-memory.md](lost-index-memory.md)) |
 | 14 | At 1,000 nodes, reads of the hottest source block for 22 s. Two of two long runs ended on a blocked call, after 29 s and 218 s; runs of 60 s and less had passed | `liveness` | A convoy: each holder of the load lock waited 0.7 s for space, and each handover counted as progress. Changed in `28fc6f8`. The second run's call was not identified, and one false fence during the first run's teardown is unexplained |
 | 15 | With the bulk load at 1,000 nodes on 20 cores, 1,261 and 1,418 healthy nodes are fenced while the kernel first touches the pool's pages | `false_fence` | **Open, and documented as a limit.** The test now populates its pool; the product does not |
 | 16 | The first pacing of read sections made a `get` on a rack of 3 nodes take 50, 203, 543 and 1,083 ms with 5, 20, 30 and 50 ms of injected delay, and no test covered it | Reading the change, then `rackpool fault delay` | The pause now scales with the rack's threads, and has a test. Not measured again here |
-| 17 | On `f2cc354`, three of seven runs fence 1, 495 and 827 healthy nodes, and two of them miss deadlines by up to 35 s | `false_fence`, both deadlines, `liveness` | **Open.** See the last section |
-| 18 | The pool process accepts only protocol version 2, so nodes cannot be upgraded one at a time from version 1 | Reading the change | Reported |
+| 17 | On `f2cc354`, three of seven runs fence 1, 495 and 827 healthy nodes, and two of them miss deadlines by up to 35 s | `false_fence`, both deadlines, `liveness` | No change to the system. Attributed to lack of processor time, by inference; see the last section |
+| 18 | The pool process accepts only protocol version 2, so nodes cannot be upgraded one at a time from version 1 | Reading the change | Not changed; to be stated in the upgrade instructions |
 
 ## In the check itself
 
@@ -90,14 +90,18 @@ the sampled keys, one in 251, are traced to their writer's stores; the bulk runs
 
 Runs on separate machines led to further changes: tables travel without their empty words, and page loads and
 attachment checks are paced differently. Reading them found no defect against P1 to P8. Seven runs followed, and
-three failed ([torture.md](../docs/torture.md#results)). None returned a wrong byte, and none was repeated.
-
-The cause is not established. The candidates:
+three failed ([torture.md](../docs/torture.md#results)). None returned a wrong byte. The candidates for the cause:
 
 | Candidate | For | Against |
 |---|---|---|
-| The virtual machine was slow | In the TCP run at 32 nodes, under constant load, the epochs in a `renew_deadline` fell from the nominal 62 to between 21 and 36 after 30 s, although the ticking thread has real-time priority. The simulator's tests took 43 s instead of 22 s. The machine had 10,800 s of steal time since its boot | Steal time was not sampled during the runs |
+| The virtual machine was slow | In the TCP run at 32 nodes, under constant load, the epochs in a `renew_deadline` fell from the nominal 62 to between 21 and 36 after 30 s, although the ticking thread has real-time priority. The simulator's tests took 43 s instead of 22 s. The machine had 10,800 s of steal time since its boot, and the separate virtual machines had 43% in that period | Steal time was not sampled during the runs |
 | The simulator ran beside all seven runs, at idle priority. That was my mistake: it was meant to end before the third | On saturated cores, an idle-priority holder of a kernel lock can block any thread. On `d958b58` it had ended before the TCP and bulk runs at 1,000 nodes | On `d958b58` the TCP run at 32 nodes passed 10 minutes beside it, and so did the mapped file at 1,000 nodes for 3 minutes |
 | A regression in the TCP changes | Two of the three failures are over TCP | The worst is on the mapped file, which those changes hardly touch, and both overload runs over TCP passed |
 
-Alternate runs of the two commits, without the simulator and with steal time sampled, would tell them apart.
+To test the third, the three commands ran once more each on `f2cc354`, alone, with steal time recorded. All passed, at
+7.5 to 14.0% of steal time and at the rates of `d958b58`: 7,071, 4,686 and 23.0M lookups a second, where the failed runs had
+achieved 4,546, 2,360 and 4.06M. So the commit is not slower, and the failures are attributed to lack of processor time.
+
+That is an inference. The second runs drew new seeds and removed the first two candidates together, and one pass does not
+exclude a rare defect. The failed runs do show what such starvation costs: hundreds of false fences, and deadlines missed by
+tens of seconds.
