@@ -183,7 +183,13 @@ bool Membership::is_fencing_overdue(TimePoint now) {
     const int step_count = std::bit_width(layout_.parameters.node_count);
     const int early_step_count = std::min(std::countr_zero(runtime_.get_random()), step_count);
     const Duration delay = layout_.parameters.renew_deadline / 8;
-    backup_scan_time_ = now + 4 * delay - 3 * delay * early_step_count / step_count;
+    const Duration full_delay = 4 * delay - 3 * delay * early_step_count / step_count;
+    // The safe epoch also rises when one of several overdue nodes rejoins. The time for which the
+    // next one has been overdue then counts towards the delay.
+    const auto overdue_tick_count = static_cast<std::int64_t>(
+        has_progress ? count_lag(safe_epoch_.load() + 1, history_.get_deadline_epoch()) : 0);
+    const Duration overdue_duration = layout_.parameters.tick_interval * overdue_tick_count;
+    backup_scan_time_ = now + std::max(full_delay - overdue_duration, full_delay / 4);
   }
   return is_overdue;
 }
