@@ -64,3 +64,12 @@ first lists, without a branch, the words that point into a segment under recover
 every key is adopted and so the filter saves least, the rate went from 42M to 59M slots a second; those
 are single runs, hours apart. The same torture load then had a slowest recovery of 1,269 ms, but on 32 cores
 instead of 20 and with a populated pool, so that gain is not the scan's alone. Several threads were not tried.
+
+## A rejoin that postponed a fence
+
+One of 600,000 seeds (73034800) missed the fence deadline by 1 ms. Two nodes were cut, and the ticking node's clock
+had stopped, so the fence depended on another node's backup scan. One of the two rejoined just before that scan was
+due. That raised the safe epoch, which counts as a sign that some node is scanning, and the whole delay began again.
+The time for which the remaining record has been overdue now counts towards the new delay, down to a quarter of it.
+Scanning at once was rejected: on a slow network the safe epoch always rises late, and all nodes would scan together.
+The seed now fences 85 ms before the deadline, and 250,000 new seeds passed.
