@@ -16,6 +16,7 @@ namespace rackpool {
 
 inline constexpr std::uint64_t kWordBytes = 8;
 inline constexpr std::uint64_t kLineBytes = 64;
+inline constexpr std::uint64_t kWordsPerLine = kLineBytes / kWordBytes;
 inline constexpr std::uint64_t kRecordBytes = 256;
 // What a detached port reads.
 inline constexpr std::uint64_t kAllOnes = ~std::uint64_t{0};

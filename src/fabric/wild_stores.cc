@@ -50,7 +50,7 @@ std::vector<SegmentId> list_writable_segments(Port& port) {
 void Port::inject_wild_stores(std::uint64_t seed, std::uint32_t count) {
   Generator generator(seed);
   const auto store_line = [&](SegmentId segment) {
-    std::array<std::uint64_t, kLineBytes / kWordBytes> words{};
+    std::array<std::uint64_t, kWordsPerLine> words{};
     for (std::uint64_t& word : words) word = generate_word(generator);
     const LineWrite write{choose_line(generator, geometry_, segment),
                           std::as_bytes(std::span(words))};

@@ -9,7 +9,6 @@
 
 namespace rackpool {
 
-inline constexpr std::uint64_t kWordsPerLine = kLineBytes / kWordBytes;
 inline constexpr std::uint64_t kTokenStripeCount = 64;
 // A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
 inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;

@@ -30,7 +30,7 @@ class SegmentPrefaulter {
     } while (!next_.compare_exchange_weak(position, {position.segment, position.page_index + 1}));
     const PoolOffset line =
         geometry.get_segment_offset(position.segment) + position.page_index * kHugePageBytes;
-    std::array<std::uint64_t, kLineBytes / kWordBytes> words{};
+    std::array<std::uint64_t, kWordsPerLine> words{};
     port_.register_thread();
     port_.load_word_lines({&line, 1}, words);
     // Keeps the compiler from removing the unused load.

@@ -223,7 +223,7 @@ TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
 }
 
 TEST_P(FaultBoxTest, HintsThatNameLiveBlocksFreeNothing) {
-  constexpr std::size_t kWordsFromTailToCells = 2 * kLineBytes / kWordBytes;
+  constexpr std::size_t kWordsFromTailToCells = 2 * kWordsPerLine;
   const PoolMemory memory(get_pool_path());
   write_values(get_victim(), 0);
   // A true hint shows where the healthy node's inbox is: its first cell is that block's offset.

@@ -7,8 +7,6 @@
 namespace rackpool::tcp {
 namespace {
 
-constexpr std::size_t kLineWordCount = kLineBytes / kWordBytes;
-
 // Every table's empty word is smaller than its entries.
 std::uint64_t choose_common_word(Bytes lines) {
   constexpr std::size_t kSampleCount = 64;
@@ -28,8 +26,8 @@ std::size_t encode_sparse_lines(Bytes lines, MutableBytes output) {
   std::size_t size = kWordBytes + line_count;
   for (std::size_t line = 0; line < line_count; ++line) {
     unsigned mask = 0;
-    for (std::size_t index = 0; index < kLineWordCount; ++index) {
-      const auto word = read_wire_value<std::uint64_t>(lines, line * kLineWordCount + index);
+    for (std::size_t index = 0; index < kWordsPerLine; ++index) {
+      const auto word = read_wire_value<std::uint64_t>(lines, line * kWordsPerLine + index);
       const unsigned is_other = word != common_word ? 1 : 0;
       // Without a branch: the next word overwrites a common one.
       std::memcpy(&output[size], &word, kWordBytes);
@@ -44,7 +42,7 @@ std::size_t encode_sparse_lines(Bytes lines, MutableBytes output) {
 bool decode_sparse_lines(Bytes encoding, MutableBytes lines) {
   const std::size_t line_count = lines.size() / kLineBytes;
   if (encoding.size() < kWordBytes + line_count) return false;
-  std::array<std::uint64_t, kLineWordCount> common_line;
+  std::array<std::uint64_t, kWordsPerLine> common_line;
   common_line.fill(read_wire_value<std::uint64_t>(encoding));
   Bytes words = encoding.subspan(kWordBytes + line_count);
   for (std::size_t line = 0; line < line_count; ++line) {
