@@ -1,7 +1,6 @@
 #include "daemon/files.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -52,13 +51,6 @@ Result<bool> create_private_directory(const std::filesystem::path& path) {
   if (::mkdir(directory.c_str(), 0700) == 0) return true;
   if (errno == EEXIST && std::filesystem::is_directory(directory, error)) return false;
   return make_system_error(concatenate("cannot create the directory ", path.native()));
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace rackpool::daemon

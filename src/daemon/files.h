@@ -17,7 +17,5 @@ namespace rackpool::daemon {
 // Reads `descriptor` until its end, or until the result is longer than `limit_bytes`.
 [[nodiscard]] Result<std::string> read_descriptor(int descriptor, std::string_view name,
                                                   std::size_t limit_bytes);
-// Raises the soft limit on open descriptors to the hard limit.
-void raise_descriptor_limit();
 
 }  // namespace rackpool::daemon

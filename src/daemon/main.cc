@@ -14,6 +14,7 @@
 #include <iostream>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "daemon/files.h"
 #include "daemon/image_handlers.h"
 #include "daemon/metric_sources.h"

@@ -3,9 +3,9 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "base/units.h"
 #include "daemon/client.h"
-#include "daemon/files.h"
 #include "daemon/pool_status.h"
 #include "fabric/tcp/credentials.h"
 #include "fabric/tcp/endpoint.h"
@@ -67,7 +67,7 @@ std::vector<std::string> make_node_arguments(const RackLayout& rack, NodeId node
 
 // A daemon opens its control socket once it has joined.
 Status spawn_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
-  daemon::raise_descriptor_limit();
+  raise_descriptor_limit();
   std::vector<Process> processes;
   for (const NodeId node_id : node_ids) {
     RACKPOOL_ASSIGN(process, Process::spawn_detached(rack.get_node(node_id),

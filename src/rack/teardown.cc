@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "base/units.h"
-#include "daemon/files.h"
 #include "mount/container.h"
 #include "mount/keeper.h"
 #include "rack/memory_pool.h"
@@ -22,7 +22,7 @@ constexpr Duration kLeaveTimeout = std::chrono::seconds(5);
 constexpr Duration kSignalTimeout = std::chrono::seconds(30);
 
 Result<std::vector<Process>> find_processes(std::span<const ProcessLayout> layouts) {
-  daemon::raise_descriptor_limit();
+  raise_descriptor_limit();
   std::vector<Process> processes;
   for (const ProcessLayout& layout : layouts) {
     RACKPOOL_ASSIGN(process, Process::find_lock_holder(layout));

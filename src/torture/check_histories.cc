@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "daemon/files.h"
 #include "torture/checks/history_checker.h"
 #include "torture/torture.h"
@@ -112,7 +113,7 @@ Status add_external_faults(const std::filesystem::path& path, const Record& head
 
 Result<Report> check_histories(const std::vector<std::filesystem::path>& directories,
                                const std::filesystem::path& external_faults_path) {
-  daemon::raise_descriptor_limit();
+  raise_descriptor_limit();
   std::vector<MachineHistory> machines;
   for (const std::filesystem::path& directory : directories) {
     RACKPOOL_ASSIGN(machine, read_machine_history(directory));

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
-#include "daemon/files.h"
+#include "base/file_descriptor.h"
 #include "rack/launcher.h"
 #include "rack/memory_pool.h"
 #include "rack/teardown.h"
@@ -106,7 +106,7 @@ Result<Report> run_in_directory(RunOptions options, HistoryCursor::Retention ret
 
 Result<Report> run_torture(const RunOptions& options) {
   RACKPOOL_TRY(validate_options(options, /*is_whole_rack=*/true));
-  daemon::raise_descriptor_limit();
+  raise_descriptor_limit();
   handle_interruptions();
   if (!options.history_directory.empty()) {
     RACKPOOL_TRY(prepare_history_directory(options.history_directory));
@@ -133,7 +133,7 @@ Result<Report> run_torture(const RunOptions& options) {
 
 Status record_history(const RunOptions& options, bool is_reference) {
   RACKPOOL_TRY(validate_options(options, /*is_whole_rack=*/false));
-  daemon::raise_descriptor_limit();
+  raise_descriptor_limit();
   handle_interruptions();
   RACKPOOL_TRY(prepare_history_directory(options.history_directory));
   RACKPOOL_ASSIGN(run, MachineRun::create(options, is_reference));

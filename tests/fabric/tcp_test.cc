@@ -1,7 +1,6 @@
 // The TCP back end: the contract with and without TLS, and the failures of a network.
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -198,10 +197,7 @@ TEST(SparseLinesTest, OmitsTheCommonWordAndRejectsAWrongSize) {
 }
 
 TEST_F(TcpTest, HoldsAThousandNodes) {
-  rlimit limit = {};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  raise_descriptor_limit();
   start_server();
   const auto fabric = connect_fabric().value();
   std::list<TestPort> ports;

@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "fabric/pool_process/pool_server.h"
 
 namespace rackpool::tcp {
@@ -16,10 +17,7 @@ namespace {
 // A rack of 1,000 nodes holds several thousand connections. Every lease depends on this process,
 // so it also asks for a higher priority, which needs CAP_SYS_NICE.
 void raise_limits() {
-  rlimit limit = {};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  raise_descriptor_limit();
   constexpr int kNiceValue = -15;
   setpriority(PRIO_PROCESS, 0, kNiceValue);
   // With autogroups, a nice value counts only inside its session, and a detached process has its
