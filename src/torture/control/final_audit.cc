@@ -18,6 +18,11 @@ using namespace std::chrono_literals;
 // Over a network, one thread would take ten minutes for a million keys.
 constexpr std::uint8_t kShardCount = 16;
 
+[[nodiscard]] Status open_audit_session(RecordingSession& session) {
+  if (session.reopen(kMaxCallDuration)) return {};
+  return make_error(ErrorCode::unavailable, "the auditing node cannot open a session");
+}
+
 // Reads, and later erases, every key whose index is `shard` modulo kShardCount.
 class KeyAudit {
  public:
@@ -29,10 +34,7 @@ class KeyAudit {
         shard_(shard),
         stop_(std::move(stop)) {}
 
-  [[nodiscard]] Status open_session() {
-    if (session_.reopen(kMaxCallDuration)) return {};
-    return make_error(ErrorCode::unavailable, "the auditing node cannot open a session");
-  }
+  [[nodiscard]] Status open_session() { return open_audit_session(session_); }
 
   [[nodiscard]] Status read_keys(std::vector<std::uint32_t>& present_keys) {
     const auto read_range = [&](std::uint32_t first, std::uint32_t count) -> Status {
@@ -101,9 +103,7 @@ class PoolAudit {
         check_running_(std::move(check_running)) {}
 
   Status run_audit() {
-    if (!session_.reopen(kMaxCallDuration)) {
-      return make_error(ErrorCode::unavailable, "the auditing node cannot open a session");
-    }
+    RACKPOOL_TRY(open_audit_session(session_));
     std::array<std::vector<std::uint32_t>, kShardCount> present_keys;
     RACKPOOL_TRY(run_shards(
         [&](KeyAudit& audit, std::uint8_t shard) { return audit.read_keys(present_keys[shard]); }));
