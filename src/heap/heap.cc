@@ -162,7 +162,9 @@ void Heap::seal_merge_segment(SegmentId id, bool is_full) {
   const std::lock_guard lock(mutex_);
   OwnedSegment& segment = *segments_[to_integer(id)];
   if (!is_full) segment.peak_bytes = layout_.geometry.get_segment_bytes();
-  if (!RACKPOOL_MUTANT(publish_merge_before_sealing)) execute_change(set_writable(segment, false));
+  if (!RACKPOOL_MUTANT(publish_merge_before_sealing)) {
+    table_.execute_change(set_writable(segment, false));
+  }
 }
 
 bool Heap::begin_drain(SegmentId id) {
@@ -188,7 +190,7 @@ bool Heap::abandon_segment(SegmentId id) {
   OwnedSegment& segment = *segments_[to_integer(id)];
   if (segment.is_writable || segment.retired_bytes != 0 || segment.is_in_grace_period) return false;
   RACKPOOL_EVENT(segment_abandoned, to_integer(id));
-  execute_change(remove_segment(
+  table_.execute_change(remove_segment(
       segment, {.label = static_cast<std::uint16_t>(get_label(segment.kind) | kUnscannedLabel)}));
   return true;
 }
@@ -318,7 +320,7 @@ void Heap::begin_draft(const Block& block) {
   segment.peak_bytes = std::max(segment.peak_bytes, segment.used_bytes);
   segment.draft_count.fetch_add(1, std::memory_order_relaxed);
   segment.is_recently_used = true;
-  if (!segment.is_writable) execute_change(set_writable(segment, true));
+  if (!segment.is_writable) table_.execute_change(set_writable(segment, true));
 }
 
 WordOperation Heap::set_writable(OwnedSegment& segment, bool is_writable) {

@@ -96,7 +96,6 @@ class Heap {
   // fails only on a detached port, where nothing has any effect.
   [[nodiscard]] WordOperation remove_segment(OwnedSegment& segment, Permission next_permission);
   [[nodiscard]] WordOperation set_writable(OwnedSegment& segment, bool is_writable);
-  void execute_change(WordOperation change) { port_.execute({&change, 1}); }
   void stop_allocation(OwnedSegment& segment);
   std::optional<Block> append_block(OwnedSegment& segment, SizeClass size_class);
   void begin_draft(const Block& block);

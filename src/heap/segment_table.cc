@@ -53,10 +53,9 @@ WordOperation SegmentTable::make_change(SegmentId segment, Permission expected,
           .expected = expected.encode()};
 }
 
-bool SegmentTable::change_permission(SegmentId segment, Permission expected, Permission desired) {
-  WordOperation operation = make_change(segment, expected, desired);
-  port_.execute({&operation, 1});
-  return operation.result == operation.expected;
+bool SegmentTable::execute_change(WordOperation change) {
+  port_.execute({&change, 1});
+  return change.result == change.expected;
 }
 
 std::optional<SegmentId> SegmentTable::claim(ObjectKind kind) {
@@ -75,8 +74,8 @@ std::optional<SegmentId> SegmentTable::claim(ObjectKind kind) {
     });
     if (candidates.empty()) return std::nullopt;
     const SegmentId segment = candidates[runtime_.get_random() % candidates.size()];
-    if (change_permission(segment, {}, {port_.get_incarnation(), true, get_label(kind)}))
-      return segment;
+    const Permission claimed{port_.get_incarnation(), true, get_label(kind)};
+    if (execute_change(make_change(segment, {}, claimed))) return segment;
     first = runtime_.get_random() % segment_count;
   }
 }

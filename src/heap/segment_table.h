@@ -35,7 +35,8 @@ class SegmentTable {
   [[nodiscard]] std::vector<PortWord> load_ports();
   [[nodiscard]] WordOperation make_change(SegmentId segment, Permission expected,
                                           Permission desired) const;
-  [[nodiscard]] bool change_permission(SegmentId segment, Permission expected, Permission desired);
+  // Executes a result of `make_change`, and returns whether the permission changed.
+  bool execute_change(WordOperation change);
 
   // Claims a free segment as writable. Returns nullopt if none is free.
   [[nodiscard]] std::optional<SegmentId> claim(ObjectKind kind);

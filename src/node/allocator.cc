@@ -137,7 +137,7 @@ Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
     // Other nodes may have passed the first check at the same time.
     const Shortage shortage = check_value_limits(request.tenant, true);
     if (shortage != Shortage::none) {
-      static_cast<void>(member_.segments.change_permission(
+      member_.segments.execute_change(member_.segments.make_change(
           *segment, {member_.port.get_incarnation(), true, kValueLabel}, {}));
       return shortage;
     }
