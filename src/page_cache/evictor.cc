@@ -27,14 +27,27 @@ Evictor::Evictor(Member& member)
 
 template <typename Update>
 void Evictor::update_word(PoolOffset offset, Update update) {
-  update_word(offset, member_.port.load_word(offset), update);
+  WordOperation load{.offset = offset, .result = member_.port.load_word(offset)};
+  update_words({&load, 1}, update);
 }
 
 template <typename Update>
-void Evictor::update_word(PoolOffset offset, std::uint64_t word, Update update) {
-  while (word != kAllOnes && update(word) != word) {
-    const std::uint64_t seen = member_.port.compare_exchange(offset, word, update(word));
-    if (std::exchange(word, seen) == seen) return;
+void Evictor::update_words(std::span<WordOperation> operations, Update update) {
+  constexpr auto kCompareExchange = WordOperation::Kind::compare_exchange;
+  for (;;) {
+    std::size_t change_count = 0;
+    for (const WordOperation& operation : operations) {
+      const std::uint64_t word = operation.result;
+      const bool has_succeeded = operation.kind == kCompareExchange && word == operation.expected;
+      if (has_succeeded || word == kAllOnes || update(word) == word) continue;
+      operations[change_count++] = {.kind = kCompareExchange,
+                                    .offset = operation.offset,
+                                    .operand = update(word),
+                                    .expected = word};
+    }
+    if (change_count == 0) return;
+    operations = operations.first(change_count);
+    member_.port.execute(operations);
   }
 }
 
@@ -56,7 +69,7 @@ void Evictor::report_insert(const Block& block, std::uint64_t key_hash) {
        {.offset = layout.load_history},
        {.offset = layout.load_history + kLineBytes + entry_index * kWordBytes}}};
   member_.port.execute(loads);
-  const auto& [usage, clock, previous_entry] = loads;
+  auto& [usage, clock, previous_entry] = loads;
   const std::uint64_t entry = clock.result << 32 | static_cast<std::uint32_t>(key_hash);
   if (is_history_sample(block)) {
     static_cast<void>(
@@ -64,7 +77,7 @@ void Evictor::report_insert(const Block& block, std::uint64_t key_hash) {
   }
   const std::uint64_t reused_bit = is_reload(previous_entry.result, entry) ? kReusedBit : 0;
   const std::uint64_t epoch = get_epoch();
-  update_word(usage.offset, usage.result, [=](std::uint64_t word) {
+  update_words({&usage, 1}, [=](std::uint64_t word) {
     return (word & (kMarkedBit | kReusedBit)) | reused_bit | std::max(epoch, word & kEpochMask);
   });
 }
@@ -141,17 +154,18 @@ void Evictor::request_eviction(bool is_waiting) {
 }
 
 void Evictor::rank_candidates(std::span<Candidate> candidates) const {
-  const auto get_rank = [](const Candidate& candidate) {
-    return std::tuple(candidate.is_protected, candidate.usage, candidate.segment);
+  const auto sort_by_rank = [](std::span<Candidate> range, std::uint64_t ignored_bits) {
+    std::ranges::sort(range, {}, [ignored_bits](const Candidate& candidate) {
+      return std::tuple(candidate.is_protected, candidate.usage & ~ignored_bits, candidate.segment);
+    });
   };
   // At least a quarter of the segments compete by age alone, so that new pages last long enough to
   // be reused.
   const std::span coldest = candidates.first(member_.tuning.eviction_policy == EvictionPolicy::lru
                                                  ? candidates.size()
                                                  : candidates.size() / 4);
-  std::ranges::sort(candidates, {}, get_rank);
-  for (Candidate& candidate : coldest) candidate.usage &= ~kReusedBit;
-  std::ranges::sort(coldest, {}, get_rank);
+  sort_by_rank(candidates, 0);
+  sort_by_rank(coldest, kReusedBit);
 }
 
 void Evictor::mark_all_segments() {
@@ -225,25 +239,13 @@ std::vector<Evictor::Candidate> Evictor::list_candidates(std::uint64_t& free_cou
 }
 
 void Evictor::mark_segments(std::span<const Candidate> victims) {
-  std::vector<WordOperation> marks;
+  std::vector<WordOperation> usage_loads;
   std::vector<PoolOffset> first_blocks;
   for (const Candidate& victim : victims) {
-    marks.push_back({.kind = WordOperation::Kind::compare_exchange,
-                     .offset = get_usage_offset(victim.segment),
-                     .operand = victim.usage | kMarkedBit,
-                     .expected = victim.usage});
+    usage_loads.push_back({.offset = get_usage_offset(victim.segment), .result = victim.usage});
     first_blocks.push_back(member_.layout.get_segment_offset(victim.segment));
   }
-  while (!marks.empty()) {
-    member_.port.execute(marks);
-    std::erase_if(marks, [](const WordOperation& mark) {
-      return mark.result == mark.expected || (mark.result & kMarkedBit) != 0;
-    });
-    for (WordOperation& mark : marks) {
-      mark.expected = mark.result;
-      mark.operand = mark.result | kMarkedBit;
-    }
-  }
+  update_words(usage_loads, [](std::uint64_t word) { return word | kMarkedBit; });
   // Only the owners learn of it, so an eviction costs the other nodes of the rack nothing.
   HintSender(member_.port, member_.layout).send(first_blocks);
 }

@@ -57,9 +57,10 @@ class Evictor final : public PageService {
   // Replaces the word at `offset` with `update(word)`, atomically.
   template <typename Update>
   void update_word(PoolOffset offset, Update update);
-  // The same, when `word` was just loaded from `offset`.
+  // The same for the word of each completed load in `operations`, which it overwrites. Each attempt
+  // takes one round trip for all words.
   template <typename Update>
-  void update_word(PoolOffset offset, std::uint64_t word, Update update);
+  void update_words(std::span<WordOperation> operations, Update update);
 
   Member& member_;
   // The rack refreshes a reused segment's epoch at most this often.
