@@ -1,3 +1,4 @@
+#include "node/access.h"
 #include "replay/replay.h"
 
 #include <unistd.h>
@@ -67,6 +68,7 @@ class ReplayCommand final : public Command {
   }
 
   Result<int> run_command(const GlobalOptions& /*global_options*/) override {
+    RACKPOOL_TRY(validate_cache_bytes("--cache-size", options_.cache_bytes));
     RACKPOOL_ASSIGN(workload, read_workload());
     RACKPOOL_TRY(check_report_path());
     if (cache_mode_ == "adversarial") options_.cache_mode = CacheMode::adversarial;

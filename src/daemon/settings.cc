@@ -5,10 +5,10 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 
 #include "base/errors.h"
 #include "base/units.h"
+#include "node/access.h"
 
 namespace rackpool::daemon {
 namespace {
@@ -207,12 +207,7 @@ Status validate_settings(const Settings& settings) {
   RACKPOOL_TRY(check_address("pool.listen", settings.listen_address, ""));
   RACKPOOL_TRY(check_address("pool.address", settings.pool_address, ""));
   RACKPOOL_TRY(check_address("metrics.listen", settings.metrics_address, kMetricsDisabled));
-  if (!std::has_single_bit(settings.cache_bytes)) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        fmt::format("the cache size, {} bytes, is not a power of two", settings.cache_bytes));
-  }
-  return {};
+  return validate_cache_bytes("node.cache_size", settings.cache_bytes);
 }
 
 Result<HostAndPort> parse_address(std::string_view address) {

@@ -18,6 +18,9 @@ namespace rackpool {
 // Connects to the pool. It is called again for each rejoin.
 using FabricFactory = std::function<Result<std::shared_ptr<Fabric>>()>;
 
+// Checks a value for JoinOptions::cache_bytes. The error calls it `name`.
+[[nodiscard]] Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes);
+
 struct detail::Access {
   // `runtime` must outlive the node and all its sessions and locks.
   [[nodiscard]] static Result<Node> join(FabricFactory open_pool, Runtime& runtime,

@@ -29,16 +29,21 @@ Session detail::Access::make_session(std::unique_ptr<SessionState> state) {
   return Session(std::move(state));
 }
 
-Result<Node> Node::join(const JoinOptions& options) {
-  constexpr std::size_t kMinCacheBytes = 4096;
-  constexpr std::size_t kMaxCacheBytes = std::size_t{1} << 30;
-  if (!std::has_single_bit(options.cache_bytes) || options.cache_bytes < kMinCacheBytes ||
-      options.cache_bytes > kMaxCacheBytes) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        concatenate("cache_bytes is ", options.cache_bytes, ", but must be a power of two from ",
-                    kMinCacheBytes, " to ", kMaxCacheBytes));
+Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes) {
+  constexpr std::uint64_t kMinCacheBytes = 4096;
+  constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
+  if (std::has_single_bit(cache_bytes) && cache_bytes >= kMinCacheBytes &&
+      cache_bytes <= kMaxCacheBytes) {
+    return {};
   }
+  return make_error(
+      ErrorCode::invalid_argument,
+      concatenate(name, " is ", cache_bytes, " bytes, but must be a power of two from ",
+                  kMinCacheBytes, " to ", kMaxCacheBytes));
+}
+
+Result<Node> Node::join(const JoinOptions& options) {
+  RACKPOOL_TRY(validate_cache_bytes("cache_bytes", options.cache_bytes));
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
   PoolLocation location = options.location;
   location.rack_directory = resolve_rack_directory(location.rack_directory);

@@ -122,6 +122,13 @@ def test_bad_input_is_reported_before_the_run(tmp_path):
         assert process.returncode == exit_code
 
 
+@pytest.mark.parametrize("cache_size", ["2KiB", "3MiB", "2GiB"])
+def test_bad_cache_size_is_a_usage_error(tmp_path, cache_size):
+    process = start_replay(tmp_path, [make_rack_record(2, 10**6)], "--cache-size", cache_size)
+    assert "--cache-size is" in process.communicate()[1]
+    assert process.returncode == 2
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_signal_leaves_no_process_or_mount(tmp_path, signal_number):
     process = start_replay(tmp_path, [make_rack_record(3, 10**6), make_fault(0, 1, "pause")])

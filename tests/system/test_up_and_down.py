@@ -167,6 +167,8 @@ def test_one_of_several_concurrent_ups_succeeds(create_rack):
     (EXIT_FULL, "memory", {"index_capacity": 34_000_000_000}),
     (EXIT_USAGE, "file, tcp", {"transport": "rdma"}),
     (EXIT_USAGE, "power of two", {"cache_size": "3MiB"}),
+    (EXIT_USAGE, "node.cache_size is 2048 bytes", {"cache_size": "2KiB"}),
+    (EXIT_USAGE, "node.cache_size is 2147483648 bytes", {"cache_size": "2GiB"}),
     (EXIT_USAGE, "HOST:PORT", {"metrics_listen": "9470"}),
 ])
 def test_bad_up_leaves_nothing(create_rack, exit_code, message, options):
