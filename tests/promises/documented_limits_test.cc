@@ -53,6 +53,38 @@ TEST_P(DocumentedLimitsTest, LockTableHoldsItsCapacityAgainAfterHolderIsKilled) 
   }
 }
 
+TEST_P(DocumentedLimitsTest, NodeHasUpTo1024Sessions) {
+  start_rack(1);
+  get_node(0).run_function([](NodeContext& context) {
+    get_or_throw(put_value(*context.session, 0, 1));
+    context.session.reset();
+    std::vector<Session> sessions;
+    while (sessions.size() < 1024) sessions.push_back(get_or_throw(context.node->open_session()));
+    EXPECT_EQ(get_outcome(context.node->open_session()), "full");
+    for (Session& session : sessions) EXPECT_EQ(get_or_throw(get_value_id(session, 0)), 1);
+    sessions.pop_back();
+    EXPECT_EQ(get_outcome(context.node->open_session()), "ok");
+  });
+}
+
+TEST_P(DocumentedLimitsTest, RackHasUpTo48Applications) {
+  start_rack(1, {.renew_deadline = 60s, .tick_interval = 100ms});
+  get_node(0).run_function([](NodeContext& context) {
+    get_or_throw(put_value(*context.session, 0, 1));
+    const JoinOptions options{.location = context.location};
+    std::vector<Node> applications;
+    while (applications.size() < 48) applications.push_back(get_or_throw(Node::join(options)));
+    EXPECT_EQ(get_outcome(Node::join(options)), "full");
+    for (Node& application : applications) {
+      Session session = get_or_throw(application.open_session());
+      EXPECT_EQ(get_or_throw(get_value_id(session, 0)), 1);
+    }
+    const NodeId released_id = applications.back().get_id();
+    applications.pop_back();
+    EXPECT_EQ(get_or_throw(Node::join(options)).get_id(), released_id);
+  });
+}
+
 TEST_P(DocumentedLimitsTest, NodeThatLeavesHoldsNoLockAndDelaysNoReuse) {
   start_rack(2, kLongLease);
   get_node(0).run_function([](NodeContext& context) {

@@ -23,6 +23,24 @@ def list_images(rack, *flags, **options):
     return json.loads(rack.run_command("images", "--json", *flags, **options).stdout)
 
 
+def test_metrics_expose_no_tenant_key_or_image_name(rack, registry):
+    image = build_image([{"private-file": make_contents(1)}])
+    reference = registry.push_image("private-image:private-tag", image)
+    tenant = "private-tenant"
+    rack.put_value("private-key", bytes(100_000), tenant=tenant)
+    rack.get_value("private-key", tenant=tenant, node=1)
+    rack.run_command("lock", "private-lock", "--", "true", tenant=tenant)
+    for node in (0, 1):
+        rack.run_command("pull", reference, tenant=tenant, node=node)
+    rack.expect_error(EXIT_NOT_FOUND, "private-image", "pull", f"{reference}-absent", tenant=tenant)
+    wait_until(lambda: rack.get_metrics(2)["rackpool_pool_value_bytes"] >= 100_000)
+    digests = [digest.removeprefix("sha256:")[:12] for digest in (image.digest, *image.blobs)]
+    for node in range(3):
+        text = rack.run_command("metrics", node=node).stdout.decode()
+        assert "rackpool_pool_value_bytes" in text
+        assert [name for name in ("private-", registry.host, *digests) if name in text] == []
+
+
 def test_pull_shows_progress_and_fetches_once_per_rack(rack, registry):
     image = build_image([{"a": make_contents(1)}, {"b": make_contents(2)}])
     reference = registry.push_image("app", image)

@@ -1,0 +1,81 @@
+// The proxy variables of the environment.
+#include <cstdlib>
+
+#include "base/errors.h"
+#include "registry/client_fixture.h"
+
+namespace rackpool::registry::testing {
+namespace {
+
+// NOLINTBEGIN(concurrency-mt-unsafe): no transfer runs while the environment changes.
+class ProxyTest : public ClientFixture {
+ protected:
+  ProxyTest() {
+    for (const char* name : {"http_proxy", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY",
+                             "no_proxy", "NO_PROXY"}) {
+      const char* value = std::getenv(name);
+      saved_environment_[name] = value ? std::optional<std::string>(value) : std::nullopt;
+      ::unsetenv(name);
+    }
+  }
+  ~ProxyTest() override {
+    for (const auto& [name, value] : saved_environment_) {
+      value ? ::setenv(name, value->c_str(), 1) : ::unsetenv(name);
+    }
+  }
+
+  static void set_variable(const char* name, const std::string& value) {
+    ::setenv(name, value.c_str(), 1);
+  }
+
+  MockServer registry_{get_blob_handler()};
+  MockServer proxy_{[this](const MockRequest& request) {
+    return request.method == "CONNECT" ? MockResponse{.status = 403} : serve_blob(request, blob_);
+  }};
+  const std::string proxy_url_ = "http://" + proxy_.get_host();
+  // The client takes this name for a remote host, and libcurl resolves it to loopback without DNS.
+  const std::string remote_host_ =
+      "registry.localhost" + registry_.get_host().substr(registry_.get_host().find(':'));
+
+ private:
+  std::map<const char*, std::optional<std::string>> saved_environment_;
+};
+// NOLINTEND(concurrency-mt-unsafe)
+
+TEST_F(ProxyTest, HttpProxyReceivesPlainRequests) {
+  options_.hosts[remote_host_].allow_plain_http = true;
+  set_variable("http_proxy", proxy_url_);
+  EXPECT_THAT(read_blob(remote_host_), IsOk());
+  ASSERT_EQ(proxy_.list_requests().size(), 1);
+  EXPECT_THAT(proxy_.list_requests()[0].target,
+              ::testing::StartsWith(concatenate("http://", remote_host_, "/v2/team/app/blobs/")));
+  EXPECT_TRUE(registry_.list_requests().empty());
+}
+
+TEST_F(ProxyTest, HttpsProxyReceivesTunnelRequests) {
+  set_variable("https_proxy", proxy_url_);
+  EXPECT_THAT(read_blob(remote_host_), ::testing::Not(IsOk()));
+  ASSERT_FALSE(proxy_.list_requests().empty());
+  for (const MockRequest& request : proxy_.list_requests()) {
+    EXPECT_EQ(request.method, "CONNECT");
+    EXPECT_EQ(request.target, remote_host_);
+  }
+}
+
+TEST_F(ProxyTest, HostInNoProxyBypassesTheProxy) {
+  options_.hosts[remote_host_].allow_plain_http = true;
+  set_variable("http_proxy", proxy_url_);
+  set_variable("no_proxy", "registry.localhost");
+  EXPECT_THAT(read_blob(remote_host_), IsOk());
+  EXPECT_TRUE(proxy_.list_requests().empty());
+}
+
+TEST_F(ProxyTest, LoopbackHostBypassesTheProxy) {
+  set_variable("http_proxy", proxy_url_);
+  set_variable("https_proxy", proxy_url_);
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
+  EXPECT_TRUE(proxy_.list_requests().empty());
+}
+
+}  // namespace
+}  // namespace rackpool::registry::testing

@@ -1,0 +1,56 @@
+"""A sparse pool file whose file system fills up under running nodes."""
+
+import errno
+import random
+import subprocess
+
+import pytest
+
+from rack_driver import EXIT_NOT_FOUND, needs_root, wait_until
+
+MIB = 1 << 20
+
+
+@pytest.fixture(name="file_system")
+def mount_small_file_system(tmp_path):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", tmp_path], check=True)
+    yield tmp_path
+    subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def fill_file_system(path):
+    with pytest.raises(OSError) as error, open(path, "wb", buffering=0) as file:
+        while True:
+            file.write(bytes(MIB))
+    assert error.value.errno == errno.ENOSPC
+
+
+@needs_root
+@pytest.mark.parametrize("transport", ["file", "tcp"])
+def test_full_file_system_detaches_the_writer_and_loses_no_value(file_system, make_rack, transport):
+    rack = make_rack(nodes=2, pool_size="32MiB", pool_file=file_system / "pool",
+                     transport=transport)
+    saved_value, later_value = (random.Random(seed).randbytes(MIB) for seed in range(2))
+    rack.put_value("saved", saved_value, node=0)
+    node_before = rack.get_node_status(1)
+
+    fill_file_system(file_system / "filler")
+    result = rack.run_command("put", "refused", input=later_value, node=1, check=False)
+    assert result.returncode != 0
+
+    (file_system / "filler").unlink()
+    if transport == "tcp":
+        # The pool process has dropped its mapping, and serves nothing until it is restarted.
+        assert "its file system is full" in result.stderr
+        rack.run_command("fault", "kill", "--pool")
+        rack.run_command("fault", "restart", "--pool")
+    wait_until(lambda: rack.run_command("put", "later", input=later_value, node=1,
+                                        check=False).returncode == 0)
+    node_after = rack.get_node_status(1)
+    assert node_after["pid"] == node_before["pid"]
+    assert node_after["incarnation"] != node_before["incarnation"]
+    for node in range(2):
+        assert rack.get_value("saved", node=node) == saved_value
+        assert rack.get_value("later", node=node) == later_value
+        rack.expect_error(EXIT_NOT_FOUND, "", "get", "refused", node=node)
+    rack.run_command("check")
