@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from built_programs import PROGRAM_DIRECTORY
-from demo_image import ExpectedImage, copy_image, drop_hidden_files, load_expected_image
+from expected_image import ExpectedImage, copy_image, drop_hidden_files, load_expected_image
 from loopback_registry import Registry, start_registry
 from real_image import build_real_image, push_image
 

@@ -1,4 +1,4 @@
-"""Debian's docker-registry on a free loopback port, for the demo and the benchmarks."""
+"""Debian's docker-registry, by default on a free loopback port, for the demo and the benchmarks."""
 
 import json
 import re
@@ -22,17 +22,20 @@ class Registry:
 
 
 @contextmanager
-def start_registry(directory: Path) -> Iterator[Registry]:
+def start_registry(directory: Path, address: str = "127.0.0.1:0",
+                   read_only_storage: Path | None = None) -> Iterator[Registry]:
+    """`read_only_storage` is the `storage` subdirectory of an earlier registry, to serve again."""
     directory.mkdir()
     config_file, log_file = directory / "config.yml", directory / "log"
-    config_file.write_text(json.dumps({
-        "version": 0.1, "http": {"addr": "127.0.0.1:0"},
-        "storage": {"filesystem": {"rootdirectory": str(directory / "storage")}}}))
+    storage = {"filesystem": {"rootdirectory": str(read_only_storage or directory / "storage")},
+               "maintenance": {"readonly": {"enabled": read_only_storage is not None}}}
+    config_file.write_text(
+        json.dumps({"version": 0.1, "http": {"addr": address}, "storage": storage}))
     with (log_file.open("a") as log,
           subprocess.Popen(["docker-registry", "serve", config_file], stdout=log,
                            stderr=log) as process):
         try:
-            while not (match := re.search(r"listening on ([\d.]+:\d+)", log_file.read_text())):
+            while not (match := re.search(r"listening on (\S+:\d+)", log_file.read_text())):
                 if process.poll() is not None:
                     raise RuntimeError(f"docker-registry did not start: {log_file.read_text()}")
                 time.sleep(0.01)

@@ -1,4 +1,4 @@
-"""Copies the demo's image, and computes its expected contents independently of RackPool."""
+"""Copies an image, and computes its expected contents independently of RackPool."""
 
 import hashlib
 import json
