@@ -24,7 +24,7 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 | 14 | At 1,000 nodes, reads of the hottest source block for 22 s. Two of two long runs ended on a blocked call, after 29 s and 218 s; runs of 60 s and less had passed | `liveness` | A convoy: each holder of the load lock waited 0.7 s for space, and each handover counted as progress. Changed in `28fc6f8`. The second run's call was not identified, and one false fence during the first run's teardown is unexplained |
 | 15 | With the bulk load at 1,000 nodes on 20 cores, 1,261 and 1,418 healthy nodes are fenced while the kernel first touches the pool's pages | `false_fence` | **Open, and documented as a limit.** The test now populates its pool; the product does not |
 | 16 | The first pacing of read sections made a `get` on a rack of 3 nodes take 50, 203, 543 and 1,083 ms with 5, 20, 30 and 50 ms of injected delay, and no test covered it | Reading the change, then `rackpool fault delay` | The pause now scales with the rack's threads, and has a test. Not measured again here |
-| 17 | On `f2cc354`, three of seven runs fence 1, 495 and 827 healthy nodes, and two of them miss deadlines by up to 35 s | `false_fence`, both deadlines, `liveness` | No change to the system. Attributed to lack of processor time, by inference; see the last section |
+| 17 | On `f2cc354`, three of seven runs fence 1, 495 and 827 healthy nodes, and two of them miss deadlines by up to 35 s | `false_fence`, both deadlines, `liveness` | First attributed to lack of processor time. That was the trigger; the last section finds three defects in the system and one in the check |
 | 18 | The pool process accepts only protocol version 2, so nodes cannot be upgraded one at a time from version 1 | Reading the change | Not changed; to be stated in the upgrade instructions |
 
 ## In the check itself
@@ -105,3 +105,69 @@ achieved 4,546, 2,360 and 4.06M. So the commit is not slower, and the failures a
 That is an inference. The second runs drew new seeds and removed the first two candidates together, and one pass does not
 exclude a rare defect. The failed runs do show what such starvation costs: hundreds of false fences, and deadlines missed by
 tens of seconds.
+
+## Diagnosis of the three failures of `f2cc354`
+
+The repeats explained nothing, so the nodes' logs were merged into timelines, and each suspected mechanism was reproduced
+with 32 nodes on one core. The histories were not kept, so fault times are known only for the printed violations.
+
+### What the logs show
+
+| | TCP, 32 nodes | TCP, 1,000 nodes | Bulk load on the file, 1,000 nodes |
+|---|---|---|---|
+| Epochs in a `renew_deadline`, nominal | 62 | 16 | 31 |
+| Lag of expired records in epochs, which measures the tick rate | 63 at first, 13 to 32 in the 60 s around the false fence | 7 to 14, median 10 | 19 or more, median 24 |
+| From a revocation to the victim's `fenced` event, which a thread of normal priority logs: median, maximum | 0.07 s, 3.7 s | 0.22 s, 4.4 s | 1.8 s, 30 s |
+| From `fenced` to `joined`: median, maximum | 0.37 s, 3.1 s | 2.5 s, 8.4 s | 1.3 s, 39 s |
+| Revocations that more than one node reported | 38 of 331 | 61 of 900 | 56 of 2,376 |
+
+The third row includes paused nodes, whose pauses lasted up to 2.5 s.
+
+| Run | Seconds after the first join | Events |
+|---|---|---|
+| TCP, 1,000 | 0 to 20 | The nodes join. About 200 revocations are reported before the last first join, so before any fault |
+| | 35 to 38 | The quarter-rack fault, and the two pauses with late fences |
+| | 55 to 61 | Expiries in groups of up to 61, at lags of 7 and 8, the slowest ticks of the run |
+| Bulk, 1,000 | 0 to 88 | The first joins take 47 s. 373 records expire before the faults begin, dated from the first quarter-rack fault |
+| | 104, 135, 143 | A quarter of the rack fails, then the whole rack, then a quarter |
+| | 160 | 14 joins in different processes end within 0.2 s with leases that have already expired |
+
+**The machine never stalled as a whole at 1,000 nodes.** Over TCP no two consecutive events are more than 0.5 s apart. On the file
+the longest gap under load is 1.4 s, apart from the whole-rack fault. Ticks, scans and revocations continued, while threads of
+normal priority waited for seconds. Whether steal time or the simulator took their processor time remains unknown.
+
+### The causes
+
+| # | Defect | Evidence | Fix |
+|---|---|---|---|
+| A | In the check: `kill(pid, SIGSTOP)` wakes one thread, of normal priority. Until it runs, the real-time agent renews the lease, and `SIGCONT` discards a pending stop. The deadline still counts from the `kill` | **Proven for the 19.8 s.** Node 749 was "paused" at 18913.575. Its record never expired, while scans expired 181 others. It was revoked 19,812 ms later, 69 ms after it logged its detachment. All five printed late fences are pauses. Beside 500 busy threads, a test program's real-time thread ran for 1,147 ms after one of four `kill` calls, and after none of four `tgkill` calls. **Inferred for the 36.7 s**, which is not among the printed cases | Send `SIGSTOP` to each thread with `tgkill` |
+| B | Priority inversion on the cache's `SequenceLock`. A boosted section waits for a holder of normal priority, which nothing boosts outside a section. The waiter polls every 20 µs at real-time priority, and so takes processor time from the holder | **Reproduced.** 9 of 10 sampled stacks of long-boosted threads were in `wait_until_unlocked`; the other was in an injected delay. **Inferred** as the main cause of the 827 false fences, since the logs do not name the thread that held a lease back | A real-time waiter boosts the holder, and backs off exponentially |
+| C | A section is boosted after a number of epochs, but its lease expires after a time. With slow ticks the boost comes too late: at a lag of 13 with 32 nodes over TCP | **Reproduced.** The one false fence at 32 nodes had a lag of exactly 13, the lowest of its run. **Inferred** as a cause at 1,000 nodes over TCP, where the boost takes 4 of the 7 to 10 epochs and the deferred renewal one more | Boost the sections that are older than the epoch seen `renew_deadline / 5` ago |
+| D | The first lease's epoch and start time are read before `MappedFabric::attach` opens, locks and maps the file | **Proven from the logs, not reproduced.** Two nodes attached with a lease that was 544 epochs old, at least 17 s, and 30 detached themselves within 0.8 s of joining. The common release points to a kernel lock; the pool inode's `i_mmap_rwsem`, which each `mmap` and `munmap` takes, is a guess | Map first, and read the epoch and the clock just before `Device::attach` |
+
+### Reproductions
+
+Each is `taskset -c CORE rackpool torture --nodes 32 --duration 25s --faults delay --faults-per-s 0.05` with the flags below. From the
+fifth second, a process with 300 busy threads runs on the same core and in the same session for 18 to 20 s. The fixes were
+prototypes on `f2cc354`. Each figure is the number of false fences in one run.
+
+| Flags and conditions | `f2cc354` | Fix B | Fixes B and C |
+|---|---|---|---|
+| `--cache-mode fast --bulk-lookups-per-s 8e5 --bulk-updates-per-s 8e4 --bulk-keys 100000` | 17, 20 | 0, 0 | |
+| `--transport tcp --operations-per-s 300`, with the pool process stopped for 65 ms of every 80 ms | 12 | 29 | 0, 0 |
+| The same without the busy threads | 0 | | |
+| `--transport tcp` at 300 and at 8,000 operations a second, with the pool process not stopped | 0, 0 | | |
+
+### Wrong guesses, and what remains open
+
+| Guess | Result |
+|---|---|
+| Signals or `membarrier` delayed revocations by tens of seconds | Other revocations completed throughout, and node 749's was prompt once its port was detached |
+| A storm of backup scans and duplicate revocations | At most 7 nodes reported revocations in any second, and at most 4 reported the same one |
+| Real-time throttling | It is off: `sched_rt_runtime_us` equals the period |
+| Autogroups cancel the pool process's nice value | The process sets its autogroup's value too |
+| The agent blocked on `mmap_lock`, `malloc` or a mutex | No sample of the reproduction showed it. The logs cannot exclude it at 1,000 nodes |
+
+`TcpLink::mutex_` and `LinkCache::pending_mutex_` have no priority inheritance either, but no sample caught them. The groups of expiries
+over TCP would also fit a delayed event loop of the pool process, which the logs cannot show. The blocked calls of 20 s and more
+were not traced, and the prototypes did not run at 1,000 nodes.
