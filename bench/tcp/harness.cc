@@ -24,7 +24,7 @@ constexpr std::uint64_t kWordIncrement = 0x9e3779b97f4a7c15;
 
 }  // namespace
 
-double measure_rate(const Settings& settings, const std::vector<Step>& steps) {
+double measure_rate(const Settings& settings, const std::vector<Step>& steps, Duration duration) {
   const auto start = Clock::now();
   std::vector<std::future<std::uint64_t>> totals;
   totals.reserve(steps.size());
@@ -33,7 +33,7 @@ double measure_rate(const Settings& settings, const std::vector<Step>& steps) {
       pin_thread(settings.client_cores);
       std::mt19937_64 generator(std::random_device{}());
       std::uint64_t total = 0;
-      while (Clock::now() - start < settings.run_duration) total += step(generator);
+      while (Clock::now() - start < duration) total += step(generator);
       return total;
     }));
   }

@@ -38,8 +38,8 @@ struct Settings {
 // One client thread's request. Returns how many keys or bytes it received and checked.
 using Step = std::function<std::uint64_t(std::mt19937_64& generator)>;
 
-// Runs each step in a loop on a thread of its own, and returns the total per second.
-[[nodiscard]] double measure_rate(const Settings& settings, const std::vector<Step>& steps);
+// Runs each step in a loop on a thread of its own for `duration`, and returns the total per second.
+double measure_rate(const Settings& settings, const std::vector<Step>& steps, Duration duration);
 
 [[nodiscard]] std::array<char, kKeyBytes> make_key(std::uint64_t key_index);
 // The content is one sequence of words, and a key's value is the range at key_index * value_bytes.

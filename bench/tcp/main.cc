@@ -19,6 +19,9 @@ using Json = nlohmann::ordered_json;
 using StepFactory = std::function<Step(std::size_t client_index)>;
 
 constexpr std::size_t kRepeatCount = 3;
+// One thread's rate varies by a factor of 2 with the host cores that it and its server run on. Each
+// run starts new threads, so many short runs sample many placements.
+constexpr std::size_t kOneThreadRepeatCount = 15;
 constexpr std::size_t kTargetBatchSize = 16;
 
 struct Options {
@@ -63,9 +66,9 @@ double round_to_hundredths(double value) { return std::round(value * 100) / 100;
 
 // One system's rates in ascending order.
 struct Rates {
-  std::array<double, kRepeatCount> values{};
+  std::vector<double> values;
 
-  [[nodiscard]] double get_median() const { return values[kRepeatCount / 2]; }
+  [[nodiscard]] double get_median() const { return values[values.size() / 2]; }
   [[nodiscard]] std::string format_range() const {
     return concatenate(round_to_hundredths(get_median()), " (", round_to_hundredths(values.front()),
                        " to ", round_to_hundredths(values.back()), ")");
@@ -100,13 +103,18 @@ struct Comparison {
 // Times the peer, RackPool and RackPool with TLS alternately. Rates are divided by `unit`.
 Comparison compare_systems(const Settings& settings, std::size_t client_count, double unit,
                            const std::array<StepFactory, 3>& factories) {
+  const bool is_one_thread = client_count == 1;
+  const std::size_t repeat_count = is_one_thread ? kOneThreadRepeatCount : kRepeatCount;
+  const Duration duration = settings.run_duration / (is_one_thread ? 3 : 1);
   std::array<Rates, 3> rates;
-  for (std::size_t repeat = 0; repeat < kRepeatCount; ++repeat) {
+  for (std::size_t repeat = 0; repeat < repeat_count; ++repeat) {
     for (std::size_t system = 0; system < factories.size(); ++system) {
       std::vector<Step> steps(client_count);
       for (std::size_t index = 0; index < client_count; ++index)
         steps[index] = factories[system](index);
-      rates[system].values[repeat] = measure_rate(settings, steps) / unit;
+      // Untimed, because slow start would take a larger share of a peer's short run.
+      if (is_one_thread) measure_rate(settings, steps, duration / 10);
+      rates[system].values.push_back(measure_rate(settings, steps, duration) / unit);
     }
   }
   for (Rates& system_rates : rates) std::ranges::sort(system_rates.values);
@@ -163,9 +171,10 @@ class Benchmark {
                  const Json& rows, const std::string& note) const {
     report["tables"].push_back(
         {{"title", title},
-         {"note", concatenate(note, " Loopback, ", settings_.cores_per_side,
-                              " cores on each side, every byte checked. Median and range of ",
-                              kRepeatCount, " alternating runs.")},
+         {"note",
+          concatenate(note, " Loopback, ", settings_.cores_per_side,
+                      " cores on each side, every byte checked. Median and range of ", kRepeatCount,
+                      " alternating runs, or of ", kOneThreadRepeatCount, " with one thread.")},
          {"columns", {first_column, peer, "RackPool", "Ratio", "With TLS", "TLS ratio"}},
          {"rows", rows}});
   }
