@@ -68,7 +68,7 @@ TEST_P(DocumentedLimitsTest, NodeHasUpTo1024Sessions) {
 }
 
 TEST_P(DocumentedLimitsTest, RackHasUpTo48Applications) {
-  start_rack(1, {.renew_deadline = 60s, .tick_interval = 100ms});
+  start_rack(1, {.renew_deadline = 60s, .tick_interval = 20ms});
   get_node(0).run_function([](NodeContext& context) {
     get_or_throw(put_value(*context.session, 0, 1));
     const JoinOptions options{.location = context.location};
