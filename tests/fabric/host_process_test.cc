@@ -63,6 +63,12 @@ TEST_F(BusErrorDeathTest, HandlerWithSignalInformationGetsOnlyTheForeignSignal) 
   expect_handler_gets_only_foreign_signal(action);
 }
 
+TEST_F(BusErrorDeathTest, PlainHandlerGetsOnlyTheForeignSignal) {
+  struct sigaction action = {};
+  action.sa_handler = extend_foreign_file;
+  expect_handler_gets_only_foreign_signal(action);
+}
+
 TEST_F(BusErrorDeathTest, ForeignSignalKillsAProgramWithoutAHandler) {
   const auto attach_and_fault = [] {
     prctl(PR_SET_DUMPABLE, 0);

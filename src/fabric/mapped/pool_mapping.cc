@@ -84,6 +84,10 @@ struct MappingRegistry {
     if ((previous_bus_action.sa_flags & SA_SIGINFO) != 0) {
       return previous_bus_action.sa_sigaction(signal_number, information, context);
     }
+    const auto handler = previous_bus_action.sa_handler;
+    if (handler != SIG_DFL && handler != SIG_IGN) return handler(signal_number);
+    // Only a fault ends a process that ignores the signal.
+    if (handler == SIG_IGN && information->si_code <= 0) return;
     sigaction(SIGBUS, &previous_bus_action, nullptr);
     raise(SIGBUS);
   }
