@@ -67,6 +67,30 @@ Result<bool> mount_huge_page_tmpfs(const fs::path& mount_point) {
   return false;
 }
 
+// The first touch of a huge page can take milliseconds, under a kernel lock that other nodes' read
+// sections wait for, or in an event loop of the pool process. See journal/slow-networks.md.
+Status populate_pool(const fs::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return make_system_error(concatenate("cannot open ", path.native()));
+  constexpr std::size_t kPartBytes = std::size_t{64} << 20;
+  const std::size_t size = ::lseek(file.get(), 0, SEEK_END);
+  void* const mapping = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (mapping == MAP_FAILED) return make_system_error("cannot map the pool");
+  std::atomic<std::size_t> next_offset{0};
+  std::vector<std::jthread> threads(get_core_count());
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t offset = 0; (offset = next_offset.fetch_add(kPartBytes)) < size;) {
+        ::madvise(static_cast<std::byte*>(mapping) + offset, std::min(kPartBytes, size - offset),
+                  MADV_POPULATE_WRITE);
+      }
+    });
+  }
+  threads.clear();
+  ::munmap(mapping, size);
+  return {};
+}
+
 Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
   const std::uint64_t space_bytes = fs::space(path.parent_path()).available;
   const auto check_size = [&](std::uint64_t size) -> Status {
@@ -74,10 +98,11 @@ Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
     return check_capacity(size, space_bytes, path.parent_path().native());
   };
   RACKPOOL_TRY(check_size(options.pool_bytes));
-  // The file also holds the control region, most of which create_pool writes.
+  // The file also holds the control region.
   RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(options));
   RACKPOOL_TRY(check_size(file_bytes));
-  return create_pool(path, options);
+  RACKPOOL_TRY(create_pool(path, options));
+  return populate_pool(path);
 }
 
 Status create_pool_behind_link(const fs::path& rack_directory, const PoolOptions& options) {
@@ -99,28 +124,6 @@ Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& opt
   Status status = create_pool_behind_link(rack_directory, options);
   if (!status) std::ignore = remove_memory_pool(rack_directory);
   return status;
-}
-
-Status populate_pool(const fs::path& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
-  if (!file) return make_system_error(concatenate("cannot open ", path.native()));
-  constexpr std::size_t kPartBytes = std::size_t{64} << 20;
-  const std::size_t size = ::lseek(file.get(), 0, SEEK_END);
-  void* const mapping = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (mapping == MAP_FAILED) return make_system_error("cannot map the pool");
-  std::atomic<std::size_t> next_offset{0};
-  std::vector<std::jthread> threads(get_core_count());
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (std::size_t offset = 0; (offset = next_offset.fetch_add(kPartBytes)) < size;) {
-        ::madvise(static_cast<std::byte*>(mapping) + offset, std::min(kPartBytes, size - offset),
-                  MADV_POPULATE_WRITE);
-      }
-    });
-  }
-  threads.clear();
-  ::munmap(mapping, size);
-  return {};
 }
 
 Status remove_memory_pool(const fs::path& rack_directory) {

@@ -9,13 +9,11 @@
 namespace rackpool::rack {
 
 // Creates `rack_directory` if necessary, and a pool that `rack_directory`/pool links to. Root gets
-// a tmpfs of its own with huge pages; other users get a file in /dev/shm. Fails with `full` if the
-// machine has too little available memory, and with `conflict` if the rack already has a pool.
+// a tmpfs of its own with huge pages; other users get a file in /dev/shm. All of its memory is
+// allocated at once. Fails with `full` if the machine has too little available memory, and with
+// `conflict` if the rack already has a pool.
 [[nodiscard]] Status create_memory_pool(const std::filesystem::path& rack_directory,
                                         const PoolOptions& options);
-
-// Has the kernel allocate and zero every page of the pool file at `path`, on all cores.
-[[nodiscard]] Status populate_pool(const std::filesystem::path& path);
 
 // Removes all that create_memory_pool made inside `rack_directory`, even if that call crashed, and
 // nothing else. Succeeds if there is nothing to remove.

@@ -41,7 +41,6 @@ Result<FileDescriptor> PrivateRack::create_unnamed_pool(const PoolOptions& optio
       FileDescriptor(::open((staging_directory / "pool").c_str(), O_RDWR | O_CLOEXEC));
   if (!*file) file = make_system_error("cannot open the pool");
   RACKPOOL_TRY(rack::remove_memory_pool(staging_directory));
-  if (file) RACKPOOL_TRY(rack::populate_pool(concatenate("/proc/self/fd/", file->get())));
   return file;
 }
 

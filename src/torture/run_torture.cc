@@ -86,14 +86,9 @@ Result<Report> run_in_directory(RunOptions options, HistoryCursor::Retention ret
                                   .transport = options.transport,
                                   .listen_address = "127.0.0.1:0"};
   options.location = {.rack_directory = rack.directory};
-  Status started = options.transport == daemon::Transport::tcp
-                       ? rack::start_pool_process(rack, settings, rack::StartMode::detached)
-                       : rack::create_memory_pool(rack.directory, settings.pool);
-  // The bulk load saturates the cores. The first touch of a huge page takes milliseconds under a
-  // lock of the kernel that all nodes here share, and its holder may then wait a second for a core.
-  if (started && options.load.has_bulk_load() && options.transport == daemon::Transport::file) {
-    started = rack::populate_pool(rack.directory / "pool");
-  }
+  const Status started = options.transport == daemon::Transport::tcp
+                             ? rack::start_pool_process(rack, settings, rack::StartMode::detached)
+                             : rack::create_memory_pool(rack.directory, settings.pool);
   Result<Report> report =
       started ? run_on_pool(options, retention) : tl::unexpected(started.error());
   RACKPOOL_TRY(options.transport == daemon::Transport::tcp
