@@ -54,6 +54,9 @@ class NodeProcess {
     }
     while (forward_command(1h) != NodeCommand::leave) {
     }
+    // On a congested network the clients' last calls can end long after the command.
+    threads.clear();
+    record_departure();
     return {};
   }
 
@@ -62,6 +65,17 @@ class NodeProcess {
     const std::optional<NodeCommand> command = receive_command(timeout);
     if (command) requests_.add_command(*command);
     return command;
+  }
+
+  void record_departure() {
+    const std::uint64_t fault_id = Random()();
+    for (const RecordKind kind : {RecordKind::fault_began, RecordKind::fault_ended}) {
+      history_.append_event({.subject = fault_id,
+                             .node = static_cast<std::uint16_t>(node_id_),
+                             .kind = kind,
+                             .outcome = Outcome::unknown,
+                             .variant = static_cast<std::uint8_t>(FaultKind::leave)});
+    }
   }
 
   void record_event(const NodeEvent& event) {
