@@ -72,8 +72,9 @@ class Link {
 
 struct AttachOptions {
   NodeId node_id{};
-  // The record is zeroed, and its first word set to this, before the port reads as attached.
-  std::uint64_t first_record_word = 0;
+  // The record is zeroed, and its first word set to this result, before the port reads as attached.
+  // It is called once, after the preparations that can block on this machine.
+  std::function<Result<std::uint64_t>()> make_first_record_word = [] { return std::uint64_t{0}; };
   // An operation that has waited this long for a stalled or silent link detaches the port.
   Duration link_timeout{};
   // This node's previous incarnation, if any. Attach revokes it first.

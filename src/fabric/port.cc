@@ -21,7 +21,6 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
       incarnation_(link->get_incarnation()),
       storage_(cache_bytes, end_offset_),
       geometry_(geometry),
-      runtime_(runtime),
       link_(std::move(link)),
       metered_link_(*link_),
       link_cache_(storage_, metered_link_, runtime, geometry, cache_mode) {
@@ -39,28 +38,6 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
 }
 
 Port::~Port() = default;
-
-// Delay-based congestion control. The pause grows with the square of the queueing delay, and with
-// the number of threads that can cause one. A slow link in a small rack is thus hardly throttled.
-void Port::yield_to_leases(std::size_t thread_count) {
-  using namespace std::chrono_literals;
-  constexpr Duration kToleratedDelay = 10ms;
-  constexpr Duration kMaxExcess = 30ms;
-  // This many threads pause for 1 ms at an excess of 1 ms, and for 900 ms at kMaxExcess.
-  constexpr std::int64_t kMaxRackThreadCount = 2048;
-  const auto rack_thread_count = static_cast<std::int64_t>(
-      std::min<std::uint64_t>(geometry_.port_count * thread_count, kMaxRackThreadCount));
-  // It sleeps in growing steps, so that a short delay causes no long pause.
-  for (Duration pause{};;) {
-    const Duration excess = std::min(link_->get_queueing_delay() - kToleratedDelay, kMaxExcess);
-    const Duration remaining =
-        excess * (excess / 1us) / 1000 * rack_thread_count / kMaxRackThreadCount - pause;
-    if (excess <= 0ms || remaining <= 0ms) return;
-    const Duration step = std::min(remaining, std::max(pause, kToleratedDelay));
-    runtime_.sleep_for(step);
-    pause += step;
-  }
-}
 
 void Port::load_batch_through_link(std::span<const CachedLoad> loads) {
   RACKPOOL_SCHEDULE_POINT();

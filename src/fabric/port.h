@@ -37,10 +37,7 @@ class Port {
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
   void reserve_lease_channel() { link_->reserve_lease_channel(); }
-  // Called outside any read section, before one opens and between the attempts of polling loops and
-  // background work. It sleeps while the network is congested, so that the caller does not delay
-  // the leases further. `thread_count` is how many threads of this node may do the same.
-  void yield_to_leases(std::size_t thread_count = 4);
+  [[nodiscard]] Duration get_queueing_delay() const { return link_->get_queueing_delay(); }
 
   // Cached access to segments. A batch of loads takes at most one round trip, and its outputs
   // must not overlap.
@@ -138,7 +135,6 @@ class Port {
   std::optional<DirectCache> direct_cache_;
 
   Geometry geometry_;
-  Runtime& runtime_;
   std::unique_ptr<Link> link_;
   MeteredLink metered_link_;
   LinkCache link_cache_;

@@ -114,6 +114,7 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   };
   layout.epoch = reserve_bytes(kLineBytes);
   layout.safe_epoch = reserve_bytes(kLineBytes);
+  layout.backup_scan_count = layout.safe_epoch + kWordBytes;
   layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
   layout.lock_tokens = reserve_bytes(kTokenStripeCount * kLineBytes);
   layout.segment_usage = reserve_bytes(geometry.segment_count * 2 * kWordBytes);

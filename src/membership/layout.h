@@ -109,6 +109,8 @@ struct Layout {
   PoolParameters parameters;
   PoolOffset epoch;
   PoolOffset safe_epoch;
+  // The number of lease scans by nodes that were not ticking. It shares the line of `safe_epoch`.
+  PoolOffset backup_scan_count;
   PoolOffset signals;
   // kTokenStripeCount lines.
   PoolOffset lock_tokens;

@@ -7,30 +7,17 @@
 namespace rackpool {
 
 void EpochHistory::record(Epoch epoch, TimePoint now) {
-  if (epoch != latest_.epoch) {
-    watched_time_ += std::clamp(now - latest_.time, Duration{}, renew_deadline_ / 12);
-    latest_ = {epoch, now};
-    // The bound matters only while this node's clock is stopped.
-    if (recent_.size() < kMaxLagEpochs) recent_.push_back(latest_);
-    if (recently_watched_.size() < kMaxLagEpochs)
-      recently_watched_.push_back({epoch, watched_time_});
-  }
-  while (!recently_watched_.empty() &&
-         watched_time_ - recently_watched_.front().time >= renew_deadline_ / 3) {
-    watched_epoch_ = recently_watched_.front().epoch;
-    recently_watched_.pop_front();
-  }
-  while (!recent_.empty() && now - recent_.front().time >= renew_deadline_) {
+  if (epoch == latest_.epoch) return;
+  const Duration step = std::max(now - latest_.time, Duration{});
+  watched_time_ += RACKPOOL_MUTANT(count_whole_stall) ? step : std::min(step, max_step_);
+  latest_ = {epoch, now};
+  // The bound matters only while this node's clock is stopped.
+  if (recent_.size() < kMaxLagEpochs) recent_.push_back({epoch, watched_time_});
+  while (!recent_.empty() && watched_time_ - recent_.front().time >= max_age_) {
     deadline_epoch_ = recent_.front().epoch;
     recent_.pop_front();
   }
 }
-
-LeaseScanner::LeaseScanner(Port& port, const Layout& layout)
-    : port_(port),
-      layout_(layout),
-      minimum_lag_(std::max<std::uint64_t>(
-          4, layout.parameters.renew_deadline / layout.parameters.tick_interval / 3)) {}
 
 std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, const EpochHistory& history) {
   const Geometry& geometry = layout_.geometry;
@@ -63,9 +50,7 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, const EpochHistory& his
     } else if (!is_valid) {
       reason = lease ? "its record names a future epoch" : "its record is malformed";
       RACKPOOL_EVENT(damaged_record_found);
-    } else if (*lease < history.get_deadline_epoch() && !RACKPOOL_MUTANT(skip_lease_expiry) &&
-               (count_lag(*lease, epoch) >= minimum_lag_ || *lease < history.get_watched_epoch() ||
-                RACKPOOL_MUTANT(skip_minimum_lag))) {
+    } else if (*lease < history.get_deadline_epoch() && !RACKPOOL_MUTANT(skip_lease_expiry)) {
       reason = "it missed renew_deadline and lags by " + std::to_string(count_lag(*lease, epoch)) +
                " epochs";
       RACKPOOL_EVENT(expired_record_found);

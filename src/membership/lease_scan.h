@@ -12,18 +12,18 @@
 
 namespace rackpool {
 
-// When this node saw each epoch, as far back as `renew_deadline`.
+// When this node saw each epoch, as far back as `max_age`. Its clock advances only with ticks, and
+// by at most a quarter of `renew_deadline` between two. After a stall of this node, of the whole
+// machine or of the pool, healthy nodes thus have time to catch up.
 class EpochHistory {
  public:
-  explicit EpochHistory(Duration renew_deadline) : renew_deadline_(renew_deadline) {}
+  EpochHistory(Duration max_age, Duration renew_deadline)
+      : max_age_(max_age), max_step_(renew_deadline / 4) {}
 
   // `now` must have been read after `epoch`, so that no epoch appears older than it is.
   void record(Epoch epoch, TimePoint now);
-  // The latest epoch that was seen at least `renew_deadline` before the last `record`, or 0.
+  // The latest epoch that was seen at least `max_age` ago, or 0.
   [[nodiscard]] Epoch get_deadline_epoch() const { return deadline_epoch_; }
-  // The latest epoch since which this node has watched the epoch tick for a third of
-  // `renew_deadline`, or 0. A stall between two ticks counts as a twelfth at most.
-  [[nodiscard]] Epoch get_watched_epoch() const { return watched_epoch_; }
   [[nodiscard]] TimePoint get_last_change_time() const { return latest_.time; }
 
  private:
@@ -31,14 +31,13 @@ class EpochHistory {
     Epoch epoch;
     TimePoint time;
   };
-  Duration renew_deadline_;
+  Duration max_age_;
+  Duration max_step_;
   Observation latest_{Epoch{kAllOnes}, {}};
-  Epoch deadline_epoch_{};
-  std::deque<Observation> recent_;
-  // The same on a clock that advances only with ticks.
+  // On the clock that advances with ticks.
   TimePoint watched_time_;
-  Epoch watched_epoch_{};
-  std::deque<Observation> recently_watched_;
+  std::deque<Observation> recent_;
+  Epoch deadline_epoch_{};
 };
 
 [[nodiscard]] inline std::uint64_t count_revoked_incarnations(const PortWord& port) {
@@ -67,7 +66,7 @@ struct LeaseScan {
 
 class LeaseScanner {
  public:
-  LeaseScanner(Port& port, const Layout& layout);
+  LeaseScanner(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
   // Reads every record in one round trip. `epoch` must have been read, and `history` recorded,
   // before the call. Returns nullopt if the port is detached.
@@ -76,10 +75,6 @@ class LeaseScanner {
  private:
   Port& port_;
   const Layout& layout_;
-  // A record must also lag by this many ticks to expire. After a stall of the observer or of the
-  // whole machine, healthy nodes get that long to catch up. Where slow round trips stretch the
-  // ticks, a record that is older than the watched epoch has had as long.
-  std::uint64_t minimum_lag_;
   std::vector<WordOperation> operations_;
 };
 

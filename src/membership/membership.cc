@@ -12,17 +12,23 @@ constexpr std::uint64_t kMaxPromptNodeCount = 128;
 
 }  // namespace
 
-Result<std::unique_ptr<Link>> attach_node(Fabric& fabric, const Layout& layout, NodeId node_id,
-                                          Incarnation predecessor) {
-  RACKPOOL_ASSIGN(inspection_link, fabric.open_inspection_link());
-  WordOperation load{.offset = layout.epoch};
-  inspection_link->execute({&load, 1});
-  if (load.result == kAllOnes) return make_error(ErrorCode::unavailable, "the pool is unreachable");
-  inspection_link.reset();  // The attach can then reuse its connection.
-  return fabric.attach({.node_id = node_id,
-                        .first_record_word = encode_lease(node_id, Epoch{load.result}),
-                        .link_timeout = layout.parameters.lease_duration,
-                        .predecessor = predecessor});
+Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& runtime,
+                               NodeId node_id, Incarnation predecessor) {
+  TimePoint time;
+  const auto make_first_lease = [&]() -> Result<std::uint64_t> {
+    RACKPOOL_ASSIGN(inspection_link, fabric.open_inspection_link());
+    time = runtime.get_time();
+    WordOperation load{.offset = layout.epoch};
+    inspection_link->execute({&load, 1});
+    if (load.result == kAllOnes)
+      return make_error(ErrorCode::unavailable, "the pool is unreachable");
+    return encode_lease(node_id, Epoch{load.result});
+  };
+  RACKPOOL_ASSIGN(link, fabric.attach({.node_id = node_id,
+                                       .make_first_record_word = make_first_lease,
+                                       .link_timeout = layout.parameters.lease_duration,
+                                       .predecessor = predecessor}));
+  return Attachment{std::move(link), time};
 }
 
 // The first node epoch is read after the attach. A scan that missed this port has therefore read
@@ -32,11 +38,13 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       layout_(layout),
       runtime_(runtime),
       record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
+      pacer_(port, layout.parameters, runtime),
       sections_(RACKPOOL_MUTANT(load_first_epoch_before_attach)
                     ? Epoch{port.load_word(record_offset_) & kEpochMask}
                     : load_epoch(),
-                port.is_remote() ? &port : nullptr),
-      history_(layout.parameters.renew_deadline),
+                pacer_),
+      history_(layout.parameters.renew_deadline, layout.parameters.renew_deadline),
+      boost_history_(layout.parameters.renew_deadline / 5, layout.parameters.renew_deadline),
       scanner_(port, layout),
       quiescent_epoch_(sections_.get_node_epoch()),
       renewal_time_(RACKPOOL_MUTANT(start_lease_after_attach) ? runtime.get_time() : attach_time),
@@ -87,11 +95,13 @@ Duration Membership::run_agent() {
       port_.is_remote() && layout_.parameters.node_count > kMaxPromptNodeCount;
   // Sections that have ended since the last tick no longer hold the lease back.
   if (defers_renewal) quiescent_epoch_ = sections_.advance(sections_.get_node_epoch());
-  std::array<WordOperation, 4> operations{{make_lease_store(),
+  std::array<WordOperation, 5> operations{{make_lease_store(),
                                            {.offset = layout_.safe_epoch},
                                            {.offset = layout_.epoch},
-                                           {.offset = Geometry::get_port_offset(node_id)}}};
+                                           {.offset = Geometry::get_port_offset(node_id)},
+                                           {.offset = layout_.backup_scan_count}}};
   const std::span loads = std::span(operations).subspan(1);
+  const TimePoint start = runtime_.get_time();
   defers_renewal ? callbacks_.on_renewal(operations) : port_.execute(loads);
   const TimePoint now = runtime_.get_time();
   if (loads[2].result != PortWord{port_.get_incarnation(), PortState::attached}.encode()) {
@@ -116,20 +126,30 @@ Duration Membership::run_agent() {
     recovered_revoked_count_.reset();
   }
 
+  const Epoch previous_epoch = sections_.get_node_epoch();
   quiescent_epoch_ = sections_.advance(epoch);
   operations[0] = make_lease_store();
   if (!defers_renewal) callbacks_.on_renewal(std::span(operations).first(1));
-  renewal_time_ = now;
-  const std::uint64_t boost_lag =
-      layout_.parameters.renew_deadline / layout_.parameters.tick_interval / 5;
-  sections_.boost_sections_before(Epoch{count_lag(Epoch{boost_lag}, epoch)});
+  const TimePoint previous_renewal_time = std::exchange(renewal_time_, now);
+  boost_history_.record(epoch, now);
+  sections_.boost_sections_before(boost_history_.get_deadline_epoch());
 
-  if (ticked_epoch_ || (!RACKPOOL_MUTANT(skip_backup_scan) && is_fencing_overdue(now)))
+  if (ticked_epoch_ ||
+      (!RACKPOOL_MUTANT(skip_backup_scan) && try_claim_backup_scan(loads[3].result, now))) {
     scan_leases(epoch);
+  }
   // Round trips count towards the interval, so that a slow link does not also slow the ticks.
   const Duration interval = layout_.parameters.tick_interval;
   iteration_duration_ = runtime_.get_time() - now;
-  return std::max(interval - iteration_duration_, interval / 4);
+  const Duration delay = std::max(interval - iteration_duration_, interval / 4);
+  // The ticker keeps its rate, so that fences are prompt. So does a node whose open section holds
+  // its lease back, so that the record advances as soon as that ends.
+  if (!defers_renewal || ticked_epoch_ || quiescent_epoch_ < previous_epoch) return delay;
+  // The record holds the epoch of the previous renewal, so a late one shortens this interval.
+  const Duration paced_interval = pacer_.get_renewal_interval();
+  const TimePoint next_time =
+      std::min(start, previous_renewal_time + paced_interval) + paced_interval;
+  return std::max(delay, next_time - now - iteration_duration_);
 }
 
 Duration Membership::report_detachment(const char* reason) {
@@ -166,8 +186,10 @@ std::optional<Epoch> Membership::try_tick(Epoch epoch, TimePoint now) {
 }
 
 // The ticker fences no node if it joined recently or its clock has stopped. Every other node
-// therefore scans too once a record is overdue, after a random delay so that few of them do.
-bool Membership::is_fencing_overdue(TimePoint now) {
+// therefore scans too once a record is overdue, after a random delay. Of those whose delays end
+// together, only the one that increments `scan_count` does: on a slow link all of them do end.
+bool Membership::try_claim_backup_scan(std::uint64_t scan_count, TimePoint now) {
+  const bool has_other_scan = std::exchange(backup_scan_count_, scan_count) != scan_count;
   if (safe_epoch_.load() >= history_.get_deadline_epoch()) {
     backup_scan_time_.reset();
     return false;
@@ -175,7 +197,7 @@ bool Membership::is_fencing_overdue(TimePoint now) {
   // A safe epoch that rises shows that some other node scans.
   const bool has_progress =
       std::exchange(backup_safe_epoch_, safe_epoch_.load()) != safe_epoch_.load();
-  if (has_progress) backup_scan_time_.reset();
+  if (has_progress || has_other_scan) backup_scan_time_.reset();
   const bool is_overdue = backup_scan_time_ && now >= *backup_scan_time_;
   if (is_overdue || !backup_scan_time_) {
     // Each step is half as likely as the next later one, so about one node of the rack takes the
@@ -191,7 +213,12 @@ bool Membership::is_fencing_overdue(TimePoint now) {
     const Duration overdue_duration = layout_.parameters.tick_interval * overdue_tick_count;
     backup_scan_time_ = now + std::max(full_delay - overdue_duration, full_delay / 4);
   }
-  return is_overdue;
+  if (!is_overdue ||
+      port_.compare_exchange(layout_.backup_scan_count, scan_count, scan_count + 1) != scan_count) {
+    return false;
+  }
+  ++backup_scan_count_;
+  return true;
 }
 
 void Membership::scan_leases(Epoch epoch) {
@@ -241,10 +268,10 @@ Duration Membership::run_fencer() {
       incarnations.push_back(incarnation);
     }
   }
-  if (incarnations.empty() || !port_.is_attached()) return Worker::kUntilWoken;
+  if (incarnations.empty() || !port_.confirm_round_trips()) return Worker::kUntilWoken;
   port_.revoke(incarnations);
   // A detached port revokes nothing.
-  if (!port_.is_attached()) return Worker::kUntilWoken;
+  if (!port_.confirm_round_trips()) return Worker::kUntilWoken;
   for (const ExpiredLease& lease : expired) {
     if (lease.incarnation != Incarnation::none) callbacks_.on_peer_fenced(lease);
   }

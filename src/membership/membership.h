@@ -16,9 +16,15 @@
 
 namespace rackpool {
 
+struct Attachment {
+  std::unique_ptr<Link> link;
+  // Read before the port was attached. The first lease counts from it.
+  TimePoint time;
+};
+
 // Attaches `node_id` with a record that counts from the moment of attachment.
-[[nodiscard]] Result<std::unique_ptr<Link>> attach_node(Fabric& fabric, const Layout& layout,
-                                                        NodeId node_id, Incarnation predecessor);
+[[nodiscard]] Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& runtime,
+                                             NodeId node_id, Incarnation predecessor);
 
 class Membership {
  public:
@@ -33,7 +39,6 @@ class Membership {
     std::function<void(const char* reason)> on_detached;
   };
 
-  // The first lease counts from `attach_time`, which was read before the attach.
   Membership(Port& port, const Layout& layout, Runtime& runtime, TimePoint attach_time);
 
   void start(Callbacks callbacks);
@@ -41,6 +46,7 @@ class Membership {
 
   // The following are thread-safe.
   [[nodiscard]] SectionTable& get_sections() { return sections_; }
+  [[nodiscard]] const Pacer& get_pacer() const { return pacer_; }
   [[nodiscard]] PoolOffset get_record_offset() const { return record_offset_; }
   [[nodiscard]] bool is_ticker() const { return is_ticker_.load(); }
   // Whether some node lags by more than healthy nodes do, so that no grace period can end.
@@ -58,7 +64,7 @@ class Membership {
   Duration report_detachment(const char* reason);
   // Returns the new epoch if this node ticked.
   std::optional<Epoch> try_tick(Epoch epoch, TimePoint now);
-  bool is_fencing_overdue(TimePoint now);
+  bool try_claim_backup_scan(std::uint64_t scan_count, TimePoint now);
   void scan_leases(Epoch epoch);
 
   Port& port_;
@@ -66,6 +72,7 @@ class Membership {
   Runtime& runtime_;
   Callbacks callbacks_;
   PoolOffset record_offset_;
+  Pacer pacer_;
   SectionTable sections_;
   // Written by the agent, read by any thread.
   std::atomic<Epoch> safe_epoch_{};
@@ -73,12 +80,15 @@ class Membership {
 
   // Agent thread only.
   EpochHistory history_;
+  // Sections are boosted by their age in time, since ticks slow down under overload.
+  EpochHistory boost_history_;
   LeaseScanner scanner_;
   Epoch quiescent_epoch_;
   TimePoint renewal_time_;
   std::optional<Epoch> ticked_epoch_;
   std::optional<TimePoint> backup_scan_time_;
   Epoch backup_safe_epoch_{};
+  std::uint64_t backup_scan_count_ = 0;
   std::optional<std::uint64_t> recovered_revoked_count_;
   // The wait before a takeover, in percent of a tick.
   std::int64_t takeover_percent_;

@@ -12,8 +12,8 @@
 
 #include "base/priority_boost.h"
 #include "base/runtime.h"
-#include "fabric/port.h"
 #include "membership/node_record.h"
+#include "membership/pacer.h"
 
 namespace rackpool {
 
@@ -32,18 +32,13 @@ class SectionTable {
     std::atomic<bool> is_boosted{false};
   };
 
-  // `remote_port` is the node's port if its round trips cross a network.
-  explicit SectionTable(Epoch epoch, Port* remote_port = nullptr)
-      : node_epoch_(epoch), remote_port_(remote_port), quiescent_epoch_(epoch) {}
+  SectionTable(Epoch epoch, Pacer& pacer)
+      : node_epoch_(epoch), pacer_(pacer), quiescent_epoch_(epoch) {}
 
   // Returns nullptr if every slot is claimed. Thread-safe.
   [[nodiscard]] Slot* claim_slot();
 
-  // A section takes up to a dozen round trips, which must end within the lease. Under overload,
-  // threads therefore queue here, before they open one, and not in the network.
-  void yield_to_leases() {
-    if (remote_port_ != nullptr) remote_port_->yield_to_leases(used_slot_count_.load());
-  }
+  [[nodiscard]] const Pacer& get_pacer() const { return pacer_; }
 
   // Opens a section in `slot` and returns its epoch.
   [[nodiscard]] Epoch enter(Slot& slot) {
@@ -86,7 +81,7 @@ class SectionTable {
 
   // Written by the agent, read by every section.
   alignas(kLineBytes) std::atomic<Epoch> node_epoch_;
-  Port* const remote_port_;
+  Pacer& pacer_;
   Epoch quiescent_epoch_;
   // Agent thread only.
   std::vector<Boost> boosts_;
@@ -104,7 +99,7 @@ class SectionStack {
 
   void enter() {
     if (depth_++ == 0 || RACKPOOL_MUTANT(reenter_nested_section)) {
-      if ((serial_ & pacing_mask_) == 0) table_.yield_to_leases();
+      if (!is_in_paced_call_) table_.get_pacer().yield_to_leases();
       epoch_ = table_.enter(slot_);
       RACKPOOL_EVENT(section_opened, to_integer(epoch_));
     }
@@ -117,18 +112,20 @@ class SectionStack {
     }
   }
 
-  // While it exists, the thread pauses before only every fourth section. It is for a long series of
-  // sections that other threads wait for.
-  class ReducedPacing {
+  // A call that takes round trips outside a section, or many sections. It pauses once, at its
+  // start.
+  class PacedCall {
    public:
-    explicit ReducedPacing(SectionStack& stack)
-        : stack_(stack), previous_mask_(std::exchange(stack.pacing_mask_, 3)) {}
-    ReducedPacing(const ReducedPacing&) = delete;
-    ~ReducedPacing() { stack_.pacing_mask_ = previous_mask_; }
+    explicit PacedCall(SectionStack& stack)
+        : stack_(stack), is_nested_(std::exchange(stack.is_in_paced_call_, true)) {
+      if (!is_nested_ && !stack.is_open()) stack.table_.get_pacer().yield_to_leases();
+    }
+    PacedCall(const PacedCall&) = delete;
+    ~PacedCall() { stack_.is_in_paced_call_ = is_nested_; }
 
    private:
     SectionStack& stack_;
-    std::uint64_t previous_mask_;
+    bool is_nested_;
   };
 
   [[nodiscard]] bool is_open() const { return depth_ != 0; }
@@ -142,7 +139,7 @@ class SectionStack {
   std::uint64_t depth_ = 0;
   std::uint64_t serial_ = 0;
   Epoch epoch_{};
-  std::uint64_t pacing_mask_ = 0;
+  bool is_in_paced_call_ = false;
 };
 
 class SectionGuard {

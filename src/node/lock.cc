@@ -91,6 +91,7 @@ Result<LockEntry> wait_for_lock(Member& member, std::uint64_t name_hash, Duratio
       return make_error(ErrorCode::timeout, "the lock is held by another thread");
     } else if (is_first) {
       poller.sleep(ticket, remaining);
+      member.membership.get_pacer().yield_to_leases(remaining);
     } else {
       waiter.get_event().wait(ticket, remaining);
     }

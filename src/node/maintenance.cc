@@ -92,7 +92,7 @@ void Maintenance::request_mark_check() {
 Duration Maintenance::run_reclaimer() {
   member_.port.register_thread();
   // The ticker frees what fenced nodes owned, which is what the others wait for.
-  if (!member_.membership.is_ticker()) member_.port.yield_to_leases();
+  if (!member_.membership.is_ticker()) member_.membership.get_pacer().yield_to_leases();
   const PoolParameters& parameters = member_.layout.parameters;
   const TimePoint now = member_.runtime.get_time();
   exchange_hints();

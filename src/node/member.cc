@@ -13,17 +13,17 @@ Port& register_thread(Port& port) {
 
 }  // namespace
 
-Member::Member(std::unique_ptr<Link> link, const Layout& pool_layout, Runtime& runtime,
-               const MemberSettings& settings, TimePoint attach_time)
+Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtime,
+               const MemberSettings& settings)
     : layout(pool_layout),
       tuning(settings.tuning),
       on_event(settings.options.on_event),
       counters(settings.counters),
       runtime(runtime),
-      port(std::move(link), layout.geometry, runtime,
+      port(std::move(attachment.link), layout.geometry, runtime,
            settings.options.cache_mode.value_or(layout.get_options().cache_mode),
            settings.options.cache_bytes),
-      membership(register_thread(port), layout, runtime, attach_time),
+      membership(register_thread(port), layout, runtime, attachment.time),
       signals(port, layout, membership.get_sections()),
       segments(port, layout, runtime),
       heap(port, layout, segments),

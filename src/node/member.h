@@ -36,9 +36,9 @@ struct MemberSettings {
 };
 
 struct Member {
-  // The calling thread has just attached `link`, in a call that began at `attach_time`.
-  Member(std::unique_ptr<Link> link, const Layout& layout, Runtime& runtime,
-         const MemberSettings& settings, TimePoint attach_time);
+  // The calling thread has just attached the port.
+  Member(Attachment attachment, const Layout& layout, Runtime& runtime,
+         const MemberSettings& settings);
 
   // Starts the threads. `on_detached` is called once, on the agent thread.
   void start(std::function<void(const char* reason)> on_detached);

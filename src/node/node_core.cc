@@ -1,9 +1,32 @@
 #include "node/node_core.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "base/priority_boost.h"
 
 namespace rackpool::detail {
+namespace {
+
+// Ids that read as attached come last: they are free only if their process has died, and over TCP
+// each refusal takes a new connection.
+Result<std::vector<NodeId>> list_application_ids(Fabric& fabric, const Layout& layout) {
+  RACKPOOL_ASSIGN(link, fabric.open_inspection_link());
+  const auto first = static_cast<std::uint32_t>(layout.parameters.node_count);
+  std::vector<NodeId> ids;
+  std::vector<WordOperation> loads;
+  for (std::uint32_t id = first; id < layout.geometry.port_count; ++id) {
+    ids.push_back(NodeId{id});
+    loads.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
+  }
+  link->execute(loads);
+  std::ranges::stable_partition(ids, [&](NodeId id) {
+    return PortWord::decode(loads[to_integer(id) - first].result).state != PortState::attached;
+  });
+  return ids;
+}
+
+}  // namespace
 
 NodeCore::NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings)
     : open_pool_(std::move(open_pool)),
@@ -75,10 +98,9 @@ Status NodeCore::join() {
   pool_id_ = layout.geometry.pool_id;
   // The lease runs from the attach, and no agent renews it before `start`.
   std::optional<ScopedPriorityBoost> boost(std::in_place);
-  const TimePoint attach_time = runtime_.get_time();
-  RACKPOOL_ASSIGN(link, attach(*fabric, layout));
+  RACKPOOL_ASSIGN(attachment, attach(*fabric, layout));
 
-  auto member = std::make_shared<Member>(std::move(link), layout, runtime_, settings_, attach_time);
+  auto member = std::make_shared<Member>(std::move(attachment), layout, runtime_, settings_);
   predecessor_ = member->port.get_incarnation();
   node_id_ = member->get_id();
   rejoin_backoff_.emplace(
@@ -96,7 +118,7 @@ Status NodeCore::join() {
   return {};
 }
 
-Result<std::unique_ptr<Link>> NodeCore::attach(Fabric& fabric, const Layout& layout) {
+Result<Attachment> NodeCore::attach(Fabric& fabric, const Layout& layout) {
   const std::optional<NodeId> node_id = settings_.options.node_id;
   if (!node_id) return attach_application(fabric, layout);
   if (to_integer(*node_id) >= layout.parameters.node_count) {
@@ -104,24 +126,26 @@ Result<std::unique_ptr<Link>> NodeCore::attach(Fabric& fabric, const Layout& lay
                       concatenate("node_id is ", to_integer(*node_id), ", but the pool has ",
                                   layout.parameters.node_count, " nodes"));
   }
-  return attach_node(fabric, layout, *node_id, predecessor_);
+  return attach_node(fabric, layout, runtime_, *node_id, predecessor_);
 }
 
 // An application keeps its id across a rejoin unless another has taken it meanwhile.
-Result<std::unique_ptr<Link>> NodeCore::attach_application(Fabric& fabric, const Layout& layout) {
+Result<Attachment> NodeCore::attach_application(Fabric& fabric, const Layout& layout) {
   if (predecessor_ != Incarnation::none) {
-    auto link = attach_node(fabric, layout, get_node_id(predecessor_), predecessor_);
-    if (!has_error(link, ErrorCode::conflict)) return link;
+    auto attachment =
+        attach_node(fabric, layout, runtime_, get_node_id(predecessor_), predecessor_);
+    if (!has_error(attachment, ErrorCode::conflict)) return attachment;
   }
   const std::uint64_t first = layout.parameters.node_count;
   Error error{ErrorCode::full, concatenate("all ", layout.geometry.port_count - first,
                                            " application ids of the pool are in use")};
-  for (auto id = static_cast<std::uint32_t>(first); id < layout.geometry.port_count; ++id) {
-    auto link = attach_node(fabric, layout, NodeId{id}, Incarnation::none);
-    if (has_error(link, ErrorCode::unavailable)) {
-      error = link.error();
-    } else if (!has_error(link, ErrorCode::conflict)) {
-      return link;
+  RACKPOOL_ASSIGN(ids, list_application_ids(fabric, layout));
+  for (const NodeId id : ids) {
+    auto attachment = attach_node(fabric, layout, runtime_, id, Incarnation::none);
+    if (has_error(attachment, ErrorCode::unavailable)) {
+      error = attachment.error();
+    } else if (!has_error(attachment, ErrorCode::conflict)) {
+      return attachment;
     }
   }
   return tl::unexpected(error);

@@ -28,8 +28,8 @@ class NodeCore {
 
  private:
   Status join();
-  Result<std::unique_ptr<Link>> attach(Fabric& fabric, const Layout& layout);
-  Result<std::unique_ptr<Link>> attach_application(Fabric& fabric, const Layout& layout);
+  Result<Attachment> attach(Fabric& fabric, const Layout& layout);
+  Result<Attachment> attach_application(Fabric& fabric, const Layout& layout);
   Duration run_supervisor();
 
   const FabricFactory open_pool_;

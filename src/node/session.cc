@@ -154,10 +154,7 @@ Incarnation Session::get_incarnation() const { return state_->get_member().port.
 
 Status Session::check_attached() {
   state_->get_member().port.register_thread();
-  // Clients poll this, so on a congested link it is paced like a read section.
-  if (!state_->get_sections().is_open()) {
-    state_->get_member().membership.get_sections().yield_to_leases();
-  }
+  const SectionStack::PacedCall call(state_->get_sections());
   return state_->get_member().check_attached();
 }
 

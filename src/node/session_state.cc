@@ -121,6 +121,8 @@ Status SessionState::erase(ObjectKind kind, Key key) {
 template <typename Attempt>
 Commit SessionState::commit_with_retries(Attempt attempt) {
   constexpr int kImmediateRetryCount = 2;
+  constexpr Duration kMaxRetryPause = 200ms;
+  const SectionStack::PacedCall call(sections_);
   Backoff backoff(member_->runtime, 4us, 500us);
   for (int retry_count = 0;; ++retry_count) {
     Commit commit{};
@@ -134,6 +136,8 @@ Commit SessionState::commit_with_retries(Attempt attempt) {
     if (commit.outcome != Outcome::retry || !member_->port.is_attached()) return commit;
     // Two inserters of one key can clear each other's tentative slots for ever.
     if (retry_count >= kImmediateRetryCount) backoff.sleep();
+    // A full pause before each attempt would starve a writer of a contended key.
+    if (!sections_.is_open()) member_->membership.get_pacer().yield_to_leases(kMaxRetryPause);
   }
 }
 

@@ -90,7 +90,7 @@ Result<std::optional<LoadLock>> page_cache::acquire_load_lock(Session& session, 
         return make_error(ErrorCode::timeout, "another thread holds the load lock");
     }
     backoff.sleep();
-    member.port.yield_to_leases();
+    member.membership.get_pacer().yield_to_leases(deadline - now);
   }
 }
 

@@ -55,10 +55,11 @@ Result<bool> insert_page(Session& session, Key key, Bytes page) {
 }
 
 Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
+  detail::SessionState& state = Access::get_state(session);
+  const SectionStack::PacedCall call(state.get_sections());
   // Page space returns only with its whole segment, so a duplicate is not even allocated.
   RACKPOOL_ASSIGN(is_present, contains_page(session, key));
   if (is_present) return false;
-  detail::SessionState& state = Access::get_state(session);
   Member& member = state.get_member();
   const Probe probe(member.layout, ObjectKind::page, key);
   RACKPOOL_ASSIGN(block, state.allocate(probe, page.size(), may_wait));

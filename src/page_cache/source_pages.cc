@@ -93,8 +93,7 @@ Result<std::optional<LoadLock>> SourcePages::lock_extent(Session& session,
 Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t extent_index,
                                              MutableBytes buffer, std::uint64_t required_offset,
                                              std::uint64_t required_size) {
-  // An extent takes two sections for each page, all under its load lock.
-  const SectionStack::ReducedPacing pacing(detail::Access::get_state(session).get_sections());
+  const SectionStack::PacedCall call(detail::Access::get_state(session).get_sections());
   RACKPOOL_ASSIGN(missing_range, find_missing_pages(session, extent_index));
   auto [begin, end] = missing_range;
   if (begin == end) return LoadedRange{};

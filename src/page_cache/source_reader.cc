@@ -129,6 +129,7 @@ class SourceReader {
   // slowly it reads. The node remembers where, since page_cache::read has no state of its own.
   Status read_from_extent(Session& session, std::uint64_t offset, MutableBytes output,
                           ReadOutcome& outcome) {
+    const SectionStack::PacedCall call(Access::get_state(session).get_sections());
     Evictor& evictor = get_evictor(Access::get_state(session).get_member());
     bool is_first_pass = evictor.take_first_pass(source_hash_ + offset);
     RACKPOOL_TRY(copy_or_load(session, offset, output, is_first_pass, outcome));

@@ -5,7 +5,9 @@
 namespace rackpool::test {
 namespace {
 
-using OverloadTest = RackFixture;
+// The parameter is a delay of each round trip, which slows the ticks down.
+class OverloadTest : public RackFixture, public testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(NormalAndSlowTicks, OverloadTest, testing::Values(0ms, 8ms));
 
 bool can_use_real_time_priority() {
   bool is_permitted = false;
@@ -17,11 +19,12 @@ bool can_use_real_time_priority() {
 }
 
 // One round of the scheduler over these threads takes longer than `renew_deadline`.
-TEST_F(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
+TEST_P(OverloadTest, ReadersThatWaitForAProcessorDoNotGetTheirNodeFenced) {
   if (!can_use_real_time_priority()) GTEST_SKIP() << "needs CAP_SYS_NICE";
   constexpr int kThreadCount = 600;
   create_rack();
   Node node = join_node(0);
+  ASSERT_THAT(open_inspector().inject_fault(NodeId{0}, LinkFault::delay, GetParam()), IsOk());
   cpu_set_t processors;
   CPU_ZERO(&processors);
   CPU_SET(sched_getcpu(), &processors);

@@ -39,7 +39,8 @@ CONTRACT_TEST(AttachResetsTheRecordAndCountsIncarnations) {
   EXPECT_TRUE(has_error(fabric.attach({.node_id = NodeId{3}}), ErrorCode::conflict));
   EXPECT_TRUE(has_error(fabric.attach({.node_id = NodeId{8}}), ErrorCode::invalid_argument));
 
-  const auto second = fabric.attach({NodeId{3}, 55, 60s, first.get_incarnation()}).value();
+  const auto make_word = [] { return std::uint64_t{55}; };
+  const auto second = fabric.attach({NodeId{3}, make_word, 60s, first.get_incarnation()}).value();
   EXPECT_GT(second->get_incarnation(), first.get_incarnation());
   EXPECT_EQ(get_node_id(second->get_incarnation()), NodeId{3});
   EXPECT_TRUE(observer.load_port_word(3).has_revoked(first.get_incarnation()));

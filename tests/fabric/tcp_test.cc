@@ -123,19 +123,23 @@ class TcpTest : public testing::Test {
   std::optional<ChildProcess> process_;
 };
 
-TEST_F(TcpTest, QueueingDelayPostponesReadSections) {
+TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
   start_server();
   const auto fabric = connect_fabric().value();
   TestPort port(*fabric, runtime_, 0);
-  SectionTable sections(Epoch{1}, &port);
-  const std::array slots{sections.claim_slot(), sections.claim_slot(), sections.claim_slot()};
+  const PoolParameters parameters{.node_count = 1000, .renew_deadline = 1s, .tick_interval = 50ms};
+  Pacer pacer(port, parameters, runtime_);
+  SectionTable sections(Epoch{1}, pacer);
+  const std::array slots{sections.claim_slot(), sections.claim_slot()};
+  EXPECT_EQ(pacer.get_renewal_interval(), 50ms);
   ASSERT_TRUE(fabric->inject_fault(NodeId{0}, LinkFault::delay, 70ms));
   for (int count = 0; count < 12; ++count) EXPECT_EQ(port.load_word(control_), 0);
+  EXPECT_EQ(pacer.get_renewal_interval(), 250ms);
 
   const TimePoint start = runtime_.get_time();
   SectionStack stack(sections, *slots[0]);
   const SectionGuard section(stack);
-  EXPECT_GE(runtime_.get_time() - start, 900ms);
+  EXPECT_GE(runtime_.get_time() - start, 2s);
 }
 
 class TcpPipelineTest : public TcpTest, public testing::WithParamInterface<bool> {};

@@ -176,7 +176,8 @@ class MappedFabric final : public Fabric {
     RACKPOOL_ASSIGN(mapping, PoolMapping::create(file));
     RACKPOOL_TRY(prepare_for_revocation(mapping->get_thread_table(options.node_id)));
     faults.set_latency_profile(get_geometry().round_trip_latency_ns != 0);
-    RACKPOOL_TRY(mapping->get_device().attach(options.node_id, options.first_record_word));
+    RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
+    RACKPOOL_TRY(mapping->get_device().attach(options.node_id, first_record_word));
     mapping->bind_to(incarnation);
     return std::make_unique<MappedLink>(pool_, std::move(mapping), incarnation,
                                         options.link_timeout);

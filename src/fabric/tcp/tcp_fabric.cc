@@ -35,10 +35,11 @@ class TcpFabric final : public Fabric {
   [[nodiscard]] const Geometry& get_geometry() const override { return geometry_; }
 
   [[nodiscard]] Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
+    RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
     const OpenRequest request{.role = OpenRequest::Role::attach,
                               .pool_id = geometry_.pool_id,
                               .incarnation = options.predecessor,
-                              .first_record_word = options.first_record_word,
+                              .first_record_word = first_record_word,
                               .node_id = options.node_id};
     const Duration timeout =
         options.link_timeout > Duration::zero() ? options.link_timeout : kInspectionTimeout;

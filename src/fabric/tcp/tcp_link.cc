@@ -82,12 +82,14 @@ void TcpLink::record_lease_round_trip(TimePoint start) {
   record_round_trip(now - start);
 }
 
-// One retransmission or preemption raises the average by a few milliseconds only. Concurrent
-// updates may overwrite each other.
+// One retransmission or preemption raises the average by a few milliseconds only. It falls more
+// slowly than it rises, so that paused threads do not all resume when the queue first empties.
+// Concurrent updates may overwrite each other.
 void TcpLink::record_round_trip(Duration duration) {
   const Duration average = queueing_delay_.load();
-  const Duration sample = std::min(duration - baseline_round_trip_.load(), 2 * average + 20ms);
-  queueing_delay_.store((3 * average + std::max(sample, Duration{})) / 4);
+  const Duration sample =
+      std::clamp(duration - baseline_round_trip_.load(), Duration{}, 2 * average + 20ms);
+  queueing_delay_.store(average + (sample - average) / (sample > average ? 4 : 16));
 }
 
 void TcpLink::reserve_lease_channel() {

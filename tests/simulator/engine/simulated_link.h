@@ -20,6 +20,9 @@ class SimulatedLink final : public Link {
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
     return pool_.options_.is_remote ? &has_lost_round_trip_ : nullptr;
   }
+  [[nodiscard]] Duration get_queueing_delay() const override {
+    return pool_.options_.queueing_delay;
+  }
   void set_dirty_line_source(const std::function<std::vector<LineWrite>()>& source) override {
     list_dirty_lines_ = source;
   }

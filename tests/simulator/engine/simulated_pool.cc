@@ -47,6 +47,7 @@ std::shared_ptr<Fabric> SimulatedPool::open_fabric() {
 
 Result<std::unique_ptr<Link>> SimulatedPool::attach(const AttachOptions& options) {
   RACKPOOL_TRY(device_.get_next_incarnation(options.node_id));
+  RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
   scheduler_.take_step(kAttachSite | kRoundTripSite);
   PortConditions& conditions = ports_[to_integer(options.node_id)];
   const auto is_unreachable = [&] { return conditions.is_cut || conditions.is_stalled; };
@@ -58,7 +59,7 @@ Result<std::unique_ptr<Link>> SimulatedPool::attach(const AttachOptions& options
     finish_revocation(previous, Incarnation::none);
   }
   if (is_unreachable()) return make_error(ErrorCode::unavailable, "the link is cut or stalled");
-  RACKPOOL_ASSIGN(incarnation, device_.attach(options.node_id, options.first_record_word));
+  RACKPOOL_ASSIGN(incarnation, device_.attach(options.node_id, first_record_word));
   auto link = std::make_unique<SimulatedLink>(*this, incarnation, options.link_timeout);
   conditions.link = link.get();
   notify_port_change(incarnation, PortState::attached, Incarnation::none);

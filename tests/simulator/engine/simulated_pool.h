@@ -37,6 +37,8 @@ struct LinkOptions {
   // As over TCP: the pool acknowledges each round trip, and does not learn that a link was cut or
   // has detached itself, so that its port reads as attached until it is revoked.
   bool is_remote = false;
+  // What each link reports, so that the nodes pace themselves. It delays no round trip.
+  Duration queueing_delay{};
   // For how long a port may stay in the state `revoking` while its revoker runs.
   Duration max_revocation_time{};
 };

@@ -46,6 +46,8 @@ void draw_pool(Random& random, Configuration& configuration) {
   configuration.initial_epoch = random.draw_percent(25) ? 0 : boundary - random.draw_below(200);
   configuration.initial_attach_count = random.draw_from({0, 0, 254, 65534, (1 << 25) - 5000});
   configuration.links.is_remote = random.draw_percent(40);
+  if (configuration.links.is_remote && configuration.seed % 3 == 0)
+    configuration.links.queueing_delay = 15ms;
   configuration.links.max_revocation_time = pool.tick_interval * random.draw_below(3);
 }
 
