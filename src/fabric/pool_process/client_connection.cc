@@ -15,6 +15,7 @@ using Action = ClientSession::Action;
 
 // For the TLS handshake and the `open` request.
 constexpr Duration kOpenTimeout = 10s;
+constexpr std::size_t kMaxDeferredBytes = 4096;
 
 // Lives as long as one of its handlers is pending.
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
@@ -78,11 +79,18 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
     process_requests();
   }
 
-  void process_requests() { send_output(session_.process_requests()); }
+  void process_requests() {
+    const Action action = session_.process_requests();
+    if (action == Action::resume) set_cork(true);
+    // The cork would hold back the rest of a direct send anyway, so the next response's system call
+    // carries it.
+    const bool is_deferred =
+        action == Action::resume && session_.get_output().get_size() < kMaxDeferredBytes;
+    is_deferred ? perform_action(action) : send_output(action);
+  }
 
   // Sends without a handler while the socket accepts bytes, which saves a pass of the event loop.
   void send_output(Action action) {
-    if (action == Action::resume) set_cork(true);
     ByteQueue& output = tls_ ? tls_->get_output() : session_.get_output();
     for (SystemError error; !error;) {
       if (tls_) tls_->refill_output(session_.get_output(), error);
