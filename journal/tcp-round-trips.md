@@ -163,13 +163,89 @@ Batches of 16 with 1 KiB values went from 0.85 to 0.98, in one group of runs eac
 the mapped file did not change: 32.7 against 32.3 M/s singly and 107 against 113 M/s in batches of 32
 (16 nodes, uniform keys, medians of five alternating runs, each inside the other's range).
 
+## Third pass: page reads on one thread
+
+The target was still missed, at 0.60 to 0.63 of a stream. Two AMD EPYC machines were used: an idle one
+of CPU family 25, and a busy one of family 26.
+
+### Measuring a gain of 5%
+
+One thread's rate varies from 1.4 to 3.1 GB/s between runs of the same code, and the stream's from 2.1
+to 4.4. My reading is that the host moves the two vCPUs between cores that do and do not share an L3
+cache. The median of three runs once gave 1.02, because all three streams were slow. `tcp_benchmark` now
+takes 15 alternating runs of 200 ms for one thread, each after 20 ms without timing, so that the
+stream's new connection is past slow start. That costs 4.5 s. Its ratio still varies from 0.56 to 0.71
+on the same code, which hides any gain below about 15%.
+
+So I compared variants inside one run. A temporary flag in shared memory switched the client and the
+pool process to the next variant every eight reads, and the time stamp counter timed each phase. Two
+slots with the same variant agreed within 5 us.
+
+### Where the time goes
+
+Mean microseconds per read of 1 MiB, before this pass. The range is of six runs on family 25.
+
+| Phase | Time |
+|---|---|
+| Round trip for the buckets | 20 to 23 |
+| Round trip for the eight headers | 21 to 24 |
+| Invalidation and planning | 10 to 11 |
+| Transfer, with the copy into the private cache | 269 to 326 |
+| Checksums | 28 to 35 |
+| Reporting the hit to the evictor, usually a third small round trip | 13 to 16 |
+| The benchmark's own check | 31 to 39 |
+| Total | 394 to 462 |
+| A stream, in the same runs | 301 to 358 |
+
+The pool process bounds the transfer: it spends that time in `sendmsg`, half of it in the kernel's copy,
+while the client polls. Everything else is in series with it. A read of 128 KiB takes 83 to 92 us
+against a stream's 33 to 37, and no change below affects it on family 25: it is one response, whose
+round trips, checksum and copy cannot overlap.
+
+### Changes
+
+| Change | Gain by itself per MiB | Kept |
+|---|---|---|
+| `vzeroupper` after libxxhash's XXH3 | About 60 us on family 26; none on family 25 | Yes |
+| Leaving a direct response's last line for the next `sendmsg` | 9 to 14 us on family 25 | Yes |
+| Verifying each page while the next is in flight | 26 to 31 us on family 25 | Not merged |
+| Corking before the first response, also with one turn of the event loop for all eight | Within the noise of the mean | No |
+| One turn for all eight, or no cork | About 60 to 100 us slower | No |
+| Non-temporal stores into the private cache; polling with the read itself; a smaller read for each header | None | No |
+| Not installing lines in the private cache | About 25 us | No: a measurement only |
+
+The last four rows are from family 26.
+
+**The first row** showed in the profile as the benchmark's check, which took 125 us after a page read and
+58 us after a stream's, with the same code and size. I guessed that the private cache had pushed the output
+out of L2, but not installing any line changed nothing. libxxhash 0.8.1 returns from its AVX-512
+function without `vzeroupper`, and the check is SSE code. With that instruction, it took 58 to 64 us.
+The SSE code of any caller would have been slowed likewise after a checksum of more than 240 bytes.
+
+**Rejected without building:** `sendfile` or `splice` from the pool file. The kernel would read the pages
+after the call returns, and so possibly after a revocation.
+
+### Result
+
+| One thread, family 25 | Before | With the first three changes |
+|---|---|---|
+| Paired, mean us per MiB in six runs | 450, 434, 418, 462, 394, 410 | 411, 391, 379, 420, 362, 378 |
+| `tcp_benchmark`, ratio in seven alternating runs | 0.71, 0.56, 0.69, 0.68, 0.71, 0.64, 0.59 | 0.70, 0.60, 0.75, 0.65, 0.64, 0.64, 0.59 |
+| The same with 24 threads | 0.69 to 0.77 | 0.67 to 0.76 |
+
+The paired runs gain 8 to 10%, but the benchmark's own runs do not show it, and their median stays below
+0.7. Three later runs gave 0.65, 0.68 and 0.70. Alternating with those, a build without the second,
+encrypted rack gave 0.77, 0.85 and 0.75; it timed the plain rack in that rack's turn too. I did not find
+out whether the idle rack's threads or the order of the runs cause the difference, and left the
+benchmark as it is, since that change would favour RackPool.
+
 ## What limits it
 
 - **Small batches:** two round trips against one. They draw level only because both sides poll, and
   memcached sleeps. A polling client uses a whole core while it waits.
-- **Page reads on one thread** miss 70%. A stream overlaps everything with the sender's 320 us per MiB.
-  A read takes 510, because its two small round trips, the invalidation, the checksum and the caller's
-  own work are in series with the transfer. Verifying each frame as it arrives would save about 40 us.
+- **Page reads on one thread** usually miss 70%. A stream overlaps everything with the sender's 320 us per
+  MiB. A read has three small round trips, the invalidation and the caller's own work in series with
+  the transfer.
 - **TLS:** OpenSSL's AES-GCM, at 3.6 GB/s on one idle core. Its ratio to plain page reads fell from 0.5 to 0.4,
   because plain TCP gained more.
 - **A source larger than the pool** is bound by grace periods, not by round trips. The test that reads
