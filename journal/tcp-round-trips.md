@@ -198,7 +198,7 @@ Mean microseconds per read of 1 MiB, before this pass. The range is of six runs 
 | A stream, in the same runs | 301 to 358 |
 
 The pool process bounds the transfer: it spends that time in `sendmsg`, half of it in the kernel's copy,
-while the client polls. Everything else is in series with it. A read of 128 KiB takes 83 to 92 us
+while the client polls. Everything else is in series with it. A read of 128 KiB takes 86 to 92 us
 against a stream's 33 to 37, and no change below affects it on family 25: it is one response, whose
 round trips, checksum and copy cannot overlap.
 
@@ -208,11 +208,11 @@ round trips, checksum and copy cannot overlap.
 |---|---|---|
 | `vzeroupper` after libxxhash's XXH3 | About 60 us on family 26; none on family 25 | Yes |
 | Leaving a direct response's last line for the next `sendmsg` | 9 to 14 us on family 25 | Yes |
-| Verifying each page while the next is in flight | 26 to 31 us on family 25 | Not merged |
+| Verifying each page while the next is in flight | 26 to 31 us on family 25 | Yes |
 | Corking before the first response, also with one turn of the event loop for all eight | Within the noise of the mean | No |
 | One turn for all eight, or no cork | About 60 to 100 us slower | No |
 | Non-temporal stores into the private cache; polling with the read itself; a smaller read for each header | None | No |
-| Not installing lines in the private cache | About 25 us | No: a measurement only |
+| Not installing lines in the private cache | 30 to 60 us | No: a measurement only |
 
 The last four rows are from family 26.
 
@@ -221,6 +221,10 @@ The last four rows are from family 26.
 out of L2, but not installing any line changed nothing. libxxhash 0.8.1 returns from its AVX-512
 function without `vzeroupper`, and the check is SSE code. With that instruction, it took 58 to 64 us.
 The SSE code of any caller would have been slowed likewise after a checksum of more than 240 bytes.
+
+**Early verification** has one hazard: a link that is lost later overwrites the whole batch with
+all-ones, verified pages included. The caller's attachment check would catch that, but the reader also
+discards its early results if the link is lost, so that the checksum remains a second defence.
 
 **Rejected without building:** `sendfile` or `splice` from the pool file. The kernel would read the pages
 after the call returns, and so possibly after a revocation.

@@ -48,21 +48,23 @@ LinkCache::LinkCache(CacheStorage& storage, MeteredLink& link, Runtime& runtime,
       adversary_(runtime, geometry, mode),
       write_completions_(runtime) {}
 
-void LinkCache::load_batch(std::span<const CachedLoad> loads) {
+void LinkCache::load_batch(std::span<const CachedLoad> loads, const LoadObserver& observer) {
   std::vector<Fill> fills;
   fills.reserve(2 * loads.size());
   for (const CachedLoad& load : loads)
     prefetch_chunk(storage_.get_chunk(load.offset, load.output.size()));
-  for (const CachedLoad& load : loads) plan_load(load, fills);
+  for (std::uint32_t index = 0; index < loads.size(); ++index)
+    plan_load(loads[index], index, fills);
   if (adversary_.is_enabled() && !fills.empty()) {
     const CachedLoad& last = loads.back();
     plan_speculative_fill(adversary_.choose_speculative_range({last.offset, last.output.size()}),
                           fills);
   }
-  execute_fills(fills);
+  execute_fills(fills, observer);
 }
 
-void LinkCache::plan_load(const CachedLoad& load, std::vector<Fill>& fills) {
+void LinkCache::plan_load(const CachedLoad& load, std::uint32_t load_index,
+                          std::vector<Fill>& fills) {
   const auto plan_chunk = [&](const CacheChunk& chunk, std::size_t position) {
     CacheGroup& group = *chunk.group;
     std::byte* const output = load.output.data() + position;
@@ -82,7 +84,7 @@ void LinkCache::plan_load(const CachedLoad& load, std::vector<Fill>& fills) {
       });
     }
     if (const std::uint64_t misses = chunk.get_mask() & ~hits; misses != 0) {
-      fills.push_back({chunk, misses, group.generation, output});
+      fills.push_back({chunk, misses, group.generation, load_index, output});
     }
   };
   storage_.for_each_chunk(load.offset, load.output.size(), plan_chunk);
@@ -93,11 +95,11 @@ void LinkCache::plan_speculative_fill(PoolRange range, std::vector<Fill>& fills)
     const std::uint64_t chosen = adversary_.choose_lines();
     const std::scoped_lock lock(chunk.group->lock);
     const std::uint64_t misses = chosen & chunk.get_mask() & ~chunk.select_resident(kAllOnes);
-    if (misses != 0) fills.push_back({chunk, misses, chunk.group->generation, nullptr});
+    if (misses != 0) fills.push_back({chunk, misses, chunk.group->generation, 0, nullptr});
   });
 }
 
-void LinkCache::execute_fills(std::span<Fill> fills) {
+void LinkCache::execute_fills(std::span<Fill> fills, const LoadObserver& observer) {
   if (fills.empty()) return;
   std::size_t staging_bytes = 0;
   for (const Fill& fill : fills) staging_bytes += fill.is_in_place() ? 0 : fill.get_size();
@@ -118,8 +120,9 @@ void LinkCache::execute_fills(std::span<Fill> fills) {
   // Each part is installed while the processor's cache holds it and the next is in flight.
   struct {
     std::span<Fill> fills;
+    const LoadObserver& observer;
     std::size_t received_bytes = 0;
-  } pending{fills};
+  } pending{fills, observer};
   link_.read_lines(reads, [this, &pending](std::size_t size) {
     pending.received_bytes += size;
     while (!pending.fills.empty() && pending.fills.front().get_size() <= pending.received_bytes) {
@@ -127,6 +130,8 @@ void LinkCache::execute_fills(std::span<Fill> fills) {
       complete_fill(pending.fills.front());
       pending.fills = pending.fills.subspan(1);
     }
+    if (pending.observer && !pending.fills.empty())
+      pending.observer(pending.fills.front().load_index);
   });
   for (const Fill& fill : pending.fills) complete_fill(fill);
 }

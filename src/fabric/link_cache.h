@@ -12,13 +12,17 @@
 
 namespace rackpool {
 
+// Receives how many of a batch's first loads are complete, while the rest is in flight. It must not
+// use the port. If the link is lost afterwards, the outputs of those loads may become all-ones.
+using LoadObserver = std::function<void(std::size_t completed_count)>;
+
 // Thread-safe. Every range lies inside the pool.
 class LinkCache {
  public:
   LinkCache(CacheStorage& storage, MeteredLink& link, Runtime& runtime, const Geometry& geometry,
             CacheMode mode);
 
-  void load_batch(std::span<const CachedLoad> loads);
+  void load_batch(std::span<const CachedLoad> loads, const LoadObserver& observer = {});
   void store(PoolOffset offset, Bytes bytes);
   // Completes at the calling thread's next `barrier`, or earlier.
   void flush(PoolRange range, bool should_invalidate);
@@ -39,6 +43,8 @@ class LinkCache {
     CacheChunk chunk;
     std::uint64_t mask;
     std::uint32_t generation;
+    // The position of its load in the batch, or 0 for a speculative fill.
+    std::uint32_t load_index;
     // Where the chunk's first byte goes, or null for a speculative fill.
     std::byte* output;
     // Where the link puts the lines.
@@ -52,9 +58,9 @@ class LinkCache {
     [[nodiscard]] std::size_t get_size() const { return std::popcount(mask) * kLineBytes; }
   };
 
-  void plan_load(const CachedLoad& load, std::vector<Fill>& fills);
+  void plan_load(const CachedLoad& load, std::uint32_t load_index, std::vector<Fill>& fills);
   void plan_speculative_fill(PoolRange range, std::vector<Fill>& fills);
-  void execute_fills(std::span<Fill> fills);
+  void execute_fills(std::span<Fill> fills, const LoadObserver& observer = {});
   // Copies the received lines to the output and the cache.
   void complete_fill(const Fill& fill);
 

@@ -43,6 +43,10 @@ class Port {
   // must not overlap.
   void load(PoolOffset offset, MutableBytes output) { load_batch({{CachedLoad{offset, output}}}); }
   void load_batch(std::span<const CachedLoad> loads);
+  // As `load_batch`, but a remote port may report its progress to `observer`.
+  void stream_batch(std::span<const CachedLoad> loads, const LoadObserver& observer) {
+    is_remote() ? load_batch_through_link(loads, observer) : load_batch(loads);
+  }
   // `offset` and the size of `bytes` are multiples of kLineBytes.
   void store(PoolOffset offset, Bytes bytes);
   // Both are complete only after the calling thread's next `barrier`.
@@ -114,7 +118,8 @@ class Port {
   }
 
   std::uint64_t execute_one(WordOperation operation);
-  void load_batch_through_link(std::span<const CachedLoad> loads);
+  void load_batch_through_link(std::span<const CachedLoad> loads,
+                               const LoadObserver& observer = {});
   void load_word_lines_through_link(std::span<const PoolOffset> lines,
                                     std::span<std::uint64_t> words);
   [[nodiscard]] bool is_attached_through_link();

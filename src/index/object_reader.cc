@@ -94,13 +94,15 @@ void RangeReader::read(std::span<Request> requests) {
     plan.is_streamed = plan.middle.size() > kStreamPrefetchBytes && port_.get_prefetch_base() != 0;
     scratch += plan.scratch_bytes;
     add_loads(request, plan);
+    plan.end_load_index = loads_.size();
   }
-  port_.load_batch(loads_);
+  const std::size_t intact_count = load_and_verify(requests);
 
   for (std::size_t index = 0; index < requests.size(); ++index) {
     Request& request = requests[index];
     const ChunkPlan& plan = plans_[index];
-    request.is_intact = verify_chunks(request, plan) || RACKPOOL_MUTANT(skip_checksums);
+    request.is_intact =
+        index < intact_count || verify_chunks(request, plan) || RACKPOOL_MUTANT(skip_checksums);
     if (!request.is_intact) {
       std::ranges::fill(request.output, std::byte{0});
       continue;
@@ -115,6 +117,24 @@ void RangeReader::read(std::span<Request> requests) {
     output = output.subspan(plan.middle.size());
     std::copy_n(plan.tail.begin(), output.size(), output.begin());
   }
+}
+
+// Over a network, each range is hashed while the later ones are in flight.
+std::size_t RangeReader::load_and_verify(std::span<const Request> requests) {
+  struct {
+    std::span<const Request> requests;
+    std::size_t count = 0;
+    bool is_intact = true;
+  } verified{requests};
+  // At least the last load is incomplete at each call, so the loop ends before the last request.
+  port_.stream_batch(loads_, [this, &verified](std::size_t load_count) {
+    while (verified.is_intact && plans_[verified.count].end_load_index <= load_count) {
+      verified.is_intact = verify_chunks(verified.requests[verified.count], plans_[verified.count]);
+      verified.count += verified.is_intact ? 1 : 0;
+    }
+  });
+  // A lost link overwrites outputs that were already verified.
+  return verified.count != 0 && port_.confirm_round_trips() ? verified.count : 0;
 }
 
 // Large ranges are invalidated on every read. They outsize the cache, so a stamp would save little.

@@ -101,11 +101,15 @@ class RangeReader {
     MutableBytes middle;
     MutableBytes tail;
     std::size_t scratch_bytes;
+    // The loads of this request and all earlier ones.
+    std::size_t end_load_index = 0;
     // Whether `verify_chunks` loads `middle` piece by piece, instead of the batch loading it whole.
     bool is_streamed = false;
   };
 
   void add_loads(const Request& request, const ChunkPlan& plan);
+  // Performs `loads_`, and returns how many of the first `requests` it found intact meanwhile.
+  std::size_t load_and_verify(std::span<const Request> requests);
   bool verify_chunks(const Request& request, const ChunkPlan& plan);
   bool stream_middle(const Request& request, const ChunkPlan& plan);
 

@@ -20,9 +20,9 @@ class TcpValueTest : public RackFixture {
     std::ofstream(directory_ / "pool.address") << server_->get_address();
   }
 
-  // Inverts the byte at `position` of the value of kKey, in the pool file.
-  void damage_value(Session& session, std::size_t position) {
-    Lookup lookup{kKey};
+  // Inverts the byte at `position` of the value of `key`, in the pool file.
+  void damage_value(Session& session, std::size_t position, Key key = kKey) {
+    Lookup lookup{key};
     FoundObject found{};
     detail::SessionState& state = detail::Access::get_state(session);
     ASSERT_THAT(state.look_up(ObjectKind::value, {&lookup, 1}, {&found, 1}), IsOk());
@@ -70,6 +70,33 @@ TEST_F(TcpValueTest, DetectsDamageOnlyInTheChunksThatItReads) {
   output.pop_back();
   ASSERT_THAT(session.get(kKey, to_mutable_bytes(output)), IsOk());
   EXPECT_TRUE(value.starts_with(output));
+}
+
+// The batch takes several frames, and its first values are verified before the last has arrived.
+TEST_F(TcpValueTest, DetectsDamageInEachValueOfAStreamedBatch) {
+  constexpr std::size_t kValueBytes = 100'001;
+  const std::array<std::string_view, 7> names{"a", "b", "c", "d", "e", "f", "g"};
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  std::vector<std::string> outputs(names.size(), std::string(kValueBytes, '?'));
+  std::vector<Lookup> lookups;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    lookups.push_back({{"tenant", names[index]}, to_mutable_bytes(outputs[index])});
+    ASSERT_THAT(session.put(lookups[index].key, to_bytes(make_value(index, kValueBytes))), IsOk());
+  }
+  for (std::size_t damaged_index = 0; damaged_index < names.size(); ++damaged_index) {
+    damage_value(session, kValueBytes - 1, lookups[damaged_index].key);
+    ASSERT_THAT(session.get_batch(lookups), IsOk());
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      const bool is_damaged = index == damaged_index;
+      EXPECT_EQ(has_error(lookups[index].result, ErrorCode::corrupt), is_damaged);
+      EXPECT_TRUE(outputs[index] ==
+                  (is_damaged ? std::string(kValueBytes, '\0') : make_value(index, kValueBytes)))
+          << "value " << index << ", damaged value " << damaged_index;
+    }
+    // A second inversion restores the byte.
+    damage_value(session, kValueBytes - 1, lookups[damaged_index].key);
+  }
 }
 
 }  // namespace
