@@ -39,34 +39,8 @@ Port::Port(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtim
 
 Port::~Port() = default;
 
-<<<<<<< HEAD
-void Port::load_batch_through_link(std::span<const CachedLoad> loads) {
-=======
-// Delay-based congestion control. The pause grows with the square of the queueing delay, and with
-// the number of threads that can cause one. A slow link in a small rack is thus hardly throttled.
-void Port::yield_to_leases(std::size_t thread_count) {
-  using namespace std::chrono_literals;
-  constexpr Duration kToleratedDelay = 10ms;
-  constexpr Duration kMaxExcess = 30ms;
-  // This many threads pause for 1 ms at an excess of 1 ms, and for 900 ms at kMaxExcess.
-  constexpr std::int64_t kMaxRackThreadCount = 2048;
-  const auto rack_thread_count = static_cast<std::int64_t>(
-      std::min<std::uint64_t>(geometry_.port_count * thread_count, kMaxRackThreadCount));
-  // It sleeps in growing steps, so that a short delay causes no long pause.
-  for (Duration pause{};;) {
-    const Duration excess = std::min(link_->get_queueing_delay() - kToleratedDelay, kMaxExcess);
-    const Duration remaining =
-        excess * (excess / 1us) / 1000 * rack_thread_count / kMaxRackThreadCount - pause;
-    if (excess <= 0ms || remaining <= 0ms) return;
-    const Duration step = std::min(remaining, std::max(pause, kToleratedDelay));
-    runtime_.sleep_for(step);
-    pause += step;
-  }
-}
-
 void Port::load_batch_through_link(std::span<const CachedLoad> loads,
                                    const LoadObserver& observer) {
->>>>>>> f6989d8 (Verify each range of a batch while the next is in flight)
   RACKPOOL_SCHEDULE_POINT();
   const bool is_in_range = std::ranges::all_of(loads, [&](const CachedLoad& load) {
     return is_range_below(load.offset, load.output.size(), end_offset_);
