@@ -135,7 +135,8 @@ Commit SessionState::commit_with_retries(Attempt attempt) {
     if (!commit.unlinked.is_empty()) queue_hint(commit.unlinked.get_offset());
     if (commit.outcome != Outcome::retry || !member_->port.is_attached()) return commit;
     // Two inserters of one key can clear each other's tentative slots for ever.
-    if (retry_count >= kImmediateRetryCount) backoff.sleep();
+    if (retry_count < kImmediateRetryCount) continue;
+    backoff.sleep();
     // A full pause before each attempt would starve a writer of a contended key.
     if (!sections_.is_open()) member_->membership.get_pacer().yield_to_leases(kMaxRetryPause);
   }

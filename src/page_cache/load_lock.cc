@@ -90,7 +90,9 @@ Result<std::optional<LoadLock>> page_cache::acquire_load_lock(Session& session, 
         return make_error(ErrorCode::timeout, "another thread holds the load lock");
     }
     backoff.sleep();
-    member.membership.get_pacer().yield_to_leases(deadline - now);
+    // A takeover needs several polls within both timeouts.
+    member.membership.get_pacer().yield_to_leases(std::min(options.timeout, options.stall_timeout) /
+                                                  4);
   }
 }
 
