@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
@@ -59,7 +60,25 @@ tl::unexpected<Error> make_start_error(const daemon::ProcessLayout& layout,
                     make_system_error("cannot start " + program).value().message);
 }
 
+std::vector<std::filesystem::path> list_thread_directories(pid_t pid) {
+  std::vector<std::filesystem::path> directories;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(concatenate("/proc/", pid, "/task"), error), end;
+       thread != end; thread.increment(error)) {
+    directories.push_back(thread->path());
+  }
+  return directories;
+}
+
 }  // namespace
+
+void stop_all_threads(pid_t pid) {
+  // Stops the process even if its threads cannot be listed.
+  ::kill(pid, SIGSTOP);
+  for (const std::filesystem::path& thread : list_thread_directories(pid)) {
+    ::tgkill(pid, std::stoi(thread.filename()), SIGSTOP);
+  }
+}
 
 Process::Process(pid_t pid) : pid_(pid), descriptor_(open_process(pid)) {}
 
@@ -121,10 +140,12 @@ Status replace_this_process(const daemon::ProcessLayout& layout,
 }
 
 Status Process::send_signal(int signal_number) const {
-  if (::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) == 0 ||
-      errno == ESRCH) {
+  if (::syscall(SYS_pidfd_send_signal, descriptor_.get(), signal_number, nullptr, 0) == 0) {
+    // The pidfd has just shown that `pid_` still refers to this process.
+    if (signal_number == SIGSTOP) stop_all_threads(pid_);
     return {};
   }
+  if (errno == ESRCH) return {};
   return make_system_error(concatenate("cannot signal process ", pid_));
 }
 
@@ -143,14 +164,11 @@ bool Process::has_pid() const {
 }
 
 bool Process::is_stopped() const {
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(concatenate("/proc/", pid_, "/task"), error), end;
-       thread != end; thread.increment(error)) {
-    const Result<std::string> fields = daemon::read_file(thread->path() / "stat");
+  return std::ranges::all_of(list_thread_directories(pid_), [](const auto& thread) {
+    const Result<std::string> fields = daemon::read_file(thread / "stat");
     // The state follows the thread's name, which is in parentheses.
-    if (fields && fields->compare(fields->rfind(')') + 1, 3, " T ") != 0) return false;
-  }
-  return true;
+    return !fields || fields->compare(fields->rfind(')') + 1, 3, " T ") == 0;
+  });
 }
 
 std::vector<char*> make_argument_vector(const std::vector<std::string>& arguments) {

@@ -41,6 +41,10 @@ class Process {
   FileDescriptor descriptor_;
 };
 
+// Sends SIGSTOP to each thread of process `pid`. A signal to the process wakes only one thread, and
+// until that one gets a processor, the real-time threads keep renewing the node's lease.
+void stop_all_threads(pid_t pid);
+
 // Returns the holder of the lock of `layout`, for display only.
 [[nodiscard]] std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout);
 

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "base/errors.h"
+#include "rack/process.h"
 #include "replay/node_process.h"
 
 namespace rackpool::replay {
@@ -68,7 +69,9 @@ void ProcessGroup::kill_node(std::uint32_t node_index) {
 }
 
 void ProcessGroup::signal_node(std::uint32_t node_index, int signal_number) {
-  if (has_process(node_index)) ::kill(processes_[node_index].pid, signal_number);
+  if (!has_process(node_index)) return;
+  if (signal_number == SIGSTOP) return rack::stop_all_threads(processes_[node_index].pid);
+  ::kill(processes_[node_index].pid, signal_number);
 }
 
 bool ProcessGroup::has_process(std::uint32_t node_index) const {

@@ -49,6 +49,7 @@ ChildProcess::~ChildProcess() {
 
 void ChildProcess::send_signal(int signal, int value) const {
   RACKPOOL_ASSERT(pid_ != 0);
+  if (signal == SIGSTOP) return rack::stop_all_threads(pid_);
   ::sigqueue(pid_, signal, sigval{.sival_int = value});
 }
 
