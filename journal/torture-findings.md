@@ -171,3 +171,77 @@ prototypes on `f2cc354`. Each figure is the number of false fences in one run.
 `TcpLink::mutex_` and `LinkCache::pending_mutex_` have no priority inheritance either, but no sample caught them. The groups of expiries
 over TCP would also fit a delayed event loop of the pool process, which the logs cannot show. The blocked calls of 20 s and more
 were not traced, and the prototypes did not run at 1,000 nodes.
+
+## The fixes of A and B
+
+All figures are from a 32-core AMD EPYC virtual machine that other jobs also loaded.
+
+### A: stopping every thread
+
+`rack::stop_all_threads` sends `SIGSTOP` to the process and then to each of its threads. The first of them to run starts the
+group stop. `torture` and `replay` had the flaw. `rackpool fault pause` returned only once every thread had stopped, so it was
+correct but late; it uses the same function. No check changed, and deadlines still count from before the first signal.
+
+`PauseTest` needs no overload. Its process's main thread waits for a `CLONE_VFORK` child, so it is chosen for the signal and
+cannot handle it, like a thread without a processor.
+
+### B: priority inheritance for the cache's lock
+
+Speed is that of `index_load` with one node, 1,000,000 uniform keys, batches of 32 and 30,000 updates a second, relative to the
+old lock. Alternating runs varied by a factor of 1.9, so both programs ran at the same time on one core, five times for each series.
+
+| Option | Speed: median, range | Outcome |
+|---|---|---|
+| The prototype: the waiter calls `set_priority_boost` on the holder | Not measured | Rejected. Its end of the boost can cancel the holder's section boost, the agent skips a section that is boosted this way, and a holder that is preempted before it stores its id cannot be found |
+| The waiter waits with a timeout on a private priority-inheriting futex that names the holder, which does nothing | Not built | Rejected. The holder keeps the priority after its unlock, and the kernel's waiter spins while that thread runs |
+| The lock is a `PriorityInheritingMutex` (below) | 0.90, 0.89 to 0.91 | Rejected. I had guessed that the compare-and-swap in `unlock` would be free after the one in `lock`. With a plain store in its place, the speed was 0.98 |
+| The lock word holds the thread id and is released by a plain store. A real-time waiter locks a second, priority-inheriting futex on the holder's behalf, and `unlock` tests that word | 0.96, 0.95 to 0.99 | |
+| The same, and a batch reads its thread id once | 0.98, 0.94 to 1.02 | **Chosen.** Position-independent code reads thread-local storage through a call |
+| The same, with the id and the sequence in one 64-bit word | 0.97, 0.93 to 0.99 | No gain |
+
+So batched lookups lose about 2.5%. Single lookups did not change: 1.00, from 0.99 to 1.07.
+
+The kernel keeps an inherited priority apart from the thread's policy and removes it when the wait ends, so neither kind of boost can
+end the other. Without a fence, `unlock` can miss a waiter that has just arrived. The waiter therefore sleeps for 20 µs and checks the holder
+again before it blocks, for at most 1 s. Mutual exclusion does not depend on that. `membarrier` would close the window formally, but needs
+a registration and takes a kernel mutex.
+
+The reproduction with the bulk load and 300 busy threads, as above:
+
+| Lock | False fences in each run | Samples of threads that stayed boosted or blocked for 300 ms |
+|---|---|---|
+| The old one | At least 3 (the log was overwritten), 8 | 37, 17 |
+| `PriorityInheritingMutex` | 0, 0 | 0, 0 |
+| The chosen one, with the fix of C | 0, 0 | 0, 0 |
+
+### The other locks
+
+Millions of acquisitions a second on 4 cores, with about 50 ns inside the lock; the median of three runs:
+
+| Threads | Time outside the lock | `std::mutex` | `PTHREAD_PRIO_INHERIT` | `PriorityInheritingMutex` |
+|---|---|---|---|---|
+| 1 | 0 | 17.7 | 15.5 | 21.1 |
+| 6 | 0 | 8.2 | 0.02 | 5.5 |
+| 6 | 1 µs | 2.3 | 0.01 | 3.4 |
+| 6 | 11 µs | 0.35 | 0.02 | 0.36 |
+| 64 | 0 | 4.6 | 0.02 | 5.3 |
+| 64 | 1 µs | 2.1 | 0.02 | 3.3 |
+| 64 | 11 µs | 0.35 | 0.02 | 0.51 |
+
+The pthread mutex is 17 to 400 times slower under contention, because the kernel transfers it to a waiter that has yet to wake up.
+In `PriorityInheritingMutex`, only real-time threads wait that way. It is now the core's `Mutex`. With it, publishes ran at 0.99 (uniform keys)
+and 1.00 (Zipf) of their former speed, on one thread. With 16 threads on 3 cores, four alternating runs gave 1.45 to 1.97M a second
+before and 1.77 to 2.10M after.
+
+| Lock | Taken with a deadline by | Inherits |
+|---|---|---|
+| `LinkCache::pending_mutex_`, `TcpLink::mutex_` | Sections, recovery; the agent when it detaches | Yes. The link notifies its condition variable only at the connection limit, because that takes a `std::mutex` |
+| A connection's mutex | Any thread that opens it or detaches the link | Yes |
+| `Port::permission_mutex_`, the mapped link's `registration_mutex_` | Recovery; every thread when it registers, the fencer too | Yes |
+| The heap's, the thread caches' and their registry's, `claim_mutex_`, the lock table's and its queue's | A section in which the program writes or locks | Yes |
+| `adopted_mutex_`; `NodeCore::mutex_` | Recovery; a joining thread | Yes |
+| `TcpLink::lease_mutex_` | Only the agent and the fencer, which have one priority | Not needed |
+| `SpareConnection::mutex_` | A joining thread | No. It guards one pointer exchange |
+| The `writing` lines of `LinkCache`, and the wait for one of 256 connections | Sections, recovery | **No.** They are waits for another thread's round trip, with no owner that the kernel knows |
+| A second lock that a thread with an inherited priority waits for, such as the heap's under a thread cache's | A section in which the program allocates | **No.** That thread waits as a normal one |
+| The locks of `malloc`, OpenSSL and the kernel, and of the program's `on_event` | All | **No** |

@@ -8,7 +8,8 @@ namespace rackpool {
 
 #ifdef RACKPOOL_SIMULATION
 
-[[nodiscard]] inline pid_t get_current_thread_id() { return 0; }
+// Not 0, which means that a lock has no holder.
+[[nodiscard]] inline pid_t get_current_thread_id() { return 1; }
 [[nodiscard]] inline bool has_default_priority(pid_t) { return false; }
 inline void set_priority_boost(pid_t, bool) {}
 

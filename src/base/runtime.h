@@ -11,6 +11,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/priority_inheriting_mutex.h"
 #include "base/simulation.h"
 #include "rackpool/types.h"
 
@@ -109,7 +110,8 @@ class Mutex {
 
 using simulation::get_thread_id;
 #else
-using Mutex = std::mutex;
+// Read sections and the threads with deadlines share these locks with normal threads.
+using Mutex = PriorityInheritingMutex;
 
 [[nodiscard]] inline std::uint64_t get_thread_id() { return pthread_self(); }
 #endif

@@ -4,21 +4,8 @@
 #include <limits>
 
 #include "base/errors.h"
-#include "base/runtime.h"
 
 namespace rackpool {
-
-void SequenceLock::wait_until_unlocked() const {
-  // A holder copies at most 4 KiB, so a longer wait means that it was preempted. The waiter then
-  // sleeps, because a real-time thread that yields does not let a normal one run.
-  constexpr int kSpinCount = 200;
-  for (int attempt = 0; (sequence_.load(std::memory_order_relaxed) & 1) != 0; ++attempt) {
-    if (attempt >= kSpinCount) get_system_runtime().sleep_for(std::chrono::microseconds(20));
-#ifdef __x86_64__
-    __builtin_ia32_pause();
-#endif
-  }
-}
 
 CacheStorage::CacheStorage(std::size_t capacity_bytes, PoolOffset end_offset)
     : capacity_bytes_(capacity_bytes),

@@ -12,35 +12,14 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 #include <memory>
 #include <vector>
 
 #include "fabric/operations.h"
+#include "fabric/sequence_lock.h"
 
 namespace rackpool {
-
-// A spin lock whose word also lets readers validate an unlocked read. Odd means locked.
-class SequenceLock {
- public:
-  void lock() {
-    while (sequence_.fetch_or(1, std::memory_order_acquire) & 1) [[unlikely]] {
-      wait_until_unlocked();
-    }
-  }
-  void unlock() {
-    sequence_.store(sequence_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
-  }
-  [[nodiscard]] std::uint32_t get_sequence() const {
-    return sequence_.load(std::memory_order_acquire);
-  }
-
- private:
-  void wait_until_unlocked() const;
-
-  std::atomic<std::uint32_t> sequence_{0};
-};
 
 struct alignas(kLineBytes) CacheGroup {
   static constexpr std::size_t kMaxLineCount = 64;

@@ -21,6 +21,15 @@ inline void order_loads() {
 #endif
 }
 
+// Orders the calling thread's earlier stores before its later stores.
+inline void order_stores() {
+#ifdef __x86_64__
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+#else
+  std::atomic_thread_fence(std::memory_order_release);
+#endif
+}
+
 // Returns whether [offset, offset + size) lies below `limit`, without overflow.
 [[nodiscard]] constexpr bool is_range_below(PoolOffset offset, std::uint64_t size,
                                             PoolOffset limit) {

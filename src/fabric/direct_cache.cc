@@ -75,7 +75,7 @@ struct DirectLoader {
   // The common small load: whole lines of one frame, in a group without dirty lines. It does what
   // the general path does, and returns false if that path is needed.
   [[gnu::always_inline]] static bool try_load_lines(const DirectCache& cache,
-                                                    const CachedLoad& load) {
+                                                    const CachedLoad& load, pid_t thread_id) {
     [[maybe_unused]] const IgnoredRaceScope ignored_races;
     const std::size_t size = load.output.size();
     const CacheChunk chunk = cache.storage_.get_chunk(load.offset, size);
@@ -97,7 +97,8 @@ struct DirectLoader {
       if ((difference | (group.lock.get_sequence() ^ sequence)) == 0) return true;
     }
     const std::byte* const source = cache.memory_ + to_integer(load.offset);
-    const std::scoped_lock lock(group.lock);
+    group.lock.lock(thread_id);
+    const std::scoped_lock lock(std::adopt_lock, group.lock);
     if ((group.dirty | group.writing) != 0) return false;
     ++group.generation;
     for (std::size_t position = 0; position < size; position += kLineBytes) {
@@ -113,9 +114,10 @@ struct DirectLoader {
 
   [[gnu::always_inline]] static bool load_batch(const DirectCache& cache,
                                                 std::span<const CachedLoad> loads) {
+    const pid_t thread_id = get_current_thread_id();
     for (const CachedLoad& load : loads) {
       if (!is_range_below(load.offset, load.output.size(), cache.end_offset_)) return false;
-      if (try_load_lines(cache, load)) continue;
+      if (try_load_lines(cache, load, thread_id)) continue;
       for (std::size_t position = 0; position < load.output.size();) {
         const CacheChunk chunk =
             cache.storage_.get_chunk(load.offset + position, load.output.size() - position);

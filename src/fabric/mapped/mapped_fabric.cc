@@ -113,7 +113,7 @@ class MappedLink final : public Link {
   const FaultState& faults_;
   Incarnation incarnation_;
   Duration timeout_;
-  std::mutex registration_mutex_;
+  PriorityInheritingMutex registration_mutex_;
 };
 
 class MappedInspectionLink final : public Link {

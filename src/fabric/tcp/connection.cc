@@ -170,7 +170,7 @@ struct Connection::Transport {
   // The result of the latest operation.
   SystemError error;
   // Guards the socket's descriptor against `shut_down`.
-  std::mutex mutex;
+  PriorityInheritingMutex mutex;
   bool is_shut_down = false;
 };
 

@@ -61,7 +61,8 @@ void TcpLink::register_thread() {
   connection != nullptr ? release_connection(connection) : detach();
 }
 
-Connection* TcpLink::add_connection(std::unique_lock<std::mutex>& lock, TimePoint deadline) {
+Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& lock,
+                                    TimePoint deadline) {
   Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(dialer_));
   lock.unlock();
   // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
@@ -100,7 +101,8 @@ void TcpLink::reserve_lease_channel() {
 void TcpLink::release_connection(Connection* connection) {
   const std::scoped_lock lock(mutex_);
   idle_connections_.push_back(connection);
-  connection_released_.notify_one();
+  // Threads wait only at the limit, and notifying takes a lock without priority inheritance.
+  if (connections_.size() >= kMaxConnectionCount) connection_released_.notify_one();
 }
 
 template <typename Codec>

@@ -61,7 +61,8 @@ class TcpLink final : public Link {
   // Returns null if the link is or becomes detached.
   [[nodiscard]] Connection* acquire_connection(TimePoint deadline);
   // Opens another connection, and unlocks `lock` first. Returns null on failure.
-  [[nodiscard]] Connection* add_connection(std::unique_lock<std::mutex>& lock, TimePoint deadline);
+  [[nodiscard]] Connection* add_connection(std::unique_lock<PriorityInheritingMutex>& lock,
+                                           TimePoint deadline);
   void release_connection(Connection* connection);
   // Sends `entries` as a pipeline of frames and receives their responses. Returns false, with the
   // link detached, unless all of them succeeded.
@@ -85,8 +86,8 @@ class TcpLink final : public Link {
   // `timeout_` after the latest answer on the lease connection. Until then the link is not silent.
   std::atomic<TimePoint> silence_deadline_;
 
-  std::mutex mutex_;
-  std::condition_variable connection_released_;
+  PriorityInheritingMutex mutex_;
+  std::condition_variable_any connection_released_;
   std::vector<std::unique_ptr<Connection>> connections_;
   std::vector<Connection*> idle_connections_;
   std::size_t registered_thread_count_ = 0;

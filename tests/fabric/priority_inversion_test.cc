@@ -1,0 +1,118 @@
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <fstream>
+#include <latch>
+#include <sstream>
+
+#include "base/runtime.h"
+#include "fabric/sequence_lock.h"
+#include "support/wait_until.h"
+
+namespace rackpool {
+namespace {
+
+using namespace std::chrono_literals;
+
+bool set_real_time_priority(int priority) {
+  const sched_param parameters{.sched_priority = priority};
+  return sched_setscheduler(0, SCHED_RR, &parameters) == 0;
+}
+
+// Returns the thread's real-time priority, including an inherited one, or 0 if it has none.
+int read_effective_priority(pid_t thread_id) {
+  std::string line;
+  std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/stat"), line);
+  // Field 3 follows the thread's name. Field 18 is -1 minus the real-time priority.
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string field;
+  for (int index = 3; index <= 18; ++index) fields >> field;
+  return std::max(0, -1 - std::stoi(field));
+}
+
+template <typename Lock>
+class PriorityInversionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    bool is_permitted = false;
+    std::jthread([&] { is_permitted = set_real_time_priority(2); }).join();
+    if (!is_permitted) GTEST_SKIP() << "needs CAP_SYS_NICE";
+  }
+
+  // Starts a thread that waits for `lock_` at real-time `priority`, or at normal priority if 0.
+  std::jthread start_waiter(int priority) {
+    return std::jthread([this, priority] {
+      if (priority != 0) set_real_time_priority(priority);
+      waiter_id_ = gettid();
+      const std::scoped_lock guard(lock_);
+    });
+  }
+
+  Lock lock_;
+  std::atomic<pid_t> waiter_id_ = 0;
+};
+
+using LockTypes = testing::Types<SequenceLock, Mutex>;
+TYPED_TEST_SUITE(PriorityInversionTest, LockTypes);
+
+TYPED_TEST(PriorityInversionTest, HolderHasTheWaitersPriorityUntilItUnlocks) {
+  std::unique_lock guard(this->lock_);
+  const std::jthread waiter = this->start_waiter(2);
+  EXPECT_TRUE(wait_until([] { return read_effective_priority(gettid()) == 2; }));
+  guard.unlock();
+  EXPECT_EQ(read_effective_priority(gettid()), 0);
+}
+
+TYPED_TEST(PriorityInversionTest, WaiterThatIsBoostedDuringItsWaitRaisesTheHoldersPriority) {
+  std::unique_lock guard(this->lock_);
+  const std::jthread waiter = this->start_waiter(0);
+  EXPECT_TRUE(wait_until([&] { return this->waiter_id_ != 0; }));
+  std::this_thread::sleep_for(50ms);
+  EXPECT_EQ(read_effective_priority(gettid()), 0);
+  set_priority_boost(this->waiter_id_, true);
+  EXPECT_TRUE(wait_until([] { return read_effective_priority(gettid()) == 1; }));
+  guard.unlock();
+}
+
+TYPED_TEST(PriorityInversionTest, InheritedPriorityAndSectionBoostEndIndependently) {
+  std::unique_lock guard(this->lock_);
+  const std::jthread waiter = this->start_waiter(2);
+  EXPECT_TRUE(wait_until([] { return read_effective_priority(gettid()) == 2; }));
+  // SectionTable boosts only the threads for which this holds.
+  EXPECT_TRUE(has_default_priority(gettid()));
+  set_priority_boost(gettid(), true);
+  set_priority_boost(gettid(), false);
+  EXPECT_EQ(read_effective_priority(gettid()), 2);
+  set_priority_boost(gettid(), true);
+  guard.unlock();
+  EXPECT_EQ(read_effective_priority(gettid()), 1);
+  set_priority_boost(gettid(), false);
+}
+
+TYPED_TEST(PriorityInversionTest, NormalAndRealTimeThreadsExcludeEachOther) {
+  constexpr int kThreadCount = 8;
+  constexpr int kIncrementCount = 2000;
+  int total_count = 0;
+  std::latch start(kThreadCount);
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (int index = 0; index < kThreadCount; ++index) {
+    threads.emplace_back([&, index] {
+      if (index % 2 == 0) set_real_time_priority(1);
+      start.arrive_and_wait();
+      for (int increment = 0; increment < kIncrementCount; ++increment) {
+        if (increment % 16 == 8) std::this_thread::sleep_for(100us);
+        const std::scoped_lock guard(this->lock_);
+        const int previous_count = total_count;
+        // Long enough for waiters to stop spinning.
+        if (increment % 16 == 0) std::this_thread::sleep_for(20us);
+        total_count = previous_count + 1;
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(total_count, kThreadCount * kIncrementCount);
+}
+
+}  // namespace
+}  // namespace rackpool
