@@ -140,3 +140,4 @@ Runs 4 and 5 at 32 nodes shared their machines with runs 5 and 6 at 1,000, which
   a still slower host, so the gain is not measured.
 - Below about 35,000 packets a second, every run at 1,000 nodes collapsed. The leases are 20,000 of those, and pacing
   cannot reduce them. A tick that lengthens under congestion, or one lease connection for all nodes of a machine, would.
+  [slow-networks.md](slow-networks.md) continues from here.

@@ -1,0 +1,76 @@
+# Leases on a slow network
+
+## Problem
+
+On separate machines, every run of 1,000 nodes below about 35,000 packets a second had collapsed with
+some 2,000 false fences, and one that passed was a repeat on a faster host (see
+[thousand-nodes-over-tcp.md](thousand-nodes-over-tcp.md)). The host's speed could not be chosen, so no
+fix could be told from luck.
+
+`bench/network/slow_network.py` reproduces it on one machine: two network namespaces, and a token bucket
+that charges each packet 5,000 bytes. At 24,000 packets a second, the rate of the slowest host, the
+first run had 2,825 false fences. A preloaded library then counted each thread's sends in shared memory,
+beside the bucket's queue length.
+
+- The queue stood at 2,500 to 4,500 packets, or 110 to 200 ms a round trip. A section of a dozen round
+  trips then outlasts the lease.
+- Clients still made 6,000 to 7,000 round trips a second. **The pacing was saturated:** 2,000 threads, a
+  pause of at most 0.9 s, three round trips a call. With their acknowledgements, the reclaimers and the
+  leases' 20,000, that is the 35,000 packets below which every run had failed. I had blamed the leases alone.
+- Backup scans sent 15 to 37 MB a second, about 400 scans. Their random delay of 125 to 500 ms is shorter than
+  one scan and revocation on such a link, so all delays ended. Each fence was reported 20 to 25 times.
+
+## Steps
+
+1,000 nodes at 24,000 packets a second, a quarter cut off twice. Each row adds to those above it, and is one
+run unless it has several figures. "Dips" halves the rate for 2 s in every 5; "overload" offers 20M lookups
+and 2M updates a second.
+
+| Change | Run | False fences | Slowest recovery | Other |
+|---|---|---|---|---|
+| None | Steady | 2,825 | 29.5 s | Fences of 3 s; 372 lookups/s |
+| Renewals every 250 ms under congestion; one pause for each call, cubic, random, up to 4 s | Steady | 4 | 2,273 ms | 1,095 lookups/s. One storm of backup scans, which caused both |
+| A backup scan is claimed by compare-exchange; the delay estimate falls four times more slowly; two round trips fewer in the fencer | Steady | 0 | 1,571 ms | An erase of a hot key took 24 s: it paused fully before each retry |
+| Retries pause for 200 ms at most | Dips | 130 | 1,155 ms | Most came after the schedule had left the link at the low rate, a defect of the script |
+| | Overload | 0 | 1,716 ms | The checker reported 71; see below |
+| A gap between ticks counts a quarter of the deadline | Steady | 0 | 1,688 ms | |
+| | Dips | 5, 2 | 1,049, 1,125 ms | |
+| | Overload | 0, 0 | 1,617, 1,746 ms | |
+| | 200 nodes at 4,800 | Not extracted | **2,762, 2,450 ms** | Late fences too. The pause was scaled down by the thread count, and saturated again |
+| | 32 nodes x 32 threads at 8,000 | 0, 0 | 1,900, 1,712 ms | |
+| Pacing starts at 5 ms of delay, not 10, and saturates at 25, not 40. Smaller racks go on to 45 | Dips | 0 | 1,111 ms | |
+| | Overload | 0 | 1,336 ms | The same throughput: any standing queue keeps the link busy |
+| | 200 nodes at 4,800 | 0 | 1,145 ms | |
+| | 32 nodes x 32 threads at 8,000 | 0 | 1,429 ms | |
+
+The ticking node keeps its rate, because each step of a fence waits for a tick. So does a node whose open
+section holds its record back.
+
+Not built: one lease connection for all nodes of a machine. It helps only where many nodes share a machine,
+which is this test and no real rack.
+
+## What the simulator found
+
+Its links now report a queueing delay in a third of the remote seeds, and 160 nodes reach the paced renewals.
+
+- **A stall of the whole machine fenced healthy nodes**, in 4 of 120 seeds. The guard against that was a
+  minimum lag in ticks, which a paced record always exceeds. My first fix, a prompt renewal after a late one, is
+  needed but left 26 of 1,013: the scan comes before any renewal. The scanner's clock now counts a gap between
+  ticks as a quarter of the deadline at most. That one rule replaces the minimum lag and the second, shorter
+  history that had been added for slow ticks.
+- **A paced waiter slept through its own timeout** instead of taking over a stalled load, and a loader paused
+  under its lock for each page that it displaced (6 of 1,500). Both pauses are bounded now, and 4,000 seeds pass.
+
+## A defect of the checker
+
+The 71 false fences had no fence in any log. They were orderly departures: a client finishes up to eight
+calls after the command to leave, which now took 13 s, and the command excuses a revocation for only five
+leases. A node now also records the moment at which it leaves, after its last call.
+
+## The first touch of a page
+
+On saturated cores, 1,000 nodes on the mapped file had 1,300 false fences while the kernel first touched the
+pool's huge pages, and only `torture` and `replay` populated their pools. A first touch also blocks an event
+loop of the pool process. Every pool that `up` or `pool` creates in memory is now populated. That commits
+memory that they had already required to be available, and takes about 3 s of a core for each GiB on this virtual
+machine. Populating in the background was rejected, because it would leave the same lock in the first seconds.
