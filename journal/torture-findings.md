@@ -210,7 +210,7 @@ The reproduction with the bulk load and 300 busy threads, as above:
 
 | Lock | False fences in each run | Samples of threads that stayed boosted or blocked for 300 ms |
 |---|---|---|
-| The old one | At least 3 (the log was overwritten), 8 | 37, 17 |
+| The old one | 16 (counted in the nodes' logs), 8 | 37, 17 |
 | `PriorityInheritingMutex` | 0, 0 | 0, 0 |
 | The chosen one, with the fix of C | 0, 0 | 0, 0 |
 
