@@ -22,7 +22,7 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 | 12 | A node that is detached during a revocation still reports `fenced_peer`, although the peer lives on | `failure_after_fence`, twice during 11 | Fixed. Not reproduced again, because it needs the overload of 11 |
 | 13 | The docs promised that lost memory is always detected, while a hole in the index alone reads as absent keys | Reading the docs against each other | Fixed: empty slots are not zero ([lost-index-memory.md](lost-index-memory.md)) |
 | 14 | At 1,000 nodes, reads of the hottest source block for 22 s. Two of two long runs ended on a blocked call, after 29 s and 218 s; runs of 60 s and less had passed | `liveness` | A convoy: each holder of the load lock waited 0.7 s for space, and each handover counted as progress. Changed in `28fc6f8`. The second run's call was not identified, and one false fence during the first run's teardown is unexplained |
-| 15 | With the bulk load at 1,000 nodes on 20 cores, 1,261 and 1,418 healthy nodes are fenced while the kernel first touches the pool's pages | `false_fence` | **Open, and documented as a limit.** The test now populates its pool; the product does not |
+| 15 | With the bulk load at 1,000 nodes on 20 cores, 1,261 and 1,418 healthy nodes are fenced while the kernel first touches the pool's pages | `false_fence` | At first only the test populated its pool. Now `up` does too; see [slow-networks.md](slow-networks.md) |
 | 16 | The first pacing of read sections made a `get` on a rack of 3 nodes take 50, 203, 543 and 1,083 ms with 5, 20, 30 and 50 ms of injected delay, and no test covered it | Reading the change, then `rackpool fault delay` | The pause now scales with the rack's threads, and has a test. Not measured again here |
 | 17 | On `f2cc354`, three of seven runs fence 1, 495 and 827 healthy nodes, and two of them miss deadlines by up to 35 s | `false_fence`, both deadlines, `liveness` | First attributed to lack of processor time. That was the trigger; the last section finds three defects in the system and one in the check |
 | 18 | The pool process accepts only protocol version 2, so nodes cannot be upgraded one at a time from version 1 | Reading the change | Not changed; to be stated in the upgrade instructions |

@@ -111,7 +111,7 @@ def run_rack(options: argparse.Namespace, directory: Path, stack: ExitStack) -> 
     rackpool = [RACKPOOL, f"--rack={directory}/rack"]
     subprocess.run([RACKPOOL, "credentials", f"{directory}/credentials"], check=True,
                    stdout=subprocess.DEVNULL)
-    stack.callback(subprocess.run, pool.wrap_command(*rackpool, "down"), stdout=subprocess.DEVNULL)
+    stack.callback(lambda: subprocess.check_output(pool.wrap_command(*rackpool, "down")))
     subprocess.run(pool.wrap_command(
         *rackpool, "pool", f"--nodes={options.nodes}", f"--pool-size={4 * options.nodes + 96}MiB",
         "--index-capacity=300000", "--cache-mode=adversarial", "--tick-interval=100ms",
@@ -157,7 +157,8 @@ def main() -> int:
         directory = options.output_directory or Path(
             stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         directory.mkdir(exist_ok=True)
-        return run_rack(options, directory.resolve(), stack)
+        exit_code = run_rack(options, directory.resolve(), stack)
+    return exit_code
 
 
 if __name__ == "__main__":

@@ -1,4 +1,3 @@
-#include "node/access.h"
 #include "replay/replay.h"
 
 #include <unistd.h>
@@ -10,6 +9,7 @@
 
 #include "base/units.h"
 #include "cli/command.h"
+#include "node/access.h"
 
 namespace rackpool::cli {
 namespace {

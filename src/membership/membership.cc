@@ -194,10 +194,10 @@ bool Membership::try_claim_backup_scan(std::uint64_t scan_count, TimePoint now) 
     backup_scan_time_.reset();
     return false;
   }
-  // A safe epoch that rises shows that some other node scans.
+  // A safe epoch that rises also shows that some other node scans.
   const bool has_progress =
-      std::exchange(backup_safe_epoch_, safe_epoch_.load()) != safe_epoch_.load();
-  if (has_progress || has_other_scan) backup_scan_time_.reset();
+      std::exchange(backup_safe_epoch_, safe_epoch_.load()) != safe_epoch_.load() || has_other_scan;
+  if (has_progress) backup_scan_time_.reset();
   const bool is_overdue = backup_scan_time_ && now >= *backup_scan_time_;
   if (is_overdue || !backup_scan_time_) {
     // Each step is half as likely as the next later one, so about one node of the rack takes the
@@ -206,8 +206,9 @@ bool Membership::try_claim_backup_scan(std::uint64_t scan_count, TimePoint now) 
     const int early_step_count = std::min(std::countr_zero(runtime_.get_random()), step_count);
     const Duration delay = layout_.parameters.renew_deadline / 8;
     const Duration full_delay = 4 * delay - 3 * delay * early_step_count / step_count;
-    // The safe epoch also rises when one of several overdue nodes rejoins. The time for which the
-    // next one has been overdue then counts towards the delay.
+    // The safe epoch also rises when one of several overdue nodes rejoins, and a node that claimed
+    // a scan may fail. The time for which the record has been overdue then counts towards the
+    // delay.
     const auto overdue_tick_count = static_cast<std::int64_t>(
         has_progress ? count_lag(safe_epoch_.load() + 1, history_.get_deadline_epoch()) : 0);
     const Duration overdue_duration = layout_.parameters.tick_interval * overdue_tick_count;

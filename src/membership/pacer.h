@@ -25,7 +25,8 @@ class Pacer {
   }
   // The time from one renewal to the next that the network can currently afford.
   [[nodiscard]] Duration get_renewal_interval() const;
-  void set_session_count(std::size_t count) { session_count_.store(count); }
+  void add_session() { ++session_count_; }
+  void remove_session() { --session_count_; }
 
  private:
   void sleep_while_congested(Duration timeout) const;

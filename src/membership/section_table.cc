@@ -11,7 +11,6 @@ SectionTable::Slot* SectionTable::claim_slot() {
     std::size_t used_count = used_slot_count_.load();
     while (used_count <= index && !used_slot_count_.compare_exchange_weak(used_count, index + 1)) {
     }
-    pacer_.set_session_count(used_slot_count_.load());
     return &slot;
   }
   return nullptr;

@@ -38,7 +38,7 @@ class SectionTable {
   // Returns nullptr if every slot is claimed. Thread-safe.
   [[nodiscard]] Slot* claim_slot();
 
-  [[nodiscard]] const Pacer& get_pacer() const { return pacer_; }
+  [[nodiscard]] Pacer& get_pacer() const { return pacer_; }
 
   // Opens a section in `slot` and returns its epoch.
   [[nodiscard]] Epoch enter(Slot& slot) {
@@ -93,9 +93,14 @@ class SectionTable {
 // One thread's nested read sections. Inner sections share the epoch of the outermost.
 class SectionStack {
  public:
-  SectionStack(SectionTable& table, SectionTable::Slot& slot) : table_(table), slot_(slot) {}
+  SectionStack(SectionTable& table, SectionTable::Slot& slot) : table_(table), slot_(slot) {
+    table_.get_pacer().add_session();
+  }
   SectionStack(const SectionStack&) = delete;
-  ~SectionStack() { slot_.is_claimed.store(false); }
+  ~SectionStack() {
+    table_.get_pacer().remove_session();
+    slot_.is_claimed.store(false);
+  }
 
   void enter() {
     if (depth_++ == 0 || RACKPOOL_MUTANT(reenter_nested_section)) {
@@ -116,9 +121,9 @@ class SectionStack {
   // start.
   class PacedCall {
    public:
-    explicit PacedCall(SectionStack& stack)
+    explicit PacedCall(SectionStack& stack, Duration max_pause = Duration::max())
         : stack_(stack), is_nested_(std::exchange(stack.is_in_paced_call_, true)) {
-      if (!is_nested_ && !stack.is_open()) stack.table_.get_pacer().yield_to_leases();
+      if (!is_nested_ && !stack.is_open()) stack.table_.get_pacer().yield_to_leases(max_pause);
     }
     PacedCall(const PacedCall&) = delete;
     ~PacedCall() { stack_.is_in_paced_call_ = is_nested_; }

@@ -58,6 +58,9 @@ Result<std::optional<LoadLock>> page_cache::acquire_load_lock(Session& session, 
   Backoff backoff(member.runtime, tick / 32, tick / 2);
   TimePoint progress_time = member.runtime.get_time();
   const TimePoint deadline = add_saturating(progress_time, std::max(options.timeout, Duration{}));
+  // A takeover needs several polls within both timeouts.
+  const Duration max_pause = std::min(options.timeout, options.stall_timeout) / 4;
+  const SectionStack::PacedCall call(state.get_sections(), max_pause);
   std::pair<LockEntry, std::uint64_t> seen_progress;
   while (true) {
     const LockTable::Attempt attempt = member.load_locks.try_acquire(name_hash);
@@ -90,9 +93,7 @@ Result<std::optional<LoadLock>> page_cache::acquire_load_lock(Session& session, 
         return make_error(ErrorCode::timeout, "another thread holds the load lock");
     }
     backoff.sleep();
-    // A takeover needs several polls within both timeouts.
-    member.membership.get_pacer().yield_to_leases(std::min(options.timeout, options.stall_timeout) /
-                                                  4);
+    member.membership.get_pacer().yield_to_leases(max_pause);
   }
 }
 

@@ -69,18 +69,29 @@ TEST_F(BusErrorDeathTest, PlainHandlerGetsOnlyTheForeignSignal) {
   expect_handler_gets_only_foreign_signal(action);
 }
 
-TEST_F(BusErrorDeathTest, ForeignSignalKillsAProgramWithoutAHandler) {
-  const auto attach_and_fault = [] {
-    prctl(PR_SET_DUMPABLE, 0);
-    // A sanitizer has a handler of its own.
-    static_cast<void>(std::signal(SIGBUS, SIG_DFL));
-    const TemporaryPool pool(make_test_geometry());
-    const auto fabric = pool.open_pool().value();
-    const TestPort port(*fabric, get_system_runtime(), 0);
-    std::filesystem::remove_all(pool.get_directory());
-    cause_foreign_bus_error();
+void attach_and_fault(const struct sigaction& action) {
+  prctl(PR_SET_DUMPABLE, 0);
+  // This also replaces a sanitizer's handler.
+  sigaction(SIGBUS, &action, nullptr);
+  const TemporaryPool pool(make_test_geometry());
+  const auto fabric = pool.open_pool().value();
+  const TestPort port(*fabric, get_system_runtime(), 0);
+  std::filesystem::remove_all(pool.get_directory());
+  cause_foreign_bus_error();
+}
+
+TEST_F(BusErrorDeathTest, OneShotHandlerRunsOnce) {
+  struct sigaction action = {};
+  action.sa_handler = [](int /*signal_number*/) {
+    if (handler_call_count != 0) _exit(2);
+    handler_call_count = 1;
   };
-  EXPECT_EXIT(attach_and_fault(), testing::KilledBySignal(SIGBUS), "");
+  action.sa_flags = static_cast<int>(SA_RESETHAND);
+  EXPECT_EXIT(attach_and_fault(action), testing::KilledBySignal(SIGBUS), "");
+}
+
+TEST_F(BusErrorDeathTest, ForeignSignalKillsAProgramWithoutAHandler) {
+  EXPECT_EXIT(attach_and_fault({}), testing::KilledBySignal(SIGBUS), "");
 }
 
 bool is_file_mapped(const std::filesystem::path& path) {

@@ -130,14 +130,14 @@ TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
   const PoolParameters parameters{.node_count = 1000, .renew_deadline = 1s, .tick_interval = 50ms};
   Pacer pacer(port, parameters, runtime_);
   SectionTable sections(Epoch{1}, pacer);
-  const std::array slots{sections.claim_slot(), sections.claim_slot()};
+  SectionStack stack(sections, *sections.claim_slot());
+  const SectionStack other_stack(sections, *sections.claim_slot());
   EXPECT_EQ(pacer.get_renewal_interval(), 50ms);
   ASSERT_TRUE(fabric->inject_fault(NodeId{0}, LinkFault::delay, 70ms));
   for (int count = 0; count < 12; ++count) EXPECT_EQ(port.load_word(control_), 0);
   EXPECT_EQ(pacer.get_renewal_interval(), 250ms);
 
   const TimePoint start = runtime_.get_time();
-  SectionStack stack(sections, *slots[0]);
   const SectionGuard section(stack);
   EXPECT_GE(runtime_.get_time() - start, 2s);
 }

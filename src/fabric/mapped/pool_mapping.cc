@@ -81,14 +81,16 @@ struct MappingRegistry {
       return address >= mapping.address_ && address < mapping.address_ + mapping.layout_.file_bytes;
     };
     if (information->si_code > 0 && replace_mappings(contains_address)) return;
-    if ((previous_bus_action.sa_flags & SA_SIGINFO) != 0) {
-      return previous_bus_action.sa_sigaction(signal_number, information, context);
+    const struct sigaction action = previous_bus_action;
+    if ((action.sa_flags & SA_RESETHAND) != 0) previous_bus_action = {};
+    if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) {
+      return (action.sa_flags & SA_SIGINFO) != 0
+                 ? action.sa_sigaction(signal_number, information, context)
+                 : action.sa_handler(signal_number);
     }
-    const auto handler = previous_bus_action.sa_handler;
-    if (handler != SIG_DFL && handler != SIG_IGN) return handler(signal_number);
     // Only a fault ends a process that ignores the signal.
-    if (handler == SIG_IGN && information->si_code <= 0) return;
-    sigaction(SIGBUS, &previous_bus_action, nullptr);
+    if (action.sa_handler == SIG_IGN && information->si_code <= 0) return;
+    sigaction(SIGBUS, &action, nullptr);
     raise(SIGBUS);
   }
 
