@@ -245,3 +245,14 @@ before and 1.77 to 2.10M after.
 | The `writing` lines of `LinkCache`, and the wait for one of 256 connections | Sections, recovery | **No.** They are waits for another thread's round trip, with no owner that the kernel knows |
 | A second lock that a thread with an inherited priority waits for, such as the heap's under a thread cache's | A section in which the program allocates | **No.** That thread waits as a normal one |
 | The locks of `malloc`, OpenSSL and the kernel, and of the program's `on_event` | All | **No** |
+
+## A late store under the thread sanitizer
+
+`FencingTest.CallThatWasPausedAfterItsLeaseCheckHasNoEffect/file` once found a damaged value under the thread sanitizer,
+and passed 150 further runs there and 300 without it. The sanitizer intercepts `sigaction` and defers asynchronous handlers, so a
+stopped thread finished its copy before the revocation handler replaced the mapping. That was known, and the revocation
+trials were compiled out under it. Enabled, they gave late stores in 7 of 300 trials.
+
+Excluding one more test would have left the hole in every application that is built with the sanitizer. The library now installs
+the handler through the C library's `__sigaction`, which is not intercepted, and the handler is not instrumented. The trials run
+under the sanitizer, and 900 stopped and 900 running ones gave no late store.

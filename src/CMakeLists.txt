@@ -16,6 +16,9 @@ set_property(SOURCE base/prefetching_hash_avx2.cc PROPERTY COMPILE_OPTIONS -mavx
 set_property(SOURCE base/prefetching_hash_avx512.cc
              PROPERTY COMPILE_OPTIONS -mavx512f ${hash_options})
 
+# Its revocation handler can interrupt the thread sanitizer's runtime, and so must not call it.
+set_property(SOURCE fabric/mapped/pool_mapping.cc PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)
+
 function(rackpool_add_core_library name)
   add_library(${name} STATIC ${ARGN} ${core_sources})
   target_compile_features(${name} PUBLIC cxx_std_20)

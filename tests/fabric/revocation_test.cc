@@ -88,9 +88,6 @@ class RevocationTest : public testing::Test {
   TestPort revoker_{*fabric_, runtime_, 0};
 };
 
-// The thread sanitizer defers signal handlers, so it does not run the mechanism under test.
-#ifndef RACKPOOL_THREAD_SANITIZER
-
 TEST_F(RevocationTest, StoppedNodeStoresNothingLate) {
   EXPECT_EQ(count_late_stores(300, true, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
             0);
@@ -114,8 +111,6 @@ TEST_F(RevocationTest, FlagAloneLetsAStoppedNodeStoreLate) {
   }
   EXPECT_GT(late_count, 0);
 }
-
-#endif
 
 TEST_F(RevocationTest, AnotherNodeFinishesAnAbandonedRevocation) {
   TestPort victim(*fabric_, runtime_, 1);

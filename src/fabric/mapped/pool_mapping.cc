@@ -11,6 +11,12 @@
 
 #include "base/errors.h"
 
+// The C library's other name for `sigaction`. The thread sanitizer intercepts only the usual one,
+// and then defers the handler, so that an interrupted store would land after its revocation.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" int __sigaction(int signal_number, const struct sigaction* action,
+                           struct sigaction* previous);
+
 namespace rackpool {
 
 // The mappings of this process, in a table that signal handlers read without locks.
@@ -69,7 +75,7 @@ struct MappingRegistry {
   }
 
   // Every run checks every mapping: one thread's run says nothing about when another one resumes.
-  static void handle_revocation(int /*signal_number*/) {
+  [[gnu::flatten]] static void handle_revocation(int /*signal_number*/) {
     replace_mappings([](const PoolMapping& mapping) {
       return !mapping.is_replaced_.load() && !mapping.device_.is_attached(mapping.incarnation_);
     });
@@ -106,7 +112,7 @@ struct MappingRegistry {
     struct sigaction action = {};
     action.sa_handler = handle_revocation;
     action.sa_flags = SA_RESTART | SA_ONSTACK;
-    sigaction(SIGURG, &action, nullptr);
+    __sigaction(SIGURG, &action, nullptr);
     action.sa_sigaction = handle_bus_error;
     action.sa_flags |= SA_SIGINFO;
     sigaction(SIGBUS, &action, &previous_bus_action);
