@@ -74,3 +74,10 @@ pool's huge pages, and only `torture` and `replay` populated their pools. A firs
 loop of the pool process. Every pool that `up` or `pool` creates in memory is now populated. That commits
 memory that they had already required to be available, and takes about 3 s of a core for each GiB on this virtual
 machine. Populating in the background was rejected, because it would leave the same lock in the first seconds.
+
+## A round trip for each downloaded piece
+
+On 32 machines, a cold start of a 158 MB image took 23 s, and one of 512 MB had taken 39 s. I had blamed the six round
+trips of a page store. The download thread reported its progress to the load lock for each 16 KiB that it received, and each
+report is a round trip. It now reports 32 times in a stall timeout at most. With 3 ms injected into each round trip on one machine,
+three alternating cold starts took 12.1, 12.1 and 11.9 s before, and 5.1, 5.1 and 5.0 s after.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/runtime.h"
 #include "base/waiting.h"
 
 namespace rackpool::image {
@@ -11,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxIdleSessionCount = 64;
+constexpr int kReportsPerStallTimeout = 32;
 // Bounds how late a wait for a rejoin notices a stop request.
 constexpr Duration kOpenSessionTimeout = 200ms;
 
@@ -143,7 +145,14 @@ Status PoolAccess::run_single_flight(const SingleFlight& flight) {
     return {};
   }));
   if (!lock) return is_loaded.map([](bool) {});
-  return flight.load([&] { lock->report_progress(); });
+  // A report is a round trip, and the download makes one call for each piece that it receives.
+  std::atomic<TimePoint> report_time{};
+  return flight.load([&] {
+    const TimePoint now = get_system_runtime().get_time();
+    if (now - report_time.load() < flight.stall_timeout / kReportsPerStallTimeout) return;
+    report_time.store(now);
+    lock->report_progress();
+  });
 }
 
 }  // namespace rackpool::image
