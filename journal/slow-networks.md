@@ -81,3 +81,35 @@ On 32 machines, a cold start of a 158 MB image took 23 s, and one of 512 MB had 
 trips of a page store. The download thread reported its progress to the load lock for each 16 KiB that it received, and each
 report is a round trip. It now reports 32 times in a stall timeout at most. With 3 ms injected into each round trip on one machine,
 three alternating cold starts took 12.1, 12.1 and 11.9 s before, and 5.1, 5.1 and 5.0 s after.
+
+## Separate machines
+
+The flags and fault schedules of [docs/tcp.md](../docs/tcp.md). These are all the runs, in order. The two commits
+differ in the download's progress reports and in how the revocation handler is installed; neither affects a checked history over TCP.
+
+| Commit | Run | Packets/s, steal | False fences | Slowest fence, recovery | Result |
+|---|---|---|---|---|---|
+| `cb93f7b` | 1,000 nodes | 38,700, 1% | 0 | 1,217, 1,296 ms | Passed |
+| | Overload | 35,400, 1% | 0 | 912, 1,014 ms | Passed, for the first time |
+| | 32 nodes | Not extracted | 0 | 930, 1,052 ms | Incomplete. My script restarted the pool process before the killed one had exited, and did not retry, so there was no final audit |
+| | 32 nodes | 18,400, 17% | 0 | 1,076, 1,220 ms | Passed |
+| | Containers | | 0 | | Cold start 23.1 to 23.4 s; hashing 85 to 117 s |
+| `5442302` | 1,000 nodes | 18,900, 34% | **44** | 886, 1,112 ms | **Failed** |
+| | Overload | 22,500, 28% | 0 | 883, 1,109 ms | Passed. Such a host had given 1,392 to 2,093 |
+| | 32 nodes | 15,900, 23% | 0 | 1,441, 1,555 ms | Passed |
+| | Containers | | 0 | | Cold start 10.8 to 11.6 s; hashing 92 to 162 s |
+
+The failed run was not repeated. Its 44 fences fell between 16 and 18 s after the start, long before the first partition, on
+nodes of 16 machines. Steal time was 42 to 44%, the three-second averages fell to 11,800 and 12,800 packets a second, and
+ticks took about 200 ms. The rack then recovered by itself, which it never had before.
+
+**Tried for it, and rejected:** doubling every pause above 45 ms of delay, with an estimate that follows quickly above 40 ms. Old and
+new ran side by side on one machine, at about 10% steal.
+
+| Packets/s, and in dips | Old | New |
+|---|---|---|
+| 18,000 and 9,000 | About 10 false fences; slowest fence **2,266 ms** | None; slowest fence **2,550 ms** |
+| 22,000 and 10,500, twice | Passed both; slowest recovery 1,343 and 1,299 ms | 1 false fence in each; slowest recovery **2,877** and 1,930 ms |
+
+At 9,000 the leases alone fill the link, so no pacing of calls can help. A longer renewal interval would use up the sections' share of the
+deadline. What is left is fewer packets for each lease: half of them are bare acknowledgements, and the nodes of one machine could share a connection.
