@@ -24,8 +24,9 @@ runs shared their 32 cores with compilers, at load averages from 80 to 1,300.
 | 14 | At 1,000 nodes, reads of the hottest source block for 22 s. Two of two long runs ended on a blocked call, after 29 s and 218 s; runs of 60 s and less had passed | `liveness` | A convoy: each holder of the load lock waited 0.7 s for space, and each handover counted as progress. Changed in `28fc6f8`. The second run's call was not identified, and one false fence during the first run's teardown is unexplained |
 | 15 | With the bulk load at 1,000 nodes on 20 cores, 1,261 and 1,418 healthy nodes are fenced while the kernel first touches the pool's pages | `false_fence` | At first only the test populated its pool. Now `up` does too; see [slow-networks.md](slow-networks.md) |
 | 16 | The first pacing of read sections made a `get` on a rack of 3 nodes take 50, 203, 543 and 1,083 ms with 5, 20, 30 and 50 ms of injected delay, and no test covered it | Reading the change, then `rackpool fault delay` | The pause now scales with the rack's threads, and has a test. Not measured again here |
-| 17 | On `f2cc354`, three of seven runs fence 1, 495 and 827 healthy nodes, and two of them miss deadlines by up to 35 s | `false_fence`, both deadlines, `liveness` | First attributed to lack of processor time. That was the trigger; the last section finds three defects in the system and one in the check |
+| 17 | On `f2cc354`, three of seven runs fence 1, 495 and 827 healthy nodes, and two of them miss deadlines by up to 35 s | `false_fence`, both deadlines, `liveness` | First attributed to lack of processor time. That was the trigger; [the diagnosis](#diagnosis-of-the-three-failures-of-f2cc354) finds three defects in the system and one in the check |
 | 18 | The pool process accepts only protocol version 2, so nodes cannot be upgraded one at a time from version 1 | Reading the change | Not changed; to be stated in the upgrade instructions |
+| 19 | On `5442302`, both runs of 1,000 nodes behind a slow link fence healthy nodes, 1 and 2 | `false_fence` | **Open**, within the documented limits; see [the check of that commit](#the-check-of-5442302) |
 
 ## In the check itself
 
@@ -79,7 +80,7 @@ and the rule for `fork`.
 
 ### The runs
 
-[torture.md](../docs/torture.md#results) has the table. Each command ran once, and all passed, as did 1,000,000 new
+[The tables](#the-runs-of-earlier-commits) are below. Each command ran once, and all passed, as did 1,000,000 new
 simulator seeds and all 68 mutants. With the default fault rate, the bulk load at 32 nodes reached only 17.0M lookups
 a second, so one more run with `--faults-per-s 1` was added, which reached 22.7M.
 
@@ -90,7 +91,7 @@ the sampled keys, one in 251, are traced to their writer's stores; the bulk runs
 
 Runs on separate machines led to further changes: tables travel without their empty words, and page loads and
 attachment checks are paced differently. Reading them found no defect against P1 to P8. Seven runs followed, and
-three failed ([torture.md](../docs/torture.md#results)). None returned a wrong byte. The candidates for the cause:
+three failed ([the tables](#the-runs-of-earlier-commits)). None returned a wrong byte. The candidates for the cause:
 
 | Candidate | For | Against |
 |---|---|---|
@@ -256,3 +257,116 @@ trials were compiled out under it. Enabled, they gave late stores in 7 of 300 tr
 Excluding one more test would have left the hole in every application that is built with the sanitizer. The library now installs
 the handler through the C library's `__sigaction`, which is not intercepted, and the handler is not instrumented. The trials run
 under the sanitizer, and 900 stopped and 900 running ones gave no late store.
+
+## The check of `5442302`
+
+Each command ran once; [torture.md](../docs/torture.md#results) and [simulator.md](../docs/simulator.md#results) have the figures.
+The nine runs of `rackpool torture` passed. The audits of the bulk runs logged up to 301 `corrupt` values, of which only the
+sampled keys are judged. Both runs of `slow_network.py` failed `false_fence`, and no other check.
+
+### The three false fences
+
+Times are seconds relative to the revocation, from the nodes' histories. In each case one client had just held the load's longest
+section: `find`, a load of the header, a nested `get` and a load of the rest.
+
+| Run | Node | Section open, at least | Lag in epochs | Conditions |
+|---|---|---|---|---|
+| Dips to 12,000 packets a second | 96 | -1.68 to -0.48 | 5 | In a dip. The rack's median load from a view rose from 2 to 431 ms |
+| The same | 46 | -1.69 to -0.49 | 5 | In another dip, with a median of 432 ms |
+| Defaults | 985 | -0.52 to -0.16 | 7 | The epoch did not advance for 0.57 s. Samples of it over loopback, which has no rate limit, took 109 to 282 ms. Steal time over the run was 25.5% |
+
+The first two are proven: the sections outlasted `renew_deadline`. Pacing admits a section by the delay that has been measured
+so far, and cannot shorten one that is open when the link's rate halves. Samples of the epoch over loopback stayed below 40 ms.
+The one passing run with dips in [slow-networks.md](slow-networks.md) was therefore no proof that dips are safe.
+
+The third is inferred. A history does not show when a call's pause ends and its section opens. The record's lag fits a section that
+opened about 1.3 s before the fence, just before the pool process slowed down.
+
+### The changes
+
+Reading the last three commits found no defect against P1 to P8. Removing the exclusion from `revocation_test.cc` only adds trials
+under the thread sanitizer. With that of g++ 12, they gave no late store in 300 stopped and 300 running trials, and the control
+with the flag alone did give one. The record of a node's departure excuses a fence for one lease, as every
+other fault does. These smaller points come from reading alone:
+
+| Point | Effect |
+|---|---|
+| The bound on the pause of a load lock's `is_loaded` belongs to the caller's session, and the image store's callbacks take another session | On a congested link each of their lookups can still pause for 4 s, which delays a takeover or a timeout |
+| No test is aimed at a download that lasts longer than `stall_timeout` and must keep its lock | A defect in the new interval between progress reports would fetch a layer twice, unnoticed |
+| The `SIGBUS` handler honours `SA_RESETHAND` for an ignored signal too, and resets the saved action without synchronisation | A second `SIGBUS` that is sent to such a program kills it |
+| `populate_pool` ignores the result of `madvise`, and no test checks that the pool is populated | `up` can leave a sparse pool silently |
+| promises.md says that waiting for a processor alone fences no node with `CAP_SYS_NICE` | The locks without priority inheritance, above, are exceptions |
+
+## The runs of earlier commits
+
+On 32 virtual cores of an AMD EPYC. Each row is one run, and [torture.md](../docs/torture.md#results) defines `BULK` and `TCP_BULK`.
+In these commits `torture` populated its pool only for a bulk load on the mapped file, and `up` did not.
+
+### Commit `92fbf29`
+
+The last two runs shared the machine with each other.
+
+| `rackpool torture` with | Lookups/s, updates/s | Faults | Slowest fence, recovery | Steal time | Result |
+|---|---|---|---|---|---|
+| `--nodes 1000 --transport tcp --duration 1m --operations-per-s 4000` | 4,897, 2,420 | 2,441 | 1,060 ms, 1,075 ms | 4.2% | Passed |
+| `--nodes 1000 BULK` | 21.7M, 2.19M | 2,442 | 1,126 ms, 1,231 ms | 0.5% | Passed |
+| `--nodes 32 --transport tcp --duration 40s --operations-per-s 8000` | 7,213, 3,851 | 174 | 1,066 ms, 1,069 ms | 1.1% | Passed |
+| `--nodes 32 --duration 40s` | 18,246, 9,587 | 183 | 1,019 ms, 1,026 ms | 1.1% | Passed |
+
+### Commit `f2cc354`
+
+It precedes one change to when a node other than the ticking one scans the leases. These seven runs shared the machine with the simulator, at idle priority. There are signs of heavy steal time
+meanwhile; [the check of that commit](#the-check-of-f2cc354) lists them.
+
+| `rackpool torture` with | Lookups/s, updates/s | Faults | Slowest fence, recovery | Result |
+|---|---|---|---|---|
+| `--nodes 32 --duration 2m` | 16,321, 8,551 | 449 | 1,236 ms, 1,237 ms | Passed |
+| `--nodes 32 --transport tcp --duration 2m --operations-per-s 8000` | 4,546, 2,399 | 432 | 1,470 ms, 1,683 ms | **Failed:** 1 false fence |
+| `--nodes 1000 --transport tcp --duration 1m --operations-per-s 4000` | 2,360, 1,170 | 464 | 19.8 s, 20.3 s | **Failed:** 495 false fences, 2 late fences, 5 late recoveries, blocked calls; no final audit |
+| `--nodes 32 BULK` | 18.2M, 1.83M | 237 | 1,325 ms, 1,367 ms | Passed |
+| `--nodes 1000 BULK` | 4.06M, 0.42M | 1,707 | 36.7 s, 37.1 s | **Failed:** 827 false fences, 17 late fences, 20 late recoveries, blocked calls; no final audit |
+| `--nodes 32 TCP_BULK --bulk-keys 100000` | 324,286, 40,366 | 164 | 1,076 ms, 1,082 ms | Passed |
+| `--nodes 1000 TCP_BULK --bulk-keys 100000` | 56,181, 26,023 | 1,722 | 1,113 ms, 1,123 ms | Passed |
+
+The three failed commands then ran once more each, alone and with new random seeds:
+
+| `rackpool torture` with | Lookups/s, updates/s | Faults | Slowest fence, recovery | Steal time | Result |
+|---|---|---|---|---|---|
+| `--nodes 32 --transport tcp --duration 2m --operations-per-s 8000` | 7,071, 3,831 | 455 | 1,048 ms, 1,105 ms | 14.0% | Passed |
+| `--nodes 1000 --transport tcp --duration 1m --operations-per-s 4000` | 4,686, 2,407 | 2,432 | 1,096 ms, 1,164 ms | 10.4% | Passed |
+| `--nodes 1000 BULK` | 23.0M, 2.31M | 2,622 | 1,304 ms, 1,331 ms | 7.5% | Passed |
+
+### Commit `d958b58`
+
+It precedes the sparse encoding of tables over TCP and two changes to the pacing of congested links. The three
+10-minute runs shared the machine with each other. They and the 5-minute run also shared it with the simulator, at idle priority.
+
+| `rackpool torture` with | Lookups/s, updates/s | Faults | Slowest fence, recovery | Result |
+|---|---|---|---|---|
+| `--nodes 32 --duration 10m` | 18,735, 9,840 | 2,367 | 1,278 ms, 1,280 ms | Passed |
+| `--nodes 256 --duration 10m` | 24,858, 13,110 | 9,036 | 1,195 ms, 1,199 ms | Passed |
+| `--nodes 1000 --duration 5m` | 27,374, 13,890 | 12,271 | 1,288 ms, 1,297 ms | Passed |
+| `--nodes 32 --transport tcp --duration 10m --operations-per-s 8000` | 7,215, 3,860 | 2,265 | 1,224 ms, 1,242 ms | Passed |
+| `--nodes 1000 --transport tcp --duration 2m --operations-per-s 4000` | 4,976, 2,469 | 4,427 | 1,072 ms, 1,116 ms | Passed |
+| `--nodes 32 BULK` | 17.0M, 1.71M | 238 | 1,020 ms, 1,177 ms | Passed |
+| `--nodes 32 BULK --faults-per-s 1` | 22.7M, 2.28M | 108 | 1,047 ms, 1,194 ms | Passed |
+| `--nodes 1000 BULK` | 22.9M, 2.30M | 2,735 | 1,095 ms, 1,269 ms | Passed |
+| `--nodes 32 TCP_BULK --bulk-keys 100000` | 644,258, 72,403 | 176 | 1,076 ms, 1,128 ms | Passed |
+| `--nodes 1000 TCP_BULK --bulk-keys 100000` | 67,144, 28,914 | 1,684 | 1,132 ms, 1,158 ms | Passed |
+| `--nodes 1000 TCP_BULK --bulk-keys 1000000` | 36,913, 21,894 | 1,603 | 1,150 ms, 1,195 ms | Passed |
+
+### The simulator
+
+On the same machine, under other load.
+
+| Commit | Runs | Violations | Processor time per run |
+|---|---|---|---|
+| `92fbf29` | 250,000 seeds from 74,000,000, with `--require-coverage` | 0 | 12 ms |
+| `92fbf29` | `ctest -L simulator`: all 68 mutants, the crash points and the fixed seeds | 0; every mutant detected | |
+| `f2cc354` | 600,000 seeds from 73,000,000 | 1: a fence that was 1 ms late, which `92fbf29` fixes | 11 ms |
+| `d958b58` | 1,000,000 seeds from 70,000,000, with `--require-coverage` | 0 | 13 ms |
+| `d958b58` | `ctest -L simulator`: all 68 mutants, the crash points and the fixed seeds | 0; every mutant detected | |
+| `9873f56` | 1,000 seeds from 20,000,000 with `--node-count 32` | 0 | 64 ms |
+| `9873f56` | 100 with `--node-count 256` | 0 | 0.9 s |
+| `9873f56` | 12 with `--node-count 1000` | 0 | 8 s |
+| `9873f56` | 7,140 crash cases, with `--schedule-count 3` | 0 | 1.5 ms |
