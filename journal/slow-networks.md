@@ -113,3 +113,8 @@ new ran side by side on one machine, at about 10% steal.
 
 At 9,000 the leases alone fill the link, so no pacing of calls can help. A longer renewal interval would use up the sections' share of the
 deadline. What is left is fewer packets for each lease: half of them are bare acknowledgements, and the nodes of one machine could share a connection.
+
+## Idle cost
+
+The benchmark of the final code gave 3.31 cores for 1,000 idle daemons, against 1.77 before. Alternating runs gave 3.33, 3.67 and 1.91 for the old
+code, and 6.71, 2.11 and 1.97 for the new, so the machine's noise exceeds any difference. `up` took 3.5 to 4.1 s before and 4.8 to 7.8 s after, with its 8 GiB populated.
