@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "image/load_limiter.h"
+#include "image/pool_access.h"
 #include "image/resolve_path.h"
 #include "image/store_fixture.h"
 
@@ -87,6 +88,34 @@ TEST_F(PullTest, AnotherNodeLoadsTheOtherLayersAndTakesOverAStalledOne) {
   const Chain chain = mount_image(1, registry_.push_image("app", layers)).value();
   EXPECT_THAT(verify_files(chain, layers[0]), IsOk());
   EXPECT_EQ(get_store(1).get_counters().layer_load_count, 2);
+}
+
+TEST_F(PullTest, LoadThatMakesProgressKeepsItsLockBeyondTheStallTimeout) {
+  constexpr Duration kStallTimeout = 1s;
+  start_rack(2);
+  std::atomic<int> load_count{0};
+  std::atomic<bool> is_loaded{false};
+  const auto load = [&](const std::function<void()>& report_progress) -> Status {
+    ++load_count;
+    for (Duration elapsed{}; elapsed < 3 * kStallTimeout; elapsed += 10ms) {
+      std::this_thread::sleep_for(10ms);
+      report_progress();
+    }
+    is_loaded = true;
+    return {};
+  };
+  const auto run_load = [&](Node& node) {
+    EXPECT_THAT(PoolAccess(node, 60s, {})
+                    .run_single_flight({.name = "layer",
+                                        .is_loaded = [&] { return is_loaded.load(); },
+                                        .load = load,
+                                        .stall_timeout = kStallTimeout}),
+                IsOk());
+  };
+  std::jthread other_node([&] { run_load(nodes_[1]); });
+  run_load(nodes_[0]);
+  other_node.join();
+  EXPECT_EQ(load_count, 1);
 }
 
 TEST_F(PullTest, PullSurvivesAFenceDuringItsDownload) {

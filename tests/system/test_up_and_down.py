@@ -29,6 +29,11 @@ def test_status_describes_a_new_rack(rack):
     assert rack.run_command("top", count=2, interval="10ms").stdout.count(b"Grace period:") == 2
 
 
+def test_up_allocates_the_whole_pool(rack):
+    pool_file = (rack.directory / "pool").stat()
+    assert pool_file.st_blocks * 512 >= pool_file.st_size
+
+
 def test_racks_are_independent(make_rack):
     first, second = make_rack(nodes=1), make_rack(nodes=1)
     first.put_value("key", b"first")
