@@ -115,8 +115,11 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.epoch = reserve_bytes(kLineBytes);
   layout.safe_epoch = reserve_bytes(kLineBytes);
   layout.backup_scan_count = layout.safe_epoch + kWordBytes;
-  layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
   layout.lock_tokens = reserve_bytes(kTokenStripeCount * kLineBytes);
+  layout.replica_stride_bytes = next - layout.epoch;
+  reserve_bytes(2 * layout.replica_stride_bytes);
+  layout.lock_grants = reserve_bytes(2 * count_buckets(parameters.lock_capacity) * kLineBytes);
+  layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
   layout.segment_usage = reserve_bytes(geometry.segment_count * 2 * kWordBytes);
   layout.load_history_entry_count =
       2 * geometry.segment_count *

@@ -114,12 +114,16 @@ struct Layout {
   PoolOffset signals;
   // kTokenStripeCount lines.
   PoolOffset lock_tokens;
+  // `epoch`, `safe_epoch` and `lock_tokens` have two more replicas each, this many bytes apart.
+  std::uint64_t replica_stride_bytes;
   // Two words for each segment, which belong to the eviction policy.
   PoolOffset segment_usage;
   // The eviction policy's record of recent loads: a line for its clock, and then its entries.
   PoolOffset load_history;
   std::uint64_t load_history_entry_count;
   BucketArray locks;
+  // Two words for each word of `locks`.
+  PoolOffset lock_grants;
   BucketArray load_locks;
   // One progress counter for each word of `load_locks`.
   PoolOffset load_progress;
