@@ -8,7 +8,7 @@
 
 namespace rackpool {
 
-Device::Device(std::byte* memory, const Geometry& geometry)
+Device::Device(const DeviceMemory& memory, const Geometry& geometry)
     : memory_(memory),
       control_begin_(geometry.get_control_offset()),
       control_end_(control_begin_ + geometry.control_bytes),
@@ -41,16 +41,20 @@ Result<Incarnation> Device::get_next_incarnation(NodeId node_id) const {
 
 Result<Incarnation> Device::attach(NodeId node_id, std::uint64_t first_record_word) const {
   RACKPOOL_ASSIGN(incarnation, get_next_incarnation(node_id));
-  const PortState state = load_port(node_id).state;
-  if (state != PortState::unused && state != PortState::revoked) {
+  const PortWord port = load_port(node_id);
+  if ((port.state != PortState::unused && port.state != PortState::revoked) ||
+      port.is_quarantined) {
     return make_port_conflict_error(node_id);
   }
+  const auto store_word = [this](PoolOffset offset, std::uint64_t value) {
+    modify_word(offset, [value](auto word) { word.store(value); });
+  };
   const PoolOffset record = geometry_.get_record_offset(node_id);
   for (std::uint64_t index = 0; index < kRecordBytes; index += kWordBytes) {
-    get_word(record + index).store(index == 0 ? first_record_word : 0);
+    store_word(record + index, index == 0 ? first_record_word : 0);
   }
-  get_word(Geometry::get_port_offset(node_id))
-      .store(PortWord{incarnation, PortState::attached}.encode());
+  store_word(Geometry::get_port_offset(node_id),
+             PortWord{incarnation, PortState::attached}.encode());
   return incarnation;
 }
 
@@ -61,12 +65,13 @@ bool Device::has_port(Incarnation incarnation) const {
 
 void Device::advance_port(Incarnation incarnation, PortState earliest, PortState state) const {
   if (!has_port(incarnation)) return;
-  const auto word = get_word(Geometry::get_port_offset(get_node_id(incarnation)));
-  for (std::uint64_t current = word.load();;) {
-    const PortWord port = PortWord::decode(current);
-    if (port.incarnation != incarnation || port.state < earliest || port.state >= state) return;
-    if (word.compare_exchange_strong(current, PortWord{incarnation, state}.encode())) return;
-  }
+  modify_word(Geometry::get_port_offset(get_node_id(incarnation)), [&](auto word) {
+    for (std::uint64_t current = word.load();;) {
+      const PortWord port = PortWord::decode(current);
+      if (port.incarnation != incarnation || port.state < earliest || port.state >= state) return;
+      if (word.compare_exchange_strong(current, PortWord{incarnation, state}.encode())) return;
+    }
+  });
 }
 
 void Device::detach(Incarnation incarnation) const {
@@ -85,16 +90,13 @@ void Device::finish_revocation(Incarnation incarnation) const {
 }
 
 bool Device::can_change_permission(Incarnation issuer, const WordOperation& operation) const {
-  const PoolOffset first = geometry_.get_permission_offset(SegmentId{0});
-  if (operation.offset < first ||
-      operation.offset - first >= geometry_.segment_count * kWordBytes) {
-    return false;
-  }
+  if (!is_permission_change(operation)) return false;
   const Incarnation next = Permission::decode(operation.operand).owner;
   if (next != Incarnation::none && next != issuer) return false;
-  const Incarnation previous = Permission::decode(operation.expected).owner;
-  return previous == Incarnation::none || previous == issuer ||
-         (has_port(previous) && load_port(get_node_id(previous)).has_revoked(previous));
+  const Permission previous = Permission::decode(operation.expected);
+  return previous.owner == Incarnation::none || previous.owner == issuer ||
+         (has_port(previous.owner) &&
+          load_port(get_node_id(previous.owner)).allows_takeover(previous));
 }
 
 bool Device::is_allowed(Incarnation issuer, const WordOperation& operation) const {
@@ -120,22 +122,16 @@ void Device::execute(Incarnation issuer, WordOperation& operation) const {
   operation.result = kAllOnes;
   if (!is_attached(issuer)) return;
   if (!is_allowed(issuer, operation)) return detach(issuer);
-  const auto word = get_word(operation.offset);
-  std::uint64_t previous = operation.expected;
-  switch (operation.kind) {
-    case WordOperation::Kind::load:
-      previous = word.load();
-      break;
-    case WordOperation::Kind::store:
-      previous = word.exchange(operation.operand);
-      break;
-    case WordOperation::Kind::fetch_add:
-      previous = word.fetch_add(operation.operand);
-      break;
-    case WordOperation::Kind::compare_exchange:
-      word.compare_exchange_strong(previous, operation.operand);
-      break;
-  }
+  const auto apply_operation = [&](auto word) {
+    if (operation.kind == WordOperation::Kind::store) return word.exchange(operation.operand);
+    if (operation.kind == WordOperation::Kind::fetch_add) return word.fetch_add(operation.operand);
+    std::uint64_t expected = operation.expected;
+    word.compare_exchange_strong(expected, operation.operand);
+    return expected;
+  };
+  const std::uint64_t previous = operation.kind == WordOperation::Kind::load
+                                     ? get_word(operation.offset).load()
+                                     : modify_word(operation.offset, apply_operation);
   if (is_attached(issuer)) operation.result = previous;
 }
 
@@ -156,7 +152,9 @@ bool Device::can_write_segment(Incarnation issuer, PoolOffset offset) const {
       static_cast<std::uint32_t>((offset - segments_begin_) >> geometry_.segment_shift)};
   const auto permission =
       Permission::decode(get_word(geometry_.get_permission_offset(segment)).load());
-  return (permission.owner == issuer && permission.is_writable) ||
+  const std::uint64_t segment_bytes = geometry_.get_segment_bytes();
+  return (to_integer(offset) & (segment_bytes - 1)) >=
+             permission.get_read_only_bytes(issuer, segment_bytes) ||
          RACKPOOL_MUTANT(device_allows_any_segment_write);
 }
 
@@ -168,7 +166,7 @@ void Device::write_lines(Incarnation issuer, const LineWrite& write) const {
     if (!can_write_segment(issuer, offset)) return detach(issuer);
     const std::uint64_t size = std::min(write.bytes.size() - done,
                                         segment_bytes - (to_integer(offset) & (segment_bytes - 1)));
-    copy_lines(write.bytes.data() + done, get_address(offset), size);
+    copy_lines(write.bytes.data() + done, memory_.for_line_stores + to_integer(offset), size);
     done += size;
   }
 }

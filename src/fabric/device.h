@@ -8,6 +8,7 @@
 
 #include "fabric/geometry.h"
 #include "fabric/operations.h"
+#include "fabric/protection_key.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
@@ -39,6 +40,15 @@ inline void order_stores() {
 // Returns the error of an attach on a port that another incarnation holds.
 [[nodiscard]] tl::unexpected<Error> make_port_conflict_error(NodeId node_id);
 
+// The addresses of offset 0 in mappings of one pool that differ in their page protection.
+struct DeviceMemory {
+  std::byte* for_loads = nullptr;
+  std::byte* for_word_stores = for_loads;
+  std::byte* for_line_stores = for_loads;
+  // The key of the pages at `for_word_stores`.
+  int protection_key = kNoProtectionKey;
+};
+
 // A view whose only state is in the memory. Thread-safe; no call blocks or switches threads.
 //
 // `issuer` is the incarnation that issues an operation, or Incarnation::none for an inspection
@@ -48,7 +58,8 @@ class Device {
  public:
   // `memory` is 8-byte aligned, has `geometry.get_end_offset()` bytes and was zero-filled when the
   // pool was created.
-  Device(std::byte* memory, const Geometry& geometry);
+  Device(const DeviceMemory& memory, const Geometry& geometry);
+  Device(std::byte* memory, const Geometry& geometry) : Device(DeviceMemory{memory}, geometry) {}
 
   [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
   [[nodiscard]] PortWord load_port(NodeId node_id) const {
@@ -82,10 +93,17 @@ class Device {
 
   // Unchecked access, for the direct paths of Port and of the back ends.
   [[nodiscard]] std::byte* get_address(PoolOffset offset) const {
-    return memory_ + to_integer(offset);
+    return memory_.for_loads + to_integer(offset);
   }
   [[nodiscard]] std::atomic_ref<std::uint64_t> get_word(PoolOffset offset) const {
     return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(get_address(offset)));
+  }
+  // Returns the result of `modify`, which receives a writable std::atomic_ref of the word.
+  template <typename Modifier>
+  auto modify_word(PoolOffset offset, Modifier modify) const {
+    const ProtectionKeyScope scope(memory_.protection_key);
+    return modify(std::atomic_ref(
+        *reinterpret_cast<std::uint64_t*>(memory_.for_word_stores + to_integer(offset))));
   }
   [[nodiscard]] bool is_word(PoolOffset offset) const {
     return offset < end_ && to_integer(offset) % kWordBytes == 0;
@@ -93,6 +111,12 @@ class Device {
   [[nodiscard]] bool is_control_word(PoolOffset offset) const {
     return offset >= control_begin_ && offset < control_end_ &&
            to_integer(offset) % kWordBytes == 0;
+  }
+  [[nodiscard]] bool is_permission_change(const WordOperation& operation) const {
+    const PoolOffset first = geometry_.get_permission_offset(SegmentId{0});
+    return operation.kind == WordOperation::Kind::compare_exchange && is_word(operation.offset) &&
+           operation.offset >= first &&
+           operation.offset - first < geometry_.segment_count * kWordBytes;
   }
   [[nodiscard]] bool is_line_range(PoolOffset offset, std::uint64_t size) const {
     return is_range_below(offset, size, end_) && (to_integer(offset) | size) % kLineBytes == 0;
@@ -107,7 +131,7 @@ class Device {
   // Moves `incarnation` forward to `state` from any state in [`earliest`, `state`).
   void advance_port(Incarnation incarnation, PortState earliest, PortState state) const;
 
-  std::byte* memory_;
+  DeviceMemory memory_;
   PoolOffset control_begin_;
   PoolOffset control_end_;
   PoolOffset segments_begin_;

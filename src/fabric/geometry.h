@@ -4,9 +4,10 @@
 //
 // Port and permission words are device registers: any port loads them, and only the fabric changes
 // them. A record accepts uncached stores from its own node. Control words accept atomics from any
-// node. Segments accept line write-backs from their owner while they are writable.
+// node. A writable segment accepts line write-backs from its owner, past its sealed prefix.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -18,6 +19,13 @@ inline constexpr std::uint64_t kWordBytes = 8;
 inline constexpr std::uint64_t kLineBytes = 64;
 inline constexpr std::uint64_t kWordsPerLine = kLineBytes / kWordBytes;
 inline constexpr std::uint64_t kRecordBytes = 256;
+// The granularity of a segment's sealed prefix: a page. The simulator's segments are about as small
+// as one page, and it has no page tables.
+#ifdef RACKPOOL_SIMULATION
+inline constexpr std::uint64_t kSealBytes = 256;
+#else
+inline constexpr std::uint64_t kSealBytes = 4096;
+#endif
 // What a detached port reads.
 inline constexpr std::uint64_t kAllOnes = ~std::uint64_t{0};
 // Every pool offset is below 2^kOffsetBits (16 TiB).
@@ -53,42 +61,68 @@ static_assert(kMaxNodeCount == 1U << kNodeIdBits);
   return NodeId{static_cast<std::uint32_t>(to_integer(incarnation) % kMaxNodeCount)};
 }
 
+struct Permission {
+  static constexpr int kSealedShift = kIncarnationBits + 1;
+  static constexpr int kLabelShift = 56;
+
+  Incarnation owner = Incarnation::none;
+  bool is_writable = false;
+  // Eight bits for the layers above, which the fabric stores without interpreting them.
+  std::uint16_t label = 0;
+  // The prefix that even the owner cannot write. A multiple of kSealBytes, and at most the
+  // segment's size.
+  std::uint64_t sealed_bytes = 0;
+
+  [[nodiscard]] static constexpr Permission decode(std::uint64_t word) {
+    return {Incarnation{word & kIncarnationMask}, (word >> kIncarnationBits & 1) != 0,
+            static_cast<std::uint8_t>(word >> kLabelShift),
+            (word % (std::uint64_t{1} << kLabelShift) >> kSealedShift) * kSealBytes};
+  }
+  [[nodiscard]] constexpr std::uint64_t encode() const {
+    return to_integer(owner) | std::uint64_t{is_writable} << kIncarnationBits |
+           sealed_bytes / kSealBytes << kSealedShift | std::uint64_t{label} << kLabelShift;
+  }
+  // Returns the size of the segment's prefix that `issuer` cannot write.
+  [[nodiscard]] constexpr std::uint64_t get_read_only_bytes(Incarnation issuer,
+                                                            std::uint64_t segment_bytes) const {
+    return owner == issuer && is_writable ? std::min(sealed_bytes, segment_bytes) : segment_bytes;
+  }
+  friend bool operator==(const Permission&, const Permission&) = default;
+};
+
 // A port moves through these states in order, and may skip `detached`.
 enum class PortState : std::uint64_t { unused, attached, detached, revoking, revoked };
 
 struct PortWord {
+  static constexpr std::uint64_t kQuarantinedBit = std::uint64_t{1} << 63;
+
   // The port's latest incarnation.
   Incarnation incarnation = Incarnation::none;
   PortState state = PortState::unused;
+  // The incarnation is revoked, but its host may still write dirty lines back into its writable
+  // ranges. Only a device that cannot block a host sets this, and then refuses to attach the port.
+  bool is_quarantined = false;
 
   [[nodiscard]] static constexpr PortWord decode(std::uint64_t word) {
-    return {Incarnation{word & kIncarnationMask}, PortState{word >> kIncarnationBits}};
+    return {Incarnation{word & kIncarnationMask},
+            PortState{(word & ~kQuarantinedBit) >> kIncarnationBits},
+            (word & kQuarantinedBit) != 0};
   }
   [[nodiscard]] constexpr std::uint64_t encode() const {
-    return to_integer(incarnation) | to_integer(state) << kIncarnationBits;
+    return to_integer(incarnation) | to_integer(state) << kIncarnationBits |
+           (is_quarantined ? kQuarantinedBit : 0);
   }
-  // Whether `other`, an incarnation of this port, is revoked. False for an all-ones word.
+  // Whether `other`, an incarnation of this port, can neither change a word nor complete a read.
+  // False for an all-ones word.
   [[nodiscard]] constexpr bool has_revoked(Incarnation other) const {
     return state <= PortState::revoked &&
            (other < incarnation || (other == incarnation && state == PortState::revoked));
   }
-};
-
-struct Permission {
-  Incarnation owner = Incarnation::none;
-  bool is_writable = false;
-  // Bits for the layers above, which the fabric stores without interpreting them.
-  std::uint16_t label = 0;
-
-  [[nodiscard]] static constexpr Permission decode(std::uint64_t word) {
-    return {Incarnation{word & kIncarnationMask}, (word >> kIncarnationBits & 1) != 0,
-            static_cast<std::uint16_t>(word >> 48)};
+  // Whether other nodes may change `permission`, whose owner is an incarnation of this port.
+  [[nodiscard]] constexpr bool allows_takeover(const Permission& permission) const {
+    return has_revoked(permission.owner) &&
+           !(permission.is_writable && is_quarantined && permission.owner == incarnation);
   }
-  [[nodiscard]] constexpr std::uint64_t encode() const {
-    return to_integer(owner) | std::uint64_t{is_writable} << kIncarnationBits |
-           std::uint64_t{label} << 48;
-  }
-  friend bool operator==(const Permission&, const Permission&) = default;
 };
 
 // A range of the address space in which every word equals `word`.

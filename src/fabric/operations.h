@@ -16,7 +16,8 @@ struct WordOperation {
     // On control words only.
     fetch_add,
     // On control words, and on permission words. A permission changes only if `expected` names no
-    // owner, this incarnation or a revoked one, and `operand` names no owner or this incarnation.
+    // owner or this incarnation, or its owner's port allows a takeover, and `operand` names no
+    // owner or this incarnation.
     compare_exchange,
   };
   Kind kind = Kind::load;

@@ -75,11 +75,12 @@ std::uint64_t Port::execute_one(WordOperation operation) {
 
 void Port::execute(std::span<WordOperation> operations) {
   if (operations.empty()) return;
-  std::unique_lock lock(permission_mutex_, std::defer_lock);
+  // The link also changes the page tables.
   if (device_ != nullptr && std::ranges::any_of(operations, [&](const WordOperation& operation) {
-        return operation.is_atomic() && !device_->is_control_word(operation.offset);
+        return device_->is_permission_change(operation);
       })) {
-    lock.lock();
+    const std::scoped_lock lock(permission_mutex_);
+    return is_direct() ? link_->execute(operations) : metered_link_.execute(operations);
   }
   if (!is_direct()) return metered_link_.execute(operations);
   for (WordOperation& operation : operations) device_->execute(incarnation_, operation);

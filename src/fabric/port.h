@@ -203,7 +203,8 @@ inline void Port::store_word(PoolOffset offset, std::uint64_t value) {
 inline std::uint64_t Port::compare_exchange(PoolOffset offset, std::uint64_t expected,
                                             std::uint64_t desired) {
   if (is_direct() && device_->is_control_word(offset)) [[likely]] {
-    get_mapped_word(offset).compare_exchange_strong(expected, desired);
+    device_->modify_word(offset,
+                         [&](auto word) { word.compare_exchange_strong(expected, desired); });
     return is_mapping_attached() ? expected : kAllOnes;
   }
   return execute_one({WordOperation::Kind::compare_exchange, offset, desired, expected});
@@ -211,7 +212,8 @@ inline std::uint64_t Port::compare_exchange(PoolOffset offset, std::uint64_t exp
 
 inline std::uint64_t Port::fetch_add(PoolOffset offset, std::uint64_t addend) {
   if (is_direct() && device_->is_control_word(offset)) [[likely]] {
-    const std::uint64_t previous = get_mapped_word(offset).fetch_add(addend);
+    const std::uint64_t previous =
+        device_->modify_word(offset, [&](auto word) { return word.fetch_add(addend); });
     return is_mapping_attached() ? previous : kAllOnes;
   }
   return execute_one({WordOperation::Kind::fetch_add, offset, addend});

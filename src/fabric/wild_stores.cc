@@ -25,34 +25,43 @@ std::uint64_t generate_word(Generator& generator) {
   }
 }
 
-// Blocks are carved from the start of a segment, so low offsets are chosen more often.
-PoolOffset choose_line(Generator& generator, const Geometry& geometry, SegmentId segment) {
-  const std::uint64_t line_count = geometry.get_segment_bytes() / kLineBytes;
+// Objects are appended at the start of a writable range, so low offsets are chosen more often.
+PoolOffset choose_line(Generator& generator, const Geometry& geometry, PoolRange range) {
   const std::uint64_t shift = generator() % 2 == 0 ? 0 : generator() % geometry.segment_shift;
-  return geometry.get_segment_offset(segment) + (generator() % line_count >> shift) * kLineBytes;
+  return range.offset + (generator() % (range.size / kLineBytes) >> shift) * kLineBytes;
 }
 
-std::vector<SegmentId> list_writable_segments(Port& port) {
-  std::vector<std::uint64_t> words(port.get_geometry().segment_count);
-  port.load_words(port.get_geometry().get_permission_offset(SegmentId{0}), words);
-  std::vector<SegmentId> segments;
+// The non-empty parts of a port's writable segments.
+struct OpenRanges {
+  std::vector<PoolRange> sealed;
+  std::vector<PoolRange> writable;
+};
+
+OpenRanges list_open_ranges(Port& port) {
+  const Geometry& geometry = port.get_geometry();
+  const std::uint64_t segment_bytes = geometry.get_segment_bytes();
+  std::vector<std::uint64_t> words(geometry.segment_count);
+  port.load_words(geometry.get_permission_offset(SegmentId{0}), words);
+  OpenRanges ranges;
   for (std::uint32_t index = 0; index < words.size(); ++index) {
     const auto permission = Permission::decode(words[index]);
-    if (permission.owner == port.get_incarnation() && permission.is_writable) {
-      segments.push_back(SegmentId{index});
-    }
+    if (permission.owner != port.get_incarnation() || !permission.is_writable) continue;
+    const PoolOffset offset = geometry.get_segment_offset(SegmentId{index});
+    const std::uint64_t size = permission.get_read_only_bytes(permission.owner, segment_bytes);
+    if (size != 0) ranges.sealed.push_back({offset, size});
+    if (size != segment_bytes) ranges.writable.push_back({offset + size, segment_bytes - size});
   }
-  return segments;
+  return ranges;
 }
 
 }  // namespace
 
 void Port::inject_wild_stores(std::uint64_t seed, std::uint32_t count) {
   Generator generator(seed);
-  const auto store_line = [&](SegmentId segment) {
+  const auto store_line = [&](PoolRange range) {
     std::array<std::uint64_t, kWordsPerLine> words{};
     for (std::uint64_t& word : words) word = generate_word(generator);
-    const LineWrite write{choose_line(generator, geometry_, segment),
+    const LineWrite write{choose_line(generator, geometry_, range),
                           std::as_bytes(std::span(words))};
     std::unique_lock lock(permission_mutex_, std::defer_lock);
     if (device_ != nullptr) lock.lock();
@@ -63,7 +72,7 @@ void Port::inject_wild_stores(std::uint64_t seed, std::uint32_t count) {
     store_word(offset, generate_word(generator));
   };
 
-  const std::vector<SegmentId> writable = list_writable_segments(*this);
+  const auto [sealed, writable] = list_open_ranges(*this);
   const std::uint32_t outside_count = count / 4;
   for (std::uint32_t index = outside_count; index < count; ++index) {
     if (writable.empty() || generator() % 4 == 0) {
@@ -73,8 +82,11 @@ void Port::inject_wild_stores(std::uint64_t seed, std::uint32_t count) {
     }
   }
   for (std::uint32_t index = 0; index < outside_count; ++index) {
-    if (generator() % 2 == 0) {
-      store_line(SegmentId{static_cast<std::uint32_t>(generator() % geometry_.segment_count)});
+    if (!sealed.empty() && generator() % 3 == 0) {
+      store_line(sealed[generator() % sealed.size()]);
+    } else if (generator() % 2 == 0) {
+      const SegmentId segment{static_cast<std::uint32_t>(generator() % geometry_.segment_count)};
+      store_line({geometry_.get_segment_offset(segment), geometry_.get_segment_bytes()});
     } else {
       store_word_in(PoolOffset{0},
                     to_integer(geometry_.get_control_offset()) + geometry_.control_bytes);

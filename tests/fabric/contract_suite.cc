@@ -284,6 +284,23 @@ CONTRACT_TEST(SealedSegmentRefusesItsOwner) {
   EXPECT_EQ(reader.load_fresh_bytes(offset, 64), make_pattern(1, 64));
 }
 
+CONTRACT_TEST(SealedPrefixRefusesItsOwner) {
+  TestPort owner(fabric, runtime, 0);
+  TestPort reader(fabric, runtime, 1);
+  const PoolOffset boundary = owner.claim_segment(0) + 2 * kSealBytes;
+  const PoolOffset last_sealed_line{to_integer(boundary) - kLineBytes};
+  owner.write_through(last_sealed_line, make_pattern(1, 64));
+  const Incarnation self = owner.get_incarnation();
+  EXPECT_TRUE(owner.change_permission(0, {self, true}, {self, true, 0, 2 * kSealBytes}));
+  EXPECT_FALSE(owner.change_permission(0, {self, true}, {}));
+  owner.write_through(boundary, make_pattern(2, 64));
+  EXPECT_TRUE(owner.is_attached());
+  owner.write_through(last_sealed_line, make_pattern(3, 64));
+  EXPECT_FALSE(owner.is_attached());
+  EXPECT_EQ(reader.load_fresh_bytes(last_sealed_line, 64), make_pattern(1, 64));
+  EXPECT_EQ(reader.load_fresh_bytes(boundary, 64), make_pattern(2, 64));
+}
+
 CONTRACT_TEST(RevokedPortIsSilentAndLosesItsSegments) {
   TestPort victim(fabric, runtime, 0);
   TestPort revoker(fabric, runtime, 1);

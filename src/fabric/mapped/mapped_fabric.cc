@@ -41,7 +41,10 @@ class MappedLink final : public Link {
 
   void execute(std::span<WordOperation> operations) override {
     wait_for_round_trip(operations);
-    for (WordOperation& operation : operations) device_.execute(incarnation_, operation);
+    for (WordOperation& operation : operations) {
+      device_.is_permission_change(operation) ? mapping_->change_permission(operation)
+                                              : device_.execute(incarnation_, operation);
+    }
   }
 
   void read_lines(std::span<const LineRead> reads) override {
@@ -173,7 +176,7 @@ class MappedFabric final : public Fabric {
         !revoke_previous(options)) {
       return make_port_conflict_error(options.node_id);
     }
-    RACKPOOL_ASSIGN(mapping, PoolMapping::create(file));
+    RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::node));
     RACKPOOL_TRY(prepare_for_revocation(mapping->get_thread_table(options.node_id)));
     faults.set_latency_profile(get_geometry().round_trip_latency_ns != 0);
     RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
@@ -224,7 +227,7 @@ class MappedFabric final : public Fabric {
 
 Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
-  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file));
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
   return std::make_shared<MappedFabric>(
       std::make_shared<SharedPool>(SharedPool{path, std::move(file), std::move(mapping)}));
 }

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "fabric/page_protection.h"
 
 // The C library's other name for `sigaction`. The thread sanitizer intercepts only the usual one,
 // and then defers the handler, so that an interrupted store would land after its revocation.
@@ -84,7 +85,9 @@ struct MappingRegistry {
   static void handle_bus_error(int signal_number, siginfo_t* information, void* context) {
     const auto* address = static_cast<const std::byte*>(information->si_addr);
     const auto contains_address = [&](const PoolMapping& mapping) {
-      return address >= mapping.address_ && address < mapping.address_ + mapping.layout_.file_bytes;
+      return std::ranges::any_of(mapping.list_ranges(), [&](MutableBytes range) {
+        return address >= range.data() && address < range.data() + range.size();
+      });
     };
     if (information->si_code > 0 && replace_mappings(contains_address)) return;
     const struct sigaction action = previous_bus_action;
@@ -120,26 +123,68 @@ struct MappingRegistry {
   }
 };
 
-PoolMapping::PoolMapping(std::byte* address, const Geometry& geometry)
-    : address_(address),
-      layout_(geometry),
-      device_(address + layout_.address_space, geometry),
-      process_id_(getpid()) {}
+namespace {
 
-Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file) {
-  const PoolFileLayout layout(file.get_geometry());
-  void* const address = mmap(nullptr, layout.file_bytes, PROT_READ | PROT_WRITE,
-                             MAP_SHARED | MAP_NORESERVE, file.get_descriptor(), 0);
+Result<MutableBytes> map_range(const PoolFile& file, std::uint64_t offset, std::uint64_t size,
+                               int protection) {
+  if (size == 0) return {};
+  void* const address = mmap(nullptr, size, protection, MAP_SHARED | MAP_NORESERVE,
+                             file.get_descriptor(), static_cast<off_t>(offset));
   if (address == MAP_FAILED) {
-    return make_system_error(concatenate("cannot map the pool's ", layout.file_bytes, " bytes"));
-  }
-  std::unique_ptr<PoolMapping> mapping(
-      new PoolMapping(static_cast<std::byte*>(address), file.get_geometry()));
-  if (madvise(address, layout.file_bytes, MADV_DONTFORK) != 0) {
-    return make_system_error("cannot exclude the pool mapping from child processes");
+    return make_system_error(concatenate("cannot map the pool's ", size, " bytes"));
   }
   // A core dump would hold every tenant's bytes.
-  madvise(address, layout.file_bytes, MADV_DONTDUMP);
+  madvise(address, size, MADV_DONTDUMP);
+  return MutableBytes(static_cast<std::byte*>(address), size);
+}
+
+DeviceMemory select_memory(std::byte* for_loads, MutableBytes store_mapping, int protection_key) {
+  if (store_mapping.empty()) return {for_loads};
+  return {for_loads, protection_key == kNoProtectionKey ? for_loads : store_mapping.data(),
+          store_mapping.data(), protection_key};
+}
+
+}  // namespace
+
+PoolMapping::PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
+                         const Geometry& geometry)
+    : address_(address),
+      store_mapping_(store_mapping),
+      layout_(geometry),
+      device_(select_memory(address + layout_.address_space, store_mapping, protection_key),
+              geometry),
+      process_id_(getpid()) {}
+
+Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, Access access) {
+  const Geometry& geometry = file.get_geometry();
+  const PoolFileLayout layout(geometry);
+  const bool is_restricted = access != Access::all;
+  const std::uint64_t word_bytes =
+      to_integer(access == Access::node ? geometry.get_segment_offset(SegmentId{0})
+                                        : geometry.get_permission_offset(SegmentId{0}));
+  const std::uint64_t store_bytes =
+      access == Access::node ? to_integer(geometry.get_end_offset()) : word_bytes;
+  const int key = is_restricted ? get_protection_key() : kNoProtectionKey;
+
+  RACKPOOL_ASSIGN(whole, map_range(file, 0, layout.file_bytes,
+                                   is_restricted ? PROT_READ : PROT_READ | PROT_WRITE));
+  const Result<MutableBytes> stores =
+      map_range(file, layout.address_space, is_restricted ? store_bytes : 0, PROT_READ);
+  std::unique_ptr<PoolMapping> mapping(
+      new PoolMapping(whole.data(), stores.value_or(MutableBytes{}), key, geometry));
+  if (!stores) return tl::unexpected(stores.error());
+  for (const MutableBytes range : mapping->list_ranges()) {
+    if (madvise(range.data(), range.size(), MADV_DONTFORK) != 0) {
+      return make_system_error("cannot exclude the pool mapping from child processes");
+    }
+  }
+  std::byte* const words =
+      select_memory(&whole[layout.address_space], *stores, key).for_word_stores;
+  if (mprotect(&whole[layout.fault_states], layout.address_space - layout.fault_states,
+               PROT_READ | PROT_WRITE) != 0 ||
+      pkey_mprotect(words, word_bytes, PROT_READ | PROT_WRITE, key) != 0) {
+    return make_system_error("cannot set the page protection of the pool mapping");
+  }
   if (!MappingRegistry::add(mapping.get())) {
     return make_error(ErrorCode::full,
                       concatenate("this process already has ", MappingRegistry::entries.size(),
@@ -151,7 +196,7 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file) {
 PoolMapping::~PoolMapping() {
   if (!is_in_this_process()) return;
   MappingRegistry::remove(this);
-  munmap(address_, layout_.file_bytes);
+  for (const MutableBytes range : list_ranges()) munmap(range.data(), range.size());
 }
 
 bool PoolMapping::is_in_this_process() const { return getpid() == process_id_; }
@@ -164,12 +209,35 @@ bool PoolMapping::is_intact() const {
   return has_pool_id(0) && has_pool_id(layout_.trailer);
 }
 
+void PoolMapping::change_permission(WordOperation& operation) const {
+  const Incarnation issuer = incarnation_.load();
+  const AccessChange change(device_.get_geometry(), issuer, operation);
+  // No other node changes a word that names an attached owner, so a match here predicts success.
+  if (device_.get_word(operation.offset).load() == operation.expected &&
+      !set_writable(store_mapping_.data(), change.lost, false)) {
+    device_.detach(issuer);
+  }
+  device_.execute(issuer, operation);
+  if (operation.result == operation.expected && device_.is_attached(issuer) &&
+      !set_writable(store_mapping_.data(), change.gained, true)) {
+    device_.detach(issuer);
+  }
+}
+
+std::array<MutableBytes, 2> PoolMapping::list_ranges() const {
+  return {MutableBytes(address_, layout_.file_bytes), store_mapping_};
+}
+
+// The port word is replaced first, so that a thread whose store is lost finds itself detached.
 void PoolMapping::replace() {
-  // The system call itself, because sanitizers intercept mmap with code that takes locks.
-  const long result = syscall(SYS_mmap, address_, layout_.file_bytes, PROT_READ | PROT_WRITE,
-                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1L, 0L);
-  // Returning to the interrupted store would break the revocation.
-  if (result == -1) std::abort();
+  for (const MutableBytes range : list_ranges()) {
+    if (range.empty()) continue;
+    // The system call itself, because sanitizers intercept mmap with code that takes locks.
+    const long result = syscall(SYS_mmap, range.data(), range.size(), PROT_READ | PROT_WRITE,
+                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1L, 0L);
+    // Returning to the interrupted store would break the revocation.
+    if (result == -1) std::abort();
+  }
   is_replaced_.store(true);
 }
 

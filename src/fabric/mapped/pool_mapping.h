@@ -16,7 +16,18 @@ namespace rackpool {
 // a system call, which could access them after a revocation.
 class PoolMapping {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<PoolMapping>> create(const PoolFile& file);
+  // The part of the address space that the page tables let this process write.
+  enum class Access {
+    all,
+    port_words,
+    // All words, and the segment ranges that `change_permission` has gained.
+    node,
+  };
+
+  // Unless `access` is `all`, words are writable only inside Device, if the processor has
+  // protection keys.
+  [[nodiscard]] static Result<std::unique_ptr<PoolMapping>> create(const PoolFile& file,
+                                                                   Access access = Access::all);
 
   PoolMapping(const PoolMapping&) = delete;
   PoolMapping& operator=(const PoolMapping&) = delete;
@@ -39,15 +50,23 @@ class PoolMapping {
 
   // From now on, SIGURG replaces the mapping unless `incarnation` is attached.
   void bind_to(Incarnation incarnation) { incarnation_.store(incarnation); }
+  // Executes a compare-exchange of a permission word as the bound incarnation, and makes the page
+  // tables follow it. Calls must not overlap.
+  void change_permission(WordOperation& operation) const;
 
  private:
   friend struct MappingRegistry;
-  PoolMapping(std::byte* address, const Geometry& geometry);
+  PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
+              const Geometry& geometry);
 
-  // Async-signal-safe.
+  // Both are async-signal-safe.
+  [[nodiscard]] std::array<MutableBytes, 2> list_ranges() const;
   void replace();
 
   std::byte* address_;
+  // A second mapping, from the start of the address space; see fabric/page_protection.h. Empty with
+  // Access::all.
+  MutableBytes store_mapping_;
   PoolFileLayout layout_;
   Device device_;
   pid_t process_id_;

@@ -1,0 +1,82 @@
+// The page tables of a node on the mapped file.
+#include "fabric/contract_suite.h"
+#include "fabric/mapped/pool_file.h"
+#include "fabric/process_mappings.h"
+#include "fabric/protection_key.h"
+#include "fabric/temporary_pool.h"
+
+namespace rackpool {
+namespace {
+
+class PageProtectionTest : public testing::Test {
+ protected:
+  [[nodiscard]] int count_writable(PoolOffset offset) const {
+    return count_writable_addresses(pool_.get_path(),
+                                    PoolFileLayout(geometry_).address_space + to_integer(offset));
+  }
+
+  const Geometry geometry_{.pool_id = 1,
+                           .port_count = 8,
+                           .segment_count = 2048,
+                           .segment_shift = 14,
+                           .control_bytes = 4096};
+  const TemporaryPool pool_{geometry_};
+  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool().value();
+  TestPort port_{*fabric_, get_system_runtime(), 0};
+  const Incarnation self_ = port_.get_incarnation();
+};
+
+TEST_F(PageProtectionTest, OnlyTheUnsealedTailIsWritable) {
+  const PoolOffset segment = geometry_.get_segment_offset(SegmentId{1});
+  const auto list_writable_pages = [&] {
+    std::string pages;
+    for (int page = -1; page <= 4; ++page) {
+      pages += std::to_string(count_writable(segment + page * kSealBytes));
+    }
+    return pages;
+  };
+  EXPECT_EQ(list_writable_pages(), "000000");
+  port_.claim_segment(1);
+  EXPECT_EQ(list_writable_pages(), "011110");
+  const Permission partly_sealed{self_, true, 0, 3 * kSealBytes};
+  EXPECT_TRUE(port_.change_permission(1, {self_, true}, partly_sealed));
+  EXPECT_EQ(list_writable_pages(), "000010");
+  EXPECT_FALSE(port_.change_permission(1, {}, {self_, true}));
+  EXPECT_FALSE(port_.change_permission(1, {self_, true}, {}));
+  EXPECT_EQ(list_writable_pages(), "000010");
+  EXPECT_TRUE(port_.change_permission(1, partly_sealed, {.label = 1}));
+  EXPECT_EQ(list_writable_pages(), "000000");
+}
+
+TEST_F(PageProtectionTest, HeaderAndItsCopyAreReadOnly) {
+  EXPECT_EQ(count_writable_addresses(pool_.get_path(), 0), 0);
+  EXPECT_EQ(count_writable_addresses(pool_.get_path(), PoolFileLayout(geometry_).trailer), 0);
+}
+
+TEST_F(PageProtectionTest, WordsAreWritableOnlyWithoutProtectionKeys) {
+  const int expected_count = get_protection_key() == kNoProtectionKey ? 1 : 0;
+  const PoolOffset control = geometry_.get_control_offset();
+  EXPECT_EQ(port_.fetch_add(control, 5), 0U);
+  EXPECT_EQ(port_.load_word(control), 5U);
+  EXPECT_EQ(count_writable(control), expected_count);
+  EXPECT_EQ(count_writable(geometry_.get_record_offset(NodeId{1})), expected_count);
+  EXPECT_EQ(count_writable(geometry_.get_permission_offset(SegmentId{2000})), expected_count);
+}
+
+TEST_F(PageProtectionTest, SealedSegmentsLeaveNoAreas) {
+  const std::size_t initial_count = list_mapped_areas(pool_.get_path()).size();
+  for (std::uint32_t segment = 0; segment < geometry_.segment_count; segment += 2) {
+    port_.write_through(port_.claim_segment(segment), make_pattern(segment, 64));
+    ASSERT_TRUE(port_.change_permission(segment, {self_, true}, {self_, true, 0, kSealBytes}));
+    ASSERT_TRUE(port_.change_permission(segment, {self_, true, 0, kSealBytes}, {.label = 1}));
+  }
+  EXPECT_EQ(list_mapped_areas(pool_.get_path()).size(), initial_count);
+}
+
+TEST(PermissionWord, HoldsTheLargestFields) {
+  const Permission permission{Incarnation{kIncarnationMask}, true, 0xff, std::uint64_t{1} << 30};
+  EXPECT_EQ(Permission::decode(permission.encode()), permission);
+}
+
+}  // namespace
+}  // namespace rackpool
