@@ -14,6 +14,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.instance }} was fenced more than twice in 15 minutes"
+      - alert: RackPoolChecksumMismatch
+        expr: increase(rackpool_node_checksum_mismatches_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.instance }} read damaged or stale bytes from the pool"
       - alert: RackPoolReclamationBacklog
         expr: max by (job) (rackpool_pool_pending_reclaim_bytes / rackpool_pool_capacity_bytes) > 0.1
         for: 5m

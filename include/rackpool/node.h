@@ -19,11 +19,15 @@ struct NodeEvent {
     fenced_peer,  // This node revoked `incarnation`.
     recovered,    // This node adopted the segments of fenced incarnations.
     pool_replaced,
+    // This node found a checksum mismatch in the `size` bytes at `pool_offset`.
+    damage_detected,
   };
   Kind kind;
   NodeId node_id;
   Incarnation incarnation;
   std::string reason;
+  std::uint64_t pool_offset = 0;
+  std::uint64_t size = 0;
 };
 
 struct JoinOptions {
@@ -37,7 +41,8 @@ struct JoinOptions {
   // Whether to rejoin a pool that has replaced the one first joined. Every value is gone in that
   // case, so by default open_session fails with `corrupt` instead.
   bool accept_new_pool = false;
-  // Called on the library's threads. It must return quickly and must not call the node.
+  // Called on the library's threads, and for `damage_detected` inside any call of a session. It
+  // must be thread-safe, must return quickly and must not call the node.
   std::function<void(const NodeEvent&)> on_event;
 };
 
@@ -50,6 +55,8 @@ struct NodeCounters {
   std::uint64_t page_miss_count = 0;
   std::uint64_t evicted_bytes = 0;
   std::uint64_t evacuated_bytes = 0;
+  // Checksum mismatches, including those of pages that were then loaded again.
+  std::uint64_t damage_count = 0;
 };
 
 // A member of the rack. It renews its lease on threads of its own, and rejoins as a new

@@ -35,6 +35,18 @@ void configure_logging(LogLevel level) {
   spdlog::set_level(kLevels.at(static_cast<std::size_t>(level)));
 }
 
+// Every read of a damaged value is an event, so at most one is logged in each second.
+void log_damage(const NodeEvent& event) {
+  static std::atomic<std::int64_t> logged_second{-1};
+  static std::atomic<std::uint64_t> event_count{0};
+  const std::uint64_t event_number = ++event_count;
+  const std::int64_t second =
+      std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  if (logged_second.exchange(second) != second) {
+    spdlog::error("checksum mismatch number {}: {}", event_number, event.reason);
+  }
+}
+
 void log_node_event(const NodeEvent& event) {
   const auto node_id = fmt::underlying(event.node_id);
   const auto incarnation = fmt::underlying(event.incarnation);
@@ -50,6 +62,8 @@ void log_node_event(const NodeEvent& event) {
       return spdlog::info("recovery: {}", event.reason);
     case NodeEvent::Kind::pool_replaced:
       return spdlog::error("the pool was replaced, and its values are lost: {}", event.reason);
+    case NodeEvent::Kind::damage_detected:
+      return log_damage(event);
   }
 }
 

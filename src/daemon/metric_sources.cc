@@ -21,6 +21,9 @@ void write_node_counters(const NodeCounters& counters, MetricWriter& writer) {
                      counters.evicted_bytes);
   writer.add_counter("node_evacuated_bytes_total", "Bytes moved out of sparse segments.",
                      counters.evacuated_bytes);
+  writer.add_counter("node_checksum_mismatches_total",
+                     "Checksum mismatches that this node found in the pool.",
+                     counters.damage_count);
 }
 
 void write_node_status(const NodeStatus& node, Duration tick_interval, MetricWriter& writer) {

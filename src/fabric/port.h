@@ -95,8 +95,9 @@ class Port {
   void detach() { link_->detach(); }
 
   // Issues `count` random stores through this port, inside its fault box and, for the last quarter
-  // of them, outside it.
-  void inject_wild_stores(std::uint64_t seed, std::uint32_t count);
+  // of them, outside it. `before_line_store`, if set, gets the offset of each store into a segment.
+  void inject_wild_stores(std::uint64_t seed, std::uint32_t count,
+                          const std::function<void(PoolOffset)>& before_line_store = {});
 
  private:
   // Each thread remembers the ports that it has registered with, by serial number.

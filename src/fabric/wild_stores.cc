@@ -56,13 +56,15 @@ OpenRanges list_open_ranges(Port& port) {
 
 }  // namespace
 
-void Port::inject_wild_stores(std::uint64_t seed, std::uint32_t count) {
+void Port::inject_wild_stores(std::uint64_t seed, std::uint32_t count,
+                              const std::function<void(PoolOffset)>& before_line_store) {
   Generator generator(seed);
   const auto store_line = [&](PoolRange range) {
     std::array<std::uint64_t, kWordsPerLine> words{};
     for (std::uint64_t& word : words) word = generate_word(generator);
     const LineWrite write{choose_line(generator, geometry_, range),
                           std::as_bytes(std::span(words))};
+    if (before_line_store) before_line_store(write.offset);
     std::unique_lock lock(permission_mutex_, std::defer_lock);
     if (device_ != nullptr) lock.lock();
     metered_link_.write_lines({&write, 1});

@@ -38,10 +38,12 @@ Status check_key(ObjectKind kind, Key key) {
                                 is_name_valid ? kMaxTenantBytes : kMaxKeyBytes));
 }
 
-IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
+IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps,
+                         const DamageReporter& damage)
     : port_(port),
       layout_(layout),
       stamps_(stamps),
+      damage_(damage),
       ranges_(port),
       probes_(1),
       candidates_(kPairSlotCount),
@@ -68,7 +70,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
     const Slot slot(words[std::countr_zero(matches)] & ~Slot::kTentativeBit);
     matches &= matches - 1;
     if (!slot.is_in_bounds(layout_)) [[unlikely]] {
-      lookup.result = make_damage_error(slot);
+      lookup.result = damage_.make_error(slot);
       continue;
     }
     RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
@@ -129,7 +131,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps)
   const Bytes value = object.subspan(header->get_key_end(), size);
   if (header->value_checksum != ObjectHeader::compute_checksum(identity, 0, value) &&
       !RACKPOOL_MUTANT(skip_checksums)) [[unlikely]] {
-    lookup.result = make_damage_error(slot);
+    lookup.result = damage_.make_error(slot);
   } else if (count != 0) {
     std::memcpy(lookup.output.data(), value.data() + lookup.offset, count);
   }
@@ -142,14 +144,14 @@ void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
     range_requests_.push_back(request);
     range_lookup_indexes_.push_back(lookup_index);
   } else if (!copy_verified_range(request, object)) {
-    batch.lookups[lookup_index].result = make_damage_error(request.slot);
+    batch.lookups[lookup_index].result = damage_.make_error(request.slot);
   }
 }
 
 void IndexReader::report_mismatch(Lookup& lookup, const Probe& probe, Slot slot, Bytes object) {
   RACKPOOL_EVENT(fingerprint_collided);
   if (!identify_object(layout_, slot, object)) {
-    lookup.result = make_damage_error(slot);
+    lookup.result = damage_.make_error(slot);
   } else if (lookup.result) {
     // A lost slot stays zero, so this rare case can load the buckets again.
     std::array<std::uint64_t, kPairSlotCount> words;
@@ -277,7 +279,7 @@ void IndexReader::read_large_values(std::span<Lookup> lookups) {
   ranges_.read(range_requests_);
   for (std::size_t index = 0; index < range_requests_.size(); ++index) {
     if (range_requests_[index].is_intact) continue;
-    lookups[range_lookup_indexes_[index]].result = make_damage_error(range_requests_[index].slot);
+    lookups[range_lookup_indexes_[index]].result = damage_.make_error(range_requests_[index].slot);
   }
   range_requests_.clear();
   range_lookup_indexes_.clear();
@@ -287,7 +289,7 @@ Status IndexReader::load(const FoundObject& object, std::size_t offset, MutableB
   if (output.empty()) return {};
   RangeReader::Request request{object.slot, object.header, object.identity, offset, output};
   ranges_.read({&request, 1});
-  if (!request.is_intact) return make_damage_error(object.slot);
+  if (!request.is_intact) return damage_.make_error(object.slot);
   return {};
 }
 

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "index/damage_reporter.h"
 #include "index/object_reader.h"
 #include "index/stamp_table.h"
 #include "rackpool/session.h"
@@ -33,7 +34,7 @@ class IndexReader {
   static constexpr std::size_t kMaxBatchSize = 1024;
 
   // Without `stamps`, every read invalidates.
-  IndexReader(Port& port, const Layout& layout, StampTable* stamps);
+  IndexReader(Port& port, const Layout& layout, StampTable* stamps, const DamageReporter& damage);
 
   // Sets the result of each lookup. Unless `found` is empty, also describes each found object in
   // the element of `found` with the same index.
@@ -84,6 +85,7 @@ class IndexReader {
   Port& port_;
   const Layout& layout_;
   StampTable* stamps_;
+  const DamageReporter& damage_;
   RangeReader ranges_;
 
   // Scratch for one batch. The vectors only grow.

@@ -73,6 +73,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
     if (const auto header = match_object(probe, slot, object)) return Occupant{0, slot, header};
   }
   if (load_identity(port_, layout_, slot, prefix_)) return std::nullopt;
+  damage_.report(slot);
   return Occupant{0, slot, std::nullopt};
 }
 
@@ -152,6 +153,7 @@ bool IndexWriter::is_majority_tenant(const Probe& probe, PairWords words) {
     const Slot slot(word);
     if (!slot.is_committed() || slot.get_kind() != ObjectKind::value) continue;
     const std::optional<IdentifiedObject> object = load_identity(port_, layout_, slot, prefix_);
+    if (!object) damage_.report(slot);
     if (object && object->probe.key.tenant == probe.key.tenant) ++count;
   }
   return count > kPairSlotCount / 2;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/runtime.h"
+#include "index/damage_reporter.h"
 #include "index/object_reader.h"
 
 namespace rackpool {
@@ -37,8 +38,13 @@ struct Commit {
 // succeeds afterwards. One thread uses it at a time.
 class IndexWriter {
  public:
-  IndexWriter(Port& port, const Layout& layout, Runtime& runtime, bool absorbs_writes)
-      : port_(port), layout_(layout), runtime_(runtime), absorbs_writes_(absorbs_writes) {}
+  IndexWriter(Port& port, const Layout& layout, Runtime& runtime, bool absorbs_writes,
+              const DamageReporter& damage)
+      : port_(port),
+        layout_(layout),
+        runtime_(runtime),
+        absorbs_writes_(absorbs_writes),
+        damage_(damage) {}
 
   // Makes one attempt to link `object`, whose flush is complete, under the key of `probe`.
   [[nodiscard]] Commit try_publish(const Probe& probe, Slot object,
@@ -65,6 +71,7 @@ class IndexWriter {
   const Layout& layout_;
   Runtime& runtime_;
   bool absorbs_writes_;
+  const DamageReporter& damage_;
   const std::uint64_t empty_word_ = layout_.parameters.empty_slot_word;
   PrefixBuffer prefix_;
 };

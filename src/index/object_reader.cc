@@ -47,13 +47,6 @@ std::optional<IdentifiedObject> load_identity(Port& port, const Layout& layout, 
   return identify_object(layout, slot, load_prefix(port, slot, buffer));
 }
 
-tl::unexpected<Error> make_damage_error(Slot slot) {
-  RACKPOOL_EVENT(damage_detected);
-  return make_error(ErrorCode::corrupt,
-                    concatenate("the object at pool offset ", to_integer(slot.get_offset()),
-                                " is damaged; overwrite or erase its key"));
-}
-
 tl::unexpected<Error> make_loss_error() {
   return make_error(
       ErrorCode::corrupt,

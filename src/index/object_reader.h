@@ -67,7 +67,6 @@ using PrefixBuffer = std::array<std::byte, kMaxPrefixBytes>;
 [[nodiscard]] std::optional<IdentifiedObject> load_identity(Port& port, const Layout& layout,
                                                             Slot slot, PrefixBuffer& buffer);
 
-[[nodiscard]] tl::unexpected<Error> make_damage_error(Slot slot);
 [[nodiscard]] tl::unexpected<Error> make_loss_error();
 
 // Copies ranges of values out of the pool and verifies each chunk that they touch. One thread uses

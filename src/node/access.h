@@ -28,7 +28,8 @@ struct detail::Access {
   [[nodiscard]] static Result<Inspector> open_inspector(std::shared_ptr<Fabric> fabric,
                                                         Runtime& runtime = get_system_runtime());
   // Does nothing while the node has no incarnation.
-  static void inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count);
+  static void inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
+                                 const std::function<void(PoolOffset)>& before_line_store = {});
 
   [[nodiscard]] static SessionState& get_state(Session& session) { return *session.state_; }
   [[nodiscard]] static Session make_session(std::unique_ptr<SessionState> state);

@@ -23,6 +23,13 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       port(std::move(attachment.link), layout.geometry, runtime,
            settings.options.cache_mode.value_or(layout.get_options().cache_mode),
            settings.options.cache_bytes),
+      damage(port,
+             [this](PoolOffset offset, std::uint64_t size, std::string message) {
+               counters->damage_count.fetch_add(1, std::memory_order_relaxed);
+               if (!on_event) return;
+               on_event({NodeEvent::Kind::damage_detected, get_id(), port.get_incarnation(),
+                         std::move(message), to_integer(offset), size});
+             }),
       membership(register_thread(port), layout, runtime, attachment.time),
       signals(port, layout, membership.get_sections()),
       segments(port, layout, runtime),

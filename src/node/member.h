@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "index/damage_reporter.h"
 #include "index/lock_queue.h"
 #include "index/lock_table.h"
 #include "index/stamp_table.h"
@@ -27,6 +28,7 @@ struct SharedCounters {
   std::atomic<std::uint64_t> page_miss_count{0};
   std::atomic<std::uint64_t> evicted_bytes{0};
   std::atomic<std::uint64_t> evacuated_bytes{0};
+  std::atomic<std::uint64_t> damage_count{0};
 };
 
 struct MemberSettings {
@@ -63,6 +65,7 @@ struct Member {
   const std::shared_ptr<SharedCounters> counters;
   Runtime& runtime;
   Port port;
+  const DamageReporter damage;
   Membership membership;
   SignalBoard signals;
   SegmentTable segments;

@@ -18,10 +18,11 @@ Result<Node> detail::Access::join(FabricFactory open_pool, Runtime& runtime,
   return Node(std::move(core));
 }
 
-void detail::Access::inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count) {
+void detail::Access::inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
+                                        const std::function<void(PoolOffset)>& before_line_store) {
   if (const std::shared_ptr<Member> member = node.state_->get_member()) {
     member->port.register_thread();
-    member->port.inject_wild_stores(seed, count);
+    member->port.inject_wild_stores(seed, count, before_line_store);
   }
 }
 
@@ -73,9 +74,9 @@ NodeId Node::get_id() const { return state_->get_id(); }
 
 NodeCounters Node::get_counters() const {
   const SharedCounters& counters = state_->get_counters();
-  return {counters.fence_count,    counters.freed_block_count, counters.refused_count,
-          counters.page_hit_count, counters.page_miss_count,   counters.evicted_bytes,
-          counters.evacuated_bytes};
+  return {counters.fence_count,     counters.freed_block_count, counters.refused_count,
+          counters.page_hit_count,  counters.page_miss_count,   counters.evicted_bytes,
+          counters.evacuated_bytes, counters.damage_count};
 }
 
 }  // namespace rackpool

@@ -31,8 +31,9 @@ SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& s
     : member_(std::move(member)),
       sections_(member_->membership.get_sections(), slot),
       reader_(member_->port, member_->layout,
-              member_->tuning.uses_stamps ? &member_->stamps : nullptr),
-      writer_(member_->port, member_->layout, member_->runtime, member_->tuning.absorbs_writes),
+              member_->tuning.uses_stamps ? &member_->stamps : nullptr, member_->damage),
+      writer_(member_->port, member_->layout, member_->runtime, member_->tuning.absorbs_writes,
+              member_->damage),
       cache_(member_->caches),
       hint_sender_(member_->port, member_->layout) {}
 

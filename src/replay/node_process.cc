@@ -20,7 +20,12 @@ Result<Node> join_rack(Context& context, std::uint32_t node_index) {
   const JoinOptions options{.location = context.location,
                             .node_id = NodeId{node_index},
                             .cache_bytes = context.options.cache_bytes,
-                            .on_event = [&record](const NodeEvent& event) {
+                            .on_event = [&context, &record, node_index](const NodeEvent& event) {
+                              // No fault of a workload damages the pool.
+                              if (event.kind == NodeEvent::Kind::damage_detected) {
+                                context.state.report_violation(concatenate(
+                                    "node ", node_index, ": checksum mismatch: ", event.reason));
+                              }
                               if (event.kind == NodeEvent::Kind::joined)
                                 record.available_since = Clock::now();
                             }};

@@ -102,8 +102,8 @@ class NodeProcess {
                static_cast<std::uint64_t>(event.incarnation), event.reason);
   }
 
-  static constexpr std::array kEventNames{"joined", "fenced", "fenced_peer", "recovered",
-                                          "pool_replaced"};
+  static constexpr std::array kEventNames{"joined",    "fenced",        "fenced_peer",
+                                          "recovered", "pool_replaced", "damage_detected"};
 
   Workload workload_;
   HistoryWriter history_;
