@@ -23,14 +23,14 @@ from report.results import Json, get_result_path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 # Seconds after which a benchmark is stopped, in the order of the run.
-TIMEOUTS = {"replay": 360, "page_cache": 60, "space": 60, "index": 255, "containers": 255,
-            "containerd": 330, "tcp": 120, "commands": 60, "images": 600}
-SOAK_TOPICS = ["replay", "containers"]
+TIMEOUTS = {"starts": 1500, "replay": 360, "page_cache": 60, "space": 60, "index": 255,
+            "tcp": 120, "commands": 60, "images": 600}
+SOAK_TOPICS = ["replay"]
 SOAK_TIMEOUT = 1800
 # What the programs of bench/BASELINE can run, and with which arguments.
 BASELINE_ARGUMENTS: dict[str, list[str]] = {
     "replay": ["tundra_1", "starts_10x", "lookups_10x", "nodes_1000"],
-    "containers": []}
+    "starts": ["--scenarios", "first"]}
 # No benchmark is started with fewer seconds of --time-limit left.
 MIN_REMAINING_SECONDS = 20
 
@@ -151,7 +151,7 @@ def parse_arguments() -> argparse.Namespace:
     mode.add_argument("--quick", action="store_true",
                       help="run small versions, and write to the build directory's bench-quick/")
     mode.add_argument("--soak", action="store_true",
-                      help="run the long scenarios of replay and containers")
+                      help="run the long scenarios of replay")
     mode.add_argument("--baseline", action="store_true",
                       help="build the commit in bench/BASELINE and measure that")
     mode.add_argument("--render-only", action="store_true",

@@ -15,6 +15,29 @@ class Registry:
     host: str
     log_file: Path
 
+    def link_image(self, layout: Path, repository: str, tag: str) -> str:
+        """Serves the image of an OCI layout without copying it, and returns its reference."""
+        storage = self.log_file.parent / "storage/docker/registry/v2"
+        [descriptor] = json.loads((layout / "index.json").read_text())["manifests"]
+
+        def link_blob(digest: str, link_directory: str) -> Path:
+            name = digest.removeprefix("sha256:")
+            blob = storage / "blobs/sha256" / name[:2] / name / "data"
+            link = storage / "repositories" / repository / link_directory.format(name) / "link"
+            for path in (blob, link):
+                path.parent.mkdir(parents=True, exist_ok=True)
+            if not blob.exists():
+                blob.symlink_to(layout / "blobs/sha256" / name)
+            link.write_text(digest)
+            return blob
+
+        link_blob(descriptor["digest"], f"_manifests/tags/{tag}/current")
+        manifest = json.loads(
+            link_blob(descriptor["digest"], "_manifests/revisions/sha256/{}").read_text())
+        for entry in (manifest["config"], *manifest["layers"]):
+            link_blob(entry["digest"], "_layers/sha256/{}")
+        return f"{self.host}/{repository}:{tag}"
+
     def count_blob_bytes(self) -> int:
         """Returns the bytes of blobs that the registry has sent, from its access log."""
         pattern = r'"GET /v2/\S+/blobs/sha256:\S+ HTTP/[\d.]+" 20[06] (\d+)'

@@ -19,7 +19,7 @@ import subprocess
 import tempfile
 import zlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -52,6 +52,8 @@ class LayerPlan:
     sizes_by_path: dict[str, int]
     is_base: bool = False
     random_bytes: int = 0
+    # A directory with further contents. Its name must change whenever they do.
+    extra_directory: Path | None = None
 
     def count_bytes(self) -> int:
         return sum(self.sizes_by_path.values()) + self.random_bytes
@@ -62,13 +64,13 @@ def run_query(*arguments: str) -> str:
                           text=True, errors="surrogateescape").stdout
 
 
-def list_packages() -> tuple[list[str], list[str]]:
-    """Returns BASE_PACKAGES with their dependencies, and the other installed packages."""
+def list_packages(base_packages: Sequence[str] = BASE_PACKAGES) -> tuple[list[str], list[str]]:
+    """Returns `base_packages` with their dependencies, and the other installed packages."""
     fields = "${db:Status-Status}\t${Package}\t${binary:Package}\t${Pre-Depends},${Depends}\n"
     rows = [line.split("\t") for line in run_query("-W", "-f", fields).splitlines()]
     installed = {row[1]: row for row in rows if row[0] == "installed"}
     base: set[str] = set()
-    pending = list(BASE_PACKAGES)
+    pending = list(base_packages)
     while pending:
         name = pending.pop()
         if name in installed and name not in base:
@@ -190,9 +192,11 @@ def build_layer(plan: LayerPlan, layer_index: int, cache_directory: Path,
                        for ancestor in (parent, *parent.parents[:-1])}
         paths = sorted(directories | plan.sizes_by_path.keys(), key=lambda path: path.split("/"))
         names_file.write_bytes(b"".join(os.fsencode(path[1:]) + b"\0" for path in paths))
-        command = ["tar", "-c", "--owner=0", "--group=0", "--numeric-owner", "--sort=name",
-                   "-C", str(root), *sorted(os.listdir(root)),
-                   "-C", "/", "--no-recursion", "--null", "-T", str(names_file)]
+        command = ["tar", "-c", "--owner=0", "--group=0", "--numeric-owner", "--sort=name"]
+        for source in filter(None, (root, plan.extra_directory)):
+            command += ["-C", str(source), *sorted(os.listdir(source))]
+        if paths:
+            command += ["-C", "/", "--no-recursion", "--null", "-T", str(names_file)]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as tar, blob.open("wb") as output:
             assert tar.stdout
             diff_id, size = compress_stream(tar.stdout, output, executor)
@@ -227,12 +231,10 @@ def write_layout(layers: list[Document], cache_directory: Path) -> Path:
     return layout
 
 
-def build_real_image(target_bytes: int = 0,
-                     cache_directory: Path = DEFAULT_CACHE_DIRECTORY) -> RealImage:
-    """Returns an image with about `target_bytes` of files, and at least the bottom layer."""
+def build_image(plans: Sequence[LayerPlan],
+                cache_directory: Path = DEFAULT_CACHE_DIRECTORY) -> RealImage:
     cache_directory = cache_directory.absolute()
     (cache_directory / "blobs/sha256").mkdir(parents=True, exist_ok=True)
-    plans = plan_layers(target_bytes)
     thread_count = len(os.sched_getaffinity(0))
     with (open(cache_directory / "lock", "w") as lock,
           ThreadPoolExecutor(thread_count) as compressors,
@@ -245,6 +247,12 @@ def build_real_image(target_bytes: int = 0,
                          [layer["descriptor"]["digest"] for layer in layers],
                          sum(layer["descriptor"]["size"] for layer in layers),
                          sum(layer["size"] for layer in layers))
+
+
+def build_real_image(target_bytes: int = 0,
+                     cache_directory: Path = DEFAULT_CACHE_DIRECTORY) -> RealImage:
+    """Returns an image with about `target_bytes` of files, and at least the bottom layer."""
+    return build_image(plan_layers(target_bytes), cache_directory)
 
 
 def push_image(image: RealImage, reference: str) -> str:

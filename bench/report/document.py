@@ -12,8 +12,8 @@ from report.projection import format_projection
 from report.results import Json, format_cell, format_table, load_result
 
 TITLES = {"replay": "Starts, index load and faults", "page_cache": "Page cache and roofline",
-          "space": "Space", "index": "Index", "containers": "Containers",
-          "images": "Image pulls", "containerd": "containerd", "tcp": "TCP transport",
+          "space": "Space", "index": "Index", "starts": "Container starts",
+          "images": "Image pulls", "tcp": "TCP transport",
           "commands": "Daemons and commands"}
 
 INTRODUCTION = """\

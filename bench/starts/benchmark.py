@@ -1,0 +1,61 @@
+#!/usr/bin/python3
+"""Times real containers against the limit: runc on overlayfs over cached local files.
+
+Needs root. The images are built once, and cached in ~/.cache/rackpool/images.
+"""
+
+import argparse
+import signal
+import sys
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+sys.path += [str(SOURCE_DIRECTORY / "scripts"), str(SOURCE_DIRECTORY / "tests/system")]
+
+import idle_rack  # noqa: E402
+from harness import Harness, Report  # noqa: E402
+from loopback_registry import start_registry  # noqa: E402
+from sustained_load import measure_sustained_load  # noqa: E402
+
+SCENARIOS: dict[str, Callable[[Harness], None]] = {
+    "load": lambda harness: measure_sustained_load(harness, "default cache"),
+    "load_large_cache":
+        lambda harness: measure_sustained_load(harness, "256 MiB cache", "--cache-size=256MiB"),
+    "first": idle_rack.measure_first_starts,
+    "unrecorded": idle_rack.measure_unrecorded_starts,
+    "memory": idle_rack.measure_memory,
+    "walk": idle_rack.measure_walks,
+    "processor": idle_rack.measure_processor_time,
+    "rate": idle_rack.measure_start_rate,
+    "programs": idle_rack.measure_programs,
+    "cold": idle_rack.measure_cold_starts,
+    "load_tcp": lambda harness: measure_sustained_load(harness, "over TCP", "--transport=tcp"),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output", type=Path, required=True, metavar="FILE")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--quick", action="store_true", help="1.5 GB images, 8 nodes and one run")
+    parser.add_argument("--image-bytes", type=float, default=6e9, help="6.4%% of them are read")
+    parser.add_argument("--nodes", type=int, default=32)
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--duration", type=float, default=30, metavar="SECONDS", help="of a load")
+    parser.add_argument("--load-factor", type=float, default=1, help="multiplies the index load")
+    if parser.parse_args().quick:
+        parser.set_defaults(image_bytes=1.5e9, nodes=8, runs=1, duration=6)
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with (tempfile.TemporaryDirectory(prefix="starts-", dir="/dev/shm") as directory,
+          start_registry(Path(directory, "registry")) as registry):
+        harness = Harness(Path(directory), registry, Report(options.output), options.image_bytes,
+                          options.nodes, options.runs, options.duration, options.load_factor)
+        for scenario in options.scenarios:
+            SCENARIOS[scenario](harness)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,161 @@
+"""The benchmark's images, built from this machine's files, and their layers as directories."""
+
+import fcntl
+import hashlib
+import os
+import pickle
+import random
+import shutil
+import subprocess
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from real_image import (DEFAULT_CACHE_DIRECTORY, LayerPlan, RealImage, build_image,
+                        list_package_files, list_packages, plan_layers)
+from working_set import VARIANT_COUNT, write_lists
+
+# Of this checkout, also when the programs of another commit are measured.
+READER = Path(__file__).resolve().parents[2] / "build/bin/read_working_set"
+CACHE_DIRECTORY = DEFAULT_CACHE_DIRECTORY / "starts"
+IMAGE_COUNT = 3
+WORKING_SET_SHARE = 384e6 / 6e9
+BASE_SHARE = 0.7
+CHANGED_SHARE = 0.03
+CHANGED_LAYER_COUNT = 3
+LIBRARIES = "/usr/lib/x86_64-linux-gnu"
+# The packages, the files outside /usr and the script of each real program.
+PROGRAMS: dict[str, tuple[list[str], list[str], str]] = {
+    "python": (["python3-pandas", "python3-scipy"], [],
+               f"LD_LIBRARY_PATH={LIBRARIES}/blas:{LIBRARIES}/lapack python3 -c 'import pandas, "
+               "scipy.stats; print(scipy.stats.gmean(pandas.Series([2, 8])))'"),
+    "java": (["openjdk-17-jdk-headless"], ["/etc/java-17-openjdk"],
+             "echo 'class A { public static void main(String[] a) { System.out.println(6 * 7); } }'"
+             " >/tmp/A.java && /usr/lib/jvm/java-17-openjdk-amd64/bin/java /tmp/A.java"),
+    "postgresql": (["postgresql-15"], [],
+                   "cd /usr/lib/postgresql/15/bin && setpriv --reuid nobody sh -c './initdb "
+                   "--no-sync -A trust /tmp/d >/dev/null && echo select 6+7 | ./postgres --single "
+                   "-F -D /tmp/d postgres'"),
+}
+
+
+@dataclass(frozen=True, eq=False)
+class Image:
+    repository: str
+    tag: str
+    contents: RealImage
+    # The shell script of a real program. The other images run read_working_set.
+    script: str = ""
+
+    def get_command(self, variant: int) -> list[str]:
+        if self.script:
+            return ["sh", "-c", self.script]
+        return ["bench/read_working_set", "bench/common", f"bench/{variant % VARIANT_COUNT}"]
+
+    def list_layer_directories(self) -> list[Path]:
+        """Returns the top layer first."""
+        return [CACHE_DIRECTORY / digest[7:23] for digest in reversed(self.contents.layer_digests)]
+
+
+def list_regular_files(plans: Sequence[LayerPlan]) -> dict[str, int]:
+    return {path: size for plan in plans for path, size in plan.sizes_by_path.items()
+            if not os.path.islink(path)}
+
+
+def take_layers(plans: Sequence[LayerPlan], byte_count: float) -> list[LayerPlan]:
+    """Returns the prefix of `plans` whose size is nearest to `byte_count`, at least one layer."""
+    return min((list(plans[:count]) for count in range(1, len(plans) + 1)),
+               key=lambda prefix: abs(sum(plan.count_bytes() for plan in prefix) - byte_count))
+
+
+def change_files(plan: LayerPlan, byte_count: float, directory: Path) -> LayerPlan:
+    """Returns `plan` with every byte changed in random files of `byte_count` bytes together."""
+    files, unchanged = list(list_regular_files([plan]).items()), dict(plan.sizes_by_path)
+    directory.mkdir()
+    for path, size in random.Random(0).sample(files, len(files)):
+        if size <= byte_count:
+            byte_count -= unchanged.pop(path)
+            output = directory / path[1:]
+            output.parent.mkdir(parents=True, exist_ok=True)
+            output.write_bytes(Path(path).read_bytes().translate(bytes(range(255, -1, -1))))
+    return replace(plan, sizes_by_path=unchanged, extra_directory=directory)
+
+
+def build_reader_images(image_bytes: float, directory: Path) -> list[Image]:
+    plans = plan_layers(int(image_bytes * 1.2))
+    base = take_layers(plans[:-1], image_bytes * BASE_SHARE)
+    upper, images = plans[len(base):], []
+    upper_bytes = image_bytes - sum(plan.count_bytes() for plan in base)
+    for index in range(IMAGE_COUNT):
+        first = index * len(upper) // IMAGE_COUNT
+        own = take_layers(upper[first:] + upper[:first], upper_bytes)
+        lists_directory = directory / f"top-{index}/bench"
+        lists_directory.mkdir(parents=True)
+        shutil.copy(READER, lists_directory)
+        write_lists(lists_directory, list_regular_files(base + own),
+                    image_bytes * WORKING_SET_SHARE, seed=index)
+        top = LayerPlan({}, extra_directory=lists_directory.parent)
+        images.append(Image(f"service{index}", "1", build_image([*base, *own, top])))
+    changed = own[-CHANGED_LAYER_COUNT:]
+    own[-CHANGED_LAYER_COUNT:] = [
+        change_files(plan, image_bytes * CHANGED_SHARE / len(changed), directory / f"new-{index}")
+        for index, plan in enumerate(changed)]
+    return [*images, replace(images[-1], tag="2", contents=build_image([*base, *own, top]))]
+
+
+def build_program_images(_: Path) -> list[Image]:
+    [base], images = plan_layers(0), []
+    for name, (packages, directories, script) in PROGRAMS.items():
+        files = dict(list_package_files(list_packages(packages)[0]))
+        files.update({str(path): path.stat().st_size for directory in directories
+                      for path in Path(directory).rglob("*") if path.is_file()})
+        layer = LayerPlan({path: size for path, size in files.items()
+                           if path not in base.sizes_by_path})
+        images.append(Image(name, "1", build_image([base, layer]), script))
+    return images
+
+
+def unpack_layer(digest: str) -> None:
+    directory = CACHE_DIRECTORY / digest[7:23]
+    if not directory.exists():
+        (partial := directory.with_suffix(".partial")).mkdir(exist_ok=True)
+        subprocess.run(["tar", "-xzf", DEFAULT_CACHE_DIRECTORY / "blobs/sha256" / digest[7:],
+                        "-C", partial], check=True)
+        partial.rename(directory)
+
+
+def load_images(name: str, build: Callable[[Path], list[Image]]) -> list[Image]:
+    """Returns the cached result of `build`, which gets an empty scratch directory."""
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with open(CACHE_DIRECTORY / f"{name}.pickle", "ab+") as record:
+        fcntl.flock(record, fcntl.LOCK_EX)
+        if record.seek(0, os.SEEK_END) == 0:
+            shutil.rmtree(scratch := CACHE_DIRECTORY / name, ignore_errors=True)
+            scratch.mkdir()
+            images = build(scratch)
+            shutil.rmtree(scratch)
+            with ThreadPoolExecutor() as executor:
+                list(executor.map(unpack_layer, {digest for image in images
+                                                 for digest in image.contents.layer_digests}))
+            # Write-back must not run beside a measurement.
+            subprocess.run(["sync", "--file-system", CACHE_DIRECTORY], check=True)
+            pickle.dump(images, record)
+        record.seek(0)
+        return list(pickle.load(record))
+
+
+def load_reader_images(image_bytes: float) -> list[Image]:
+    """Returns IMAGE_COUNT images on the same base layers, then a new version of the last one."""
+    sources = b"".join(Path(__file__).with_name(name).read_bytes()
+                       for name in ("read_working_set.cc", "working_set.py"))
+    return load_images(f"readers-{image_bytes:.0f}-{hashlib.sha256(sources).hexdigest()[:8]}",
+                       lambda directory: build_reader_images(image_bytes, directory))
+
+
+def load_program_images() -> list[Image]:
+    directory = Path(__file__).resolve().parent
+    subprocess.run([directory.parents[1] / "scripts/install_packages.sh",
+                    directory / "packages.txt"], check=True)
+    return load_images(f"programs-{hashlib.sha256(repr(PROGRAMS).encode()).hexdigest()[:8]}",
+                       build_program_images)

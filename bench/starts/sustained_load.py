@@ -1,0 +1,178 @@
+"""First starts at a steady rate, under the index load, while one node after another fails."""
+
+import itertools
+import os
+import queue
+import random
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from statistics import median
+
+from built_programs import PROGRAM_DIRECTORY
+from harness import Harness, format_seconds, get_p99
+from idle_rack import run_each_image_once
+from images import WORKING_SET_SHARE, Image
+from runners import Rack, Start, check_outputs
+
+STARTS_PER_S_AND_CORE = 11.1 / 32
+LOOKUPS_PER_S_AND_CORE = 20e6 / 32
+CORE_COUNT = len(os.sched_getaffinity(0))
+FAULT_CYCLE = (("pause", "resume"), ("kill", "restart"), ("cut", "heal"))
+FAULT_DURATION_S = 2.5
+# The fault follows a start on its node by this time, so that it hits the start's reads.
+FAULT_DELAY_S = 0.08
+# The limit's stream repeats the rack's arrival times this much later.
+LOCAL_DELAY_S = 1.0
+
+
+@dataclass
+class SustainedRun:
+    harness: Harness
+    rack: Rack
+    # Healthy nodes without a container or an image, the longest idle one first.
+    idle_nodes: queue.Queue[int] = field(default_factory=queue.Queue)
+    starts: dict[tuple[Image, str], Start] = field(default_factory=dict)
+    first_s: list[float] = field(default_factory=list)
+    local_s: list[float] = field(default_factory=list)
+    fault_count: int = 0
+    survived_fault_count: int = 0
+    lookups_per_s: float = 0
+    updates_per_s: float = 0
+
+    def check_start(self, image: Image, command: list[str], start: Start) -> float:
+        check_outputs(start, self.starts.setdefault((image, command[-1]), start))
+        return start.seconds
+
+    def start_locally(self, image: Image, command: list[str], due_time: float) -> None:
+        delay_s = time.monotonic() - due_time
+        start = self.harness.local.start_container(image, command)
+        self.local_s.append(delay_s + self.check_start(image, command, start))
+
+    def start_on_idle_node(self, image: Image, command: list[str], due_time: float,
+                           served_bytes: dict[int, float]) -> None:
+        node = self.idle_nodes.get(timeout=120)
+        delay_s = time.monotonic() - due_time
+        start = self.rack.start_container(image, command, node)
+        self.first_s.append(delay_s + self.check_start(image, command, start))
+        self.rack.remove_image(image, node)
+        previous_bytes, served_bytes[node] = served_bytes[node], self.rack.count_served_bytes(node)
+        # Hard links make the distinct bytes slightly fewer than the bytes read.
+        if served_bytes[node] - previous_bytes < 0.9 * self.harness.image_bytes * WORKING_SET_SHARE:
+            raise AssertionError(f"node {node} was not new to {image.repository}: it served only "
+                                 f"{served_bytes[node] - previous_bytes:.0f} bytes")
+        self.idle_nodes.put(node)
+
+    def inject_faults(self, executor: ThreadPoolExecutor, stop: threading.Event,
+                      served_bytes: dict[int, float]) -> None:
+        image = self.harness.images[0]
+        command = image.get_command(0)
+        expected = self.harness.local.start_container(image, command)
+        for fault, recovery in itertools.cycle(FAULT_CYCLE):
+            if stop.wait(FAULT_DURATION_S):
+                return
+            node = self.idle_nodes.get(timeout=120)
+            start = executor.submit(self.rack.start_container, image, command, node)
+            time.sleep(FAULT_DELAY_S)
+            self.rack.run_command("fault", fault, "--node", node)
+            time.sleep(FAULT_DURATION_S)
+            self.rack.run_command("fault", recovery, "--node", node)
+            self.fault_count += 1
+            if start.exception() is None:
+                self.survived_fault_count += 1
+                check_outputs(start.result(), expected)
+            else:
+                check_outputs(self.rack.start_container(image, command, node), expected)
+            self.rack.remove_image(image, node)
+            served_bytes[node] = self.rack.count_served_bytes(node)
+            self.idle_nodes.put(node)
+
+    def offer_starts(self, executor: ThreadPoolExecutor, seed: int,
+                     served_bytes: dict[int, float]) -> list[Future[None]]:
+        """Offers one Poisson stream to the rack and, at the same time, to the limit."""
+        generator, images, arrivals, offset_s = random.Random(seed), self.harness.images, [], 0.0
+        variants = {image: itertools.count(1) for image in images}
+        while (offset_s := offset_s + generator.expovariate(STARTS_PER_S_AND_CORE * CORE_COUNT)
+               ) < self.harness.duration_s:
+            [image] = generator.choices(images, [1 / (rank + 1) for rank in range(len(images))])
+            command = image.get_command(next(variants[image]))
+            arrivals += [(offset_s, False, image, command),
+                         (offset_s + LOCAL_DELAY_S, True, image, command)]
+        start_time, futures = time.monotonic(), []
+        for offset_s, is_local, image, command in sorted(arrivals, key=lambda entry: entry[0]):
+            due_time = start_time + offset_s
+            time.sleep(max(0, due_time - time.monotonic()))
+            futures.append(
+                executor.submit(self.start_locally, image, command, due_time) if is_local else
+                executor.submit(self.start_on_idle_node, image, command, due_time, served_bytes))
+        return futures
+
+    @contextmanager
+    def run_index_load(self) -> Iterator[None]:
+        factor = self.harness.load_factor
+        command = [str(PROGRAM_DIRECTORY / "containers_index_load"),
+                   str(CORE_COUNT if factor > 1 else max(1, CORE_COUNT // 2)),
+                   str(LOOKUPS_PER_S_AND_CORE * CORE_COUNT * factor)]
+        environment = {**os.environ, "RACKPOOL_RACK": str(self.rack.directory)}
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              env=environment) as process:
+            assert process.stdout
+            if process.stdout.readline() != b"ready\n":
+                raise RuntimeError("the index load did not start")
+            yield
+            rates = process.communicate()[0].split()
+        if process.returncode != 0:
+            raise RuntimeError(f"the index load exited with {process.returncode}")
+        self.lookups_per_s, self.updates_per_s = map(float, rates)
+
+    def run_load(self, seed: int) -> None:
+        served_bytes = {}
+        for node in range(self.rack.node_count):
+            served_bytes[node] = self.rack.count_served_bytes(node)
+            self.idle_nodes.put(node)
+        stop = threading.Event()
+        with self.run_index_load(), ThreadPoolExecutor(512) as executor:
+            faults = executor.submit(self.inject_faults, executor, stop, served_bytes)
+            try:
+                futures = self.offer_starts(executor, seed, served_bytes)
+            finally:
+                stop.set()
+            for future in (*futures, faults):
+                future.result()
+
+
+def measure_sustained_load(harness: Harness, name: str, *flags: str) -> None:
+    runs = []
+    for seed in range(harness.run_count):
+        with harness.start_rack(harness.images, "--index-capacity=6000000", *flags) as rack:
+            run_each_image_once(harness, rack, harness.images)
+            runs.append(SustainedRun(harness, rack))
+            runs[-1].run_load(seed)
+    ratios = [get_p99(run.first_s) / get_p99(run.local_s) for run in runs]
+    harness.report.add_table(
+        f"First starts under load and faults, {name}",
+        f"Each run offers {STARTS_PER_S_AND_CORE * CORE_COUNT:.1f} starts/s to the rack for "
+        f"{harness.duration_s:g} s, and as many to the limit at the same time. A time counts from "
+        "the start's scheduled arrival. After each start its node removes the image, and the next "
+        "start there is checked to have read its working set from the pool. One node after another "
+        f"is paused, killed or cut off for {FAULT_DURATION_S:g} s during a start of its own. That "
+        "start is not timed; it fails if its node dies before the container exists.",
+        ["Starts", "Median", "p99", "Limit's median", "Limit's p99", "Ratio of p99", "M lookups/s",
+         "M updates/s", "Starts that survived their node's fault"],
+        [[len(run.first_s),
+          *(format_seconds(seconds) for times_s in (run.first_s, run.local_s)
+            for seconds in (median(times_s), get_p99(times_s))),
+          f"{ratio:.2f}x", round(run.lookups_per_s / 1e6, 1), round(run.updates_per_s / 1e6, 2),
+          f"{run.survived_fault_count} of {run.fault_count}"] for run, ratio in zip(runs, ratios)])
+    p99_s = median(get_p99(run.first_s) for run in runs)
+    harness.report.add_target(
+        f"p99 of first starts under load and faults, {name}", "At most 1.5x the limit",
+        f"{median(ratios):.2f}x ({min(ratios):.2f}x to {max(ratios):.2f}x, n = {len(runs)}): "
+        f"{format_seconds(p99_s)} against "
+        f"{format_seconds(median(get_p99(run.local_s) for run in runs))}, beside "
+        f"{median(run.lookups_per_s for run in runs) / 1e6:.1f}M lookups/s",
+        median(ratios) <= 1.5, value=p99_s * 1000, unit="ms")
