@@ -3,6 +3,7 @@
 // A pointer may be null only where that is stated, or if the size that goes with it is 0.
 #pragma once
 
+#include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 
@@ -59,6 +60,28 @@ typedef struct rackpool_lookup {
   rackpool_code code;
 } rackpool_lookup;
 
+// Which values rackpool_scan visits. All zero selects the keys of every tenant.
+typedef struct rackpool_scan_options {
+  // Null: every tenant.
+  const char* tenant;
+  const void* prefix;
+  size_t prefix_size;
+  bool reads_values;
+  uint64_t part_index;
+  // 0 means 1.
+  uint64_t part_count;
+} rackpool_scan_options;
+
+// Its pointers are valid until the visitor returns. `value` is null without `reads_values`.
+typedef struct rackpool_scan_entry {
+  rackpool_key key;
+  // A tenant name that was written through the C++ interface may contain zero bytes.
+  size_t tenant_size;
+  const void* value;
+  size_t value_size;
+  rackpool_version version;
+} rackpool_scan_entry;
+
 // An immutable byte sequence for the page cache.
 typedef struct rackpool_page_source {
   rackpool_key key;
@@ -92,12 +115,19 @@ rackpool_code rackpool_get(rackpool_session* session, rackpool_lookup* lookup);
 // Performs all lookups in the round trips of one, and sets the `code` of each.
 rackpool_code rackpool_get_batch(rackpool_session* session, rackpool_lookup* lookups,
                                  size_t lookup_count);
+// Calls `visit` for each selected value, until it returns false.
+rackpool_code rackpool_scan(rackpool_session* session, const rackpool_scan_options* options,
+                            bool (*visit)(void* context, const rackpool_scan_entry* entry),
+                            void* context);
 // Unless `expected_version` is null, fails with RACKPOOL_CONFLICT if the key has another version.
 // `new_version` may be null.
 rackpool_code rackpool_put(rackpool_session* session, const rackpool_key* key, const void* value,
                            size_t value_size, const rackpool_version* expected_version,
                            rackpool_version* new_version);
 rackpool_code rackpool_erase(rackpool_session* session, const rackpool_key* key);
+// Fails with RACKPOOL_CONFLICT if the key has a value of another version.
+rackpool_code rackpool_erase_version(rackpool_session* session, const rackpool_key* key,
+                                     const rackpool_version* expected_version);
 
 // `fencing_token` may be null.
 rackpool_code rackpool_acquire_lock(rackpool_session* session, const rackpool_key* name,

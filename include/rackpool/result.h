@@ -11,7 +11,7 @@ namespace rackpool {
 enum class ErrorCode {
   invalid_argument = 1,
   not_found,
-  // A conditional publish found another version.
+  // A conditional write found another version.
   conflict,
   // The incarnation is fenced and the operation had no effect. Open a new session.
   fenced,

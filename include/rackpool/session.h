@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,6 +26,32 @@ class SessionState;
 struct ValueInfo {
   std::size_t size = 0;
   Version version;
+};
+
+struct VersionedValue {
+  std::string value;
+  Version version;
+};
+
+// Which values a scan visits.
+struct ScanOptions {
+  // Empty: every tenant.
+  std::string_view tenant;
+  // Only keys whose name starts with this.
+  std::string_view prefix;
+  // Whether each entry has the value's bytes, and not only its size and version.
+  bool reads_values = false;
+  // Splits the keys into `part_count` disjoint parts of about equal size, for example one for each
+  // thread, and selects one of them.
+  std::uint64_t part_index = 0;
+  std::uint64_t part_count = 1;
+};
+
+// `key` and `value` are valid until the visitor returns.
+struct ScanEntry {
+  Key key;
+  ValueInfo info;
+  Bytes value;
 };
 
 // One lookup of a batch. It copies up to `output.size()` bytes of the value, from `offset`.
@@ -126,8 +153,16 @@ class Session {
   // Copies up to `output.size()` bytes of the value from `offset`, and returns its full size.
   [[nodiscard]] Result<ValueInfo> get(Key key, MutableBytes output, std::size_t offset = 0);
   [[nodiscard]] Result<std::string> get_string(Key key);
+  // Returns the whole value with its version, for a later conditional write.
+  [[nodiscard]] Result<VersionedValue> get_versioned(Key key);
   // Performs all `lookups` in the round trips of one. Fails as a whole only with `fenced`.
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
+  // Calls `visit` for each selected value, in no particular order, until it returns false. `visit`
+  // runs outside the scan's read sections, so it may do I/O and use this session. A key that exists
+  // throughout is visited exactly once; the scan is no snapshot. If it skipped damaged values, it
+  // fails with `corrupt` after visiting all others.
+  [[nodiscard]] Status scan(const ScanOptions& options,
+                            const std::function<bool(const ScanEntry&)>& visit);
 
   // On a full pool, waits a bounded time for reclamation (not inside a read section) and then
   // fails with `full`.
@@ -137,7 +172,9 @@ class Session {
   [[nodiscard]] Result<Version> publish(Draft draft, std::optional<Version> expected = {});
   // Allocates, stores and publishes.
   [[nodiscard]] Result<Version> put(Key key, Bytes value, std::optional<Version> expected = {});
-  [[nodiscard]] Status erase(Key key);
+  // Fails with `not_found` if the key has no value, and with `conflict` if it has another version
+  // than `expected`.
+  [[nodiscard]] Status erase(Key key, std::optional<Version> expected = {});
 
   // Waits up to `timeout` (not at all inside a read section) and then fails with `timeout`. Locks
   // are not reentrant, and their names are separate from those of values.

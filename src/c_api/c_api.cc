@@ -56,6 +56,24 @@ Duration convert_timeout(std::int64_t timeout_ms) {
   return std::chrono::milliseconds(timeout_ms);
 }
 
+std::optional<Version> convert_condition(const rackpool_version* version) {
+  if (version == nullptr) return std::nullopt;
+  return Version{version->writer, version->sequence};
+}
+
+Result<ScanOptions> convert_scan_options(const rackpool_scan_options& options) {
+  RACKPOOL_TRY(check_buffer(options.prefix, options.prefix_size));
+  if (options.tenant != nullptr && *options.tenant == '\0') {
+    return make_error(ErrorCode::invalid_argument,
+                      "the tenant name is empty; a null pointer selects every tenant");
+  }
+  return ScanOptions{options.tenant == nullptr ? "" : options.tenant,
+                     {static_cast<const char*>(options.prefix), options.prefix_size},
+                     options.reads_values,
+                     options.part_index,
+                     std::max<std::uint64_t>(options.part_count, 1)};
+}
+
 Status convert_lookup(const rackpool_lookup& lookup, Lookup& output) {
   RACKPOOL_ASSIGN(key, convert_key(&lookup.key));
   RACKPOOL_TRY(check_buffer(lookup.buffer, lookup.buffer_size));
@@ -167,6 +185,26 @@ rackpool_code rackpool_get_batch(rackpool_session* session, rackpool_lookup* loo
   });
 }
 
+rackpool_code rackpool_scan(rackpool_session* session, const rackpool_scan_options* options,
+                            bool (*visit)(void* context, const rackpool_scan_entry* entry),
+                            void* context) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session, options, visit));
+    RACKPOOL_ASSIGN(selection, convert_scan_options(*options));
+    std::string tenant;
+    return session->scan(selection, [&](const ScanEntry& entry) {
+      tenant = entry.key.tenant;
+      const rackpool_scan_entry converted{
+          {tenant.c_str(), entry.key.name.data(), entry.key.name.size()},
+          tenant.size(),
+          entry.value.data(),
+          entry.info.size,
+          {entry.info.version.writer, entry.info.version.sequence}};
+      return visit(context, &converted);
+    });
+  });
+}
+
 rackpool_code rackpool_put(rackpool_session* session, const rackpool_key* key, const void* value,
                            size_t value_size, const rackpool_version* expected_version,
                            rackpool_version* new_version) {
@@ -174,12 +212,8 @@ rackpool_code rackpool_put(rackpool_session* session, const rackpool_key* key, c
     RACKPOOL_TRY(check_not_null(session));
     RACKPOOL_TRY(check_buffer(value, value_size));
     RACKPOOL_ASSIGN(name, convert_key(key));
-    std::optional<Version> expected;
-    if (expected_version != nullptr) {
-      expected = Version{expected_version->writer, expected_version->sequence};
-    }
     const Bytes bytes(static_cast<const std::byte*>(value), value_size);
-    RACKPOOL_ASSIGN(version, session->put(name, bytes, expected));
+    RACKPOOL_ASSIGN(version, session->put(name, bytes, convert_condition(expected_version)));
     if (new_version != nullptr) *new_version = {version.writer, version.sequence};
     return {};
   });
@@ -190,6 +224,15 @@ rackpool_code rackpool_erase(rackpool_session* session, const rackpool_key* key)
     RACKPOOL_TRY(check_not_null(session));
     RACKPOOL_ASSIGN(name, convert_key(key));
     return session->erase(name);
+  });
+}
+
+rackpool_code rackpool_erase_version(rackpool_session* session, const rackpool_key* key,
+                                     const rackpool_version* expected_version) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_not_null(session, expected_version));
+    RACKPOOL_ASSIGN(name, convert_key(key));
+    return session->erase(name, convert_condition(expected_version));
   });
 }
 

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <functional>
 
 #include "rackpool/types.h"
 
@@ -125,11 +126,11 @@ struct PortWord {
   }
 };
 
-// A range of the address space in which every word equals `word`.
+// A range of the address space and the word at each of its offsets.
 struct WordFill {
   PoolOffset offset{};
   std::uint64_t bytes = 0;
-  std::uint64_t word = 0;
+  std::function<std::uint64_t(PoolOffset)> get_word;
 };
 
 // Fixed when the pool is created, and stored in its header.

@@ -32,6 +32,8 @@ class Port {
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
   // Whether round trips cross a network. Only such links acknowledge them.
   [[nodiscard]] bool is_remote() const { return loss_flag_ != nullptr; }
+  // Whether a store through a stray pointer in this process can reach the control words.
+  [[nodiscard]] bool exposes_control_words() const { return memory_ != nullptr; }
   [[nodiscard]] FabricCounters get_counters() const { return metered_link_.get_counters(); }
 
   // A thread calls this before its first access. Later calls cost one comparison.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "index/bucket_check.h"
 
 namespace rackpool {
 namespace {
@@ -22,8 +23,10 @@ std::size_t get_min_load_bytes(Slot slot) {
   return slot.get_block_bytes() <= kMaxSmallBlockBytes ? slot.get_block_bytes() : kMaxPrefixBytes;
 }
 
-tl::unexpected<Error> make_miss_error(const Layout& layout, const Probe& probe, PairWords words) {
-  return may_be_lost(layout, probe, words) ? make_loss_error() : make_error(ErrorCode::not_found);
+tl::unexpected<Error> make_miss_error(Port& port, const Layout& layout, const Probe& probe,
+                                      PairWords words) {
+  return may_be_lost(port, layout, probe, words) ? make_loss_error()
+                                                 : make_error(ErrorCode::not_found);
 }
 
 }  // namespace
@@ -61,13 +64,16 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps,
     return;
   }
   if (matches == 0) [[unlikely]] {
-    lookup.result = make_miss_error(layout_, probe, words);
+    lookup.result = make_miss_error(port_, layout_, probe, words);
     return;
   }
   if (!lookup.result) [[unlikely]]
     lookup.result = ValueInfo{};
   do {
-    const Slot slot(words[std::countr_zero(matches)] & ~Slot::kTentativeBit);
+    Slot slot(words[std::countr_zero(matches)]);
+    if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative()) {
+      slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
+    }
     matches &= matches - 1;
     if (!slot.is_in_bounds(layout_)) [[unlikely]] {
       lookup.result = damage_.make_error(slot);
@@ -156,7 +162,7 @@ void IndexReader::report_mismatch(Lookup& lookup, const Probe& probe, Slot slot,
     // A lost slot stays zero, so this rare case can load the buckets again.
     std::array<std::uint64_t, kPairSlotCount> words;
     port_.load_word_lines(probe.buckets.lines, words);
-    lookup.result = make_miss_error(layout_, probe, words);
+    lookup.result = make_miss_error(port_, layout_, probe, words);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "index/index_writer.h"
 
+#include "index/bucket_check.h"
 #include "index/tentative_insert.h"
 
 namespace rackpool {
@@ -9,12 +10,15 @@ using Outcome = Commit::Outcome;
 
 // Bit masks over the positions of one bucket of a pair.
 struct BucketOccupancy {
-  BucketOccupancy(PairWords words, std::size_t bucket, std::uint64_t empty_word) {
+  BucketOccupancy(const Layout& layout, const BucketPair& buckets, PairWords words,
+                  std::size_t bucket) {
     for (std::size_t index = 0; index < kWordsPerLine; ++index) {
       const std::size_t position = bucket * kWordsPerLine + index;
       const Slot slot(words[position]);
-      if (slot.get_word() == empty_word) empty |= 1U << position;
-      if (slot.is_committed() && slot.get_kind() == ObjectKind::page) pages |= 1U << position;
+      if (is_free_slot(layout, buckets.get_slot_offset(position), slot.get_word()))
+        empty |= 1U << position;
+      if (slot.is_committed() && slot.get_kind() == ObjectKind::page && slot.is_in_bounds(layout))
+        pages |= 1U << position;
     }
   }
 
@@ -32,24 +36,40 @@ Commit IndexWriter::try_publish(const Probe& probe, Slot object,
   std::array<std::uint64_t, kPairSlotCount> words;
   port_.load_word_lines(probe.buckets.lines, words);
   const std::optional<Occupant> occupant = find_occupant(probe, words);
-  if (expected && !RACKPOOL_MUTANT(skip_version_comparison)) {
-    if (occupant && !occupant->header) {
-      return {*expected == kAbsent ? Outcome::conflict : Outcome::corrupt};
-    }
-    if (!occupant && may_be_lost(layout_, probe, words)) return {Outcome::lost};
-    if (*expected != (occupant ? occupant->header->get_version(layout_) : kAbsent)) {
-      return {Outcome::conflict};
-    }
+  if (expected) {
+    if (const auto failure = check_condition(probe, words, occupant, *expected)) return {*failure};
   }
   return occupant ? replace(probe, *occupant, object, !expected) : insert(probe, words, object);
 }
 
-Commit IndexWriter::try_erase(const Probe& probe) {
+Commit IndexWriter::try_erase(const Probe& probe, const std::optional<Version>& expected) {
   std::array<std::uint64_t, kPairSlotCount> words;
   port_.load_word_lines(probe.buckets.lines, words);
   const std::optional<Occupant> occupant = find_occupant(probe, words);
-  if (occupant) return replace(probe, *occupant, Slot(empty_word_), false);
-  return {may_be_lost(layout_, probe, words) ? Outcome::lost : Outcome::not_found};
+  if (!occupant) {
+    return {may_be_lost(port_, layout_, probe, words) ? Outcome::lost : Outcome::not_found};
+  }
+  if (expected) {
+    if (const auto failure = check_condition(probe, words, occupant, *expected)) return {*failure};
+  }
+  const PoolOffset slot = probe.buckets.get_slot_offset(occupant->position);
+  const Commit commit = replace(probe, *occupant, Slot(layout_.get_empty_word(slot)), false);
+  if (commit.outcome == Outcome::committed) {
+    update_bucket_checksum(port_, layout_, slot, occupant->slot);
+  }
+  return commit;
+}
+
+std::optional<Outcome> IndexWriter::check_condition(const Probe& probe, PairWords words,
+                                                    const std::optional<Occupant>& occupant,
+                                                    Version expected) {
+  if (RACKPOOL_MUTANT(skip_version_comparison)) return std::nullopt;
+  if (occupant && !occupant->header)
+    return expected == kAbsent ? Outcome::conflict : Outcome::corrupt;
+  if (!occupant && may_be_lost(port_, layout_, probe, words)) return Outcome::lost;
+  if (expected == (occupant ? occupant->header->get_version(layout_) : kAbsent))
+    return std::nullopt;
+  return Outcome::conflict;
 }
 
 std::optional<IndexWriter::Occupant> IndexWriter::find_occupant(const Probe& probe,
@@ -102,10 +122,10 @@ Commit IndexWriter::replace(const Probe& probe, const Occupant& occupant, Slot o
 
 Commit IndexWriter::insert(const Probe& probe, PairWords words, Slot object) {
   const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
-  if (yield_to_tentative_rival(port_, probe.buckets, words, empty_word_, is_rival))
+  if (yield_to_tentative_rival(port_, layout_.index, probe.buckets, words, is_rival))
     return {Outcome::retry};
-  const BucketOccupancy first(words, 0, empty_word_);
-  const BucketOccupancy second(words, 1, empty_word_);
+  const BucketOccupancy first(layout_, probe.buckets, words, 0);
+  const BucketOccupancy second(layout_, probe.buckets, words, 1);
   const bool is_value = probe.get_kind() == ObjectKind::value;
   const auto get_rank = [is_value](const BucketOccupancy& occupancy) {
     const int empty_count = std::popcount(occupancy.empty);
@@ -118,16 +138,19 @@ Commit IndexWriter::insert(const Probe& probe, PairWords words, Slot object) {
   // therefore cannot fill the index against the others, and no counter is involved.
   if (bucket.count_usable() == 0 ||
       (bucket.count_usable() == 1 && is_value && is_majority_tenant(probe, words))) {
-    return {may_be_lost(layout_, probe, words) ? Outcome::lost : Outcome::index_full};
+    return {may_be_lost(port_, layout_, probe, words) ? Outcome::lost : Outcome::index_full};
   }
   if (bucket.empty == 0) return displace_page(probe, words, bucket.pages);
 
   const auto position = static_cast<std::size_t>(std::countr_zero(bucket.empty));
   const InsertOutcome outcome = insert_tentatively(
-      port_, probe.buckets, position, object.get_word(), empty_word_, is_rival,
+      port_, layout_.index, probe.buckets, position,
+      {words[position], object.to_tentative().get_word(), object.get_word()}, is_rival,
       [&](std::uint64_t word) { return examine_slot(probe, Slot(word)).has_value(); });
   if (outcome == InsertOutcome::committed) {
-    return {Outcome::committed, probe.buckets.get_slot_offset(position)};
+    const PoolOffset slot = probe.buckets.get_slot_offset(position);
+    update_bucket_checksum(port_, layout_, slot, object);
+    return {Outcome::committed, slot};
   }
   return {outcome == InsertOutcome::retry ? Outcome::retry : Outcome::unknown};
 }
@@ -140,8 +163,8 @@ Commit IndexWriter::displace_page(const Probe& probe, PairWords words,
   }
   const auto position = static_cast<std::size_t>(std::countr_zero(page_positions));
   const std::uint64_t page = words[position];
-  const bool is_unlinked =
-      port_.compare_exchange(probe.buckets.get_slot_offset(position), page, empty_word_) == page;
+  const PoolOffset slot = probe.buckets.get_slot_offset(position);
+  const bool is_unlinked = port_.compare_exchange(slot, page, layout_.get_empty_word(slot)) == page;
   RACKPOOL_EVENT(page_displaced);
   return {.outcome = Outcome::retry, .unlinked = Slot(is_unlinked ? page : 0)};
 }

@@ -20,7 +20,7 @@ struct Commit {
     conflict,
     // The condition cannot be evaluated, because the current version is damaged.
     corrupt,
-    // The key is absent, but its buckets have lost memory, so it may have had a value.
+    // The key is absent, but its buckets are damaged, so it may have had a value.
     lost,
     not_found,
     index_full,
@@ -49,7 +49,7 @@ class IndexWriter {
   // Makes one attempt to link `object`, whose flush is complete, under the key of `probe`.
   [[nodiscard]] Commit try_publish(const Probe& probe, Slot object,
                                    const std::optional<Version>& expected);
-  [[nodiscard]] Commit try_erase(const Probe& probe);
+  [[nodiscard]] Commit try_erase(const Probe& probe, const std::optional<Version>& expected);
 
  private:
   // The slot that holds a key. An object whose key is too damaged to read counts as the key whose
@@ -62,6 +62,10 @@ class IndexWriter {
 
   std::optional<Occupant> find_occupant(const Probe& probe, PairWords words);
   std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
+  // Returns why the key's version is not `expected`, or nullopt if it is.
+  std::optional<Commit::Outcome> check_condition(const Probe& probe, PairWords words,
+                                                 const std::optional<Occupant>& occupant,
+                                                 Version expected);
   Commit replace(const Probe& probe, const Occupant& occupant, Slot object, bool is_unconditional);
   Commit insert(const Probe& probe, PairWords words, Slot object);
   Commit displace_page(const Probe& probe, PairWords words, std::uint32_t page_positions);
@@ -72,7 +76,6 @@ class IndexWriter {
   Runtime& runtime_;
   bool absorbs_writes_;
   const DamageReporter& damage_;
-  const std::uint64_t empty_word_ = layout_.parameters.empty_slot_word;
   PrefixBuffer prefix_;
 };
 

@@ -37,7 +37,8 @@ LockTable::Attempt LockTable::try_acquire(std::uint64_t name_hash) {
   for (std::size_t position = 0; position < words.size(); ++position) {
     const LockEntry entry{buckets.get_slot_offset(position), words[position]};
     if (entry.word == kAllOnes) return {Outcome::detached};
-    if (!Slot(entry.word).is_committed() || !is_rival(word, entry.word)) continue;
+    if (entry.word == kFreeWord || Slot(entry.word).is_tentative() || !is_rival(word, entry.word))
+      continue;
     if (!erase_if_revoked(entry)) return {Outcome::held, entry};
     RACKPOOL_EVENT(revoked_lock_erased);
     words[position] = kFreeWord;
@@ -48,7 +49,7 @@ LockTable::Attempt LockTable::try_acquire(std::uint64_t name_hash) {
 LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
                                      std::uint64_t word) {
   const auto is_rival_word = [word](std::uint64_t other) { return is_rival(word, other); };
-  if (yield_to_tentative_rival(port_, buckets, words, kFreeWord, is_rival_word))
+  if (yield_to_tentative_rival(port_, buckets_, buckets, words, is_rival_word))
     return {Outcome::contended};
   const auto count_empty = [words](std::size_t bucket) {
     return std::ranges::count(words.subspan(bucket * kWordsPerLine, kWordsPerLine), kFreeWord);
@@ -66,7 +67,8 @@ LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
   }
 
   const InsertOutcome outcome = insert_tentatively(
-      port_, buckets, position, word, kFreeWord, is_rival_word, [](std::uint64_t) { return true; });
+      port_, buckets_, buckets, position, {kFreeWord, word | Slot::kTentativeBit, word},
+      is_rival_word, [](std::uint64_t) { return true; });
   if (outcome == InsertOutcome::committed) {
     return {Outcome::acquired, {buckets.get_slot_offset(position), word}};
   }

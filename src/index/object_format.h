@@ -39,6 +39,11 @@ struct ObjectHeader {
 
   [[nodiscard]] bool is_large() const { return value_size > kChunkBytes; }
   [[nodiscard]] std::size_t get_key_end() const { return sizeof *this + tenant_size + name_size; }
+  // `object` has at least `get_key_end()` bytes.
+  [[nodiscard]] Key get_key(const std::byte* object) const {
+    const auto* tenant = reinterpret_cast<const char*>(object) + sizeof *this;
+    return {{tenant, tenant_size}, {tenant + tenant_size, name_size}};
+  }
   [[nodiscard]] std::size_t get_table_position() const {
     return round_up(get_key_end(), kWordBytes);
   }

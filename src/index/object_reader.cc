@@ -23,10 +23,7 @@ std::uint64_t read_checksum(Bytes table, std::size_t index) {
 std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot, Bytes object) {
   const ObjectHeader header = ObjectHeader::decode(object.data());
   if (header.get_key_end() > object.size()) return std::nullopt;
-  const auto* tenant = reinterpret_cast<const char*>(object.data()) + sizeof header;
-  const Probe probe(
-      layout, slot.get_kind(),
-      {{tenant, header.tenant_size}, {tenant + header.tenant_size, header.name_size}});
+  const Probe probe(layout, slot.get_kind(), header.get_key(object.data()));
   if (probe.tag != slot.get_tag() || !match_object(probe, slot, object)) return std::nullopt;
   return IdentifiedObject{header, probe};
 }
@@ -45,12 +42,6 @@ std::optional<IdentifiedObject> load_identity(Port& port, const Layout& layout, 
                                               PrefixBuffer& buffer) {
   if (!slot.is_in_bounds(layout)) return std::nullopt;
   return identify_object(layout, slot, load_prefix(port, slot, buffer));
-}
-
-tl::unexpected<Error> make_loss_error() {
-  return make_error(
-      ErrorCode::corrupt,
-      "the part of the index that holds this key has lost its memory; create a new pool");
 }
 
 RangeReader::ChunkPlan::ChunkPlan(const Request& request, std::byte* scratch)
@@ -207,22 +198,32 @@ bool RangeReader::verify_chunks(const Request& request, const ChunkPlan& plan) {
   return true;
 }
 
-bool copy_verified_range(const RangeReader::Request& request, Bytes object) {
-  const Bytes value =
-      object.subspan(request.header.get_value_position(), request.header.value_size);
-  const Bytes checksums = object.subspan(request.header.get_table_position());
-  const std::size_t end = request.offset + request.output.size();
-  for (std::size_t index = request.offset / kChunkBytes; index * kChunkBytes < end; ++index) {
+bool is_range_intact(const ObjectHeader& header, std::uint64_t identity, Bytes object,
+                     std::size_t offset, std::size_t size) {
+  const Bytes value = object.subspan(header.get_value_position(), header.value_size);
+  if (!header.is_large()) {
+    return header.value_checksum == ObjectHeader::compute_checksum(identity, 0, value);
+  }
+  const Bytes checksums = object.subspan(header.get_table_position());
+  for (std::size_t index = offset / kChunkBytes; index * kChunkBytes < offset + size; ++index) {
     const std::size_t position = index * kChunkBytes;
     const Bytes chunk = value.subspan(position, std::min(kChunkBytes, value.size() - position));
-    if (read_checksum(checksums, index) !=
-            ObjectHeader::compute_checksum(request.identity, index, chunk) &&
-        !RACKPOOL_MUTANT(skip_checksums)) {
-      std::ranges::fill(request.output, std::byte{0});
+    if (read_checksum(checksums, index) != ObjectHeader::compute_checksum(identity, index, chunk)) {
       return false;
     }
   }
-  std::memcpy(request.output.data(), &value[request.offset], request.output.size());
+  return true;
+}
+
+bool copy_verified_range(const RangeReader::Request& request, Bytes object) {
+  const MutableBytes output = request.output;
+  if (!is_range_intact(request.header, request.identity, object, request.offset, output.size()) &&
+      !RACKPOOL_MUTANT(skip_checksums)) {
+    std::ranges::fill(output, std::byte{0});
+    return false;
+  }
+  std::memcpy(output.data(), &object[request.header.get_value_position() + request.offset],
+              output.size());
   return true;
 }
 

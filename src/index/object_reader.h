@@ -67,7 +67,6 @@ using PrefixBuffer = std::array<std::byte, kMaxPrefixBytes>;
 [[nodiscard]] std::optional<IdentifiedObject> load_identity(Port& port, const Layout& layout,
                                                             Slot slot, PrefixBuffer& buffer);
 
-[[nodiscard]] tl::unexpected<Error> make_loss_error();
 
 // Copies ranges of values out of the pool and verifies each chunk that they touch. One thread uses
 // it at a time.
@@ -117,6 +116,10 @@ class RangeReader {
   std::vector<ChunkPlan> plans_;
   std::vector<CachedLoad> loads_;
 };
+
+// Verifies the chunks that hold a range of the value of `object`, which is loaded whole.
+[[nodiscard]] bool is_range_intact(const ObjectHeader& header, std::uint64_t identity, Bytes object,
+                                   std::size_t offset, std::size_t size);
 
 // Performs `request` on a large `object` that is already loaded whole. Returns false, with the
 // output zeroed, if the range is damaged.

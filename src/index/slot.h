@@ -15,13 +15,16 @@
 namespace rackpool {
 
 // Bits 0-37: line number. 38-45: size class. 46: kind. 47: tentative. 48-63: fingerprint, which is
-// never zero. An empty slot holds PoolParameters::empty_slot_word. Where that is not zero, a zero
-// slot has lost its memory, and is never written again.
+// never zero. An empty slot holds Layout::get_empty_word. Any other word without a fingerprint is
+// damage, and is never overwritten.
 class Slot {
  public:
   static constexpr int kClassShift = 38;
   static constexpr int kTagShift = 46;
   static constexpr std::uint64_t kTentativeBit = std::uint64_t{1} << 47;
+  // A tentative slot has this invalid size class, so that no flipped bit makes a saved one
+  // tentative.
+  static constexpr SizeClass kTentativeClass{191};
   static constexpr std::uint64_t kRangeMask = (std::uint64_t{1} << kTagShift) - 1;
   static_assert(std::uint64_t{1} << kClassShift == (std::uint64_t{1} << kOffsetBits) / kLineBytes);
 
@@ -34,10 +37,17 @@ class Slot {
               to_integer(offset) / kLineBytes) {}
 
   [[nodiscard]] constexpr std::uint64_t get_word() const { return word_; }
-  [[nodiscard]] constexpr bool is_empty() const { return word_ <= kEmptySlotWord; }
+  [[nodiscard]] constexpr bool is_empty() const { return get_tag() == 0; }
   [[nodiscard]] constexpr bool is_tentative() const { return (word_ & kTentativeBit) != 0; }
   [[nodiscard]] constexpr bool is_committed() const { return !is_empty() && !is_tentative(); }
   [[nodiscard]] constexpr std::uint32_t get_tag() const { return word_ >> kTagShift; }
+  [[nodiscard]] constexpr std::uint32_t get_committed_tag() const {
+    return (word_ & ~kTentativeBit) >> kTagShift;
+  }
+  [[nodiscard]] constexpr std::uint16_t get_fingerprint() const { return word_ >> 48; }
+  [[nodiscard]] constexpr Slot to_tentative() const {
+    return Slot(Slot(get_tag(), get_offset(), kTentativeClass).word_ | kTentativeBit);
+  }
   [[nodiscard]] constexpr ObjectKind get_kind() const {
     return ObjectKind{static_cast<std::uint8_t>(get_tag() & 1)};
   }
@@ -51,7 +61,9 @@ class Slot {
     return rackpool::get_block_bytes(get_size_class());
   }
   [[nodiscard]] bool is_in_bounds(const Layout& layout) const {
-    return layout.is_in_one_segment(get_offset(), get_block_bytes());
+    if (!is_tentative()) return layout.is_in_one_segment(get_offset(), get_block_bytes());
+    return get_size_class() == kTentativeClass &&
+           layout.is_in_one_segment(get_offset(), kLineBytes);
   }
 
  private:
@@ -110,16 +122,6 @@ struct Probe {
   // Slot::get_tag of a committed slot for this key.
   std::uint32_t tag;
 };
-
-[[nodiscard]] inline bool is_lost_slot(const Layout& layout, std::uint64_t word) {
-  return word == 0 && layout.parameters.empty_slot_word != 0;
-}
-
-// Whether a key that `words`, its buckets, lack may have been lost. For a page that is an eviction.
-[[nodiscard]] inline bool may_be_lost(const Layout& layout, const Probe& probe, PairWords words) {
-  return probe.get_kind() == ObjectKind::value &&
-         std::ranges::any_of(words, [&](std::uint64_t word) { return is_lost_slot(layout, word); });
-}
 
 // Returns a bit for each of `words` whose tag equals `tag`. SSE2 is part of every x86-64 processor.
 [[nodiscard, gnu::always_inline]] inline std::uint32_t match_tag(PairWords words,

@@ -23,8 +23,9 @@ enum class InsertOutcome {
 // then retries instead of inserting. Otherwise hundreds of inserters would keep clearing each other
 // and fill both buckets. The rival gets a few round trips to finish, and is cleared after that.
 template <typename RivalPredicate>
-[[nodiscard]] bool yield_to_tentative_rival(Port& port, const BucketPair& buckets, PairWords words,
-                                            std::uint64_t empty_word, RivalPredicate is_rival) {
+[[nodiscard]] bool yield_to_tentative_rival(Port& port, const BucketArray& table,
+                                            const BucketPair& buckets, PairWords words,
+                                            RivalPredicate is_rival) {
   constexpr int kMaxPollCount = 8;
   for (std::size_t position = 0; position < words.size(); ++position) {
     const std::uint64_t word = words[position];
@@ -36,29 +37,37 @@ template <typename RivalPredicate>
       if (port.load_word(slot) != word) return true;
     }
     RACKPOOL_EVENT(stalled_rival_cleared);
-    static_cast<void>(port.compare_exchange(slot, word, empty_word));
+    static_cast<void>(port.compare_exchange(slot, word, table.get_empty_word(slot)));
     return true;
   }
   return false;
 }
 
-// Inserts `word` at `position` of `buckets`, which was seen to hold `empty_word`. In both tables, a
-// word has the bit Slot::kTentativeBit. `is_rival(word)` says whether a word, taken as committed,
+// The three words that an insert's slot holds in turn.
+struct InsertWords {
+  std::uint64_t empty;
+  // It has the bit Slot::kTentativeBit.
+  std::uint64_t tentative;
+  std::uint64_t committed;
+};
+
+// Inserts `own.committed` at `position` of `buckets`, which was seen to hold `own.empty`.
+// `is_rival(word)` says whether a word, taken as committed,
 // has the same fingerprint, and `is_same_key(word)` whether a committed rival is the key itself.
 template <typename RivalPredicate, typename KeyPredicate>
-[[nodiscard]] InsertOutcome insert_tentatively(Port& port, const BucketPair& buckets,
-                                               std::size_t position, std::uint64_t word,
-                                               std::uint64_t empty_word, RivalPredicate is_rival,
+[[nodiscard]] InsertOutcome insert_tentatively(Port& port, const BucketArray& table,
+                                               const BucketPair& buckets, std::size_t position,
+                                               const InsertWords& own, RivalPredicate is_rival,
                                                KeyPredicate is_same_key) {
   const PoolOffset slot = buckets.get_slot_offset(position);
-  const std::uint64_t tentative = word | Slot::kTentativeBit;
+  const auto [empty_word, tentative, word] = own;
   if (port.compare_exchange(slot, empty_word, tentative) != empty_word) return InsertOutcome::retry;
 
   std::array<std::uint64_t, kPairSlotCount> words{};
   if (!RACKPOOL_MUTANT(skip_insert_reread)) port.load_word_lines(buckets.lines, words);
   for (std::size_t index = 0; index < words.size(); ++index) {
     std::uint64_t other = index == position ? 0 : words[index];
-    while (!Slot(other).is_empty() && other != kAllOnes && is_rival(other & ~Slot::kTentativeBit)) {
+    while (other != 0 && other != kAllOnes && is_rival(other & ~Slot::kTentativeBit)) {
       if ((other & Slot::kTentativeBit) == 0) {
         if (!is_same_key(other)) break;
         RACKPOOL_EVENT(insert_withdrawn);
@@ -68,8 +77,9 @@ template <typename RivalPredicate, typename KeyPredicate>
       if (RACKPOOL_MUTANT(ignore_tentative_rival)) break;
       RACKPOOL_EVENT(tentative_rival_cleared);
       // A clear fails if the rival has just committed, so the word that it returns is examined.
+      const PoolOffset other_slot = buckets.get_slot_offset(index);
       const std::uint64_t seen =
-          port.compare_exchange(buckets.get_slot_offset(index), other, empty_word);
+          port.compare_exchange(other_slot, other, table.get_empty_word(other_slot));
       other = seen == other || RACKPOOL_MUTANT(ignore_failed_clear) ? 0 : seen;
     }
   }

@@ -131,6 +131,7 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.inboxes = reserve_bytes(geometry.port_count *
                                  (2 * kLineBytes + parameters.inbox_word_count * kWordBytes));
   layout.index = reserve_buckets(parameters.index_capacity);
+  layout.index.empty_word = parameters.empty_slot_word;
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});
   layout.data_end = geometry.get_end_offset();
   return layout;

@@ -13,8 +13,9 @@ inline constexpr std::uint64_t kTokenStripeCount = 64;
 // A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
 inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;
 
-// Lost memory reads as zero, so an empty index slot must not. See journal/lost-index-memory.md.
-inline constexpr std::uint64_t kEmptySlotWord = 1;
+// Neither lost memory nor a stray store may look like an empty index slot, so that holds this word
+// combined with the slot's position. See journal/lost-index-memory.md.
+inline constexpr std::uint64_t kEmptySlotWord = 0x3fed'2c6b'a597;
 
 // Stored as Geometry::parameters.
 struct PoolParameters {
@@ -30,7 +31,7 @@ struct PoolParameters {
   Duration renew_deadline;
   Duration lease_duration;
   Duration tick_interval;
-  // What an empty index slot holds: kEmptySlotWord, or zero in a sparse or version-1 pool.
+  // BucketArray::empty_word of the index: kEmptySlotWord, 1 in format 2, or zero in a sparse pool.
   std::uint64_t empty_slot_word;
 };
 
@@ -66,7 +67,13 @@ struct FormatTuning {
 struct BucketArray {
   PoolOffset offset;
   std::uint64_t bucket_count;
+  std::uint64_t empty_word = 0;
 
+  // Returns what `slot` holds while it is empty. Bits 17-36 depend on its position, unless
+  // `empty_word` is 0 or 1.
+  [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
+    return empty_word ^ (empty_word > 1 ? to_integer(slot) / kWordBytes % (1 << 20) << 17 : 0);
+  }
   [[nodiscard]] PoolOffset get_bucket_offset(std::uint64_t bucket) const {
     return offset + bucket * kLineBytes;
   }
@@ -81,7 +88,12 @@ struct Layout {
   [[nodiscard]] PoolOptions get_options() const;
   // Returns the words of a new pool that are not zero.
   [[nodiscard]] WordFill get_initial_fill() const {
-    return {index.offset, index.bucket_count * kLineBytes, parameters.empty_slot_word};
+    return {index.offset, index.empty_word == 0 ? 0 : index.bucket_count * kLineBytes,
+            [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }};
+  }
+  // Returns the word that empties the index slot at `slot`.
+  [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
+    return index.get_empty_word(slot);
   }
 
   [[nodiscard]] PoolOffset get_signal_offset(Signal signal) const {

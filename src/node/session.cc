@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "index/value_scanner.h"
 #include "node/session_state.h"
 
 namespace rackpool {
@@ -104,6 +105,11 @@ Result<ValueInfo> Session::get(Key key, MutableBytes output, std::size_t offset)
 }
 
 Result<std::string> Session::get_string(Key key) {
+  RACKPOOL_ASSIGN(versioned, get_versioned(key));
+  return std::move(versioned.value);
+}
+
+Result<VersionedValue> Session::get_versioned(Key key) {
   const SectionGuard section(state_->get_sections());
   std::string value(kChunkBytes, '\0');
   const auto get_bytes = [&value] { return std::as_writable_bytes(std::span(value)); };
@@ -117,11 +123,32 @@ Result<std::string> Session::get_string(Key key) {
   } else {
     value.shrink_to_fit();
   }
-  return value;
+  return VersionedValue{std::move(value), lookup.result->version};
 }
 
 Status Session::get_batch(std::span<Lookup> lookups) {
   return state_->look_up(ObjectKind::value, lookups);
+}
+
+Status Session::scan(const ScanOptions& options,
+                     const std::function<bool(const ScanEntry&)>& visit) {
+  RACKPOOL_TRY(ValueScanner::check_options(options));
+  RACKPOOL_TRY(check_attached());
+  Member& member = state_->get_member();
+  ValueScanner scanner(member.port, member.layout, options);
+  while (!scanner.is_finished()) {
+    std::span<const ScanEntry> entries;
+    {
+      const SectionGuard section(state_->get_sections());
+      entries = scanner.read_entries();
+    }
+    if (!member.port.confirm_round_trips()) return member.make_fenced_error();
+    if (!std::ranges::all_of(entries, std::cref(visit))) return {};
+  }
+  if (scanner.get_damaged_count() == 0) return {};
+  return make_error(ErrorCode::corrupt,
+                    concatenate("the scan found ", scanner.get_damaged_count(),
+                                " damaged values or index buckets; `rackpool check` lists them"));
 }
 
 Result<Draft> Session::allocate(Key key, std::size_t value_size) {
@@ -148,7 +175,9 @@ Result<Version> Session::put(Key key, Bytes value, std::optional<Version> expect
   return state_->put(ObjectKind::value, key, value, expected);
 }
 
-Status Session::erase(Key key) { return state_->erase(ObjectKind::value, key); }
+Status Session::erase(Key key, std::optional<Version> expected) {
+  return state_->erase(ObjectKind::value, key, expected);
+}
 
 Incarnation Session::get_incarnation() const { return state_->get_member().port.get_incarnation(); }
 

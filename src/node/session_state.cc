@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/errors.h"
+#include "index/bucket_check.h"
 
 namespace rackpool::detail {
 namespace {
@@ -112,11 +113,12 @@ Result<Version> SessionState::put(ObjectKind kind, Key key, Bytes value,
   return publish(probe, block, value, expected);
 }
 
-Status SessionState::erase(ObjectKind kind, Key key) {
+Status SessionState::erase(ObjectKind kind, Key key, const std::optional<Version>& expected) {
   member_->port.register_thread();
   RACKPOOL_TRY(check_key(kind, key));
   const Probe probe(member_->layout, kind, key);
-  return get_commit_status(commit_with_retries([&] { return writer_.try_erase(probe); }).outcome);
+  return get_commit_status(
+      commit_with_retries([&] { return writer_.try_erase(probe, expected); }).outcome);
 }
 
 template <typename Attempt>
@@ -161,7 +163,7 @@ Status SessionState::get_commit_status(Outcome outcome) {
     case Outcome::corrupt:
       return make_error(
           ErrorCode::corrupt,
-          "the key's current version is damaged; overwrite it without a condition, or erase it");
+          "the key's current version is damaged; overwrite or erase it without a condition");
     case Outcome::lost:
       return make_loss_error();
     case Outcome::not_found:

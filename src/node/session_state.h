@@ -35,7 +35,7 @@ class SessionState {
                                         const std::optional<Version>& expected);
   [[nodiscard]] Result<Version> put(ObjectKind kind, Key key, Bytes value,
                                     const std::optional<Version>& expected);
-  [[nodiscard]] Status erase(ObjectKind kind, Key key);
+  [[nodiscard]] Status erase(ObjectKind kind, Key key, const std::optional<Version>& expected = {});
 
  private:
   // Repeats `attempt`, each time in a section of its own, until it asks for no retry.

@@ -210,7 +210,7 @@ void Evictor::unlink_pages(std::span<const PublishedBlock> blocks) {
     if (Slot(slots[index].result).get_offset() == blocks[index].block.offset ||
         RACKPOOL_MUTANT(evict_reused_slot)) {
       clears.push_back(make_slot_clear(slots[index].offset, slots[index].result,
-                                       member_.layout.parameters.empty_slot_word));
+                                       member_.layout.get_empty_word(slots[index].offset)));
     }
   }
   member_.port.execute(clears);

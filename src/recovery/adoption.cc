@@ -56,7 +56,6 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
 
   // The clears of tentative slots, then the permission changes that mark the segments as scanned.
   std::vector<WordOperation> changes;
-  const std::uint64_t empty_word = layout.parameters.empty_slot_word;
   const auto is_relevant = [flags = needs_rollback.data(), last_id = permissions.size(),
                             data_begin = layout.data_begin,
                             shift = layout.geometry.segment_shift](std::uint64_t word) {
@@ -72,7 +71,7 @@ std::vector<AdoptedSegment> adopt_orphaned_segments(Port& port, const Layout& la
       segment->blocks.push_back({slot.get_offset(), slot_offset, slot.get_size_class()});
     } else if (!RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) {
       RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
-      changes.push_back(make_slot_clear(slot_offset, word, empty_word));
+      changes.push_back(make_slot_clear(slot_offset, word, layout.get_empty_word(slot_offset)));
     }
   };
   if (!scan_buckets(port, layout.index, is_relevant, visit, is_cancelled)) return {};

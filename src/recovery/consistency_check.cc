@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "heap/segment_table.h"
+#include "index/bucket_check.h"
 #include "index/index_scan.h"
 #include "index/object_reader.h"
 
@@ -26,10 +27,10 @@ class Checker {
   CheckReport check_pool() {
     std::uint64_t lost_count = 0;
     scan_buckets(
-        port_, layout_.index,
-        [this](std::uint64_t word) { return word != layout_.parameters.empty_slot_word; },
+        port_, layout_.index, [](std::uint64_t) { return true; },
         [&](PoolOffset slot_offset, std::uint64_t word) {
-          if (is_lost_slot(layout_, word)) {
+          if (is_free_slot(layout_, slot_offset, word)) return;
+          if (word == 0) {
             ++lost_count;
           } else {
             check_slot({slot_offset, Slot(word)});
@@ -61,6 +62,12 @@ class Checker {
   void check_slot(const Reference& reference) {
     if (reference.slot.is_tentative()) {
       ++report_.tentative_count;
+      confirm_problem(reference, [&] {
+        const auto& [offset, slot] = reference;
+        return !slot.is_in_bounds(layout_) || has_invalid_reference(port_, layout_, offset, slot)
+                   ? "has a damaged tentative slot"
+                   : nullptr;
+      });
       return;
     }
     ++(reference.slot.get_kind() == ObjectKind::page ? report_.page_count : report_.value_count);

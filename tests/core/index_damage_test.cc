@@ -3,10 +3,12 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <random>
+
 #include "core/rack_fixture.h"
 #include "fabric/link.h"
 #include "fabric/mapped/pool_file.h"
-#include "index/slot.h"
+#include "index/bucket_check.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {
@@ -32,6 +34,19 @@ class IndexDamageTest : public RackFixture {
     ASSERT_EQ(::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                           get_file_offset(offset), size),
               0);
+  }
+
+  [[nodiscard]] std::vector<std::uint64_t> read_index() const {
+    std::vector<std::uint64_t> words(layout_.index.bucket_count * kWordsPerLine);
+    const std::size_t size = words.size() * kWordBytes;
+    EXPECT_EQ(::pread(file_.get(), words.data(), size, get_file_offset(layout_.index.offset)),
+              size);
+    return words;
+  }
+  void overwrite_slot(std::size_t index, std::uint64_t word) const {
+    ASSERT_EQ(::pwrite(file_.get(), &word, sizeof word,
+                       get_file_offset(layout_.index.offset + index * kWordBytes)),
+              sizeof word);
   }
 
   // Returns the value, or the name of the error.
@@ -98,6 +113,55 @@ TEST_P(LostIndexTest, NoSavedKeyReadsAsAbsent) {
   EXPECT_EQ(list_lost_keys(session), lost_names);
   EXPECT_THAT(get_or_throw(open_inspector().check()).problems,
               testing::ElementsAre("512 index slots have lost their memory"));
+}
+
+TEST_P(LostIndexTest, NoStoreIntoASlotMakesItsKeyAbsent) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  Inspector inspector = open_inspector();
+  put_keys(session);
+  std::mt19937_64 random(1);
+  for (const std::string name : {"first", "second", "third"}) {
+    const std::vector<std::uint64_t> earlier_words = read_index();
+    ASSERT_THAT(session.put({"t", name}, to_bytes(name)), IsOk());
+    const std::vector<std::uint64_t> words = read_index();
+    const std::size_t index = std::ranges::mismatch(words, earlier_words).in1 - words.begin();
+    std::vector<std::uint64_t> stores{0, 1, kAllOnes, kEmptySlotWord};
+    for (std::size_t bit = 0; bit < 64; ++bit) {
+      stores.insert(stores.end(), {words[index] ^ std::uint64_t{1} << bit, random(),
+                                   words[index ^ (1 + bit % 15)], words[random() % words.size()]});
+    }
+    std::erase(stores, words[index]);
+    for (const std::uint64_t word : stores) {
+      SCOPED_TRACE(testing::Message() << std::hex << words[index] << " became " << word);
+      overwrite_slot(index, word);
+      // A larger size class still references the value.
+      if (get_answer(session, {"t", name}) == name) continue;
+      ASSERT_EQ(get_answer(session, {"t", name}), "corrupt");
+      ASSERT_THAT(session.erase({"t", name}, Version{1, 1}), FailsWith(ErrorCode::corrupt));
+      ASSERT_NE(get_or_throw(inspector.check()).problem_count, 0);
+      // A scan does not look for copies among slots with the same fingerprint.
+      if (Slot(word).get_tag() == Slot(words[index]).get_tag()) continue;
+      ASSERT_THAT(session.scan({}, [](const ScanEntry&) { return true; }),
+                  FailsWith(ErrorCode::corrupt));
+    }
+    overwrite_slot(index, words[index]);
+  }
+}
+
+TEST_P(LostIndexTest, InsertsAndErasesKeepTheBucketChecksumsValid) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  put_keys(session);
+  for (int index = 0; index < kKeyCount; index += 3) {
+    ASSERT_THAT(session.erase({"t", std::to_string(index)}), IsOk());
+  }
+  const std::vector<std::uint64_t> words = read_index();
+  for (std::size_t first = 0; first < words.size(); first += kWordsPerLine) {
+    const BucketWords bucket(&words[first], kWordsPerLine);
+    const PoolOffset last_slot = layout_.index.offset + (first + kChecksumPosition) * kWordBytes;
+    ASSERT_EQ(bucket.back(), layout_.get_empty_word(last_slot) ^ compute_bucket_checksum(bucket));
+  }
 }
 
 TEST_P(LostIndexTest, PagesAreServedWithoutAnyIndex) {

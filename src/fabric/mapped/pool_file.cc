@@ -56,7 +56,7 @@ std::uint64_t compute_checksum(const PoolHeader& header) {
 }
 
 Status write_fill(int descriptor, const PoolFileLayout& layout, const WordFill& fill) {
-  if (fill.word == 0) return {};
+  if (fill.bytes == 0) return {};
   const std::uint64_t begin = layout.address_space + to_integer(fill.offset);
   const std::string context = concatenate("cannot initialise ", fill.bytes, " bytes of the pool");
   // Some kernels choose a page's size by the call that allocates it, so whole ones come first.
@@ -65,8 +65,11 @@ Status write_fill(int descriptor, const PoolFileLayout& layout, const WordFill& 
   errno = posix_fallocate(descriptor, static_cast<off_t>(first_page),
                           static_cast<off_t>(end - first_page));
   if (errno != 0) return make_system_error(context);
-  const std::vector<std::uint64_t> words(kHugePageBytes / kWordBytes, fill.word);
+  std::vector<std::uint64_t> words(kHugePageBytes / kWordBytes);
   for (std::uint64_t position = 0; position < fill.bytes;) {
+    for (std::size_t index = 0; index < words.size(); ++index) {
+      words[index] = fill.get_word(fill.offset + position + index * kWordBytes);
+    }
     const ssize_t size =
         pwrite(descriptor, words.data(), std::min(kHugePageBytes, fill.bytes - position),
                static_cast<off_t>(begin + position));

@@ -5,7 +5,7 @@ namespace {
 
 // The format of a slot, as docs/pool-format.md gives it.
 bool is_tentative(std::uint64_t word) { return (word >> 47 & 1) != 0; }
-bool is_committed(std::uint64_t word) { return word > 1 && !is_tentative(word); }
+bool is_committed(std::uint64_t word) { return word >> 48 != 0 && !is_tentative(word); }
 std::uint64_t decode_offset(std::uint64_t word) { return (word & 0x3f'ffff'ffff) * kLineBytes; }
 
 std::uint64_t decode_block_bytes(std::uint64_t word) {

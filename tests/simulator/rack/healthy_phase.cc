@@ -175,10 +175,9 @@ class HealthyPhase {
                       [](const Permission& permission) { return permission == Permission{}; });
     const Layout& layout = world_.layout;
     for (const BucketArray& table : {layout.index, layout.locks, layout.load_locks}) {
-      const std::uint64_t empty_word =
-          table.offset == layout.index.offset ? layout.parameters.empty_slot_word : 0;
       for (PoolOffset slot = table.offset; slot < table.get_end_offset();
            slot = slot + kWordBytes) {
+        const std::uint64_t empty_word = table.get_empty_word(slot);
         if (load_word(slot) == empty_word) continue;
         world_.wait_until([&] { return load_word(slot) == empty_word; }, "leak",
                           [&] {

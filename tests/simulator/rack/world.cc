@@ -41,7 +41,7 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
   const Device& device = pool.get_device();
   const WordFill fill = layout.get_initial_fill();
   for (std::uint64_t position = 0; position < fill.bytes; position += kWordBytes)
-    device.get_word(fill.offset + position).store(fill.word);
+    device.get_word(fill.offset + position).store(fill.get_word(fill.offset + position));
   // The state of a pool that has been in use for a long time.
   device.get_word(layout.epoch).store(configuration.initial_epoch);
   device.get_word(layout.safe_epoch).store(configuration.initial_epoch);

@@ -37,6 +37,28 @@ static void test_values(rackpool_session* session) {
   EXPECT(strstr(rackpool_get_error_message(), "null") != NULL);
 }
 
+// `context` points to the session. Erases the visited version, and ends the scan.
+static bool erase_entry(void* context, const rackpool_scan_entry* entry) {
+  const rackpool_version other = {entry->version.writer, entry->version.sequence + 1};
+  EXPECT(strcmp(entry->key.tenant, "scanned") == 0 && entry->tenant_size == 7);
+  EXPECT(entry->value_size == 5 && memcmp(entry->value, "value", 5) == 0);
+  EXPECT(rackpool_erase_version(context, &entry->key, &other) == RACKPOOL_CONFLICT);
+  EXPECT(rackpool_erase_version(context, &entry->key, &entry->version) == RACKPOOL_OK);
+  return false;
+}
+
+static void test_scan(rackpool_session* session) {
+  const rackpool_key keys[2] = {{"scanned", "a1", 2}, {"scanned", "b1", 2}};
+  rackpool_scan_options options = {"scanned", "a", 1, true, 0, 0};
+  EXPECT(rackpool_put(session, &keys[0], "value", 5, NULL, NULL) == RACKPOOL_OK);
+  EXPECT(rackpool_put(session, &keys[1], "other", 5, NULL, NULL) == RACKPOOL_OK);
+  EXPECT(rackpool_scan(session, &options, erase_entry, session) == RACKPOOL_OK);
+  EXPECT(rackpool_erase(session, &keys[0]) == RACKPOOL_NOT_FOUND);
+  EXPECT(rackpool_erase(session, &keys[1]) == RACKPOOL_OK);
+  options.tenant = "";
+  EXPECT(rackpool_scan(session, &options, erase_entry, session) == RACKPOOL_INVALID_ARGUMENT);
+}
+
 // `context` points to the code to return.
 static rackpool_code load_bytes(void* context, uint64_t offset, void* buffer, size_t size) {
   for (size_t index = 0; index < size; ++index) ((char*)buffer)[index] = (offset + index) % 101;
@@ -63,6 +85,7 @@ int main(void) {
   EXPECT(rackpool_join(NULL, &node) == RACKPOOL_OK);
   EXPECT(rackpool_open_session(node, -1, &session) == RACKPOOL_OK);
   test_values(session);
+  test_scan(session);
   test_pages(session);
 
   EXPECT(rackpool_acquire_lock(session, &kKey, -1, &lock, &tokens[0]) == RACKPOOL_OK);
