@@ -4,19 +4,9 @@
 #include <algorithm>
 #include <atomic>
 
-#include "fabric/link.h"
+#include "fabric/port.h"
 
 namespace rackpool {
-
-// Totals of one port. Direct accesses to the mapped file are not counted; the latency profile turns
-// them off, so a round-trip latency of 1 ns counts everything.
-struct FabricCounters {
-  std::uint64_t round_trip_count = 0;
-  std::uint64_t flushed_line_count = 0;
-  std::uint64_t atomic_count = 0;
-  // Over all nodes since the pool was created. Needs the latency profile.
-  std::uint64_t busiest_line_atomic_count = 0;
-};
 
 // Thread-safe.
 class MeteredLink {

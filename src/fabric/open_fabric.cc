@@ -1,11 +1,17 @@
 #include <fstream>
 
 #include "base/rack_directory.h"
-#include "fabric/link.h"
+#include "fabric/emulated_port.h"
 #include "fabric/mapped/mapped_fabric.h"
 #include "fabric/tcp/tcp_fabric.h"
 
 namespace rackpool {
+
+std::unique_ptr<Port> create_port(std::unique_ptr<Link> link, const Geometry& geometry,
+                                  Runtime& runtime, CacheMode cache_mode, std::size_t cache_bytes) {
+  return std::make_unique<EmulatedPort>(std::move(link), geometry, runtime, cache_mode,
+                                        cache_bytes);
+}
 
 Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
   if (!location.address.empty()) {

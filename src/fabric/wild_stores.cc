@@ -1,5 +1,4 @@
 // Port::inject_wild_stores: what a node with corrupted pointers does to the pool.
-#include <mutex>
 #include <random>
 
 #include "fabric/port.h"
@@ -65,9 +64,7 @@ void Port::inject_wild_stores(std::uint64_t seed, std::uint32_t count,
     const LineWrite write{choose_line(generator, geometry_, range),
                           std::as_bytes(std::span(words))};
     if (before_line_store) before_line_store(write.offset);
-    std::unique_lock lock(permission_mutex_, std::defer_lock);
-    if (device_ != nullptr) lock.lock();
-    metered_link_.write_lines({&write, 1});
+    store_wild_line(write);
   };
   const auto store_word_in = [&](PoolOffset begin, std::uint64_t size) {
     const PoolOffset offset = begin + generator() % (size / kWordBytes) * kWordBytes;

@@ -26,8 +26,9 @@ namespace rackpool {
 template <typename Filter, typename Visitor>
 bool scan_buckets(Port& port, const BucketArray& buckets, Filter is_relevant, Visitor visit,
                   const std::function<bool()>& is_cancelled = {}) {
-  // A chunk fits the host's cache, unless each one costs a round trip over a network.
-  const std::uint64_t chunk_word_count = port.is_remote() ? 1 << 21 : 1 << 15;
+  // A chunk fits the host's cache, unless round trips would then take over 1/16 of the time.
+  const std::uint64_t chunk_word_count =
+      std::max<std::uint64_t>(256 << 10, 16 * port.get_round_trip_bytes()) / kWordBytes;
   const std::uint64_t word_count = buckets.bucket_count * kWordsPerLine;
   std::vector<std::uint64_t> words;
   std::vector<std::uint32_t> relevant(std::min(chunk_word_count, word_count));

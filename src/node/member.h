@@ -64,7 +64,8 @@ struct Member {
   const std::function<void(const NodeEvent&)> on_event;
   const std::shared_ptr<SharedCounters> counters;
   Runtime& runtime;
-  Port port;
+  const std::unique_ptr<Port> owned_port;
+  Port& port = *owned_port;
   const DamageReporter damage;
   Membership membership;
   SignalBoard signals;

@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "base/hash.h"
+
 namespace rackpool {
 namespace {
 
@@ -113,6 +115,29 @@ CONTRACT_TEST(InvalidationWritesBackDirtyLines) {
   writer.store(offset, make_pattern(2, 128));
   EXPECT_EQ(writer.load_fresh_bytes(offset, 128), make_pattern(2, 128));
   EXPECT_EQ(reader.load_fresh_bytes(offset, 128), make_pattern(2, 128));
+}
+
+CONTRACT_TEST(BatchesStoreAndHashEveryChunk) {
+  constexpr std::size_t kChunkBytes = Port::kHashChunkBytes;
+  TestPort writer(fabric, runtime, 0);
+  TestPort reader(fabric, runtime, 1);
+  const PoolOffset offset = writer.claim_segment(0);
+  const ByteVector stored = make_pattern(1, 20 * kChunkBytes);
+  const Bytes expected = stored;
+  writer->store_and_flush(
+      {{LineWrite{offset + 128, expected.subspan(128)}, LineWrite{offset, expected.first(128)}}});
+  writer.barrier();
+  ByteVector small(100);
+  ByteVector large(10 * kChunkBytes + 5);
+  std::array<std::uint64_t, 12> hashes{};
+  reader->load_and_hash({{CachedLoad{offset + 3, small, true}, {offset + 777, large, true}}},
+                        hashes);
+  EXPECT_TRUE(std::ranges::equal(large, expected.subspan(777, large.size())));
+  EXPECT_EQ(hashes[0], hash_bytes(expected.subspan(3, 100)));
+  for (std::size_t chunk = 0; chunk <= 10; ++chunk) {
+    EXPECT_EQ(hashes[1 + chunk], hash_bytes(expected.subspan(777 + chunk * kChunkBytes,
+                                                             chunk < 10 ? kChunkBytes : 5)));
+  }
 }
 
 // Each thread stores into a segment of its own, so that its loads have one right answer, while all
@@ -437,10 +462,10 @@ CONTRACT_TEST(InspectionLinkOnlyReads) {
   TestPort port(fabric, runtime, 0);
   port.fetch_add(kControl, 4);
   EXPECT_TRUE(fabric.inject_fault(NodeId{0}, LinkFault::stall, {}));
-  Port inspection(fabric.open_inspection_link().value(), kGeometry, runtime, CacheMode::fast, 4096);
-  EXPECT_TRUE(inspection.is_attached());
-  EXPECT_EQ(inspection.load_word(kControl), 4U);
-  EXPECT_EQ(inspection.fetch_add(kControl, 1), kAllOnes);
+  const auto inspection = open_inspection_port(fabric, runtime);
+  EXPECT_TRUE(inspection->is_attached());
+  EXPECT_EQ(inspection->load_word(kControl), 4U);
+  EXPECT_EQ(inspection->fetch_add(kControl, 1), kAllOnes);
   EXPECT_TRUE(fabric.inject_fault(NodeId{0}, LinkFault::heal, {}));
   EXPECT_EQ(port.load_word(kControl), 4U);
 }

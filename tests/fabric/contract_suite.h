@@ -45,7 +45,7 @@ inline std::vector<std::byte> make_pattern(std::uint64_t seed, std::size_t size)
 }
 
 // A port with shorthands for the steps that the tests share.
-class TestPort : public Port {
+class TestPort {
  public:
   struct Options {
     CacheMode cache_mode = CacheMode::fast;
@@ -56,10 +56,45 @@ class TestPort : public Port {
   TestPort(Fabric& fabric, Runtime& runtime, std::uint32_t node_id)
       : TestPort(fabric, runtime, node_id, Options{}) {}
   TestPort(Fabric& fabric, Runtime& runtime, std::uint32_t node_id, const Options& options)
-      : Port(fabric.attach({.node_id = NodeId{node_id}, .link_timeout = options.link_timeout})
-                 .value(),
-             fabric.get_geometry(), runtime, options.cache_mode, options.cache_bytes) {
-    register_thread();
+      : port_(create_port(
+            fabric.attach({.node_id = NodeId{node_id}, .link_timeout = options.link_timeout})
+                .value(),
+            fabric.get_geometry(), runtime, options.cache_mode, options.cache_bytes)) {
+    port_->register_thread();
+  }
+
+  operator Port&() const { return *port_; }  // NOLINT(google-explicit-constructor)
+  Port* operator->() const { return port_.get(); }
+#define FORWARD_TO_PORT(name)                                  \
+  template <typename... Arguments>                             \
+  decltype(auto) name(Arguments&&... arguments) const {        \
+    return port_->name(std::forward<Arguments>(arguments)...); \
+  }
+  FORWARD_TO_PORT(barrier)
+  FORWARD_TO_PORT(compare_exchange)
+  FORWARD_TO_PORT(confirm_round_trips)
+  FORWARD_TO_PORT(detach)
+  FORWARD_TO_PORT(execute)
+  FORWARD_TO_PORT(fetch_add)
+  FORWARD_TO_PORT(flush)
+  FORWARD_TO_PORT(get_counters)
+  FORWARD_TO_PORT(get_geometry)
+  FORWARD_TO_PORT(get_incarnation)
+  FORWARD_TO_PORT(inject_wild_stores)
+  FORWARD_TO_PORT(invalidate)
+  FORWARD_TO_PORT(is_attached)
+  FORWARD_TO_PORT(load)
+  FORWARD_TO_PORT(load_word)
+  FORWARD_TO_PORT(load_words)
+  FORWARD_TO_PORT(register_thread)
+  FORWARD_TO_PORT(reserve_lease_channel)
+  FORWARD_TO_PORT(revoke)
+  FORWARD_TO_PORT(store)
+  FORWARD_TO_PORT(store_word)
+#undef FORWARD_TO_PORT
+  void load_batch(std::span<const CachedLoad> loads) const { port_->load_batch(loads); }
+  void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) const {
+    port_->load_word_lines(lines, words);
   }
 
   bool change_permission(std::uint32_t segment, Permission from, Permission to) {
@@ -89,7 +124,15 @@ class TestPort : public Port {
   PortWord load_port_word(std::uint32_t node_id) {
     return PortWord::decode(load_word(Geometry::get_port_offset(NodeId{node_id})));
   }
-  void revoke_one(Incarnation incarnation) { revoke({&incarnation, 1}); }
+  void revoke_one(Incarnation incarnation) { port_->revoke({&incarnation, 1}); }
+
+ private:
+  std::unique_ptr<Port> port_;
 };
+
+inline std::unique_ptr<Port> open_inspection_port(Fabric& fabric, Runtime& runtime) {
+  return create_port(fabric.open_inspection_link().value(), fabric.get_geometry(), runtime,
+                     CacheMode::fast, 4096);
+}
 
 }  // namespace rackpool

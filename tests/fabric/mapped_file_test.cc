@@ -38,14 +38,13 @@ class PoolFileTest : public testing::Test {
   void expect_loss_is_detected(const std::function<void()>& lose_memory) const {
     const auto fabric = pool_.open_pool().value();
     TestPort port(*fabric, runtime_, 0);
-    Port inspection(fabric->open_inspection_link().value(), geometry_, runtime_, CacheMode::fast,
-                    4096);
+    const auto inspection = open_inspection_port(*fabric, runtime_);
     const PoolOffset offset = port.claim_segment(0);
     port.write_through(offset, make_pattern(1, 64));
     lose_memory();
     EXPECT_EQ(port.load_fresh_bytes(offset, 64), std::vector(64, std::byte{0xff}));
     EXPECT_FALSE(port.is_attached());
-    EXPECT_FALSE(inspection.is_attached());
+    EXPECT_FALSE(inspection->is_attached());
     EXPECT_TRUE(has_error(fabric->attach({}), ErrorCode::corrupt));
   }
 
