@@ -25,9 +25,6 @@ class EmulatedPort final : public Port {
     return metered_link_.get_counters();
   }
 
-  [[nodiscard]] std::uintptr_t get_prefetch_base() const override {
-    return direct_cache_ && is_direct() ? reinterpret_cast<std::uintptr_t>(memory_) : 0;
-  }
   void prefetch_cached(PoolOffset offset, std::uint64_t size) const override;
   void load_batch(std::span<const CachedLoad> loads) override;
   void load_and_hash(std::span<const CachedLoad> loads, std::span<std::uint64_t> hashes) override;

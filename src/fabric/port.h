@@ -44,10 +44,6 @@ class Port {
   [[nodiscard]] bool is_remote() const { return link_->get_loss_flag() != nullptr; }
   [[nodiscard]] bool has_direct_loads() const { return get_round_trip_bytes() == 0; }
   [[nodiscard]] Duration get_queueing_delay() const { return link_->get_queueing_delay(); }
-  [[nodiscard]] virtual std::uintptr_t get_prefetch_base() const { return 0; }
-  void stream_batch(std::span<const CachedLoad> loads, const std::function<void(std::size_t)>&) {
-    load_batch(loads);
-  }
   void prefetch_line(PoolOffset offset) const { prefetch_lines({&offset, 1}); }
   virtual void prefetch_cached(PoolOffset /*offset*/, std::uint64_t /*size*/) const {}
 

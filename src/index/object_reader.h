@@ -67,7 +67,6 @@ using PrefixBuffer = std::array<std::byte, kMaxPrefixBytes>;
 [[nodiscard]] std::optional<IdentifiedObject> load_identity(Port& port, const Layout& layout,
                                                             Slot slot, PrefixBuffer& buffer);
 
-
 // Copies ranges of values out of the pool and verifies each chunk that they touch. One thread uses
 // it at a time.
 class RangeReader {
@@ -94,27 +93,24 @@ class RangeReader {
     ChunkPlan(const Request& request, std::byte* scratch);
 
     std::size_t first_chunk;
+    std::size_t chunk_count;
     MutableBytes checksums;
     MutableBytes head;
     MutableBytes middle;
     MutableBytes tail;
     std::size_t scratch_bytes;
-    // The loads of this request and all earlier ones.
-    std::size_t end_load_index = 0;
-    // Whether `verify_chunks` loads `middle` piece by piece, instead of the batch loading it whole.
-    bool is_streamed = false;
+    // The position in `hashes_` of the first chunk's hash.
+    std::size_t first_hash_index = 0;
   };
 
-  void add_loads(const Request& request, const ChunkPlan& plan);
-  // Performs `loads_`, and returns how many of the first `requests` it found intact meanwhile.
-  std::size_t load_and_verify(std::span<const Request> requests);
-  bool verify_chunks(const Request& request, const ChunkPlan& plan);
-  bool stream_middle(const Request& request, const ChunkPlan& plan);
+  void add_loads(const Request& request, ChunkPlan& plan);
+  [[nodiscard]] bool verify_chunks(const Request& request, const ChunkPlan& plan) const;
 
   Port& port_;
   std::vector<std::byte> scratch_;
   std::vector<ChunkPlan> plans_;
   std::vector<CachedLoad> loads_;
+  std::vector<std::uint64_t> hashes_;
 };
 
 // Verifies the chunks that hold a range of the value of `object`, which is loaded whole.
