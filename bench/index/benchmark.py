@@ -1,14 +1,16 @@
 #!/usr/bin/python3
-"""Lookups, publishes and hot metadata, beside liburcu's cds_lfht on the same cores."""
+"""Lookups, publishes and hot metadata, beside coherent hash tables on the same cores."""
 
 import argparse
 import json
 import os
+import shutil
 import signal
 import statistics
 import subprocess
 import sys
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -18,12 +20,19 @@ from built_programs import PROGRAM_DIRECTORY  # noqa: E402
 
 Json = dict[str, Any]
 
-PROGRAM = PROGRAM_DIRECTORY / "index_load"
+BUILD_DIRECTORY = PROGRAM_DIRECTORY.parent
 CORE_COUNT = len(os.sched_getaffinity(0))
 UPDATES_PER_S = 2e6 * CORE_COUNT / 32
 BATCH_SIZE = 32
 SWITCH_LATENCY_NS = 750
 DISTRIBUTIONS = {"uniform": 0.0, "Zipf 0.99": 0.99}
+RATIO_TARGETS = {"Single lookups": 0.7, "Batched lookups": 1, "Batched publishes": 0.8}
+SYSTEM_TITLES = {
+    "rackpool": "RackPool",
+    "boost": "Boost `concurrent_flat_map`",
+    "libcuckoo": "libcuckoo",
+    "liburcu": "liburcu `cds_lfht`",
+}
 
 
 @dataclass
@@ -35,21 +44,23 @@ class Benchmark:
     def key_count(self) -> int:
         return 200_000 if self.is_quick else 500_000 * CORE_COUNT
 
-    def run_scenario(self, phases: list[Json], **settings: Any) -> Json:
+    def run_scenario(self, phases: list[Json], system: str = "rackpool", **settings: Any) -> Json:
         seconds = 0.1 if self.is_quick else 0.7
         scenario: Json = {"node_count": CORE_COUNT, "key_count": self.key_count, **settings}
         scenario["phases"] = [{"seconds": seconds, **phase} for phase in phases]
-        # The tunable gives the peer's heap the huge pages that the pool has.
+        # The tunable gives a peer's heap the huge pages that the pool has.
         environment = {**os.environ, "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+        program = "index_load" if system == "rackpool" else f"index_load_{system}"
         with subprocess.Popen(
-            [PROGRAM, json.dumps(scenario)], env=environment, stdout=subprocess.PIPE
+            [PROGRAM_DIRECTORY / program, json.dumps(scenario)], env=environment,
+            stdout=subprocess.PIPE
         ) as process:
             try:
                 output = process.communicate()[0]
             finally:
                 process.terminate()
         if process.returncode != 0:
-            sys.exit(f"index_load exited with code {process.returncode} for {scenario}")
+            sys.exit(f"{program} exited with code {process.returncode} for {scenario}")
         result: Json = json.loads(output)
         return result
 
@@ -81,36 +92,93 @@ def make_lookup_phases() -> dict[str, Json]:
     }
 
 
-def compare_with_peer(benchmark: Benchmark) -> None:
+@cache
+def build_peers() -> list[str]:
+    """Returns the peers that were built, the fastest first. Boost needs micromamba."""
+    prefix = BUILD_DIRECTORY / "boost"
+    if not prefix.exists() and shutil.which("micromamba"):
+        subprocess.run(["micromamba", "create", "--yes", "--quiet", "--prefix", prefix,
+                        "--channel", "conda-forge", "libboost-headers>=1.84"], check=True)
+    peers = ["boost", "libcuckoo", "liburcu"] if prefix.exists() else ["libcuckoo", "liburcu"]
+    subprocess.run(["cmake", "--build", BUILD_DIRECTORY, "--parallel", "--target",
+                    *(f"index_load_{peer}" for peer in peers)], check=True, stdout=sys.stderr)
+    return peers
+
+
+def measure_alternately(benchmark: Benchmark, systems: list[str], phases: dict[str, Json],
+                        **settings: Any) -> dict[str, dict[str, list[float]]]:
+    """Returns the rate of every run, by phase name and then by system."""
+    rates: dict[str, dict[str, list[float]]] = {name: {} for name in phases}
+    for _ in range(1 if benchmark.is_quick else 3):
+        for system in systems:
+            run = benchmark.measure_rates(list(phases.values()), system=system, **settings)
+            for name, rate in zip(phases, run):
+                rates[name].setdefault(system, []).append(rate)
+    return rates
+
+
+def format_runs(rates: dict[str, list[float]]) -> list[str]:
+    return [", ".join(f"{rate:.1f}" for rate in runs) for runs in rates.values()]
+
+
+def compare_with_peers(benchmark: Benchmark) -> None:
     phases = make_lookup_phases()
     for distribution, zipf in DISTRIBUTIONS.items():
         phases[f"Publish and free, {distribution}"] = {"operation": "publish", "zipf": zipf}
-    runs: dict[str, list[list[float]]] = {"rackpool": [], "liburcu": []}
-    for _ in range(1 if benchmark.is_quick else 3):
-        for system, results in runs.items():
-            results.append(benchmark.measure_rates(list(phases.values()), system=system))
-
-    rows = []
-    for index, name in enumerate(phases):
-        rates, peer_rates = ([run[index] for run in results] for results in runs.values())
-        rate, peer_rate = statistics.median(rates), statistics.median(peer_rates)
-        ratio_target = {"Single": 1, "Batched": 3, "Publish": 2}[name.split()[0]]
-        rate_target = 20 if name.startswith("Publish") else 0
+    peers = build_peers()
+    results = measure_alternately(benchmark, ["rackpool", *peers], phases)
+    for name, rates in results.items():
+        medians = {system: statistics.median(runs) for system, runs in rates.items()}
+        rate, peer = medians["rackpool"], max(peers, key=medians.__getitem__)
+        ratio_target = RATIO_TARGETS.get(name.split(",")[0])
         benchmark.add_target(
             name,
-            f"{ratio_target}x `cds_lfht`" + (f", and {rate_target}M/s" if rate_target else ""),
-            f"{rate / peer_rate:.2f}x ({rate:.0f}M/s against {peer_rate:.0f}M/s)",
-            rate >= max(ratio_target * peer_rate, rate_target),
+            f"{ratio_target}x the fastest peer" if ratio_target else "20M/s",
+            f"{rate / medians[peer]:.2f}x ({rate:.0f}M/s against {medians[peer]:.0f}M/s of "
+            f"{SYSTEM_TITLES[peer]})",
+            rate >= (ratio_target * medians[peer] if ratio_target else 20),
             rate,
         )
-        rows.append([name, *(", ".join(f"{run:.1f}" for run in r) for r in (rates, peer_rates))])
     benchmark.report["tables"].append({
         "title": "Every run, in millions a second",
         "note": f"{benchmark.key_count:,} keys with 64-byte values, every value checked, and "
         f"{UPDATES_PER_S:,.0f} updates/s beside the lookups. RackPool runs {CORE_COUNT} nodes and "
-        f"batches of {BATCH_SIZE}; the peer runs {CORE_COUNT} threads, with QSBR. The runs "
-        "alternate. The peer has no batch call, so its batched rows are a tight loop of lookups.",
-        "columns": ["Load", "RackPool", "`cds_lfht`"],
+        f"each peer {CORE_COUNT} threads, compiled for this processor. The runs alternate. A batch "
+        f"has {BATCH_SIZE} keys. RackPool and Boost prefetch within a batch; libcuckoo and liburcu "
+        "have no batch call, so their batched rows are a plain loop. Boost and libcuckoo update "
+        "values in place, and RackPool and liburcu publish a copy.",
+        "columns": ["Load", *(SYSTEM_TITLES[system] for system in ["rackpool", *peers])],
+        "rows": [[name, *format_runs(rates)] for name, rates in results.items()],
+    })
+
+
+def compare_sizes(benchmark: Benchmark) -> None:
+    """The C interface with other sizes. It takes about 5 minutes and 1 GB of memory a core."""
+    lookups: Json = {"updates_per_s": UPDATES_PER_S / 10}
+    phases: dict[str, Json] = {
+        "Single lookups": lookups,
+        "Batched lookups": {**lookups, "batch_size": BATCH_SIZE},
+        "Single lookups of absent keys": {**lookups, "is_absent": True},
+        "Batched lookups of absent keys": {**lookups, "batch_size": BATCH_SIZE, "is_absent": True},
+        "Single publishes": {"operation": "publish"},
+    }
+    count = benchmark.key_count
+    sizes = [(8, 8, count), (8, 64, count), (8, 512, count // 4), (8, 4096, count // 32),
+             (40, 64, count), (200, 64, count // 2), (8, 64, count * 25 // 4)]
+    systems = ["rackpool", build_peers()[0]]
+    rows = []
+    for key_bytes, value_bytes, key_count in sizes:
+        results = measure_alternately(
+            benchmark, systems, phases, uses_c_interface=True, key_bytes=key_bytes,
+            value_bytes=value_bytes, key_count=key_count, pool_bytes=max(8 << 30, 256 * key_count))
+        for name, rates in results.items():
+            rate, peer_rate = map(statistics.median, rates.values())
+            rows.append([f"{key_count:,}", key_bytes, value_bytes, name, *format_runs(rates),
+                         f"{rate / peer_rate:.2f}"])
+    benchmark.report["tables"].append({
+        "title": "The C interface with other sizes: every run, in millions a second",
+        "columns": ["Keys", "Key bytes", "Value bytes", "Load",
+                    *(SYSTEM_TITLES[system] for system in systems), "Ratio of the medians"],
         "rows": rows,
     })
 
@@ -221,7 +289,8 @@ def compare_designs(benchmark: Benchmark) -> None:
 
 
 STEPS = {
-    "peer": compare_with_peer,
+    "peer": compare_with_peers,
+    "sizes": compare_sizes,
     "latency": measure_switch_latency,
     "nodes": measure_node_scaling,
     "hot": measure_hot_metadata,
@@ -233,7 +302,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--quick", action="store_true")
-    parser.add_argument("--steps", nargs="+", choices=STEPS, default=list(STEPS))
+    parser.add_argument("--steps", nargs="+", choices=STEPS,
+                        default=[step for step in STEPS if step != "sizes"])
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     benchmark = Benchmark(arguments.quick)

@@ -32,8 +32,7 @@ int run_scenario(Scenario scenario) {
     }
   }
   const replay::SharedArray<PhaseState> states(scenario.phases.size() + 1);
-  nlohmann::json report =
-      scenario.system == "liburcu" ? run_liburcu(scenario, states) : run_rackpool(scenario, states);
+  nlohmann::json report = run_system(scenario, states);
   std::uint64_t wrong_count = states[0].wrong_count;
   report["phases"] = nlohmann::json::array();
   for (const PhaseState& state : states.subspan(1)) {

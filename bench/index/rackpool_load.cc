@@ -8,6 +8,7 @@
 #include "node/access.h"
 #include "node/session_state.h"
 #include "rack/memory_pool.h"
+#include "rackpool_clients.h"
 #include "support/get_or_throw.h"
 #include "workload.h"
 
@@ -16,57 +17,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Key make_key(const std::uint64_t& key_id) {
-  return {"tenant", {reinterpret_cast<const char*>(&key_id), sizeof key_id}};
-}
-
-MutableBytes get_bytes(Value& value) { return std::as_writable_bytes(std::span(value.words)); }
-
-class Client {
- public:
-  explicit Client(Node& node) : session_(get_or_throw(node.open_session())) {}
-
-  bool look_up_keys(std::span<const std::uint64_t> key_ids, Value* values) {
-    if (key_ids.size() == 1) {
-      return check_result(session_.get(make_key(key_ids[0]), get_bytes(values[0])));
-    }
-    for (std::size_t index = 0; index < key_ids.size(); ++index) {
-      lookups_[index].key = make_key(key_ids[index]);
-      lookups_[index].output = get_bytes(values[index]);
-    }
-    const std::span batch(lookups_.data(), key_ids.size());
-    return check_result(session_.get_batch(batch)) &&
-           std::ranges::all_of(batch,
-                               [](const Lookup& lookup) { return check_result(lookup.result); });
-  }
-
-  bool put_value(std::uint64_t key_id, Value value) {
-    return check_result(session_.put(make_key(key_id), get_bytes(value)));
-  }
-
-  bool lock_and_unlock(std::uint64_t key_id) {
-    Result<Lock> lock = session_.acquire_lock(make_key(key_id));
-    return check_result(lock) && check_result(lock->unlock());
-  }
-
-  static void set_active(bool) {}
-  Session& get_session() { return session_; }
-
- private:
-  template <typename T>
-  static bool check_result(const Result<T>& result) {
-    if (result) [[likely]] {
-      return true;
-    }
-    static std::once_flag is_reported;
-    std::call_once(is_reported, [&] { std::cerr << result.error().describe() << '\n'; });
-    return false;
-  }
-
-  Session session_;
-  std::vector<Lookup> lookups_{kMaxBatchSize};
-};
-
 Node join_node(const Scenario& scenario, const std::filesystem::path& directory,
                std::optional<NodeId> node_id) {
   return get_or_throw(detail::Access::join(
@@ -74,20 +24,33 @@ Node join_node(const Scenario& scenario, const std::filesystem::path& directory,
       {.uses_stamps = scenario.uses_stamps, .absorbs_writes = scenario.absorbs_writes}));
 }
 
-[[noreturn]] void run_node(const Scenario& scenario, const std::filesystem::path& directory,
-                           std::span<PhaseState> states, std::uint32_t node_index) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  Node node = join_node(scenario, directory, NodeId{node_index});
-  {
+template <template <typename, typename> typename SomeClient>
+void run_node_threads(auto& node, const Scenario& scenario, std::span<PhaseState> states,
+                      std::uint32_t node_index) {
+  select_sizes(scenario, [&]<typename Name, typename Value>() {
     std::vector<std::jthread> threads;
     threads.reserve(scenario.thread_count);
     for (std::uint32_t thread_index = 0; thread_index < scenario.thread_count; ++thread_index) {
       threads.emplace_back([&, thread_index] {
-        Client client(node);
-        run_thread(client, scenario, states, node_index, thread_index);
+        SomeClient<Name, Value> client(node);
+        run_thread<Name, Value>(client, scenario, states, node_index, thread_index);
       });
     }
+  });
+}
+
+// The process exits without leaving the rack. A fenced session fails the run by itself.
+[[noreturn]] void run_node(const Scenario& scenario, const std::filesystem::path& directory,
+                           std::span<PhaseState> states, std::uint32_t node_index) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (scenario.uses_c_interface) {
+    rackpool_node* node = nullptr;
+    if (rackpool_join(directory.c_str(), &node) != RACKPOOL_OK) exit_with_c_error();
+    run_node_threads<CClient>(node, scenario, states, node_index);
+    _exit(0);
   }
+  Node node = join_node(scenario, directory, NodeId{node_index});
+  run_node_threads<Client>(node, scenario, states, node_index);
   _exit(node.get_counters().fence_count == 0 ? 0 : 1);
 }
 
@@ -106,17 +69,17 @@ nlohmann::json measure_costs(const Scenario& scenario, const std::filesystem::pa
   const double scan_seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
   std::this_thread::sleep_for(500ms);
 
-  Client client(node);
+  Client<SizedName<8>, SizedValue<64>> client(node);
   Member& member = detail::Access::get_state(client.get_session()).get_member();
-  std::array<std::uint64_t, 32> key_ids{};
-  std::array<Value, 32> values{};
+  std::array<SizedName<8>, 32> names{};
+  std::array<SizedValue<64>, 32> values{};
   std::uint64_t rank = 0;
   // The totals include the node's own background work, such as its lease and its reclamation.
   const auto count_operations = [&](auto operation) {
     constexpr int kCallCount = 5000;
     const FabricCounters before = member.port.get_counters();
     for (int call = 0; call < kCallCount; ++call) {
-      for (std::uint64_t& key_id : key_ids) key_id = get_key_id(rank++ % scenario.key_count);
+      for (auto& name : names) name.set_rank(rank++ % scenario.key_count);
       if (!operation()) throw std::runtime_error("a counted operation failed");
     }
     const FabricCounters after = member.port.get_counters();
@@ -129,13 +92,13 @@ nlohmann::json measure_costs(const Scenario& scenario, const std::filesystem::pa
   };
   nlohmann::json operations;
   operations["lookup"] =
-      count_operations([&] { return client.look_up_keys({key_ids.data(), 1}, values.data()); });
+      count_operations([&] { return client.look_up_keys({names.data(), 1}, values.data()) == 1; });
   operations["lookup_batch"] =
-      count_operations([&] { return client.look_up_keys(key_ids, values.data()); });
-  operations["publish"] = count_operations(
-      [&] { return client.put_value(key_ids[0], Value::make_value(key_ids[0], 1)); });
-  operations["erase"] = count_operations(
-      [&] { return client.get_session().erase(make_key(key_ids[0])).has_value(); });
+      count_operations([&] { return client.look_up_keys(names, values.data()) == names.size(); });
+  operations["publish"] =
+      count_operations([&] { return client.put_values({names.data(), 1}, values.data()); });
+  operations["erase"] =
+      count_operations([&] { return client.get_session().erase(make_key(names[0])).has_value(); });
   const auto slot_count = static_cast<double>(member.layout.index.bucket_count * kWordsPerLine);
   return {{"fabric_operations", operations}, {"index_scan_slots_per_s", slot_count / scan_seconds}};
 }
@@ -161,7 +124,7 @@ class TemporaryPool {
 
 }  // namespace
 
-nlohmann::json run_rackpool(const Scenario& scenario, std::span<PhaseState> states) {
+nlohmann::json run_system(const Scenario& scenario, std::span<PhaseState> states) {
   const TemporaryPool pool(
       {.pool_bytes = scenario.pool_bytes,
        .node_count = scenario.node_count,
