@@ -75,7 +75,7 @@ class Node {
   void leave();
 
   // Opens a session on the current incarnation. While the node is fenced, waits up to `timeout`
-  // for the rejoin and then fails with `unavailable`. At most 1,024 sessions are open at a time.
+  // for the rejoin and then fails with `unavailable`. Any number of sessions may be open.
   [[nodiscard]] Result<Session> open_session(Duration timeout = std::chrono::seconds(10));
 
   [[nodiscard]] NodeId get_id() const;

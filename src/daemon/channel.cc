@@ -63,12 +63,16 @@ Result<FileDescriptor> listen_on_socket(const std::filesystem::path& path) {
   });
 }
 
-Result<FileDescriptor> connect_to_socket(const std::filesystem::path& path, Duration timeout) {
+bool set_socket_timeout(int socket, int option, Duration timeout) {
   const auto microseconds = std::chrono::ceil<std::chrono::microseconds>(timeout).count();
   const timeval limit{microseconds / 1'000'000, microseconds % 1'000'000};
+  return ::setsockopt(socket, SOL_SOCKET, option, &limit, sizeof limit) == 0;
+}
+
+Result<FileDescriptor> connect_to_socket(const std::filesystem::path& path, Duration timeout) {
   return open_socket(path, [&](int socket, const sockaddr* address) {
-    return ::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit) == 0 &&
-           ::setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit) == 0 &&
+    return set_socket_timeout(socket, SO_SNDTIMEO, timeout) &&
+           set_socket_timeout(socket, SO_RCVTIMEO, timeout) &&
            ::connect(socket, address, sizeof(sockaddr_un)) == 0;
   });
 }

@@ -20,6 +20,9 @@ using Message = nlohmann::json;
 [[nodiscard]] Result<FileDescriptor> connect_to_socket(const std::filesystem::path& path,
                                                        Duration timeout);
 
+// `option` is SO_RCVTIMEO or SO_SNDTIMEO. Sets errno if it fails.
+[[nodiscard]] bool set_socket_timeout(int socket, int option, Duration timeout);
+
 // Both fail with `timeout` if the socket's timeout expires, and with `unavailable` if the peer has
 // closed the connection.
 [[nodiscard]] Status send_message(int socket, const Message& message);

@@ -1,5 +1,6 @@
 #include "daemon/client.h"
 
+#include "base/backoff.h"
 #include "base/errors.h"
 #include "base/units.h"
 
@@ -30,15 +31,21 @@ Status check_node_exists(const RackLayout& rack, NodeId node_id) {
 
 Result<Client> Client::connect_to_node(const RackLayout& rack, NodeId node_id) {
   RACKPOOL_TRY(check_node_exists(rack, node_id));
-  auto socket = connect_to_socket(rack.get_node(node_id).get_control_socket(), kSilenceTimeout);
+  Client client(rack.get_node(node_id).get_control_socket(), node_id);
+  RACKPOOL_TRY(client.open_connection());
+  return client;
+}
+
+Status Client::open_connection() {
+  auto socket = connect_to_socket(socket_path_, kSilenceTimeout);
   if (!socket) {
     return make_error(
         ErrorCode::unavailable,
-        concatenate(describe_node(node_id), " is unavailable: ", socket.error().message));
+        concatenate(describe_node(node_id_), " is unavailable: ", socket.error().message));
   }
-  Client client(std::move(*socket), node_id);
-  RACKPOOL_TRY(client.receive_result_if_ready());
-  return client;
+  socket_ = std::move(*socket);
+  RACKPOOL_TRY(receive_result_if_ready());
+  return {};
 }
 
 tl::unexpected<Error> Client::describe_failure(const Error& error) const {
@@ -59,17 +66,35 @@ Result<std::optional<Message>> Client::receive_result_if_ready(
   Message& message = **frame;
   if (message.contains("error")) return make_error(message["error"], message["message"]);
   if (message.contains("result")) return std::make_optional(std::move(message["result"]));
-  if (on_progress) on_progress(message["progress"]);
+  if (message.contains("busy")) {
+    socket_ = {};
+  } else if (on_progress) {
+    on_progress(message["progress"]);
+  }
   return std::nullopt;
 }
 
-Result<Message> Client::send_request(const Message& request, const ProgressCallback& on_progress) {
-  if (const Status sent = send_message(socket_.get(), request); !sent) {
-    return describe_failure(sent.error());
-  }
+Result<Message> Client::send_request(Message request, const ProgressCallback& on_progress) {
+  Runtime& runtime = get_system_runtime();
+  const TimePoint deadline = add_saturating(
+      runtime.get_time(), Duration(request.value("timeout_ns", Duration::max().count())));
+  Backoff backoff(runtime, std::chrono::milliseconds(10), std::chrono::seconds(1));
   while (true) {
-    RACKPOOL_ASSIGN(reply, receive_result_if_ready(on_progress));
-    if (reply.has_value()) return std::move(*reply);
+    // A daemon that has closed the connection may have replied before that.
+    const Status sent = send_message(socket_.get(), request);
+    if (!sent && !has_error(sent, ErrorCode::unavailable)) return describe_failure(sent.error());
+    while (socket_) {
+      RACKPOOL_ASSIGN(reply, receive_result_if_ready(on_progress));
+      if (reply.has_value()) return std::move(*reply);
+    }
+    if (runtime.get_time() >= deadline) {
+      return make_error(ErrorCode::timeout,
+                        concatenate(describe_node(node_id_),
+                                    " was busy with similar requests until the timeout"));
+    }
+    runtime.sleep_for(std::min(backoff.get_next_delay(), deadline - runtime.get_time()));
+    request["timeout_ns"] = std::max(deadline - runtime.get_time(), Duration{}).count();
+    RACKPOOL_TRY(open_connection());
   }
 }
 

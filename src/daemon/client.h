@@ -3,7 +3,8 @@
 // The daemon first sends a heartbeat on each connection. The client then sends one request,
 // {"operation": NAME, ...}, and receives any number of {"progress": ...} messages followed by
 // {"result": ...} or {"error": CODE, "message": TEXT}. Heartbeats continue while the request runs,
-// so a slow request has no timeout but a silent daemon does.
+// so a slow request has no timeout but a silent daemon does. A daemon that has no slot for the
+// request answers {"busy": true} and closes the connection, and the client tries again later.
 #pragma once
 
 #include <functional>
@@ -25,8 +26,9 @@ class Client {
   // it resumes. Fails with `invalid_argument` if the rack has no such node.
   [[nodiscard]] static Result<Client> connect_to_node(const RackLayout& rack, NodeId node_id);
 
-  // Sends `request` and returns its result.
-  [[nodiscard]] Result<Message> send_request(const Message& request,
+  // Sends `request` and returns its result. While the daemon is busy it waits, until the request's
+  // field "timeout_ns" expires if it has one.
+  [[nodiscard]] Result<Message> send_request(Message request,
                                              const ProgressCallback& on_progress = {});
 
   // For poll(2). When it is readable, call receive_result_if_ready.
@@ -36,9 +38,13 @@ class Client {
       const ProgressCallback& on_progress = {});
 
  private:
-  Client(FileDescriptor socket, NodeId node_id) : socket_(std::move(socket)), node_id_(node_id) {}
+  Client(std::filesystem::path socket_path, NodeId node_id)
+      : socket_path_(std::move(socket_path)), node_id_(node_id) {}
+  [[nodiscard]] Status open_connection();
   [[nodiscard]] tl::unexpected<Error> describe_failure(const Error& error) const;
 
+  std::filesystem::path socket_path_;
+  // Closed after a reply of "busy".
   FileDescriptor socket_;
   NodeId node_id_;
 };

@@ -9,15 +9,25 @@
 
 #include "base/errors.h"
 #include "daemon/client.h"
+#include "daemon/request_admission.h"
 
 namespace rackpool::daemon {
 namespace {
 
-// Each request may use a session, and the mount and the image store need the remaining ones.
-constexpr std::size_t kMaxConnectionCount = 768;
+// A connection has a thread and a descriptor. Half of the descriptors are left for their work.
+std::size_t get_max_connection_count() {
+  constexpr std::size_t kMaxThreadCount = 3500;
+  return std::min<std::size_t>(::sysconf(_SC_OPEN_MAX) / 2, kMaxThreadCount);
+}
 
-Result<Message> dispatch_request(Connection& connection, const HandlerTable& handlers) try {
-  RACKPOOL_ASSIGN(request, connection.receive_request());
+// Returns an empty string unless `request` has a string of that name.
+std::string get_text_field(const Message& request, const char* name) {
+  const auto field = request.find(name);
+  return field != request.end() && field->is_string() ? field->get<std::string>() : "";
+}
+
+Result<Message> dispatch_request(const Message& request, Connection& connection,
+                                 const HandlerTable& handlers) try {
   // The client has disconnected, so the request must not take effect.
   if (connection.is_disconnected()) return make_error(ErrorCode::unavailable);
   const std::string operation = request.at("operation");
@@ -35,37 +45,41 @@ Result<Message> dispatch_request(Connection& connection, const HandlerTable& han
   return make_error(ErrorCode::io_error, error.what());
 }
 
-Status start_connection_thread(const std::shared_ptr<Connection>& connection,
-                               const HandlerTable& handlers) try {
-  std::thread([connection, &handlers] {
-    ::pthread_setname_np(::pthread_self(), "control");
-    connection->check_client();
-    std::ignore = connection->send_reply(dispatch_request(*connection, handlers));
-  }).detach();
-  return {};
-} catch (const std::system_error& error) {
-  return make_error(ErrorCode::unavailable,
-                    concatenate("the node cannot start a thread: ", error.what()));
+void serve_connection(Connection& connection, const HandlerTable& handlers,
+                      RequestAdmission& admission) {
+  ::pthread_setname_np(::pthread_self(), "control");
+  connection.check_client();
+  Result<Message> message = connection.receive_request();
+  if (has_error(message, ErrorCode::timeout)) return connection.send_busy();
+  RequestAdmission::Ticket ticket;
+  if (message) {
+    ticket = admission.try_admit(
+        get_text_field(*message, "operation"), get_text_field(*message, "tenant"),
+        get_text_field(*message, "key") + get_text_field(*message, "image"));
+    if (!ticket) return connection.send_busy();
+    message = dispatch_request(*message, connection, handlers);
+  }
+  std::ignore = connection.send_reply(std::move(message));
 }
 
 void accept_connection(int listener, std::vector<std::weak_ptr<Connection>>& connections,
-                       const HandlerTable& handlers) {
+                       const HandlerTable& handlers,
+                       const std::shared_ptr<RequestAdmission>& admission) {
   FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
-  if (!socket) {
+  if (!socket || !set_socket_timeout(socket.get(), SO_RCVTIMEO, kSilenceTimeout)) {
     spdlog::warn(make_system_error("cannot accept a control connection").value().message);
     std::this_thread::sleep_for(kHeartbeatInterval);
     return;
   }
   const auto connection = std::make_shared<Connection>(std::move(socket));
-  const Status status =
-      connections.size() < kMaxConnectionCount
-          ? start_connection_thread(connection, handlers)
-          : make_error(ErrorCode::unavailable,
-                       concatenate("the node already serves ", kMaxConnectionCount, " commands"));
-  if (status) {
+  if (connections.size() >= get_max_connection_count()) return connection->send_busy();
+  try {
+    std::thread([connection, &handlers, admission] {
+      serve_connection(*connection, handlers, *admission);
+    }).detach();
     connections.push_back(connection);
-  } else {
-    std::ignore = connection->send_reply(tl::unexpected(status.error()));
+  } catch (const std::system_error&) {
+    connection->send_busy();
   }
 }
 
@@ -90,6 +104,12 @@ Status Connection::send_reply(Result<Message> reply) {
                       {{"error", reply.error().code}, {"message", reply.error().message}});
 }
 
+void Connection::send_busy() {
+  const std::lock_guard lock(send_mutex_);
+  send_heartbeat(socket_.get());
+  std::ignore = send_message(socket_.get(), {{"busy", true}});
+}
+
 Result<Message> Connection::receive_request() {
   RACKPOOL_ASSIGN(frame, receive_frame(socket_.get()));
   if (frame.has_value()) return std::move(*frame);
@@ -106,6 +126,8 @@ void serve_control_socket(int listener, int stop_descriptor, const HandlerTable&
   using Clock = std::chrono::steady_clock;
   constexpr int kPollTimeoutMs = kHeartbeatInterval / std::chrono::milliseconds(1);
   std::vector<std::weak_ptr<Connection>> connections;
+  // A fifth of the connections is left for requests that have not been read yet.
+  const auto admission = std::make_shared<RequestAdmission>(get_max_connection_count() * 4 / 5);
   Clock::time_point next_heartbeat_time;
   while (true) {
     std::array<pollfd, 2> sources{{{stop_descriptor, POLLIN}, {listener, POLLIN}}};
@@ -118,7 +140,7 @@ void serve_control_socket(int listener, int stop_descriptor, const HandlerTable&
         if (const auto connection = entry.lock()) connection->check_client();
       }
     }
-    if (sources[1].revents != 0) accept_connection(listener, connections, handlers);
+    if (sources[1].revents != 0) accept_connection(listener, connections, handlers, admission);
   }
 }
 

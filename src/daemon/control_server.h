@@ -23,6 +23,8 @@ class Connection {
   void send_progress(Message progress);
   // Sends a result or an error. A handler calls it only for an exchange before its last one.
   [[nodiscard]] Status send_reply(Result<Message> reply);
+  // Makes the client repeat its request later, on a new connection.
+  void send_busy();
   // Returns whether receive_request would not block, after waiting for at most `timeout`.
   [[nodiscard]] bool wait_for_request(Duration timeout) const;
   [[nodiscard]] Result<Message> receive_request();
@@ -41,7 +43,8 @@ using Handler = std::function<Result<Message>(const Message& request, Connection
 using HandlerTable = std::map<std::string, Handler>;
 
 // Serves on `listener`, one thread per connection, until `stop_descriptor` is readable. Handlers
-// may still be running on return, so `handlers` must live until the process ends.
+// may still be running on return, so `handlers` must live until the process ends. No request
+// is refused for lack of threads or descriptors: its client waits instead, without a connection.
 void serve_control_socket(int listener, int stop_descriptor, const HandlerTable& handlers);
 
 }  // namespace rackpool::daemon

@@ -6,6 +6,7 @@
 #include "base/runtime.h"
 #include "base/units.h"
 #include "node/access.h"
+#include "node/lock_state.h"
 
 namespace rackpool::daemon {
 namespace {
@@ -14,7 +15,7 @@ using Clock = std::chrono::steady_clock;
 
 // How long a request waits for a fenced node to rejoin.
 constexpr Duration kRejoinTimeout = std::chrono::seconds(3);
-// How often a lock's waiter checks its client, and its holder checks the lock.
+// How often a lock's holder checks the lock.
 constexpr Duration kLockPollInterval = std::chrono::milliseconds(100);
 
 Key get_key(const Message& request) {
@@ -56,21 +57,20 @@ Result<Message> erase_value(Node& node, const Message& request, Connection& conn
   return Message::object();
 }
 
-Result<Lock> wait_for_lock(Node& node, const Message& request, Connection& connection) {
+Result<std::unique_ptr<detail::LockState>> wait_for_lock(Node& node, const Message& request,
+                                                         Connection& connection) {
   const Duration timeout(request.at("timeout_ns").get<std::int64_t>());
   const TimePoint deadline = add_saturating(Clock::now(), timeout);
   while (true) {
-    Result<Lock> lock = run_in_session(node, connection, [&](Session& session) {
-      return session.acquire_lock(get_key(request),
-                                  std::clamp(deadline - Clock::now(), {}, kLockPollInterval));
+    auto lock = run_in_session(node, connection, [&](Session& session) {
+      return detail::LockState::acquire(session, get_key(request), deadline - Clock::now(),
+                                        connection.get_stop_token());
     });
     // A lock whose acquisition was interrupted by a fence is free again.
     if (has_error(lock, ErrorCode::outcome_unknown)) continue;
     if (!has_error(lock, ErrorCode::timeout)) return lock;
-    if (Clock::now() >= deadline) {
-      return make_error(ErrorCode::timeout,
-                        concatenate("the lock is still held after ", format_duration(timeout)));
-    }
+    return make_error(ErrorCode::timeout,
+                      concatenate("the lock is still held after ", format_duration(timeout)));
   }
 }
 
@@ -78,10 +78,10 @@ Result<Lock> wait_for_lock(Node& node, const Message& request, Connection& conne
 // the client releases it, and so does the client's death.
 Result<Message> hold_lock(Node& node, const Message& request, Connection& connection) {
   RACKPOOL_ASSIGN(lock, wait_for_lock(node, request, connection));
-  RACKPOOL_TRY(connection.send_reply(Message{{"fencing_token", lock.get_fencing_token()}}));
-  while (!connection.wait_for_request(kLockPollInterval)) RACKPOOL_TRY(lock.check_held());
+  RACKPOOL_TRY(connection.send_reply(Message{{"fencing_token", lock->fencing_token}}));
+  while (!connection.wait_for_request(kLockPollInterval)) RACKPOOL_TRY(lock->check_held());
   RACKPOOL_TRY(connection.receive_request());
-  RACKPOOL_TRY(lock.unlock());
+  RACKPOOL_TRY(lock->unlock());
   return Message::object();
 }
 

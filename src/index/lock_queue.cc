@@ -36,4 +36,9 @@ void LockQueue::notify_release(std::uint64_t name_hash) {
   if (entry != waiters_.end()) entry->second.front()->event_.notify_all();
 }
 
+std::size_t LockQueue::count_polled_locks() {
+  const std::lock_guard lock(mutex_);
+  return waiters_.size();
+}
+
 }  // namespace rackpool

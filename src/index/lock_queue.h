@@ -40,6 +40,8 @@ class LockQueue {
   explicit LockQueue(Runtime& runtime) : runtime_(runtime) {}
 
   void notify_release(std::uint64_t name_hash);
+  // The number of locks that have a waiter, each of which is polled.
+  [[nodiscard]] std::size_t count_polled_locks();
   // May also return true because of another lock.
   [[nodiscard]] bool has_starving_waiter(std::uint64_t name_hash) {
     return get_starving_count(name_hash).load(std::memory_order_relaxed) != 0;

@@ -5,25 +5,30 @@
 namespace rackpool {
 
 SectionTable::Slot* SectionTable::claim_slot() {
-  for (std::size_t index = 0; index < slots_.size(); ++index) {
-    Slot& slot = slots_[index];
-    if (slot.is_claimed.load() || slot.is_claimed.exchange(true)) continue;
-    std::size_t used_count = used_slot_count_.load();
-    while (used_count <= index && !used_slot_count_.compare_exchange_weak(used_count, index + 1)) {
-    }
+  const std::lock_guard lock(slots_mutex_);
+  if (!free_slots_.empty()) {
+    Slot& slot = *free_slots_.back();
+    free_slots_.pop_back();
     return &slot;
   }
-  return nullptr;
+  Slot& slot = slots_.emplace_back();
+  slot.previous = last_slot_.load();
+  last_slot_.store(&slot);
+  return &slot;
+}
+
+void SectionTable::release_slot(Slot& slot) {
+  const std::lock_guard lock(slots_mutex_);
+  free_slots_.push_back(&slot);
 }
 
 Epoch SectionTable::advance(Epoch epoch) {
   // Orders the new node epoch before the scan; pairs with the store in `enter`.
   if (!RACKPOOL_MUTANT(scan_slots_before_epoch_store)) node_epoch_.store(epoch);
   Epoch minimum = epoch;
-  const std::size_t used_count = used_slot_count_.load();
-  for (std::size_t index = 0; index < used_count; ++index) {
+  for (const Slot* slot = last_slot_.load(); slot != nullptr; slot = slot->previous) {
     RACKPOOL_SCHEDULE_POINT();
-    minimum = std::min(minimum, slots_[index].epoch.load());
+    minimum = std::min(minimum, slot->epoch.load());
   }
   if (RACKPOOL_MUTANT(scan_slots_before_epoch_store)) {
     RACKPOOL_SCHEDULE_POINT();
@@ -44,11 +49,11 @@ void SectionTable::boost_sections_before(Epoch epoch) {
     return true;
   });
   if (quiescent_epoch_ >= epoch) return;
-  for (Slot& slot : std::span(slots_).first(used_slot_count_.load())) {
-    const Boost boost{&slot, slot.epoch.load(), slot.thread_id.load()};
-    if (boost.epoch >= epoch || slot.is_boosted.load() || !has_default_priority(boost.thread_id))
+  for (Slot* slot = last_slot_.load(); slot != nullptr; slot = slot->previous) {
+    const Boost boost{slot, slot->epoch.load(), slot->thread_id.load()};
+    if (boost.epoch >= epoch || slot->is_boosted.load() || !has_default_priority(boost.thread_id))
       continue;
-    slot.is_boosted.store(true);
+    slot->is_boosted.store(true);
     set_priority_boost(boost.thread_id, true);
     boosts_.push_back(boost);
   }

@@ -5,8 +5,8 @@
 // 2. A section that opens later has an epoch of at least that value.
 #pragma once
 
-#include <array>
 #include <atomic>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -17,8 +17,6 @@
 
 namespace rackpool {
 
-inline constexpr std::size_t kMaxSessionCount = 1024;
-
 class SectionTable {
  public:
   static constexpr Epoch kIdle{kAllOnes};
@@ -27,16 +25,18 @@ class SectionTable {
     // Written by the slot's thread, read by the agent.
     std::atomic<Epoch> epoch{kIdle};
     std::atomic<pid_t> thread_id{0};
-    std::atomic<bool> is_claimed{false};
     // Set by the agent, cleared by whichever of the two ends the boost.
     std::atomic<bool> is_boosted{false};
+    // The slot that was created before this one. Immutable once the slot is published.
+    Slot* previous = nullptr;
   };
 
   SectionTable(Epoch epoch, Pacer& pacer)
       : node_epoch_(epoch), pacer_(pacer), quiescent_epoch_(epoch) {}
 
-  // Returns nullptr if every slot is claimed. Thread-safe.
+  // Both are thread-safe. The table grows to the largest number of slots claimed at a time.
   [[nodiscard]] Slot* claim_slot();
+  void release_slot(Slot& slot);
 
   [[nodiscard]] Pacer& get_pacer() const { return pacer_; }
 
@@ -85,9 +85,11 @@ class SectionTable {
   Epoch quiescent_epoch_;
   // Agent thread only.
   std::vector<Boost> boosts_;
-  // No slot at or above this index has ever been claimed.
-  std::atomic<std::size_t> used_slot_count_{0};
-  std::array<Slot, kMaxSessionCount> slots_;
+  // Written under `slots_mutex_`. The agent follows `previous` from it without the mutex.
+  std::atomic<Slot*> last_slot_{nullptr};
+  alignas(kLineBytes) Mutex slots_mutex_;
+  std::deque<Slot> slots_;
+  std::vector<Slot*> free_slots_;
 };
 
 // One thread's nested read sections. Inner sections share the epoch of the outermost.
@@ -99,7 +101,7 @@ class SectionStack {
   SectionStack(const SectionStack&) = delete;
   ~SectionStack() {
     table_.get_pacer().remove_session();
-    slot_.is_claimed.store(false);
+    table_.release_slot(slot_);
   }
 
   void enter() {

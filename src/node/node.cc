@@ -61,13 +61,9 @@ void Node::leave() { state_->leave(); }
 
 Result<Session> Node::open_session(Duration timeout) {
   RACKPOOL_ASSIGN(member, state_->wait_for_member(timeout));
-  SectionTable::Slot* slot = member->membership.get_sections().claim_slot();
-  if (slot == nullptr) {
-    return make_error(ErrorCode::full, concatenate("the node has ", kMaxSessionCount,
-                                                   " open sessions, which is the limit"));
-  }
+  SectionTable::Slot& slot = *member->membership.get_sections().claim_slot();
   return detail::Access::make_session(
-      std::make_unique<detail::SessionState>(std::move(member), *slot));
+      std::make_unique<detail::SessionState>(std::move(member), slot));
 }
 
 NodeId Node::get_id() const { return state_->get_id(); }

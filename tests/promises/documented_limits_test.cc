@@ -53,14 +53,13 @@ TEST_P(DocumentedLimitsTest, LockTableHoldsItsCapacityAgainAfterHolderIsKilled) 
   }
 }
 
-TEST_P(DocumentedLimitsTest, NodeHasUpTo1024Sessions) {
+TEST_P(DocumentedLimitsTest, NodeHasAnyNumberOfSessions) {
   start_rack(1);
   get_node(0).run_function([](NodeContext& context) {
     get_or_throw(put_value(*context.session, 0, 1));
     context.session.reset();
     std::vector<Session> sessions;
-    while (sessions.size() < 1024) sessions.push_back(get_or_throw(context.node->open_session()));
-    EXPECT_EQ(get_outcome(context.node->open_session()), "full");
+    while (sessions.size() < 5000) sessions.push_back(get_or_throw(context.node->open_session()));
     for (Session& session : sessions) EXPECT_EQ(get_or_throw(get_value_id(session, 0)), 1);
     sessions.pop_back();
     EXPECT_EQ(get_outcome(context.node->open_session()), "ok");

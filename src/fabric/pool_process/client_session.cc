@@ -19,6 +19,11 @@ constexpr std::size_t kMinDirectSendBytes = 32768;
 // How often a held request checks for a heal, a cut or a closed connection.
 constexpr Duration kFaultPollInterval = std::chrono::milliseconds(5);
 
+// The ports share three quarters of the descriptors. The rest are for inspection links and joins.
+std::uint64_t compute_connection_share(const Geometry& geometry) {
+  return sysconf(_SC_OPEN_MAX) * 3 / 4 / geometry.port_count;
+}
+
 }  // namespace
 
 MutableBytes ClientSession::reserve_input() {
@@ -129,8 +134,10 @@ bool ClientSession::handle_open(const Frame& frame) {
   }
   is_open_ = true;
   incarnation_ = *incarnation;
+  const Geometry& geometry = service_.get_device().get_geometry();
   append_header(FrameType::success, sizeof(OpenResponse));
-  output_.append(get_wire_bytes(OpenResponse{incarnation_, service_.get_device().get_geometry()}));
+  output_.append(
+      get_wire_bytes(OpenResponse{incarnation_, compute_connection_share(geometry), geometry}));
   return true;
 }
 

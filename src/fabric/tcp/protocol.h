@@ -27,7 +27,7 @@ static_assert(std::endian::native == std::endian::little, "structures are sent a
 
 // "RPoolTCP", then the version. Both lead every version's `open` request.
 inline constexpr std::uint64_t kProtocolMagic = 0x5043546c6f6f5052;
-inline constexpr std::uint64_t kProtocolVersion = 2;
+inline constexpr std::uint64_t kProtocolVersion = 3;
 
 inline constexpr std::size_t kMaxEntryCount = 512;
 // Line bytes in one request or response.
@@ -78,6 +78,8 @@ struct OpenRequest {
 
 struct OpenResponse {
   Incarnation incarnation = Incarnation::none;
+  // How many connections one link may have, so that the pool process has descriptors for all.
+  std::uint64_t max_connection_count = 0;
   Geometry geometry;
 };
 

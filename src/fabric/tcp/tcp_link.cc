@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// One for the lease, and one for all other threads.
+constexpr std::size_t kMinConnectionCount = 2;
 constexpr std::size_t kMaxConnectionCount = 256;
 constexpr std::size_t kMinSparseReadBytes = 32768;
 constexpr std::size_t kMaxEagerConnectionCount = 8;
@@ -16,11 +18,13 @@ constexpr std::size_t kMaxEagerConnectionCount = 8;
 }  // namespace
 
 TcpLink::TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
-                 const OpenRequest& join_request, const Geometry& geometry, Duration timeout,
+                 const OpenRequest& join_request, const OpenResponse& response, Duration timeout,
                  std::weak_ptr<SpareConnection> spare)
     : dialer_(std::move(dialer)),
       join_request_(join_request),
-      segments_begin_(geometry.get_segment_offset(SegmentId{0})),
+      segments_begin_(response.geometry.get_segment_offset(SegmentId{0})),
+      max_connection_count_(
+          std::clamp(response.max_connection_count, kMinConnectionCount, kMaxConnectionCount)),
       timeout_(timeout > Duration::zero() ? timeout : Duration::max()),
       spare_(std::move(spare)),
       idle_connections_{connection.get()} {
@@ -33,20 +37,33 @@ TcpLink::~TcpLink() {
   }
 }
 
-Connection* TcpLink::acquire_connection(TimePoint deadline) {
+Connection* TcpLink::acquire_connection() {
   std::unique_lock lock(mutex_);
-  const bool is_ready = connection_released_.wait_until(lock, deadline, [&] {
-    return is_detached_.load() || !idle_connections_.empty() ||
-           connections_.size() < kMaxConnectionCount;
-  });
-  if (!is_ready || is_detached_.load()) return nullptr;
+  if (is_detached_.load()) return nullptr;
+  Connection* connection = nullptr;
   if (!idle_connections_.empty()) {
-    Connection* const connection = idle_connections_.back();
+    connection = idle_connections_.back();
     idle_connections_.pop_back();
-    connection->set_deadline(deadline);
-    return connection;
+  } else if (connections_.size() < max_connection_count_) {
+    connection = add_connection(lock);
+  } else {
+    connection = wait_for_connection(lock);
   }
-  return add_connection(lock, deadline);
+  if (connection != nullptr) connection->set_deadline(compute_deadline());
+  return connection;
+}
+
+// It needs no timeout, because each round trip that it waits for has one.
+Connection* TcpLink::wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
+  Waiter waiter;
+  waiters_.push_back(&waiter);
+  while (waiter.connection == nullptr && !is_detached_.load()) {
+    const std::uint32_t ticket = waiter.event.get_ticket();
+    lock.unlock();
+    waiter.event.wait(ticket, 1h);
+    lock.lock();
+  }
+  return waiter.connection;
 }
 
 // A handshake inside a read section would hold back the lease, for seconds if the whole rack is
@@ -55,21 +72,19 @@ void TcpLink::register_thread() {
   if (is_lease_thread() || lease_connection_ == nullptr) return;
   std::unique_lock lock(mutex_);
   const std::size_t required_count =
-      1 + std::min(++registered_thread_count_, kMaxEagerConnectionCount);
+      1 +
+      std::min({++registered_thread_count_, kMaxEagerConnectionCount, max_connection_count_ - 1});
   if (is_detached_.load() || connections_.size() >= required_count) return;
-  Connection* const connection = add_connection(lock, compute_deadline());
+  Connection* const connection = add_connection(lock);
   connection != nullptr ? release_connection(connection) : detach();
 }
 
-Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& lock,
-                                    TimePoint deadline) {
+Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
   Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(dialer_));
   lock.unlock();
   // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
-  connection.set_deadline(deadline, &silence_deadline_);
-  if (!connection.open(join_request_)) return nullptr;
-  connection.set_deadline(std::max(deadline, silence_deadline_.load()));
-  return &connection;
+  connection.set_deadline(compute_deadline(), &silence_deadline_);
+  return connection.open(join_request_) ? &connection : nullptr;
 }
 
 TimePoint TcpLink::compute_deadline() const {
@@ -94,32 +109,32 @@ void TcpLink::record_round_trip(Duration duration) {
 }
 
 void TcpLink::reserve_lease_channel() {
-  lease_connection_ = acquire_connection(compute_deadline());
+  lease_connection_ = acquire_connection();
   if (lease_connection_ == nullptr) detach();
 }
 
 void TcpLink::release_connection(Connection* connection) {
   const std::scoped_lock lock(mutex_);
-  idle_connections_.push_back(connection);
-  // Threads wait only at the limit, and notifying takes a lock without priority inheritance.
-  if (connections_.size() >= kMaxConnectionCount) connection_released_.notify_one();
+  if (waiters_.empty()) return idle_connections_.push_back(connection);
+  waiters_.front()->connection = connection;
+  waiters_.front()->event.notify_all();
+  waiters_.pop_front();
 }
 
 template <typename Codec>
 bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
                               const ReadObserver& observer) {
-  const TimePoint deadline = compute_deadline();
   bool has_succeeded = false;
   if (is_lease_thread() && lease_connection_ != nullptr) {
     const std::scoped_lock lock(lease_mutex_);
     const TimePoint start = get_system_runtime().get_time();
-    lease_connection_->set_deadline(deadline);
+    lease_connection_->set_deadline(compute_deadline());
     has_succeeded =
         !is_detached_.load() && run_pipeline<Codec>(*lease_connection_, entries, timeout_);
     // Before the unlock, because a failed connection must not be used again.
     has_succeeded ? record_lease_round_trip(start) : detach();
   } else {
-    Connection* const connection = acquire_connection(deadline);
+    Connection* const connection = acquire_connection();
     // Small exchanges of words show the delay that sections meet, in the run queue too.
     const bool is_timed = Codec::kType == FrameType::execute && entries.size() <= 4;
     const TimePoint start = is_timed ? get_system_runtime().get_time() : TimePoint{};
@@ -165,7 +180,7 @@ void TcpLink::detach() {
   const std::scoped_lock lock(mutex_);
   if (is_detached_.exchange(true)) return;
   for (const auto& connection : connections_) connection->shut_down();
-  connection_released_.notify_all();
+  for (Waiter* waiter : std::exchange(waiters_, {})) waiter->event.notify_all();
 }
 
 }  // namespace rackpool::tcp

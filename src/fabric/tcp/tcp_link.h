@@ -6,7 +6,7 @@
 // handshake or a preempted thread. Any failure detaches the link and closes all connections.
 #pragma once
 
-#include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <vector>
 
@@ -35,7 +35,7 @@ class TcpLink final : public Link {
   // `connection` is open. `join_request` opens further ones. A zero `timeout` means none. An
   // inspection link leaves a connection in `spare` when it is destroyed.
   TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
-          const OpenRequest& join_request, const Geometry& geometry, Duration timeout,
+          const OpenRequest& join_request, const OpenResponse& response, Duration timeout,
           std::weak_ptr<SpareConnection> spare = {});
   ~TcpLink() override;
 
@@ -54,15 +54,22 @@ class TcpLink final : public Link {
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
 
  private:
+  struct Waiter {
+    Connection* connection = nullptr;
+    EventCount event{get_system_runtime()};
+  };
+
   [[nodiscard]] TimePoint compute_deadline() const;
   // The caller holds `lease_mutex_`.
   void record_lease_round_trip(TimePoint start);
   void record_round_trip(Duration duration);
   // Returns null if the link is or becomes detached.
-  [[nodiscard]] Connection* acquire_connection(TimePoint deadline);
+  [[nodiscard]] Connection* acquire_connection();
+  // Waits until `release_connection` hands one over, in order of arrival: a thread that was
+  // overtaken again and again inside a read section would get its node fenced.
+  [[nodiscard]] Connection* wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock);
   // Opens another connection, and unlocks `lock` first. Returns null on failure.
-  [[nodiscard]] Connection* add_connection(std::unique_lock<PriorityInheritingMutex>& lock,
-                                           TimePoint deadline);
+  [[nodiscard]] Connection* add_connection(std::unique_lock<PriorityInheritingMutex>& lock);
   void release_connection(Connection* connection);
   // Sends `entries` as a pipeline of frames and receives their responses. Returns false, with the
   // link detached, unless all of them succeeded.
@@ -72,6 +79,7 @@ class TcpLink final : public Link {
   std::shared_ptr<Dialer> dialer_;
   OpenRequest join_request_;
   PoolOffset segments_begin_;
+  std::size_t max_connection_count_;
   Duration timeout_;
   std::weak_ptr<SpareConnection> spare_;
   std::atomic<bool> is_detached_{false};
@@ -87,7 +95,7 @@ class TcpLink final : public Link {
   std::atomic<TimePoint> silence_deadline_;
 
   PriorityInheritingMutex mutex_;
-  std::condition_variable_any connection_released_;
+  std::deque<Waiter*> waiters_;
   std::vector<std::unique_ptr<Connection>> connections_;
   std::vector<Connection*> idle_connections_;
   std::size_t registered_thread_count_ = 0;
