@@ -26,6 +26,7 @@ struct GlobalOptions {
   NodeId node_id{};
   bool has_explicit_node = false;
   std::string tenant = "default";
+  bool has_explicit_tenant = false;
   // The arguments after `--`, unchanged, if the command accepts them.
   std::vector<std::string> trailing_arguments;
 };

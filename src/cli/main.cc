@@ -51,8 +51,11 @@ void add_global_options(CLI::App& parser, GlobalOptions& options) {
                options.node_id = NodeId{*id};
                options.has_explicit_node = true;
              });
-  add_option("--tenant", "NAME", "The tenant (default: default)",
-             [&](const std::string& name) { options.tenant = name; });
+  add_option("--tenant", "NAME", "The tenant (default: default)", [&](const std::string& name) {
+    if (name.empty()) throw CLI::ValidationError("--tenant", "the tenant is empty");
+    options.tenant = name;
+    options.has_explicit_tenant = true;
+  });
 }
 
 // Adds only `selected_command` unless that is null, because each one adds to the start-up time.

@@ -1,6 +1,21 @@
 #include "cli/settings_options.h"
 
 namespace rackpool::cli {
+namespace {
+
+template <typename Handle>
+Result<Handle> open_pool(const SettingsOptions& settings_options, const GlobalOptions& options,
+                         Result<Handle> (*open)(const PoolLocation&)) {
+  RACKPOOL_ASSIGN(settings, settings_options.load_settings());
+  Result<Handle> handle =
+      open({options.rack_directory, settings.pool_address, settings.credentials_directory});
+  if (!has_error(handle, ErrorCode::not_found)) return handle;
+  return make_error(ErrorCode::unavailable,
+                    concatenate("no rack is up in ", options.rack_directory.native(), " (",
+                                handle.error().describe(), ")"));
+}
+
+}  // namespace
 
 void SettingsOptions::add_options(CLI::App& parser, daemon::SettingScope scope) {
   parser.add_option("--config", settings_file_, "TOML settings, which flags override")
@@ -32,13 +47,13 @@ Result<daemon::Settings> SettingsOptions::load_settings() const {
 }
 
 Result<Inspector> SettingsOptions::open_inspector(const GlobalOptions& options) const {
-  RACKPOOL_ASSIGN(settings, load_settings());
-  Result<Inspector> inspector = Inspector::open(
-      {options.rack_directory, settings.pool_address, settings.credentials_directory});
-  if (!has_error(inspector, ErrorCode::not_found)) return inspector;
-  return make_error(ErrorCode::unavailable,
-                    concatenate("no rack is up in ", options.rack_directory.native(), " (",
-                                inspector.error().describe(), ")"));
+  return open_pool<Inspector>(*this, options, Inspector::open);
+}
+
+Result<Node> SettingsOptions::join_rack(const GlobalOptions& options) const {
+  return open_pool<Node>(*this, options, [](const PoolLocation& location) {
+    return Node::join({.location = location});
+  });
 }
 
 }  // namespace rackpool::cli

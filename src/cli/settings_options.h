@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "daemon/settings.h"
+#include "rackpool/node.h"
 #include "rackpool/pool.h"
 
 namespace rackpool::cli {
@@ -13,6 +14,8 @@ class SettingsOptions {
   [[nodiscard]] Result<daemon::Settings> load_settings() const;
   // Connects to the pool that --pool-address names, or else to the rack's pool.
   [[nodiscard]] Result<Inspector> open_inspector(const GlobalOptions& options) const;
+  // Joins that pool as an application.
+  [[nodiscard]] Result<Node> join_rack(const GlobalOptions& options) const;
 
  private:
   std::string settings_file_;

@@ -3,6 +3,8 @@
 #include <iostream>
 
 #include "cli/command.h"
+#include "cli/parallel_sessions.h"
+#include "cli/settings_options.h"
 #include "cli/table.h"
 #include "daemon/client.h"
 #include "daemon/files.h"
@@ -56,10 +58,34 @@ class GetCommand : public KeyCommand {
 
 class EraseCommand : public KeyCommand {
  public:
+  void add_options(CLI::App& parser) override {
+    KeyCommand::add_options(parser);
+    key_option_ = parser.get_option("KEY")->required(false);
+    parser.add_flag("--all", erases_all_, "Erase every value of the tenant")->excludes(key_option_);
+  }
+
   Result<int> run_command(const GlobalOptions& options) override {
+    if (erases_all_) return erase_all_values(options);
+    if (key_option_->empty())
+      return make_error(ErrorCode::invalid_argument, "KEY is required without --all");
     RACKPOOL_TRY(send_request(options, {{"operation", "erase"}}));
     return 0;
   }
+
+ private:
+  static Result<int> erase_all_values(const GlobalOptions& options) {
+    RACKPOOL_ASSIGN(node, SettingsOptions().join_rack(options));
+    RACKPOOL_TRY(run_parallel_sessions(node, [&](SessionThread& thread) {
+      return thread.scan_part({.tenant = options.tenant}, [&](const ScanEntry& entry) {
+        const Status status = thread.session.erase(entry.key);
+        return has_error(status, ErrorCode::not_found) ? Status() : status;
+      });
+    }));
+    return 0;
+  }
+
+  CLI::Option* key_option_ = nullptr;
+  bool erases_all_ = false;
 };
 
 const CommandRegistration<PutCommand> put_registration("put", CommandGroup::data,
