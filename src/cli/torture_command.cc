@@ -5,6 +5,7 @@
 #include <random>
 
 #include "cli/command.h"
+#include "node/access.h"
 #include "torture/torture.h"
 
 namespace rackpool::cli {
@@ -55,6 +56,9 @@ class TortureCommand : public Command {
     if (check_parser_->parsed()) {
       return print_report(torture::check_histories(history_directories_, external_faults_path_));
     }
+    if (options_.load.cache_bytes != 0) {
+      RACKPOOL_TRY(validate_cache_bytes("--cache-size", options_.load.cache_bytes));
+    }
     const bool is_recording = record_parser_->parsed();
     if (!options_.history_directory.empty()) {
       options_.history_directory = std::filesystem::absolute(options_.history_directory);
@@ -97,6 +101,8 @@ class TortureCommand : public Command {
     add_number("--bulk-updates-per-s", load.bulk_updates_per_s, 0.0, 1e9,
                "Further updates, with a sampled history");
     add_number("--bulk-keys", load.bulk_key_count, 1U, 1U << 30, "Keys that those use");
+    add_size_option(parser, "--cache-size", load.cache_bytes,
+                    "Each node's private cache (default: 256MiB on some, 1MiB on the others)");
     parser.add_option("--faults", fault_names_, "all, none, or some of: " + list_fault_names())
         ->delimiter(',')
         ->type_name("KIND,...")

@@ -39,10 +39,6 @@ class PoolMemory {
     return memory_.subspan(to_integer(geometry_.get_record_offset(node)), kRecordBytes);
   }
 
-  [[nodiscard]] std::uint64_t get_offset(Bytes bytes) const {
-    return bytes.data() - memory_.data();
-  }
-
   [[nodiscard]] std::span<std::atomic<std::uint64_t>> get_control_words() const {
     std::byte* first = &memory_[to_integer(geometry_.get_control_offset())];
     return {reinterpret_cast<std::atomic<std::uint64_t>*>(first),
@@ -222,47 +218,27 @@ TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
   expect_no_other_damage();
 }
 
-TEST_P(FaultBoxTest, HintsThatNameLiveBlocksFreeNothing) {
-  constexpr std::size_t kWordsFromTailToCells = 2 * kWordsPerLine;
+// Neither mismatch reaches a caller: the page reads as absent, and the put succeeds.
+TEST_P(FaultBoxTest, RepairedDamageIsCounted) {
   const PoolMemory memory(get_pool_path());
-  write_values(get_victim(), 0);
-  // A true hint shows where the healthy node's inbox is: its first cell is that block's offset.
-  const std::uint64_t erased_offset =
-      memory.get_offset(memory.find_object(kKeyCount, kKeyCount + 1));
-  const auto words = memory.get_control_words();
-  auto first_cell = words.end();
-  get_healthy_node().pause_process();
-  get_victim().run_function(
-      [](NodeContext& context) { get_or_throw(erase_value(*context.session, kKeyCount)); });
-  wait_until("the hint", [&] {
-    return (first_cell = std::find(words.begin(), words.end(), erased_offset)) != words.end();
+  get_victim().run_function([](NodeContext& context) {
+    get_or_throw(put_value(*context.session, 0, 1, kValueBytes));
+    std::vector<std::byte> page(kValueBytes);
+    torture::fill_value({2, Incarnation::none, 0, kValueBytes, kValueBytes}, page);
+    get_or_throw(page_cache::insert_page(*context.session, {"tenant", "damaged"}, page));
   });
-  get_healthy_node().resume_process();
-  std::atomic<std::uint64_t>& tail = *(first_cell - kWordsFromTailToCells);
-  ASSERT_EQ(tail, 1);
-  get_healthy_node().run_function([](NodeContext& context) {
-    get_or_throw(put_value(*context.session, kKeyCount, kKeyCount + 1, kValueBytes));
-  });
-
-  std::vector<std::uint64_t> hints{erased_offset, erased_offset, 1, UINT64_MAX, UINT64_MAX << 6};
-  for (std::uint32_t key = 0; key < 2 * kKeyCount; key += 3) {
-    const std::uint64_t offset = memory.get_offset(memory.find_object(key, key + 1));
-    hints.insert(hints.end(), {offset, offset + kLineBytes, offset + (64 << 10)});
-  }
-  for (const std::uint64_t hint : hints) first_cell[static_cast<std::ptrdiff_t>(tail++)] = hint;
-  wait_until("the hints to be consumed", [&] { return first_cell[std::ssize(hints)] == 0; });
-
-  // Blocks of the same size are allocated next, so they would land on any that was freed.
-  std::this_thread::sleep_for(200ms);
-  write_values(get_healthy_node(), 2 * kKeyCount);
-  EXPECT_EQ(count_corrupt_values(), 0);
+  fill_words(memory.find_object(0, 1), UINT64_MAX);
+  memory.find_object(0, 2).back() ^= std::byte{1};
   get_reader().run_function([](NodeContext& context) {
-    for (std::uint32_t key = 2 * kKeyCount; key < 3 * kKeyCount; ++key) {
-      EXPECT_EQ(get_or_throw(get_value_id(*context.session, key)), key + 1);
-      get_or_throw(erase_value(*context.session, key));
-    }
+    EXPECT_EQ(context.node->get_counters().damage_count, 0);
+    std::vector<std::byte> page(kValueBytes);
+    EXPECT_EQ(get_outcome(page_cache::read_page(*context.session, {"tenant", "damaged"}, 0, page)),
+              "not_found");
+    const std::uint64_t page_damage_count = context.node->get_counters().damage_count;
+    EXPECT_GT(page_damage_count, 0);
+    get_or_throw(put_value(*context.session, 0, 3));
+    EXPECT_GT(context.node->get_counters().damage_count, page_damage_count);
   });
-  expect_no_other_damage();
 }
 
 TEST_P(FaultBoxTest, ForgedHeaderFieldsReadAsCorrupt) {

@@ -42,6 +42,13 @@ def test_rack_keeps_every_promise(tmp_path, transport, node_count):
     assert missing_faults == ([] if transport == "tcp" else ["pool-restart"])
 
 
+@pytest.mark.parametrize("transport", ["file", "tcp"])
+def test_large_caches_have_no_mismatch_without_wild_stores(tmp_path, transport):
+    expect_pass(tmp_path / "report.json", "--nodes", 4, "--transport", transport, "--duration",
+                "5s", "--operations-per-s", OPERATIONS_PER_S, "--cache-size", "256MiB",
+                "--pool-size", "48MiB", "--faults", "kill,pause,cut")
+
+
 def test_bulk_load_is_verified(tmp_path):
     report = expect_pass(tmp_path / "report.json", "--nodes", 4, "--duration", "5s", "--faults",
                          "kill,pause", "--operations-per-s", 1000, "--bulk-keys", 20_000,
@@ -153,6 +160,7 @@ def test_interruption_removes_pool_and_processes(tmp_path):
     (["--faults", "flood"], "unknown fault 'flood'"),
     (["--faults", "whole-rack"], "need one of"),
     (["--threads", 0], "--threads"),
+    (["--cache-size", "3MiB"], "--cache-size is"),
     (["--nodes", "03000"], "Value 3000 not in range"),
     (["--seed=-1"], "is not an integer"),
     (["--history", "/etc"], "is not empty"),

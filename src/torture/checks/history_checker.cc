@@ -68,6 +68,7 @@ void HistoryChecker::add_slice(const HistorySlice& slice) {
   early_calls_.erase(ready.begin(), ready.end());
   advance_registers(slice.watermark);
   advance_locks(slice.watermark);
+  mismatches_.advance(slice.watermark, report_);
 }
 
 void HistoryChecker::add_external_fault(const Fault& fault) {
@@ -114,6 +115,12 @@ void HistoryChecker::add_event(const Record& event) {
                       describe_wait_status(static_cast<int>(event.value)),
                       format_timestamp(event.end)));
       break;
+    case RecordKind::wild_store:
+      mismatches_.add_wild_store(event);
+      break;
+    case RecordKind::checksum_mismatch:
+      mismatches_.add_mismatch(event);
+      break;
     case RecordKind::audit:
       if (event.variant >= kCheckCount) break;
       report_.count_cases(static_cast<Check>(event.variant), event.value);
@@ -148,6 +155,7 @@ void HistoryChecker::count_call(const Record& call) {
   if (is_read && call.outcome == Outcome::ok) {
     report_.count_cases(get_content_check(call.kind));
     report_.count_cases(Check::tenant_isolation);
+    report_.count_cases(Check::checksum_mismatch);
   }
   if (call.kind > RecordKind::erase || call.node >= report_.node_count) return;
   if (call.kind == RecordKind::read && is_answer(call.outcome)) ++report_.lookup_count;

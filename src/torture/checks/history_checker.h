@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "torture/checks/lock_checker.h"
+#include "torture/checks/mismatch_checker.h"
 #include "torture/checks/register_checker.h"
 #include "torture/checks/report.h"
 #include "torture/checks/timeline.h"
@@ -40,6 +41,7 @@ class HistoryChecker {
 
   Report report_;
   Timeline timeline_;
+  MismatchChecker mismatches_;
   Duration lease_duration_ = std::chrono::seconds(2);
   Timestamp first_progress_ = kMaxTimestamp;
   Timestamp last_progress_ = kMinTimestamp;

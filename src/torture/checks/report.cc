@@ -35,6 +35,7 @@ constexpr std::array<CheckDescription, kCheckCount> kDescriptions{{
     {"page_bytes", "P2 P7", "The page cache returns the source's bytes"},
     {"single_flight", "P8", "No two nodes load one page at the same time"},
     {"single_load", "P8", "A source that all nodes read is loaded once"},
+    {"checksum_mismatch", "P1 P2", "Only wild stores cause checksum mismatches"},
 }};
 
 std::string_view get_verdict(const CheckResult& result) {

@@ -28,8 +28,9 @@ enum class Check : std::uint8_t {
   page_bytes,
   single_flight,
   single_load,
+  checksum_mismatch,
 };
-inline constexpr std::size_t kCheckCount = static_cast<std::size_t>(Check::single_load) + 1;
+inline constexpr std::size_t kCheckCount = static_cast<std::size_t>(Check::checksum_mismatch) + 1;
 
 using FaultKindSet = std::bitset<kInjectedFaultKindCount>;
 

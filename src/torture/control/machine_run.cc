@@ -149,10 +149,15 @@ Status MachineRun::inject_faults() {
 }
 
 Status MachineRun::read_cold_source() {
+  const std::uint64_t violation_count = checker_->get_progress().violation_count;
   broadcast_command(NodeCommand::read_cold_source);
+  // A node that fails during this phase never completes its read.
   RACKPOOL_TRY(wait_until("every node to read one cold source", [&] {
-    return checker_->get_progress().cold_reader_count == options_.node_count;
+    const auto progress = checker_->get_progress();
+    return progress.cold_reader_count == options_.node_count ||
+           progress.violation_count != violation_count;
   }));
+  if (checker_->get_progress().cold_reader_count != options_.node_count) return {};
   const std::uint64_t loaded_bytes = checker_->get_progress().cold_loaded_bytes;
   const std::uint64_t source_bytes = SourceContent(kColdSource).get_size();
   record_audit(

@@ -16,7 +16,8 @@ constexpr off_t kDiscardUnitBytes = 64 << 10;
 bool is_valid(const Record& record) {
   const bool is_fault =
       record.kind == RecordKind::fault_began || record.kind == RecordKind::fault_ended;
-  return record.end > 0 && record.start <= record.end && record.kind <= RecordKind::audit &&
+  return record.end > 0 && record.start <= record.end &&
+         record.kind <= RecordKind::checksum_mismatch &&
          record.outcome <= Outcome::output_not_zeroed && record.node < kMaxNodeCount &&
          (!is_fault || record.variant < kInjectedFaultKindCount);
 }

@@ -30,8 +30,10 @@ constexpr std::array kKindNames{"read",
                                 "process_exited",
                                 "pool_sample",
                                 "header",
-                                "audit"};
-static_assert(kKindNames.size() == static_cast<std::size_t>(RecordKind::audit) + 1);
+                                "audit",
+                                "wild_store",
+                                "checksum_mismatch"};
+static_assert(kKindNames.size() == static_cast<std::size_t>(RecordKind::checksum_mismatch) + 1);
 
 constexpr std::array kOutcomeNames{
     "ok",          "not_found",    "conflict",         "corrupt",       "fenced",

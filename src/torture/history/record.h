@@ -69,6 +69,10 @@ enum class RecordKind : std::uint8_t {
   header,
   // A check that ran on the pool itself. variant: Check. value: its number of cases.
   audit,
+  // A wild store into a segment is about to be issued. value: its pool offset.
+  wild_store,
+  // value: pool offset. expected: byte count. variant: 1 if those bytes are the block of a value.
+  checksum_mismatch,
 };
 
 enum class Outcome : std::uint8_t {

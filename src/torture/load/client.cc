@@ -188,7 +188,12 @@ void Client::issue_wild_stores() {
   Random& random = session_.get_random();
   Record fault = make_fault_record(session_, FaultKind::scribble, random());
   history_.append_event(fault);
-  detail::Access::inject_wild_stores(node_, random(), 1 + random.draw_skewed(1024));
+  detail::Access::inject_wild_stores(node_, random(), 1 + random.draw_skewed(1024),
+                                     [this](PoolOffset offset) {
+                                       Record store = session_.begin_call(RecordKind::wild_store);
+                                       store.value = to_integer(offset);
+                                       history_.append_event(store);
+                                     });
   // If the node rejoined meanwhile, the stores may have been the new incarnation's.
   if (const Result<Session> current = node_.open_session(0s);
       current && current->get_incarnation() != fault.incarnation) {

@@ -36,6 +36,7 @@ class NodeProcess {
   Status run() {
     const JoinOptions options{.location = workload_.location,
                               .node_id = node_id_,
+                              .cache_bytes = workload_.load.get_cache_bytes(node_id_),
                               .on_event = [this](const NodeEvent& event) { record_event(event); }};
     Result<Node> node = Node::join(options);
     // The link may be cut, or the previous process may still hold the id.
@@ -96,6 +97,12 @@ class NodeProcess {
       record.start = kMinTimestamp;
       history_.append(record);
       requests_.add_revoked_incarnation(event.incarnation);
+    } else if (event.kind == NodeEvent::Kind::damage_detected) {
+      record.kind = RecordKind::checksum_mismatch;
+      record.value = event.pool_offset;
+      record.expected = event.size;
+      record.variant = event.reason.starts_with("the value block") ? 1 : 0;
+      history_.append(record);
     }
     fmt::print(stderr, "{} event {} node {} incarnation {}: {}\n", format_timestamp(now),
                kEventNames.at(static_cast<std::size_t>(event.kind)), record.node,

@@ -13,9 +13,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolLocation, rack_directory, address, creden
 namespace torture {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadOptions, operations_per_s, threads_per_node, key_count,
-                                   bulk_lookups_per_s, bulk_updates_per_s, bulk_key_count)
+                                   bulk_lookups_per_s, bulk_updates_per_s, bulk_key_count,
+                                   cache_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, location, load, node_count, max_value_bytes,
                                    source_count, lease_duration_ns)
+
+// A cache of a real node's size keeps stale lines for longest, and a small one evicts dirty lines
+// soonest. At most 8 are large, which bounds the memory of a run.
+std::uint64_t LoadOptions::get_cache_bytes(NodeId node_id) const {
+  if (cache_bytes != 0) return cache_bytes;
+  const auto index = static_cast<std::uint32_t>(node_id);
+  return std::uint64_t{index % 4 == 0 && index < 32 ? 256U : 1U} << 20;
+}
 
 Workload make_workload(const PoolLocation& location, const LoadOptions& load,
                        const PoolOptions& pool) {

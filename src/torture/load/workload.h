@@ -18,7 +18,10 @@ struct LoadOptions {
   double bulk_lookups_per_s = 0;
   double bulk_updates_per_s = 0;
   std::uint32_t bulk_key_count = 4'000'000;
+  // Each node's private cache. Zero mixes two sizes.
+  std::uint64_t cache_bytes = 0;
 
+  [[nodiscard]] std::uint64_t get_cache_bytes(NodeId node_id) const;
   [[nodiscard]] bool has_bulk_load() const {
     return bulk_lookups_per_s > 0 || bulk_updates_per_s > 0;
   }

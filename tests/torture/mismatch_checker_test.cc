@@ -1,0 +1,41 @@
+#include "torture/history_builder.h"
+
+namespace rackpool::torture {
+namespace {
+
+class MismatchTest : public HistoryTest {
+ protected:
+  void add_wild_store(Timestamp time, std::uint64_t offset) {
+    add_record(RecordKind::wild_store, time, time, 1, Outcome::ok, offset);
+  }
+  // The block has the offsets from 4096 to 8191.
+  void add_mismatch(Timestamp time, bool is_value) {
+    Record& record = add_record(RecordKind::checksum_mismatch, time, time, 0, Outcome::ok, 4096);
+    record.expected = 4096;
+    record.variant = is_value ? 1 : 0;
+  }
+};
+
+TEST_F(MismatchTest, WildStoreIntoPageExplainsItsMismatch) {
+  add_mismatch(20, /*is_value=*/false);
+  add_wild_store(10, 8128);
+  expect_no_violation();
+}
+
+TEST_F(MismatchTest, WildStoresElsewhereOrLaterExplainNoPage) {
+  add_wild_store(10, 4032);
+  add_wild_store(10, 8192);
+  add_mismatch(20, /*is_value=*/false);
+  add_wild_store(30, 4096);
+  expect_violation(Check::checksum_mismatch);
+}
+
+TEST_F(MismatchTest, ValueNeedsAnEarlierWildStore) {
+  add_mismatch(20, /*is_value=*/true);
+  expect_violation(Check::checksum_mismatch);
+  add_wild_store(10, 0);
+  expect_no_violation();
+}
+
+}  // namespace
+}  // namespace rackpool::torture
