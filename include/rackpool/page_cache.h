@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "rackpool/result.h"
 #include "rackpool/session.h"
@@ -84,6 +85,33 @@ struct LoadLockOptions {
   std::function<bool()> is_loaded;
 };
 
+// One wait for a load lock, for a caller that schedules its own polls. It needs no session between
+// two of them. One thread uses it at a time.
+class LoadLockWaiter {
+ public:
+  // The bytes of `key` must outlive the waiter.
+  LoadLockWaiter(Key key, Duration stall_timeout) : key_(key), stall_timeout_(stall_timeout) {}
+
+  // Returns nullopt if another thread holds the lock, or if the lock table has no free word for it.
+  // Takes over from a holder that has reported no progress for `stall_timeout`.
+  [[nodiscard]] Result<std::optional<LoadLock>> try_acquire(Session& session);
+  // For how long the holder had reported no progress at the latest poll.
+  [[nodiscard]] Duration get_stall_duration() const { return stall_duration_; }
+
+ private:
+  Key key_;
+  Duration stall_timeout_;
+  // The holder's slot, word and progress counter, and when any of them was last seen to change.
+  std::array<std::uint64_t, 3> progress_{};
+  std::chrono::steady_clock::time_point progress_time_;
+  Duration stall_duration_{};
+};
+
+struct AttachedNode {
+  NodeId id;
+  Incarnation incarnation;
+};
+
 namespace page_cache {
 
 // Fills `output` from `offset` of `source`. Each missing page is loaded once in the rack. A full
@@ -120,11 +148,17 @@ enum class PageAccess {
 // are present.
 [[nodiscard]] Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys,
                                                 Duration duration);
-// Returns the lock, or nullopt once `options.is_loaded` returns true.
+// Returns the lock, or nullopt once `options.is_loaded` returns true. It waits for a free word of a
+// full lock table as it waits for a holder.
 [[nodiscard]] Result<std::optional<LoadLock>> acquire_load_lock(Session& session, Key key,
                                                                 const LoadLockOptions& options);
 // Asks every node to evict all its pages, and returns without waiting.
 [[nodiscard]] Status evict_all_pages(Session& session);
+
+// Returns the bytes that values and pages share.
+[[nodiscard]] std::uint64_t get_capacity_bytes(Session& session);
+// Returns the nodes that are not fenced, in one round trip.
+[[nodiscard]] Result<std::vector<AttachedNode>> list_attached_nodes(Session& session);
 
 }  // namespace page_cache
 }  // namespace rackpool
