@@ -57,6 +57,19 @@ Result<registry::Keychain> load_keychain(const std::string& path, std::string_vi
   return keychain;
 }
 
+// Returns the path under which the node can read the file later, or none for a pipe and for the
+// names of this process's own descriptors. A symbolic link is kept, because a rotation may change
+// it.
+std::string get_persistent_path(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return "";
+  const std::string absolute_path = std::filesystem::absolute(path, error);
+  for (const char* prefix : {"/proc/", "/dev/fd/", "/dev/stdin"}) {
+    if (absolute_path.starts_with(prefix)) return "";
+  }
+  return absolute_path;
+}
+
 }  // namespace
 
 void ImageRequest::add_options(CLI::App& parser) {
@@ -76,6 +89,7 @@ Result<PulledImage> ImageRequest::send_request(const GlobalOptions& options,
                                 {"tenant", options.tenant},
                                 {"image", image_},
                                 {"keychain", keychain.serialize()},
+                                {"auth_file", get_persistent_path(auth_file_)},
                                 {"is_for_container", action == ImageAction::mount_for_container}};
   const bool is_terminal = ::isatty(STDERR_FILENO) != 0;
   ProgressDisplay display(is_terminal);

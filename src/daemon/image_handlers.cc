@@ -1,9 +1,6 @@
 #include "daemon/image_handlers.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <set>
 
 #include "base/errors.h"
 
@@ -43,21 +40,16 @@ std::string get_mount_pin(const registry::Reference& reference) {
   return "mount " + reference.to_string();
 }
 
-Result<image::Image> pull_image(ImageServices& services, const Message& request,
-                                Connection& connection, bool is_pinned = false) {
+Result<image::PullRequest> parse_pull_request(const Message& request, Connection& connection) {
   RACKPOOL_ASSIGN(reference, parse_reference(request));
   RACKPOOL_ASSIGN(keychain, registry::Keychain::parse(request.at("keychain").get<std::string>()));
-  Result<image::Image> image = services.store->pull(
-      {.tenant = get_tenant(request),
-       .reference = reference,
-       .keychain = keychain,
-       .on_progress = [&](auto layers) { connection.send_progress(summarise_progress(layers)); },
-       .stop_token = connection.get_stop_token(),
-       .pin = is_pinned ? get_mount_pin(reference) : ""});
-  spdlog::log(image ? spdlog::level::debug : spdlog::level::warn,
-              "pull of {} for tenant {:?}: {:?}", reference.to_string(), get_tenant(request),
-              image ? "ok" : image.error().describe());
-  return image;
+  return image::PullRequest{
+      .tenant = get_tenant(request),
+      .reference = reference,
+      .keychain = keychain,
+      .on_progress = [&](auto layers) { connection.send_progress(summarise_progress(layers)); },
+      .stop_token = connection.get_stop_token(),
+      .auth_file = request.value("auth_file", "")};
 }
 
 Message describe_image(const image::Image& image) {
@@ -74,12 +66,14 @@ Message describe_image(const image::Image& image) {
 
 Result<Message> handle_pull(ImageServices& services, const Message& request,
                             Connection& connection) {
-  return pull_image(services, request, connection).map(describe_image);
+  RACKPOOL_ASSIGN(pull_request, parse_pull_request(request, connection));
+  return services.store->pull(pull_request).map(describe_image);
 }
 
 Result<Message> handle_prefetch(ImageServices& services, const Message& request,
                                 Connection& connection) {
-  RACKPOOL_ASSIGN(image, pull_image(services, request, connection));
+  RACKPOOL_ASSIGN(pull_request, parse_pull_request(request, connection));
+  RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
   RACKPOOL_ASSIGN(chain, services.store->open_chain(get_tenant(request), image.chain_id));
   RACKPOOL_TRY(chain.prefetch(connection.get_stop_token()));
   return describe_image(image);
@@ -89,28 +83,29 @@ Result<Message> handle_mount(ImageServices& services, const Message& request,
                              Connection& connection) {
   const auto holder =
       request.at("is_for_container") ? mount::Holder::container : mount::Holder::command;
-  RACKPOOL_ASSIGN(image,
-                  pull_image(services, request, connection, holder == mount::Holder::command));
-  RACKPOOL_ASSIGN(root, services.mounts->attach(get_tenant(request), image.chain_id, holder));
+  const std::string& tenant = get_tenant(request);
+  RACKPOOL_ASSIGN(pull_request, parse_pull_request(request, connection));
+  pull_request.is_for_start = true;
+  if (holder == mount::Holder::command) pull_request.pin = get_mount_pin(pull_request.reference);
+  RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
+  RACKPOOL_ASSIGN(root, services.mounts->attach(tenant, image.chain_id, holder));
+  // No further container starts from an earlier version of the tag, so it need not stay cached.
+  for (const image::ImageVersion& version : services.store->find_images(tenant, image.reference)) {
+    if (!version.pin.empty() || version.chain_id == image.chain_id) continue;
+    RACKPOOL_TRY(services.mounts->detach(tenant, version.chain_id, mount::Holder::container));
+  }
   Message result = describe_image(image);
   result["root"] = root.native();
   return result;
 }
 
-Result<Message> list_images(LazyImageServices& lazy_services, const Message& request, Connection&) {
-  Message list = Message::array();
-  if (!lazy_services.has_images()) return list;
-  RACKPOOL_ASSIGN(services, lazy_services.open_services());
+Result<Message> list_images(ImageServices& services, const Message& request, Connection&) {
   std::optional<std::string_view> tenant;
   if (request.contains("tenant")) tenant = get_tenant(request);
-  RACKPOOL_ASSIGN(images, services->store->list_images(tenant));
-  // The store lists an image once for each of its pins.
-  std::set<std::tuple<std::string, std::string, image::Digest>> listed_images;
+  const auto scope = request.at("is_for_rack") ? image::ListScope::rack : image::ListScope::node;
+  RACKPOOL_ASSIGN(images, services.store->list_images(tenant, scope));
+  Message list = Message::array();
   for (const image::ImageUsage& image : images) {
-    if (!listed_images.emplace(image.tenant, image.reference.to_string(), image.manifest_digest)
-             .second) {
-      continue;
-    }
     list.push_back({{"tenant", image.tenant},
                     {"image", image.reference.to_string()},
                     {"digest", image.manifest_digest.to_string()},
@@ -118,22 +113,47 @@ Result<Message> list_images(LazyImageServices& lazy_services, const Message& req
                     {"size_bytes", image.size_bytes},
                     {"resident_bytes", image.resident_bytes},
                     {"shared_bytes", image.shared_bytes},
-                    {"is_mounted", image.is_mounted}});
+                    {"copy_bytes", image.copy_bytes},
+                    {"is_mounted", image.is_mounted},
+                    {"nodes", image.node_ids}});
   }
   return list;
 }
 
-// Running containers and containerd's snapshots keep a tree attached all the same.
-Status detach_removed_image(ImageServices& services, const image::ImageUsage& removed_image,
-                            std::span<const image::ImageUsage> remaining_images) {
-  const bool is_mounted_by_another_name = std::ranges::any_of(remaining_images, [&](auto& image) {
-    return image.chain_id == removed_image.chain_id && image.pin == get_mount_pin(image.reference);
-  });
-  if (is_mounted_by_another_name) return {};
-  for (const mount::Holder holder : {mount::Holder::command, mount::Holder::container}) {
-    RACKPOOL_TRY(services.mounts->detach(removed_image.tenant, removed_image.chain_id, holder));
+Result<Message> list_image_tenants(ImageServices& services, const Message&, Connection&) {
+  RACKPOOL_ASSIGN(tenants, services.store->list_tenants());
+  Message list = Message::array();
+  for (const auto& [tenant, usage] : tenants) {
+    list.push_back({{"tenant", tenant},
+                    {"image_count", usage.image_count},
+                    {"size_bytes", usage.size_bytes},
+                    {"resident_bytes", usage.resident_bytes}});
   }
-  return {};
+  return list;
+}
+
+Result<Message> publish_images(ImageServices& services, const Message&, Connection&) {
+  RACKPOOL_TRY(services.store->publish_images());
+  return Message::object();
+}
+
+// Running containers and containerd's snapshots keep a tree attached all the same.
+Status remove_version(ImageServices& services, const std::string& tenant,
+                      const image::ImageVersion& version) {
+  const auto is_mounted_by_another_name = [&](const image::ImageVersion& other) {
+    return other.reference != version.reference && other.pin == get_mount_pin(other.reference);
+  };
+  if (std::ranges::none_of(services.store->find_images(tenant, version.chain_id),
+                           is_mounted_by_another_name)) {
+    for (const mount::Holder holder : {mount::Holder::command, mount::Holder::container}) {
+      RACKPOOL_TRY(services.mounts->detach(tenant, version.chain_id, holder));
+    }
+  }
+  Status status = version.pin.empty()
+                      ? services.store->remove_image(tenant, version.reference)
+                      : services.store->unpin_image(tenant, version.pin, version.manifest_digest);
+  // One call removes all versions without a pin.
+  return has_error(status, ErrorCode::not_found) ? Status{} : status;
 }
 
 // Removes every version that was pulled by the reference.
@@ -143,21 +163,16 @@ Result<Message> remove_image(LazyImageServices& lazy_services, const Message& re
   RACKPOOL_ASSIGN(services, lazy_services.open_services());
   const std::string& tenant = get_tenant(request);
   RACKPOOL_ASSIGN(reference, parse_reference(request));
-  RACKPOOL_ASSIGN(images, services->store->list_images(tenant));
-  const auto matches = std::ranges::partition(
-      images, [&](const image::ImageUsage& image) { return image.reference != reference; });
-  if (matches.empty()) return make_error(ErrorCode::not_found);
-  for (const image::ImageUsage& image : matches) {
-    if (!image.pin.empty() && image.pin != get_mount_pin(reference)) {
+  const std::vector<image::ImageVersion> versions = services->store->find_images(tenant, reference);
+  if (versions.empty()) return make_error(ErrorCode::not_found);
+  for (const image::ImageVersion& version : versions) {
+    if (!version.pin.empty() && version.pin != get_mount_pin(reference)) {
       return make_error(ErrorCode::conflict, concatenate("containerd uses ", reference.to_string(),
                                                          "; remove the image there first"));
     }
   }
-  for (const image::ImageUsage& image : matches) {
-    RACKPOOL_TRY(detach_removed_image(*services, image, {images.begin(), matches.begin()}));
-    RACKPOOL_TRY(image.pin.empty()
-                     ? services->store->remove_image(tenant, reference)
-                     : services->store->unpin_image(tenant, image.pin, image.manifest_digest));
+  for (const image::ImageVersion& version : versions) {
+    RACKPOOL_TRY(remove_version(*services, tenant, version));
   }
   return Message::object();
 }
@@ -174,7 +189,9 @@ void add_image_handlers(HandlerTable& handlers, LazyImageServices& lazy_services
   handlers["pull"] = bind_services(handle_pull);
   handlers["prefetch"] = bind_services(handle_prefetch);
   handlers["mount"] = bind_services(handle_mount);
-  handlers["list_images"] = std::bind_front(list_images, std::ref(lazy_services));
+  handlers["list_images"] = bind_services(list_images);
+  handlers["list_image_tenants"] = bind_services(list_image_tenants);
+  handlers["publish_images"] = bind_services(publish_images);
   handlers["remove_image"] = std::bind_front(remove_image, std::ref(lazy_services));
 }
 

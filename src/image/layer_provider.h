@@ -1,13 +1,9 @@
-// Bringing layers into the pool, under the tenant rule.
-//
-// An origin page records that a blob was fetched from a repository and verified, and holds its
-// computed diffID. A tenant may use the pool's copy of a layer only if the registry has just
-// authorised that tenant for a repository with an origin page of the blob.
+// Bringing an image's layers into the pool, under the tenant rule of layer_proofs.h.
 #pragma once
 
 #include "image/channel.h"
 #include "image/context.h"
-#include "image/layer_table.h"
+#include "image/layer_proofs.h"
 
 namespace rackpool::image {
 
@@ -18,9 +14,18 @@ struct OpenLayer {
 };
 
 [[nodiscard]] std::string make_layer_table_name(const ImageLayer& layer);
-// Returns the names of the pages, either of which permits the record's tenant to use the layer.
-[[nodiscard]] std::array<std::string, 2> list_proof_names(const ImageRecord& record,
-                                                          const ImageLayer& layer);
+// Returns the names of all tables that the layers can have.
+[[nodiscard]] std::vector<std::string> list_table_names(std::span<const ImageLayer> layers);
+// Returns the layer's table from disk or from the pool.
+[[nodiscard]] Result<std::optional<OpenLayer>> find_layer_table(Context& context,
+                                                                const ImageLayer& layer);
+
+struct ProvidedLayers {
+  // The record's layers, with their sizes.
+  std::vector<ImageLayer> layers;
+  // Pages that were loaded but did not fit in the pool.
+  std::uint64_t uncached_page_count = 0;
+};
 
 // Acts for the tenant of one image record, whose manifest the registry has served to that tenant.
 // `layer` arguments are elements of that record. Thread-safe.
@@ -28,51 +33,66 @@ class LayerProvider {
  public:
   using ProgressCallback = std::function<void(std::span<const LayerProgress>)>;
 
-  LayerProvider(Context& context, const ImageRecord& record, const std::stop_token& stop_token);
+  // `is_for_start` is as in PullRequest.
+  LayerProvider(Context& context, const ImageRecord& record, const std::stop_token& stop_token,
+                bool is_for_start = false);
 
   // Ensures that each layer has been loaded, by any node, and has the diffID that the image claims.
-  // Returns whether this call loaded any.
-  [[nodiscard]] Result<bool> provide_layers(const ProgressCallback& on_progress);
+  [[nodiscard]] Result<ProvidedLayers> provide_layers(const ProgressCallback& on_progress);
   // Returns the table from disk or from the pool, and loads the layer again if both have lost it.
-  [[nodiscard]] Result<OpenLayer> open_layer(const ImageLayer& layer);
-
-  [[nodiscard]] std::uint64_t get_uncached_page_count() const { return uncached_page_count_; }
+  // That load calls `on_download`, if it is set, for each piece of the blob.
+  [[nodiscard]] Result<OpenLayer> open_layer(const ImageLayer& layer,
+                                             const std::function<void()>& on_download = {});
 
  private:
   struct Job {
     const ImageLayer* layer = nullptr;
+    // Set once the tenant may use the layer.
+    std::optional<ImageLayer> verified_layer;
     std::atomic<LayerState> state{LayerState::waiting};
     std::atomic<std::uint64_t> fetched_bytes{0};
   };
 
   // What the loader of a layer holds: the node's permit, and the rack's lock, which needs reports.
   struct LoadPermits {
-    const LoadLimiter::Permit& node_permit;
-    const std::function<void()>& report_progress;
+    LoadLimiter::Permit& node_permit;
+    std::function<void()> report_progress;
   };
 
-  // Returns whether an origin page permits the tenant to use the layer.
-  [[nodiscard]] Result<bool> find_origin(const ImageLayer& layer);
-  // Tries to prove the tenant's access to the repository that the layer was first fetched from.
-  [[nodiscard]] Result<bool> prove_access_to_source(const ImageLayer& layer);
+  // Creates the jobs, and returns those whose layer the tenant cannot use yet.
+  [[nodiscard]] Result<std::vector<Job*>> find_missing_layers();
+  [[nodiscard]] Status load_layers(std::span<Job*> jobs, const ProgressCallback& on_progress);
   [[nodiscard]] Status run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_jobs);
   // Fails with `timeout` if another thread of the rack is loading the layer for that long.
   [[nodiscard]] Status run_job(Job& job, Duration timeout);
+  [[nodiscard]] Result<bool> find_proof(Job& job);
+  // Verifies the job's layer through `source`, after a load from there if one is making progress.
+  // Leaves the job unchanged if the tenant cannot access `source`, or if that has no origin page.
+  [[nodiscard]] Status use_source(Job& job, const registry::Repository& source, Duration timeout);
   // Runs `load` unless `is_loaded` returns true first. `timeout` is as for `run_job`.
   [[nodiscard]] Status run_load(const ImageLayer& layer,
                                 const std::function<Result<bool>()>& is_loaded,
                                 const std::function<Status(const LoadPermits&)>& load,
                                 Duration timeout);
   [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadPermits& permits);
-  [[nodiscard]] Status publish_layer(const ImageLayer& layer, const OpenLayer& loaded);
+  [[nodiscard]] Status stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
+                                   const std::stop_token& stop_token);
+  [[nodiscard]] Status store_page(const Digest& digest, Bytes page);
+  void protect_pages(std::span<const Digest> digests);
   void report_jobs(const ProgressCallback& on_progress) const;
 
   Context& context_;
   const ImageRecord& record_;
+  const bool is_for_start_;
+  const LayerProofs proofs_{context_.pool, record_};
   CombinedStopSource stop_source_;
   // One for each distinct blob.
   std::deque<Job> jobs_;
+  std::map<Digest, Job*> jobs_by_blob_;
   std::atomic<std::uint64_t> uncached_page_count_{0};
+  std::mutex sample_mutex_;
+  // Of a load for a start: enough of the stored pages to reach nearly all of their segments.
+  std::vector<Digest> sampled_pages_;
   WorkerPool workers_;
 };
 

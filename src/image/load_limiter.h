@@ -4,6 +4,8 @@
 // can also get one reserved permit, for a load with smaller buffers.
 #pragma once
 
+#include <condition_variable>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -36,11 +38,25 @@ class LoadLimiter {
 
   // Returns null if no permit is free for `tenant`, which is not empty.
   [[nodiscard]] std::unique_ptr<Permit> try_acquire(const std::string& tenant);
+  // Returns null after a timeout that grows with the number of waiters, so that the caller can look
+  // for another node's load.
+  [[nodiscard]] std::unique_ptr<Permit> wait_for_permit(const std::string& tenant,
+                                                        const std::stop_token& stop_token);
 
  private:
+  struct Waiter {
+    const std::string& tenant;
+    std::unique_ptr<Permit> permit;
+    std::condition_variable_any granted;
+  };
+
+  // Requires `mutex_`.
+  [[nodiscard]] std::unique_ptr<Permit> take_permit(const std::string& tenant);
+
   std::mutex mutex_;
   std::size_t shared_count_ = 0;
   std::set<std::string> reserving_tenants_;
+  std::list<Waiter> waiters_;
 };
 
 }  // namespace rackpool::image

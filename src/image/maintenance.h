@@ -1,11 +1,10 @@
-// The store's open chains, and the background work for them that is kept off the start path.
+// The store's open chains, and the background work that is kept off the start path.
 #pragma once
 
-#include <condition_variable>
 #include <map>
 #include <thread>
 
-#include "image/chain_state.h"
+#include "image/image_listing.h"
 #include "image/protector.h"
 
 namespace rackpool::image {
@@ -15,49 +14,49 @@ class Maintenance {
  public:
   using ChainPointer = std::shared_ptr<detail::ChainState>;
 
-  explicit Maintenance(Context& context);
+  Maintenance(Context& context, Refetcher& refetcher);
   ~Maintenance();
 
   // Returns null unless the chain is open.
   [[nodiscard]] ChainPointer find_chain(std::string_view tenant, const Digest& chain_id) const;
   // Returns `chain`, or an equal chain that another thread has added first.
   [[nodiscard]] ChainPointer add_chain(const ChainPointer& chain);
-  [[nodiscard]] std::vector<ChainPointer> list_chains() const;
-  [[nodiscard]] bool has_open_chain(const ImageRecord& record) const;
 
-  // Keeps a tree mapped until the next round, for the open_chain that follows a pull.
-  void cache_tree(const std::string& name, const OpenTree& tree);
-  [[nodiscard]] std::optional<OpenTree> find_cached_tree(const std::string& name) const;
+  [[nodiscard]] Result<std::vector<ListedImage>> list_images(ListScope scope) const;
+  // Updates this node's entries in the rack's list of images.
+  [[nodiscard]] Status publish_images();
 
-  // Deletes the removed records that no chain needs, and the tables that no record needs. Does
-  // nothing while Context::deletion_mutex is held.
+  // Deletes the obsolete records that no chain needs, and the tables that no record needs.
   void delete_unused_files();
+  // Tells the next deletion that a pull may have left tables without a record.
+  void report_failed_pull() { has_unused_tables_ = true; }
 
-  // Starts a round soon.
-  void request_round();
   [[nodiscard]] std::uint64_t get_protected_bytes() const {
     return protector_.get_protected_bytes();
   }
 
  private:
-  void run_rounds(const std::stop_token& stop_token);
-  void maintain_chains(const std::vector<ChainPointer>& chains);
-  // Copies the chain's layer tables from the pool to disk, for refetches after their eviction.
-  [[nodiscard]] Status copy_layer_tables(const detail::ChainState& chain);
+  void run_steps(const std::stop_token& stop_token);
+  [[nodiscard]] bool is_chain_open(std::string_view tenant, const Digest& chain_id) const;
+  // Also forgets the closed chains.
+  [[nodiscard]] std::vector<ChainPointer> list_chains();
 
   Context& context_;
+  Refetcher& refetcher_;
   Protector protector_{context_};
-  // Records that were removed before a restart are kept until then, for their chains to reopen.
-  const std::chrono::steady_clock::time_point reopen_deadline_;
-  std::set<std::uint64_t> inherited_sequences_;
+  // The chains that were open before a restart have until then to reopen.
+  const TimePoint reopen_deadline_;
+  std::mutex deletion_mutex_;
+  std::atomic<bool> has_unused_tables_{true};
+
+  std::mutex publish_mutex_;
+  RackList images_;
+  std::optional<std::uint64_t> published_change_count_;
 
   mutable std::mutex mutex_;
-  std::condition_variable_any round_requested_;
-  bool is_round_requested_ = false;
-  // When the open chains next need their maintenance. A new chain needs it at once.
-  std::chrono::steady_clock::time_point chain_due_time_;
   std::map<std::pair<std::string, Digest>, std::weak_ptr<detail::ChainState>> chains_;
-  std::map<std::string, OpenTree> cached_trees_;
+  // Increases whenever `chains_` gains or loses a chain.
+  std::atomic<std::uint64_t> change_count_{0};
   std::jthread thread_;
 };
 

@@ -15,6 +15,9 @@ constexpr std::size_t kMaxIdleSessionCount = 64;
 constexpr int kReportsPerStallTimeout = 32;
 // Bounds how late a wait for a rejoin notices a stop request.
 constexpr Duration kOpenSessionTimeout = 200ms;
+constexpr Duration kMaxPollInterval = 10ms;
+// Bounds a node to 5,000 polls a second, however many loads it waits for.
+constexpr Duration kPollIntervalPerWaiter = 200us;
 
 bool is_fence_error(const Status& status) {
   return has_error(status, ErrorCode::fenced) || has_error(status, ErrorCode::outcome_unknown) ||
@@ -66,12 +69,13 @@ Status PoolAccess::run_with_retry(const Operation& operation, std::optional<Time
   RACKPOOL_TRY(check_not_stopped(stop_token_));
   Status status = run_once(operation);
   while (is_fence_error(status)) {
-    const TimePoint now = std::chrono::steady_clock::now();
-    if (!start_time) start_time = now;
-    if (now - *start_time >= retry_timeout_) {
-      return make_error(ErrorCode::unavailable,
-                        concatenate("the node has not rejoined the pool within ",
-                                    retry_timeout_ / 1ms, " ms: ", status.error().describe()));
+    if (!start_time) start_time = std::chrono::steady_clock::now();
+    if (retry_timeout_.has_expired(*start_time)) {
+      retry_timeout_.record_expiry();
+      return make_error(
+          ErrorCode::unavailable,
+          concatenate("the node has not rejoined the pool within ",
+                      retry_timeout_.get_duration() / 1ms, " ms: ", status.error().describe()));
     }
     sleep_unless_stopped(1ms, stop_token_);
     RACKPOOL_TRY(check_not_stopped(stop_token_));
@@ -124,27 +128,78 @@ Result<bool> PoolAccess::replace_page(Key key, Bytes page) {
   std::vector<std::byte> current(page.size());
   RACKPOOL_ASSIGN(is_present, probe_page(key, 0, current));
   if (is_present && std::ranges::equal(current, page)) return true;
-  Status status =
-      run_with_retry([&](Session& session) { return page_cache::erase_page(session, key); });
-  if (!has_error(status, ErrorCode::not_found)) RACKPOOL_TRY(status);
+  RACKPOOL_TRY(erase_page(key));
   return insert_page(key, page);
 }
 
-Status PoolAccess::run_single_flight(const SingleFlight& flight) {
-  Result<bool> is_loaded = false;
-  const auto poll = [&] {
-    is_loaded = check_not_stopped(flight.stop_token).and_then(flight.is_loaded);
-    return !is_loaded || *is_loaded;
-  };
-  std::optional<LoadLock> lock;
-  RACKPOOL_TRY(run_with_retry([&](Session& session) -> Status {
-    RACKPOOL_ASSIGN(acquired,
-                    page_cache::acquire_load_lock(session, make_shared_key(flight.name),
-                                                  {flight.timeout, flight.stall_timeout, poll}));
-    lock = std::move(acquired);
-    return {};
+Status PoolAccess::erase_page(Key key) {
+  Status status =
+      run_with_retry([&](Session& session) { return page_cache::erase_page(session, key); });
+  return has_error(status, ErrorCode::not_found) ? Status{} : status;
+}
+
+Result<std::size_t> PoolAccess::protect_pages(std::span<const Key> keys, Duration duration,
+                                              std::optional<Duration> /*use_age*/) {
+  Result<std::size_t> present_count = 0;
+  RACKPOOL_TRY(run_once([&](Session& session) {
+    present_count = page_cache::protect_pages(session, keys, duration);
+    return present_count.map([](std::size_t) {});
   }));
-  if (!lock) return is_loaded.map([](bool) {});
+  return present_count;
+}
+
+Result<Incarnation> PoolAccess::get_incarnation() {
+  Incarnation incarnation{};
+  RACKPOOL_TRY(run_with_retry([&](Session& session) {
+    incarnation = session.get_incarnation();
+    return session.check_attached();
+  }));
+  return incarnation;
+}
+
+Result<std::vector<AttachedNode>> PoolAccess::list_attached_nodes() {
+  std::vector<AttachedNode> nodes;
+  RACKPOOL_TRY(run_with_retry([&](Session& session) {
+    return page_cache::list_attached_nodes(session).map(
+        [&](auto listed) { nodes = std::move(listed); });
+  }));
+  return nodes;
+}
+
+Result<std::uint64_t> PoolAccess::get_capacity_bytes() {
+  std::uint64_t capacity_bytes = 0;
+  RACKPOOL_TRY(run_with_retry([&](Session& session) {
+    capacity_bytes = page_cache::get_capacity_bytes(session);
+    return Status{};
+  }));
+  return capacity_bytes;
+}
+
+Result<std::optional<LoadLock>> PoolAccess::wait_for_load_lock(const SingleFlight& flight) {
+  LoadLockWaiter waiter(make_shared_key(flight.name), flight.stall_timeout);
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  while (true) {
+    RACKPOOL_TRY(check_not_stopped(flight.stop_token));
+    std::optional<LoadLock> lock;
+    RACKPOOL_TRY(run_with_retry([&](Session& session) {
+      return waiter.try_acquire(session).map([&](auto acquired) { lock = std::move(acquired); });
+    }));
+    RACKPOOL_ASSIGN(is_loaded, flight.is_loaded());
+    if (is_loaded) return std::nullopt;
+    if (lock) return lock;
+    if (flight.on_wait) RACKPOOL_TRY(flight.on_wait(waiter.get_stall_duration()));
+    const Duration wait_duration = std::chrono::steady_clock::now() - start_time;
+    if (wait_duration >= flight.timeout) return make_error(ErrorCode::timeout);
+    sleep_unless_stopped(std::max(std::min(wait_duration / 8, kMaxPollInterval),
+                                  ++sleeping_waiter_count_ * kPollIntervalPerWaiter),
+                         flight.stop_token);
+    --sleeping_waiter_count_;
+  }
+}
+
+Status PoolAccess::run_single_flight(const SingleFlight& flight) {
+  RACKPOOL_ASSIGN(lock, wait_for_load_lock(flight));
+  if (!lock) return {};
   // A report is a round trip, and the download makes one call for each piece that it receives.
   std::atomic<TimePoint> report_time{};
   return flight.load([&] {

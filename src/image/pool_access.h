@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "image/retry_timeout.h"
 #include "image/table_format.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
@@ -43,6 +44,25 @@ using DigestSet = std::unordered_set<Digest, DigestHash>;
 // Returns `unavailable` if `stop_token` has a request.
 [[nodiscard]] Status check_not_stopped(const std::stop_token& stop_token);
 
+// Has a stop request once either of two tokens has one.
+class CombinedStopSource {
+ public:
+  CombinedStopSource(const std::stop_token& first, const std::stop_token& second)
+      : first_callback_(first, Forwarder{source_}), second_callback_(second, Forwarder{source_}) {}
+
+  [[nodiscard]] std::stop_token get_token() const { return source_.get_token(); }
+  void request_stop() { source_.request_stop(); }
+
+ private:
+  struct Forwarder {
+    std::stop_source source;
+    void operator()() const { source.request_stop(); }
+  };
+  std::stop_source source_;
+  std::stop_callback<Forwarder> first_callback_;
+  std::stop_callback<Forwarder> second_callback_;
+};
+
 // Thread-safe.
 class PoolAccess {
  public:
@@ -71,8 +91,20 @@ class PoolAccess {
   // Returns false if the pool is full. For a key whose page may be obsolete.
   [[nodiscard]] Result<bool> replace_page(Key key, Bytes page);
 
+  // An absent page is no error.
+  [[nodiscard]] Status erase_page(Key key);
+  // As page_cache::protect_pages. It does not wait for a rejoin.
+  [[nodiscard]] Result<std::size_t> protect_pages(std::span<const Key> keys, Duration duration,
+                                                  std::optional<Duration> use_age);
+
+  [[nodiscard]] NodeId get_node_id() const { return node_.get_id(); }
+  [[nodiscard]] Result<Incarnation> get_incarnation();
+  [[nodiscard]] Result<std::vector<AttachedNode>> list_attached_nodes();
+  [[nodiscard]] Result<std::uint64_t> get_capacity_bytes();
+
   // Runs `load` unless `is_loaded` returns true, while no other thread of the rack runs a load of
-  // the same name. `load` receives a thread-safe function with which to report its progress.
+  // the same name. `load` receives a thread-safe function with which to report its progress. A
+  // waiter holds no session, and all waiters of the node together poll at a bounded rate.
   struct SingleFlight {
     std::string name;
     std::function<Result<bool>()> is_loaded;
@@ -81,17 +113,23 @@ class PoolAccess {
     // Fails with `timeout` after waiting this long for another load.
     Duration timeout = Duration::max();
     std::stop_token stop_token;
+    // Called after each poll with the time since the other load's last progress. An error ends the
+    // wait. Optional.
+    std::function<Status(Duration stall_duration)> on_wait;
   };
   [[nodiscard]] Status run_single_flight(const SingleFlight& flight);
 
  private:
   [[nodiscard]] Status run_in_session(const Operation& operation, Duration open_timeout);
+  // Returns nullopt once `flight.is_loaded` returns true.
+  [[nodiscard]] Result<std::optional<LoadLock>> wait_for_load_lock(const SingleFlight& flight);
 
   Node& node_;
-  const Duration retry_timeout_;
+  RetryTimeout retry_timeout_;
   const std::stop_token stop_token_;
   std::mutex mutex_;
   std::vector<Session> idle_sessions_;
+  std::atomic<std::int64_t> sleeping_waiter_count_{0};
 };
 
 }  // namespace rackpool::image

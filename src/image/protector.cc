@@ -1,115 +1,166 @@
 #include "image/protector.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/errors.h"
+#include "base/hash.h"
 
 namespace rackpool::image {
 namespace {
 
-// Protection outlasts the interval, so that another node can take a chain over without a gap.
+// Protection outlasts the interval, so that another node can take a layer over without a gap.
 constexpr int kProtectedIntervalCount = 3;
+// A running container counts as having used its pages this many steps ago. That ranks them above
+// the images of finished containers, and below an image that is being loaded or read.
+constexpr int kRunningUseAgeSteps = 2;
+// A node with more open layers checks the metadata of each once in an interval, not in every step.
+constexpr std::size_t kMaxLayersPerStep = 256;
+
+std::uint64_t hash_parts(std::initializer_list<std::string_view> parts) {
+  return std::hash<std::string>()(make_name("use", parts));
+}
 
 }  // namespace
 
-Status Protector::protect_chains(std::span<const std::shared_ptr<detail::ChainState>> chains) {
-  previous_locks_ = std::exchange(locks_, {});
-  std::map<std::string, TenantBudget> budgets;
-  const auto protect_all = [&](Session& session) -> Status {
-    if (std::exchange(incarnation_, session.get_incarnation()) != session.get_incarnation()) {
-      previous_locks_.clear();
-    }
-    for (const auto& chain : chains) {
-      const std::string& tenant = chain->get_tenant();
-      RACKPOOL_ASSIGN(
-          is_held,
-          hold_lock(session, make_name("protect", {tenant, chain->get_chain_id().to_hex()})));
-      if (!is_held) continue;
-      if (!budgets.contains(tenant)) budgets[tenant] = create_budget(tenant);
-      RACKPOOL_TRY(protect_chain(session, *chain, budgets[tenant]));
-    }
-    return {};
-  };
-  Status status = chains.empty() ? Status{} : context_.pool.run_once(protect_all);
-  previous_locks_.clear();
+Protector::Protector(Context& context)
+    : context_(context),
+      uses_(context.pool, make_name("layer-uses", {}),
+            kProtectedIntervalCount * context.options.protection_interval) {}
+
+Status Protector::run_step() {
+  // On a full pool the other nodes do not see this one, and repeat its work.
+  std::ignore = uses_.publish_entries();
+  if (++step_count_ % kStepsPerInterval == 0 || is_assignment_due_) RACKPOOL_TRY(assign_layers());
+  // Tenants with the same layer share its pages.
+  std::set<std::array<std::uint64_t, 3>> protected_layers;
   std::uint64_t protected_bytes = 0;
-  for (const auto& [tenant, budget] : budgets) protected_bytes += budget.used_bytes;
+  for (auto& [id, opened] : layers_) {
+    const bool is_new = std::exchange(opened.is_new, false);
+    if (is_new || layers_.size() <= kMaxLayersPerStep ||
+        (id + step_count_) % kStepsPerInterval == 0) {
+      // This also copies the table to the node's disk, for refetches after its eviction.
+      if (!opened.table)
+        opened.table = find_layer_table(context_, *opened.layer).value_or(std::nullopt);
+      if (opened.table && opened.restores_metadata) std::ignore = restore_metadata(opened);
+    }
+    if (!opened.table) continue;
+    protected_bytes += opened.protected_bytes;
+    if (protected_layers.insert({opened.use.blob, opened.protected_bytes, opened.use.is_idle})
+            .second) {
+      RACKPOOL_TRY(protect_pages(opened, is_new ? 1 : kStepsPerInterval));
+    }
+  }
   protected_bytes_ = protected_bytes;
-  return status;
+  return {};
 }
 
-Status Protector::protect_chain(Session& session, const detail::ChainState& chain,
-                                TenantBudget& budget) {
-  // Tables come first: without them, a node that has not seen the image must load it again.
-  RACKPOOL_ASSIGN(metadata_pages, list_metadata_pages(chain));
-  std::vector<Key> keys;
-  for (const auto& [name, size] : metadata_pages) {
-    RACKPOOL_ASSIGN(is_charged, charge_bytes(session, budget, size));
-    if (!is_charged) break;
-    keys.push_back(make_shared_key(name));
+void Protector::set_chains(std::span<const std::shared_ptr<detail::ChainState>> chains) {
+  auto previous_layers = std::exchange(layers_, {});
+  for (const auto& chain : chains) {
+    const RecordPointer& record = chain->get_record();
+    const std::uint64_t seed =
+        hash_parts({record->tenant, record->reference.repository.to_string()});
+    for (const ImageLayer& layer : chain->get_layers()) {
+      const std::uint64_t blob = DigestHash()(layer.blob.digest);
+      const std::uint64_t id = mix_bits(mix_bits(seed ^ blob) ^ DigestHash()(layer.chain_id));
+      const bool is_repeated = layers_.contains(id);
+      layers_.insert(previous_layers.extract(id));
+      OpenedLayer& opened = layers_[id];
+      if (!opened.record) {
+        // A record of version 0.1.0 has only the compressed size.
+        const std::uint64_t size_bytes = layer.page_count != 0 ? layer.size_bytes : layer.blob.size;
+        opened = {record, &layer, {hash_parts({record->tenant}), blob, id, size_bytes}};
+      }
+      opened.use.is_idle = chain->is_idle() && (!is_repeated || opened.use.is_idle != 0);
+      opened.use.lacks_table = !opened.table && !opened.is_new;
+    }
   }
-  for (const PageRecord& page : chain.get_tree().tree.get_pages()) {
-    if (!budget.digests.insert(page.digest).second) continue;
-    RACKPOOL_ASSIGN(is_charged, charge_bytes(session, budget, page.size));
-    if (!is_charged) break;
-    keys.push_back(make_content_key(page.digest));
+  std::vector<std::string> entries;
+  entries.reserve(layers_.size());
+  for (const auto& [id, opened] : layers_) {
+    entries.emplace_back(reinterpret_cast<const char*>(&opened.use), sizeof(LayerUse));
   }
-  const Duration duration = kProtectedIntervalCount * context_.options.protection_interval;
-  return page_cache::protect_pages(session, keys, duration).map([](std::size_t) {});
+  if (entries == entries_) return;
+  entries_ = std::move(entries);
+  uses_.set_entries(entries_);
+  is_assignment_due_ = true;
 }
 
-Result<std::vector<NamedPage>> Protector::list_metadata_pages(const detail::ChainState& chain) {
-  const RecordPointer record =
-      context_.catalog.find_record(chain.get_tenant(), chain.get_chain_id());
-  if (!record) return {};
-  const auto layers = *record->find_chain(chain.get_chain_id());
-  RACKPOOL_ASSIGN(pages, context_.tables.list_pages(make_tree_table_name(layers)));
-  for (const ImageLayer& layer : layers) {
-    for (std::string& name : list_proof_names(*record, layer))
-      pages.push_back({std::move(name), 0});
+Status Protector::assign_layers() {
+  std::vector<std::pair<LayerUse, NodeId>> uses;
+  std::set<std::uint64_t> tenants;
+  for (auto& [id, opened] : layers_) {
+    uses.emplace_back(opened.use, context_.pool.get_node_id());
+    tenants.insert(opened.use.tenant);
   }
-  for (const ImageLayer& layer : layers) {
-    RACKPOOL_ASSIGN(table_pages, context_.tables.list_pages(make_layer_table_name(layer)));
-    pages.insert(pages.end(), table_pages.begin(), table_pages.end());
-  }
-  return pages;
-}
-
-Protector::TenantBudget Protector::create_budget(const std::string& tenant) const {
-  TenantBudget budget;
-  for (std::uint64_t unit = 0; unit < kQuotaUnitCount; ++unit) {
-    budget.candidate_names.push_back(make_name("quota", {tenant, std::to_string(unit)}));
-  }
-  std::ranges::partition(budget.candidate_names,
-                         [&](const std::string& name) { return !previous_locks_.contains(name); });
-  return budget;
-}
-
-Result<bool> Protector::charge_bytes(Session& session, TenantBudget& budget, std::uint64_t size) {
+  const auto add_use = [&](NodeId node_id, std::string_view entry) {
+    LayerUse use;
+    std::memcpy(&use, entry.data(), std::min(entry.size(), sizeof use));
+    if (tenants.contains(use.tenant)) uses.emplace_back(use, node_id);
+  };
+  if (!layers_.empty()) RACKPOOL_TRY(uses_.read_entries(add_use));
+  // The quota goes to running layers first. The hash spreads the layers over their nodes.
+  std::ranges::sort(uses, {}, [](const auto& entry) {
+    const auto& [use, node_id] = entry;
+    return std::tuple(use.tenant, use.lacks_table, use.is_idle, use.blob,
+                      mix_bits(use.blob + static_cast<std::uint32_t>(node_id)), use.id);
+  });
+  std::map<std::uint64_t, std::uint64_t> used_bytes_by_tenant;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> assigned_blobs;
+  std::set<std::uint64_t> assigned_ids;
   const std::uint64_t quota_bytes = context_.options.protected_quota_bytes;
-  while (quota_bytes != 0 &&
-         budget.used_bytes + size > budget.held_unit_count * (quota_bytes / kQuotaUnitCount)) {
-    if (budget.candidate_names.empty()) return false;
-    RACKPOOL_ASSIGN(is_held, hold_lock(session, budget.candidate_names.back()));
-    budget.candidate_names.pop_back();
-    if (is_held) ++budget.held_unit_count;
+  for (const auto& [use, node_id] : uses) {
+    std::uint64_t size_bytes =
+        assigned_blobs.emplace(use.tenant, use.blob).second ? use.size_bytes : 0;
+    std::uint64_t& used_bytes = used_bytes_by_tenant[use.tenant];
+    if (quota_bytes != 0) size_bytes = std::min(size_bytes, quota_bytes - used_bytes);
+    used_bytes += size_bytes;
+    const bool restores_metadata = assigned_ids.insert(use.id).second;
+    if (node_id != context_.pool.get_node_id()) continue;
+    layers_.at(use.id).protected_bytes = size_bytes;
+    layers_.at(use.id).restores_metadata = restores_metadata;
   }
-  budget.used_bytes += size;
-  return true;
+  is_assignment_due_ = false;
+  return {};
 }
 
-Result<bool> Protector::hold_lock(Session& session, const std::string& name) {
-  if (auto held = previous_locks_.extract(name)) {
-    locks_.insert(std::move(held));
-    return true;
+// Protection covers a page's whole segment, so every step reaches nearly all of a layer's segments.
+Status Protector::protect_pages(const OpenedLayer& opened, std::size_t stride) {
+  const auto pages = opened.table->table.shared.pages;
+  const std::size_t end = opened.use.size_bytes == 0
+                              ? 0
+                              : pages.size() * opened.protected_bytes / opened.use.size_bytes;
+  std::vector<Key> keys;
+  for (std::size_t index = (opened.use.blob + step_count_) % stride; index < end; index += stride) {
+    keys.push_back(make_content_key(pages[index].digest));
   }
-  auto lock = page_cache::acquire_load_lock(
-      session, make_shared_key(name),
-      {.timeout = Duration::zero(), .stall_timeout = Duration::max()});
-  if (has_error(lock, ErrorCode::timeout)) return false;
-  RACKPOOL_TRY(lock);
-  locks_.emplace(name, std::move(**lock));
-  return true;
+  return protect_keys(keys, opened.use).map([](std::size_t) {});
+}
+
+// Without its tables and its proof, a node that is new to the layer would download it again.
+Status Protector::restore_metadata(const OpenedLayer& opened) {
+  for (const std::string& name : list_table_names({opened.layer, 1})) {
+    RACKPOOL_ASSIGN(page_names, context_.tables.list_page_names(name));
+    std::vector<Key> keys(page_names.size());
+    std::ranges::transform(page_names, keys.begin(), make_shared_key);
+    RACKPOOL_ASSIGN(present_count, protect_keys(keys, opened.use));
+    if (!keys.empty() && present_count == keys.size()) continue;
+    RACKPOOL_ASSIGN(table, context_.tables.find_table(name));
+    if (table) RACKPOOL_TRY(context_.tables.publish_table(name, *table));
+  }
+  const LayerProofs proofs(context_.pool, *opened.record);
+  RACKPOOL_ASSIGN(proven_layers, proofs.find_proofs({opened.layer, 1}));
+  if (proven_layers[0]) return {};
+  RACKPOOL_ASSIGN(verified_layer, verify_layer(*opened.layer, opened.table->table));
+  return proofs.publish_proof(verified_layer);
+}
+
+Result<std::size_t> Protector::protect_keys(std::span<const Key> keys, const LayerUse& use) {
+  const Duration interval = context_.options.protection_interval;
+  std::optional<Duration> use_age;
+  if (use.is_idle == 0) use_age = kRunningUseAgeSteps * interval / kStepsPerInterval;
+  return context_.pool.protect_pages(keys, kProtectedIntervalCount * interval, use_age);
 }
 
 }  // namespace rackpool::image

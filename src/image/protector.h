@@ -1,53 +1,72 @@
-// Protecting the pages of open chains from eviction, within each tenant's rack-wide quota.
+// Keeping the layers of open chains in the pool, within each tenant's rack-wide quota.
 //
-// One node of those that have a chain open protects it: the one that holds the chain's load lock.
-// A tenant's quota is divided into kQuotaUnitCount load locks, and a node protects only as many
-// bytes as it holds units for. A fence frees a node's locks, so no counter can leak.
+// Each node publishes the layers that its tenants have open. From the lists of all nodes, each one
+// computes the same assignment: which node protects the pages of a tenant's layer, how many of them
+// fit in that tenant's quota, and which node restores the layer's tables and proof after their
+// eviction. Nodes whose lists are out of date repeat or omit that work for one interval, which
+// costs only time. No lock is held, so the number of tenants and images is not limited by any
+// table.
 #pragma once
 
 #include <atomic>
 #include <map>
 
 #include "image/chain_state.h"
+#include "image/rack_list.h"
 
 namespace rackpool::image {
 
-inline constexpr std::uint64_t kQuotaUnitCount = 64;
+// Each step renews the protection of this fraction of the pages.
+inline constexpr std::uint32_t kStepsPerInterval = 10;
 
 // Only `get_protected_bytes` is thread-safe.
 class Protector {
  public:
-  explicit Protector(Context& context) : context_(context) {}
+  explicit Protector(Context& context);
 
-  // Protects `chains` for a few protection intervals, and releases all other chains.
-  [[nodiscard]] Status protect_chains(std::span<const std::shared_ptr<detail::ChainState>> chains);
+  // Takes all open chains, and keeps none of them open.
+  void set_chains(std::span<const std::shared_ptr<detail::ChainState>> chains);
+  // Call it kStepsPerInterval times in each protection interval.
+  [[nodiscard]] Status run_step();
   [[nodiscard]] std::uint64_t get_protected_bytes() const { return protected_bytes_; }
 
  private:
-  struct TenantBudget {
-    std::uint64_t used_bytes = 0;
-    std::uint64_t held_unit_count = 0;
-    // Units not yet considered in this round. Those that this node held are last.
-    std::vector<std::string> candidate_names;
-    // Pages that several of the tenant's chains share count once.
-    DigestSet digests;
+  // An entry of the rack's list. It holds hashes, so it names no tenant or image.
+  struct LayerUse {
+    std::uint64_t tenant = 0;
+    std::uint64_t blob = 0;
+    // Of the tenant, the repository, the blob and the chain.
+    std::uint64_t id = 0;
+    std::uint64_t size_bytes = 0;
+    std::uint32_t is_idle = 0;
+    // A node without the layer's table can do nothing for it.
+    std::uint32_t lacks_table = 0;
+  };
+  struct OpenedLayer {
+    RecordPointer record;
+    const ImageLayer* layer = nullptr;
+    LayerUse use;
+    std::optional<OpenLayer> table;
+    // This node's assignment.
+    std::uint64_t protected_bytes = 0;
+    bool restores_metadata = false;
+    // Whether no step has worked on the layer yet.
+    bool is_new = true;
   };
 
-  [[nodiscard]] Status protect_chain(Session& session, const detail::ChainState& chain,
-                                     TenantBudget& budget);
-  [[nodiscard]] Result<std::vector<NamedPage>> list_metadata_pages(const detail::ChainState& chain);
-  [[nodiscard]] TenantBudget create_budget(const std::string& tenant) const;
-  // Adds `size` to the budget, unless the tenant's quota is exhausted.
-  [[nodiscard]] Result<bool> charge_bytes(Session& session, TenantBudget& budget,
-                                          std::uint64_t size);
-  // Keeps or takes the lock for this round, unless another node holds it.
-  [[nodiscard]] Result<bool> hold_lock(Session& session, const std::string& name);
+  [[nodiscard]] Status assign_layers();
+  // Protects one page in `stride`.
+  [[nodiscard]] Status protect_pages(const OpenedLayer& opened, std::size_t stride);
+  [[nodiscard]] Status restore_metadata(const OpenedLayer& opened);
+  [[nodiscard]] Result<std::size_t> protect_keys(std::span<const Key> keys, const LayerUse& use);
 
   Context& context_;
-  Incarnation incarnation_ = Incarnation::none;
-  std::map<std::string, LoadLock> locks_;
-  // The locks of the previous round that this round has not needed yet.
-  std::map<std::string, LoadLock> previous_locks_;
+  RackList uses_;
+  // By LayerUse::id.
+  std::map<std::uint64_t, OpenedLayer> layers_;
+  std::vector<std::string> entries_;
+  bool is_assignment_due_ = false;
+  std::uint64_t step_count_ = 0;
   std::atomic<std::uint64_t> protected_bytes_{0};
 };
 

@@ -1,125 +1,278 @@
 #include "image/refetcher.h"
 
-#include <sys/statvfs.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/errors.h"
-#include "image/page_inserter.h"
 
 namespace rackpool::image {
-
 namespace {
 
-// Tables and the containers' writable layers need the rest of the file system more.
-bool has_space_for_spill(int descriptor) {
-  struct statvfs status{};
-  return ::fstatvfs(descriptor, &status) == 0 && status.f_bavail > status.f_blocks / 10;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// A waiting read looks for its page, and at its sources, at least this often.
+constexpr Duration kPollInterval = 50ms;
+constexpr std::size_t kMaxFetchesPerSource = 16;
+// A fetch is slow if it makes no progress for kStallInterval, or takes that long plus
+// kDurationPerMebibyte of its span.
+constexpr Duration kStallInterval = 1s;
+constexpr Duration kDurationPerMebibyte = 100ms;
+// A source is asked again at once after its first failure. The delay then doubles.
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 3s;
+
+Duration get_retry_delay(std::uint64_t failure_count) {
+  if (failure_count < 2) return {};
+  return std::min(kFirstRetryDelay * (1 << std::min<std::uint64_t>(failure_count - 2, 16)),
+                  kMaxRetryDelay);
+}
+
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::io_error || error.code == ErrorCode::unavailable ||
+         error.code == ErrorCode::full;
 }
 
 }  // namespace
 
-Refetcher::Refetcher(Context& context, OpenLayer layer)
-    : context_(context),
-      layer_(std::move(layer)),
-      reader_(layer_.table),
-      refetch_times_(reader_.get_span_count()),
-      is_spilled_(layer_.table.shared.pages.size()) {}
+Refetcher::~Refetcher() {
+  context_.stop_source.request_stop();
+  threads_.clear();
+}
 
 Status Refetcher::read_page(const Request& request) {
-  const auto pages = layer_.table.shared.pages;
+  if (!is_range_inside(request.offset, request.output.size(), request.expected.size)) {
+    return make_error(ErrorCode::corrupt, concatenate("a read exceeds page ", request.page_index));
+  }
+  // A fetch writes to `read.bytes` at any time, so that cannot be the caller's output.
+  Read read{request};
+  std::unique_lock lock(mutex_);
+  const auto entry = reads_.emplace(request.expected.digest, &read);
+  Result<bool> is_served = false;
+  while (is_served == false && !read.bytes) {
+    const std::uint64_t ended_count = ended_fetch_count_;
+    lock.unlock();
+    is_served =
+        check_not_stopped(request.stop_token).and_then([&] { return advance_read(request); });
+    lock.lock();
+    fetch_ended_.wait_for(lock, request.stop_token, kPollInterval,
+                          [&] { return is_served != false || ended_fetch_count_ != ended_count; });
+  }
+  reads_.erase(entry);
+  if (!read.bytes) return is_served.map([](bool) {});
+  std::ranges::copy(*read.bytes, request.output.begin());
+  return {};
+}
+
+Result<bool> Refetcher::advance_read(const Request& request) {
+  Lookup lookup{make_content_key(request.expected.digest), request.output, request.offset};
+  RACKPOOL_TRY(context_.pool.look_up_pages({&lookup, 1}, page_cache::PageAccess::probe,
+                                           request.arrival_time));
+  if (is_page_hit(lookup)) return true;
+
+  FetchState best_state = FetchState::refused;
+  Error best_error{ErrorCode::not_found, "the image has been removed"};
+  std::shared_ptr<Source> best_source;
+  for (const std::string& tenant : request.tenants) {
+    for (const LayerSource& origin :
+         list_layer_sources(context_.catalog, tenant, request.diff_id)) {
+      RACKPOOL_ASSIGN(candidate, prepare_candidate(request, origin));
+      if (candidate.fetcher &&
+          candidate.fetcher->read_local_page(request.page_index, request.offset, request.output)) {
+        return true;
+      }
+      Error error{ErrorCode::io_error, origin.get_name() + " does not respond"};
+      const FetchState state = advance_candidate(request, candidate, error);
+      if (state == FetchState::on_time) return false;
+      if (state >= best_state) {
+        std::tie(best_state, best_error, best_source) = std::tie(state, error, candidate.source);
+      }
+    }
+  }
+  if (best_state == FetchState::refused) return tl::unexpected(best_error);
+  if (best_state == FetchState::slow || !best_source->timeout.has_expired(request.arrival_time)) {
+    return false;
+  }
+  best_source->timeout.record_expiry();
+  return tl::unexpected(best_error);
+}
+
+Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request,
+                                                          const LayerSource& origin) {
+  Candidate candidate{origin};
+  {
+    const std::lock_guard lock(mutex_);
+    auto& source = sources_[{origin.record->tenant, origin.get_name()}];
+    auto& fetcher = fetchers_[origin.layer->blob.digest];
+    source.use_time = fetcher.use_time = Clock::now();
+    if (!source.value) source.value = std::make_shared<Source>(context_.options.retry_timeout);
+    candidate.source = source.value;
+    candidate.fetcher = fetcher.value;
+  }
+  if (!candidate.fetcher) {
+    RACKPOOL_ASSIGN(table, find_layer_table(context_, *origin.layer));
+    if (!table) return candidate;
+    candidate.fetcher = add_fetcher(*origin.layer, *table);
+  }
+  const auto pages = candidate.fetcher->get_pages();
   if (request.page_index >= pages.size() ||
       pages[request.page_index].digest != request.expected.digest ||
-      !is_range_inside(request.offset, request.output.size(), pages[request.page_index].size)) {
+      pages[request.page_index].size != request.expected.size) {
     return make_error(
         ErrorCode::corrupt,
         concatenate("the tree and the layer table disagree on page ", request.page_index));
   }
-  const Key key = make_content_key(request.expected.digest);
-  const auto span_index = reader_.find_span(request.page_index);
-  if (!span_index) {
-    const std::vector<std::byte> zeros(pages[request.page_index].size);
-    if (registry::compute_digest(zeros) != request.expected.digest) {
-      return make_error(ErrorCode::corrupt, "the layer table has a page without a location");
-    }
-    std::ranges::fill(request.output, std::byte{0});
-    return context_.pool.insert_page(key, zeros).map([](bool) {});
-  }
-
-  const auto read_loaded_page = [&]() -> Result<bool> {
-    if (read_spilled_page(request)) return true;
-    return context_.pool.probe_page(key, request.offset, request.output);
-  };
-  // An earlier miss of the same read may have fetched the page.
-  RACKPOOL_ASSIGN(is_loaded, read_loaded_page());
-  if (is_loaded) return {};
-  return context_.pool.run_single_flight(
-      {.name = make_name("span", {request.record.reference.repository.to_string(),
-                                  request.layer.blob.digest.to_hex(), std::to_string(*span_index)}),
-       .is_loaded = read_loaded_page,
-       .load =
-           [&](const auto& report_progress) {
-             return fetch_span(request, *span_index, report_progress);
-           },
-       .stall_timeout = context_.options.stall_timeout,
-       .stop_token = request.stop_token});
+  candidate.span_index = candidate.fetcher->get_reader().find_span(request.page_index).value_or(0);
+  return candidate;
 }
 
-Status Refetcher::fetch_span(const Request& request, std::size_t span_index,
-                             const std::function<void()>& report_progress) {
+std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(const ImageLayer& layer, OpenLayer table) {
+  const auto fetcher = std::make_shared<SpanFetcher>(context_, std::move(table));
+  const std::lock_guard lock(mutex_);
+  auto& entry = fetchers_[layer.blob.digest];
+  if (!entry.value) entry = {fetcher, Clock::now()};
+  return entry.value;
+}
+
+Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
+                                                   const Candidate& candidate, Error& error) {
+  const std::size_t credentials_hash = candidate.origin.hash_credentials();
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = Clock::now();
+  Source& source = *candidate.source;
+  if (std::exchange(source.credentials_hash, credentials_hash) != credentials_hash) {
+    source.failures.clear();
+  }
+  const bool is_fetching = source.fetches.contains(candidate.span_index);
+  for (const std::size_t span_index : {kWholeBlob, candidate.span_index}) {
+    if (!source.failures.contains(span_index)) continue;
+    const Failure& failure = source.failures[span_index];
+    error = failure.error;
+    // Only a transient failure is worth a second attempt for the same read.
+    const bool is_final =
+        failure.time >= request.arrival_time &&
+        (!is_transient(error) || source.timeout.has_expired(request.arrival_time));
+    if (!is_fetching && (is_final || now < failure.time + get_retry_delay(failure.count))) {
+      return is_transient(error) ? FetchState::failing : FetchState::refused;
+    }
+  }
+  if (!is_fetching) {
+    // While the source is failing, one fetch at a time finds out whether it has recovered.
+    const bool is_failing = source.failures.contains(kWholeBlob);
+    if (source.fetches.size() < (is_failing ? 1 : kMaxFetchesPerSource)) {
+      start_fetch(candidate, request.page_index);
+    }
+  }
+  // A read for which there is no free fetch depends on the progress of another.
+  const auto entry = source.fetches.find(candidate.span_index);
+  const Fetch& fetch = (entry != source.fetches.end() ? entry : source.fetches.begin())->second;
+  const bool has_stalled = now - fetch.progress_time.load() > kStallInterval;
+  source.is_degraded |= has_stalled || now > fetch.due_time;
+  if (has_stalled) return FetchState::failing;
+  return source.is_degraded ? FetchState::slow : FetchState::on_time;
+}
+
+void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index) {
+  join_ended_threads();
+  const std::uint64_t size =
+      candidate.fetcher ? candidate.fetcher->get_reader().get_span_bytes(candidate.span_index)
+                        : candidate.origin.layer->blob.size;
+  Fetch& fetch = candidate.source->fetches[candidate.span_index];
+  fetch.due_time = Clock::now() + kStallInterval + (size >> 20) * kDurationPerMebibyte;
+  fetch.progress_time = Clock::now();
+  fetch.is_retry = !candidate.source->failures.empty();
+  threads_.push_back(std::async(std::launch::async, [this, candidate, page_index, &fetch] {
+    finish_fetch(candidate, candidate.fetcher ? fetch_span(candidate, page_index, fetch)
+                                              : load_table(candidate.origin, fetch));
+  }));
+}
+
+Status Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch) {
+  const LayerSource& origin = candidate.origin;
+  const std::stop_token stop_token = context_.stop_source.get_token();
   const auto fetch_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
+    // An attempt with other credentials continues after the bytes that the sink has.
     const auto forward_bytes = [&](Bytes bytes) {
-      report_progress();
+      fetch.progress_time = Clock::now();
+      range = {range.offset + bytes.size(), range.length - bytes.size()};
       return sink(bytes);
     };
-    return context_.client.stream_blob_range(request.record.reference.repository,
-                                             request.record.keychain, request.layer.blob, range,
-                                             forward_bytes, request.stop_token);
+    return origin.try_credentials([&](const registry::Keychain& keychain) {
+      return context_.client.stream_blob_range(origin.record->reference.repository, keychain,
+                                               origin.layer->blob, range, forward_bytes,
+                                               stop_token);
+    });
   };
-  const bool should_spill = was_refetched_recently(span_index);
-  PageInserter inserter(context_.pool);
-  const auto store_page = [&](std::uint32_t page_index, Bytes page) -> Status {
-    const Key key = make_content_key(layer_.table.shared.pages[page_index].digest);
-    if (should_spill) spill_page(page_index, page);
-    if (page_index == request.page_index) {
-      std::ranges::copy(page.subspan(request.offset, request.output.size()),
-                        request.output.begin());
-    }
-    return inserter.add_page(key.name, page);
+  // During an outage, nodes take the load lock in turn, which must not count as progress.
+  const auto record_progress = [&](Duration stall_duration) {
+    if (!fetch.is_retry) fetch.progress_time = Clock::now() - stall_duration;
   };
-  RACKPOOL_TRY(reader_.read_span(span_index, fetch_range, store_page));
-  RACKPOOL_ASSIGN(uncached_count, inserter.finish());
-  context_.uncached_page_count += uncached_count;
-  ++context_.refetch_count;
-  const std::lock_guard lock(mutex_);
-  refetch_times_[span_index] = std::chrono::steady_clock::now();
-  return {};
+  return candidate.fetcher->fetch_page({.source_name = origin.get_name(),
+                                        .fetch_range = fetch_range,
+                                        .page_index = page_index,
+                                        .on_page = std::bind_front(&Refetcher::deliver_page, this),
+                                        .on_wait = record_progress,
+                                        .stop_token = stop_token});
 }
 
-bool Refetcher::was_refetched_recently(std::size_t span_index) {
-  const std::lock_guard lock(mutex_);
-  const auto time = refetch_times_[span_index];
-  return time && std::chrono::steady_clock::now() - *time < kSpillTimeout;
+Status Refetcher::load_table(const LayerSource& origin, Fetch& fetch) {
+  return origin.try_credentials([&](const registry::Keychain& keychain) {
+    ImageRecord record = *origin.record;
+    record.keychain = keychain;
+    return LayerProvider(context_, record, {})
+        .open_layer(*origin.layer, [&] { fetch.progress_time = Clock::now(); })
+        .map([&](const OpenLayer& table) { std::ignore = add_fetcher(*origin.layer, table); });
+  });
 }
 
-void Refetcher::spill_page(std::uint32_t page_index, Bytes page) {
-  // The spill file is only a cache, so a failure to write it is not an error.
+void Refetcher::deliver_page(const Digest& digest, Bytes page) {
   const std::lock_guard lock(mutex_);
-  if (!spill_file_) {
-    auto file = create_unnamed_file(context_.options.directory);
-    if (!file) return;
-    spill_file_ = std::move(*file);
+  for (auto [entry, end] = reads_.equal_range(digest); entry != end; ++entry) {
+    const Request& request = entry->second->request;
+    if (page.size() != request.expected.size) continue;
+    const Bytes bytes = page.subspan(request.offset, request.output.size());
+    entry->second->bytes.emplace(bytes.begin(), bytes.end());
   }
-  if (is_spilled_[page_index] || !has_space_for_spill(spill_file_.get())) return;
-  is_spilled_[page_index] =
-      write_at_offset(spill_file_.get(), std::uint64_t{page_index} * kPageBytes, page).has_value();
 }
 
-bool Refetcher::read_spilled_page(const Request& request) {
-  if (const std::lock_guard lock(mutex_); !is_spilled_[request.page_index]) return false;
-  const off_t offset = off_t{request.page_index} * kPageBytes + request.offset;
-  return ::pread(spill_file_.get(), request.output.data(), request.output.size(), offset) ==
-         std::ssize(request.output);
+void Refetcher::finish_fetch(const Candidate& candidate, const Status& status) {
+  const std::lock_guard lock(mutex_);
+  Source& source = *candidate.source;
+  source.is_degraded = !status || Clock::now() > source.fetches[candidate.span_index].due_time;
+  source.fetches.erase(candidate.span_index);
+  if (status) {
+    source.failures.erase(kWholeBlob);
+    source.failures.erase(candidate.span_index);
+  } else {
+    Failure& failure =
+        source.failures[has_error(status, ErrorCode::corrupt) ? candidate.span_index : kWholeBlob];
+    failure = {status.error(), Clock::now(), failure.count + 1};
+    if (std::has_single_bit(++source.total_failure_count) &&
+        !context_.stop_source.stop_requested()) {
+      spdlog::warn("refetch from {} for tenant {:?} failed ({} failures so far): {:?}",
+                   candidate.origin.get_name(), candidate.origin.record->tenant,
+                   source.total_failure_count, status.error().describe());
+    }
+  }
+  ++ended_fetch_count_;
+  fetch_ended_.notify_all();
+}
+
+void Refetcher::close_idle_sources() {
+  const auto is_idle = [now = Clock::now()](const auto& entry) {
+    return entry.second.value.use_count() <= 1 && now - entry.second.use_time > kSpillTimeout;
+  };
+  const std::lock_guard lock(mutex_);
+  join_ended_threads();
+  std::erase_if(sources_, is_idle);
+  std::erase_if(fetchers_, is_idle);
+}
+
+void Refetcher::join_ended_threads() {
+  std::erase_if(threads_, [](const auto& thread) {
+    return thread.wait_for(0s) == std::future_status::ready;
+  });
 }
 
 }  // namespace rackpool::image

@@ -84,6 +84,13 @@ SpanReader::SpanReader(const LayerTable& table)
   }
 }
 
+std::uint64_t SpanReader::get_span_bytes(std::size_t span_index) const {
+  const auto checkpoints = table_.checkpoints;
+  return (span_index < checkpoints.size() ? checkpoints[span_index].stream_offset
+                                          : table_.summary.stream_bytes) -
+         (span_index > 0 ? checkpoints[span_index - 1].stream_offset : 0);
+}
+
 std::optional<std::size_t> SpanReader::find_span(std::uint32_t page_index) const {
   const ExtentRange range = extents_by_page_[page_index];
   if (range.end == 0) return std::nullopt;

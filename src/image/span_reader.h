@@ -24,6 +24,8 @@ class SpanReader {
   explicit SpanReader(const LayerTable& table);
 
   [[nodiscard]] std::size_t get_span_count() const { return table_.checkpoints.size() + 1; }
+  // Returns the size of the span in the uncompressed stream.
+  [[nodiscard]] std::uint64_t get_span_bytes(std::size_t span_index) const;
   // Returns nullopt for a page of zeros that lies wholly in a hole of a sparse file.
   [[nodiscard]] std::optional<std::size_t> find_span(std::uint32_t page_index) const;
   // Passes every page of the span to `sink`. Fails with `corrupt` if one has another digest.

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -33,7 +34,8 @@ struct StoreOptions {
   Duration retry_timeout = std::chrono::seconds(120);
   // How long another node's load may make no progress before this node takes it over.
   Duration stall_timeout = std::chrono::seconds(10);
-  // How often the pages of open chains are protected from eviction.
+  // How often the pages of open chains are protected from eviction. The store's background work
+  // runs ten times as often.
   Duration protection_interval = std::chrono::seconds(10);
   // How many bytes of one tenant's pages may be protected in the whole rack. Zero: no limit. Pass
   // the same value on every node.
@@ -47,6 +49,8 @@ struct StoreOptions {
   // whatever the core count. See journal/tcp-separate-machines.md.
   bool is_pool_remote = false;
   ImageLimits limits;
+  // How many bytes of tables `directory` may hold. Zero: half of its file system.
+  std::uint64_t table_budget_bytes = 0;
 };
 
 enum class LayerState {
@@ -74,6 +78,12 @@ struct PullRequest {
   // If not empty, names a user of the image that Store::remove_image must not affect. The image
   // then stays until Store::unpin_image.
   std::string pin;
+  // The absolute path of the config.json that `keychain` came from, if any. Refetches read it
+  // again.
+  std::filesystem::path auth_file;
+  // Whether a mount follows. The loaded pages then displace those of idle images, and a layer that
+  // the tenant has pulled on this node before is not loaded again, even if the pool has lost it.
+  bool is_for_start = false;
 };
 
 struct ImageLayer {
@@ -82,6 +92,13 @@ struct ImageLayer {
   Digest diff_id;
   // Names the chain from the bottom layer up to this one.
   Digest chain_id;
+  // The number of layers below this one.
+  std::size_t index = 0;
+  // The layer's file contents. Zero in a record of version 0.1.0.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t page_count = 0;
+  // Whether the rack has downloaded the blob from this image's own repository.
+  bool has_origin = false;
 };
 
 struct Image {
@@ -100,25 +117,47 @@ struct Image {
   std::uint64_t page_count = 0;
   // Pages that this pull loaded but that did not fit in the pool.
   std::uint64_t uncached_page_count = 0;
+  // Keeps the image's tables mapped, and the image in the store even if its tag moves.
+  std::shared_ptr<const void> hold;
+};
+
+// One version of a reference, with one of its pins.
+struct ImageVersion {
+  registry::Reference reference;
+  Digest manifest_digest;
+  Digest chain_id;
+  // PullRequest::pin.
+  std::string pin;
 };
 
 struct ImageUsage {
   std::string tenant;
   registry::Reference reference;
   Digest manifest_digest;
-  Digest chain_id;
-  // PullRequest::pin.
-  std::string pin;
   std::uint64_t compressed_bytes = 0;
   // File contents of all layers.
   std::uint64_t size_bytes = 0;
   // The part of `size_bytes` that the pool holds now.
   std::uint64_t resident_bytes = 0;
-  // The part of `size_bytes` that needs no space of its own, because it repeats a page of this
+  // The part of `resident_bytes` that needs no space of its own, because it repeats a page of this
   // image or of an earlier image in the list. The sum over the list is the total saving.
   std::uint64_t shared_bytes = 0;
+  // What further copies of its layers, one for each further node, would hold of `resident_bytes`.
+  // Copies that an earlier image in the list has counted are omitted.
+  std::uint64_t copy_bytes = 0;
   bool is_mounted = false;
+  // The nodes that have pulled the image, in increasing order.
+  std::vector<NodeId> node_ids;
 };
+
+// A layer counts once, however many of the tenant's images and nodes have it.
+struct TenantImageUsage {
+  std::uint64_t image_count = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t resident_bytes = 0;
+};
+
+enum class ListScope { node, rack };
 
 // Totals since the store was opened.
 struct StoreCounters {
@@ -129,6 +168,8 @@ struct StoreCounters {
   std::uint64_t refetch_count = 0;
   // Pages that were loaded but did not fit in the pool.
   std::uint64_t uncached_page_count = 0;
+  // Copies of tables, on disk or in the pool, that did not match their checksum.
+  std::uint64_t damaged_table_count = 0;
   // The current value.
   std::uint64_t protected_bytes = 0;
 };
@@ -151,6 +192,9 @@ class Chain {
                                                        MutableBytes output) const;
   // Fetches every page that the pool lacks.
   [[nodiscard]] Status prefetch(const std::stop_token& stop_token = {}) const;
+  // A chain is idle while no container runs on it. The pages of any other count as being in use,
+  // because a container's repeated reads stay in its kernel's cache. A new chain is idle.
+  void set_idle(bool is_idle) const;
 
  private:
   friend class Store;
@@ -169,7 +213,8 @@ class Store {
 
   // Resolves the reference at the registry, and loads the layers that the pool lacks or that the
   // tenant must prove access to. Also replaces the tenant's credentials for the repository, in open
-  // chains too.
+  // chains too. Earlier versions of the reference that have no pin are deleted once they are
+  // unused. Identical concurrent pulls share their work.
   [[nodiscard]] Result<Image> pull(const PullRequest& request);
 
   // Opens the chain of any layer of an image that `tenant` has pulled on this node, before a
@@ -177,8 +222,20 @@ class Store {
   // the registry nor the pool. Cheap if the chain is open already.
   [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id);
 
-  // Lists the images pulled on this node: those of `tenant`, or all if it is nullopt.
-  [[nodiscard]] Result<std::vector<ImageUsage>> list_images(std::optional<std::string_view> tenant);
+  // Lists the images of `tenant`, or all if it is nullopt. Those of another node are as it last
+  // published them, which it does within a second of a change.
+  [[nodiscard]] Result<std::vector<ImageUsage>> list_images(std::optional<std::string_view> tenant,
+                                                            ListScope scope = ListScope::node);
+  // Returns the images of the whole rack, summed by tenant.
+  [[nodiscard]] Result<std::map<std::string, TenantImageUsage>> list_tenants();
+  // Publishes this node's list of images now.
+  [[nodiscard]] Status publish_images();
+
+  // Return the tenant's images on this node. They do not access the pool.
+  [[nodiscard]] std::vector<ImageVersion> find_images(std::string_view tenant,
+                                                      const registry::Reference& reference) const;
+  [[nodiscard]] std::vector<ImageVersion> find_images(std::string_view tenant,
+                                                      const Digest& chain_id) const;
 
   // Removes the image from this node's list. Chains that are open keep working; once the last is
   // closed, the tables and credentials are deleted. Pages stay in the pool until they are evicted.

@@ -33,14 +33,14 @@ Result<std::vector<OpenLayer>> open_layers(Context& context, const ImageRecord& 
 
 }  // namespace
 
-std::string make_tree_table_name(std::span<const ImageLayer> layers) {
+std::string make_tree_table_name(const ImageLayer& layer) {
   // The count separates a chain from a single layer whose bytes are the text that its id hashes.
-  return make_name("tree", {std::to_string(layers.size()), get_chain_id(layers).to_hex()});
+  return make_name("tree", {std::to_string(layer.index + 1), layer.chain_id.to_hex()});
 }
 
 Result<OpenTree> open_tree(Context& context, const ImageRecord& record,
                            std::span<const ImageLayer> layers, const std::stop_token& stop_token) {
-  const std::string name = make_tree_table_name(layers);
+  const std::string name = make_tree_table_name(layers.empty() ? ImageLayer() : layers.back());
   std::optional<MappedTable> file;
   const auto find_table = [&]() -> Result<bool> {
     RACKPOOL_ASSIGN(found, context.tables.find_table(name));

@@ -12,7 +12,8 @@ struct OpenTree {
   FileTree tree;
 };
 
-[[nodiscard]] std::string make_tree_table_name(std::span<const ImageLayer> layers);
+// Names the table of the chain whose top layer is `layer`.
+[[nodiscard]] std::string make_tree_table_name(const ImageLayer& layer);
 
 // Returns the tree of `layers`, a prefix of `record.layers` whose diffIDs have been verified, from
 // disk, from the pool or by merging the layers.

@@ -176,6 +176,17 @@ Status Client::check_blob_access(const Repository& repository, const Keychain& k
       [](Bytes) { return Status{}; }, stop_token);
 }
 
+Keychain Client::select_credentials(const std::string& registry, const Keychain& keychain) const {
+  Keychain selected;
+  selected.set_credentials(registry, keychain.get_credentials(registry));
+  for (const Endpoint& endpoint :
+       list_endpoints(state_->options, registry).value_or(std::vector<Endpoint>())) {
+    selected.set_credentials(endpoint.credentials_host,
+                             keychain.get_credentials(endpoint.credentials_host));
+  }
+  return selected;
+}
+
 ClientCounters Client::get_counters() const {
   return {.blob_bytes = state_->blob_bytes,
           .metadata_bytes = state_->metadata_bytes,

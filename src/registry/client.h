@@ -72,6 +72,10 @@ class Client {
                                          const Descriptor& blob,
                                          const std::stop_token& stop_token = {});
 
+  // Returns the part of `keychain` that requests for the images of `registry` can use.
+  [[nodiscard]] Keychain select_credentials(const std::string& registry,
+                                            const Keychain& keychain) const;
+
   [[nodiscard]] ClientCounters get_counters() const;
 
  private:

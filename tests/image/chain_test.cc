@@ -13,13 +13,6 @@ using namespace std::chrono_literals;
 
 class ChainTest : public StoreFixture {
  protected:
-  std::size_t count_files(std::size_t index, const char* name) const {
-    const std::filesystem::directory_iterator files(directory_ / std::to_string(index) / name);
-    return std::count_if(begin(files), end(files), [](const auto& file) {
-      return !file.path().filename().native().starts_with("incomplete");
-    });
-  }
-
   static Result<std::string> read_bytes(const Chain& chain, std::string_view path,
                                         std::uint64_t offset, std::size_t size) {
     RACKPOOL_ASSIGN(file, resolve_path(chain.get_tree(), path));

@@ -76,6 +76,15 @@ registry::Keychain TestRegistry::set_password(const std::string& repository,
   return keychain;
 }
 
+void TestRegistry::delete_repository(const std::string& repository) {
+  const std::lock_guard lock(mutex_);
+  for (auto* blobs : {&documents_, &layers_}) {
+    std::erase_if(*blobs, [&](const auto& blob) {
+      return blob.first.starts_with("/v2/" + repository + "/");
+    });
+  }
+}
+
 void TestRegistry::set_layer_hook(std::function<void(const MockRequest&, MockResponse&)> hook) {
   const std::lock_guard lock(mutex_);
   layer_hook_ = std::move(hook);
@@ -110,6 +119,7 @@ void StoreFixture::start_rack(std::uint32_t node_count, std::uint64_t pool_bytes
   ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = pool_bytes,
                                                 .node_count = node_count,
                                                 .application_count = 1,
+                                                .lock_capacity = lock_capacity_,
                                                 .renew_deadline = 20s,
                                                 .tick_interval = 2ms,
                                                 .cache_mode = CacheMode::adversarial}),
@@ -133,6 +143,20 @@ Result<Chain> StoreFixture::mount_image(std::size_t index, const registry::Refer
                                         const registry::Keychain& keychain) {
   RACKPOOL_ASSIGN(image, get_store(index).pull({tenant, reference, keychain}));
   return get_store(index).open_chain(tenant, image.chain_id);
+}
+
+Result<Chain> StoreFixture::start_image(std::size_t index, const registry::Reference& reference,
+                                        const std::string& tenant) {
+  RACKPOOL_ASSIGN(image, get_store(index).pull(
+                             {.tenant = tenant, .reference = reference, .is_for_start = true}));
+  return get_store(index).open_chain(tenant, image.chain_id);
+}
+
+std::size_t StoreFixture::count_files(std::size_t index, const char* name) const {
+  const std::filesystem::directory_iterator files(directory_ / std::to_string(index) / name);
+  return std::count_if(begin(files), end(files), [](const auto& file) {
+    return !file.path().filename().native().starts_with("incomplete");
+  });
 }
 
 Status StoreFixture::verify_files(const Chain& chain, const TestLayer& layer) {

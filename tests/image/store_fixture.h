@@ -37,11 +37,13 @@ class TestRegistry {
                                  const std::vector<TestLayer>& layers, bool has_blobs = true);
   // Makes the repository accept only this password, and returns a keychain with it.
   registry::Keychain set_password(const std::string& repository, const std::string& password);
+  void delete_repository(const std::string& repository);
   // `hook` may change each response to a request for a layer.
   void set_layer_hook(std::function<void(const MockRequest&, MockResponse&)> hook);
   void set_available(bool is_available) { is_available_ = is_available; }
   // Returns the bytes of layers that were sent since the last call.
   std::uint64_t take_layer_bytes() { return layer_bytes_.exchange(0); }
+  std::size_t count_requests() { return server_.list_requests().size(); }
 
  private:
   MockResponse handle_request(const MockRequest& request);
@@ -70,6 +72,11 @@ class StoreFixture : public ::testing::Test {
   Result<Chain> mount_image(std::size_t index, const registry::Reference& reference,
                             const std::string& tenant = "a",
                             const registry::Keychain& keychain = {});
+  // As mount_image, for a container that is about to start.
+  Result<Chain> start_image(std::size_t index, const registry::Reference& reference,
+                            const std::string& tenant = "a");
+  // Counts the files in the directory `name` of a store.
+  [[nodiscard]] std::size_t count_files(std::size_t index, const char* name) const;
   // Reads every regular file of `layer`, and fails if one differs from it.
   static Status verify_files(const Chain& chain, const TestLayer& layer);
   // Returns once the pool holds no page.
@@ -80,6 +87,7 @@ class StoreFixture : public ::testing::Test {
   const TemporaryDirectory temporary_directory_;
   const std::filesystem::path directory_ = temporary_directory_.get_path();
   StoreOptions options_{.checkpoint_interval_bytes = 1 << 20};
+  std::uint64_t lock_capacity_ = 0;
   TestRegistry registry_;
   registry::Client client_{{.certificates_directory = {},
                             .stall_timeout = std::chrono::minutes(5),

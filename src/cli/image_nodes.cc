@@ -1,0 +1,68 @@
+#include "cli/image_nodes.h"
+
+#include <atomic>
+#include <iostream>
+#include <thread>
+
+#include "rack/rack_files.h"
+
+namespace rackpool::cli {
+namespace {
+
+// Each paused node occupies a thread until its timeout.
+constexpr std::size_t kMaxThreadCount = 32;
+
+}  // namespace
+
+Result<std::vector<NodeReply>> call_image_nodes(const GlobalOptions& options,
+                                                const daemon::Message& request) {
+  const daemon::RackLayout rack{options.rack_directory};
+  if (options.has_explicit_node || !rack::has_rack_files(rack)) {
+    RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
+  }
+  std::vector<NodeReply> replies;
+  for (const NodeId node_id : rack::list_local_nodes(rack)) {
+    if (options.has_explicit_node
+            ? node_id == options.node_id
+            : std::filesystem::exists(rack.get_node(node_id).get_images_directory())) {
+      replies.push_back({node_id});
+    }
+  }
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::jthread> threads(std::min(replies.size(), kMaxThreadCount));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next_index++; index < replies.size(); index = next_index++) {
+        replies[index].result = daemon::call_node(rack, replies[index].node_id, request);
+      }
+    });
+  }
+  threads.clear();
+  return replies;
+}
+
+Result<daemon::Message> query_rack_images(const GlobalOptions& options,
+                                          const daemon::Message& request) {
+  const daemon::RackLayout rack{options.rack_directory};
+  RACKPOOL_ASSIGN(replies, call_image_nodes(options, {{"operation", "publish_images"}}));
+  // A node without images is asked last, because it would have to open its store.
+  std::vector<NodeId> node_ids = rack::list_local_nodes(rack);
+  for (const NodeReply& reply : replies) {
+    if (!reply.result) {
+      std::cerr << "rackpool: the list may omit the images of node "
+                << static_cast<std::uint32_t>(reply.node_id) << ": "
+                << reply.result.error().describe() << '\n';
+    }
+    std::erase(node_ids, reply.node_id);
+    if (reply.result || has_error(reply.result, ErrorCode::full)) {
+      node_ids.insert(node_ids.begin(), reply.node_id);
+    }
+  }
+  for (const NodeId node_id : node_ids) {
+    Result<daemon::Message> reply = daemon::call_node(rack, node_id, request);
+    if (!has_error(reply, ErrorCode::unavailable)) return reply;
+  }
+  return make_error(ErrorCode::unavailable, "no node on this machine is available");
+}
+
+}  // namespace rackpool::cli

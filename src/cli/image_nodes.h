@@ -1,0 +1,24 @@
+// Requests about images that involve several nodes.
+#pragma once
+
+#include "cli/command.h"
+#include "daemon/client.h"
+
+namespace rackpool::cli {
+
+struct NodeReply {
+  NodeId node_id;
+  Result<daemon::Message> result;
+};
+
+// Sends `request` to the node that --node names, or else to each node on this machine that has ever
+// had an image.
+[[nodiscard]] Result<std::vector<NodeReply>> call_image_nodes(const GlobalOptions& options,
+                                                              const daemon::Message& request);
+
+// Has the nodes on this machine publish their images, and sends `request` to one that is available.
+// Names each node whose images may be out of date on standard error.
+[[nodiscard]] Result<daemon::Message> query_rack_images(const GlobalOptions& options,
+                                                        const daemon::Message& request);
+
+}  // namespace rackpool::cli

@@ -1,0 +1,173 @@
+// What a node keeps on its disk, and the lists of images.
+#include <fstream>
+
+#include "base/errors.h"
+#include "image/store_fixture.h"
+#include "registry/base64.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+class CatalogTest : public StoreFixture {
+ protected:
+  CatalogTest() { options_.protection_interval = 200ms; }
+
+  // Starts a pull that stays in progress until the result is destroyed.
+  std::jthread start_stalled_pull() {
+    stalled_registry_.set_layer_hook([](const MockRequest&, MockResponse& response) {
+      response.sent_byte_count = 1;
+      response.stalls = true;
+    });
+    std::jthread pull([this](std::stop_token stop_token) {
+      EXPECT_FALSE(get_store().pull(
+          {.tenant = "other",
+           .reference = stalled_registry_.push_image("slow", {make_layer("slow", 1)}),
+           .stop_token = std::move(stop_token)}));
+    });
+    EXPECT_TRUE(wait_until([&] { return stalled_registry_.take_layer_bytes() > 0; }));
+    return pull;
+  }
+
+  [[nodiscard]] bool is_password_on_disk(const std::string& password) const {
+    const std::filesystem::directory_iterator files(directory_ / "0/records");
+    return std::any_of(begin(files), end(files), [&](const auto& file) {
+      return concatenate(std::ifstream(file.path()).rdbuf())
+                 .find(registry::encode_base64("user:" + password)) != std::string::npos;
+    });
+  }
+
+  registry::Reference push_version(const std::string& repository, int version) {
+    return registry_.push_image(
+        repository, {base_, TestLayer({make_file("version", std::to_string(version))})});
+  }
+
+  static constexpr std::uint64_t kUnitBytes = (1 << 20) + 5100;
+  const TestLayer base_ = make_layer("base", 2);
+  TestRegistry stalled_registry_;
+};
+
+TEST_F(CatalogTest, KeepsOnlyTheCredentialsInUseAndOnlyWhileTheyAreNeeded) {
+  start_rack(1);
+  const std::jthread stalled_pull = start_stalled_pull();
+  const Chain base_chain = mount_image(0, registry_.push_image("base", {base_})).value();
+  registry::Keychain keychain = registry_.set_password("app", "used");
+  keychain.set_credentials("other.invalid", {"user", "unused"});
+  const auto reference = push_version("app", 0);
+  ASSERT_THAT(get_store().pull({"a", reference, keychain}), IsOk());
+  EXPECT_TRUE(is_password_on_disk("used"));
+  EXPECT_FALSE(is_password_on_disk("unused"));
+  ASSERT_THAT(get_store().remove_image("a", reference), IsOk());
+  EXPECT_FALSE(is_password_on_disk("used"));
+}
+
+TEST_F(CatalogTest, UnusedVersionsOfAMovingTagAreDeleted) {
+  start_rack(1);
+  const std::jthread stalled_pull = start_stalled_pull();
+  std::optional first_chain = mount_image(0, push_version("app", 0)).value();
+  const std::size_t table_count = count_files(0, "tables");
+  std::optional unopened_image = get_store().pull({"a", push_version("app", 1)}).value();
+  for (int version = 2; version < 20; ++version) {
+    ASSERT_THAT(get_store().pull({"a", push_version("app", version)}), IsOk());
+  }
+  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 3; }));
+  EXPECT_THAT(get_store().open_chain("a", unopened_image->chain_id), IsOk());
+  evict_all_pages();
+  EXPECT_THAT(verify_files(*first_chain, TestLayer({make_file("version", "0")})), IsOk());
+  first_chain.reset();
+  unopened_image.reset();
+  EXPECT_TRUE(wait_until(
+      [&] { return count_files(0, "records") == 1 && count_files(0, "tables") == table_count; }));
+}
+
+TEST_F(CatalogTest, TagThatMovesBackKeepsItsCurrentVersionAfterARestart) {
+  options_.retry_timeout = 100ms;
+  start_rack(1);
+  std::deque<Image> images;
+  for (const int version : {0, 1, 0}) {
+    images.push_back(get_store().pull({"a", push_version("app", version)}).value());
+  }
+  restart_store(0);
+  ASSERT_TRUE(wait_until([&] { return count_files(0, "records") == 1; }));
+  EXPECT_EQ(get_store().list_images("a").value().at(0).manifest_digest, images[0].manifest_digest);
+}
+
+TEST_F(CatalogTest, TablesOfClosedImagesGiveWayWithinTheDiskBudget) {
+  options_.table_budget_bytes = 1 << 20;
+  start_rack(1);
+  const auto push_image = [&](int index) {
+    std::vector<TarEntry> entries(500);
+    for (std::size_t entry = 0; entry < entries.size(); ++entry) {
+      entries[entry] = make_file(concatenate(std::string(100, 'n'), index, "-", entry), "text");
+    }
+    return registry_.push_image(concatenate("app", index), {TestLayer(entries)});
+  };
+  for (int index = 0; index < 20; ++index) ASSERT_THAT(start_image(0, push_image(index)), IsOk());
+  std::uint64_t table_bytes = 0;
+  for (const auto& file : std::filesystem::directory_iterator(directory_ / "0/tables")) {
+    table_bytes += file.file_size();
+  }
+  EXPECT_LE(table_bytes, options_.table_budget_bytes);
+  std::deque<Result<Chain>> chains;
+  for (int index = 0; index < 20; ++index) chains.push_back(start_image(0, push_image(index)));
+  EXPECT_THAT(chains.front(), IsOk());
+  EXPECT_THAT(chains.back(), FailsWith(ErrorCode::full, "budget"));
+}
+
+TEST_F(CatalogTest, AnyNodeListsTheImagesAndTenantsOfTheWholeRack) {
+  start_rack(4);
+  const auto first = registry_.push_image("first", {base_, make_layer("first", 1)});
+  const auto second = registry_.push_image("second", {base_, make_layer("second", 1)});
+  // The two nodes pull in opposite orders.
+  for (const auto& [index, reference] :
+       {std::pair(0, first), {0, second}, {1, second}, {1, first}}) {
+    ASSERT_THAT(get_store(index).pull({"a", reference}), IsOk());
+  }
+  const Chain chain = mount_image(2, first, "b").value();
+  for (const auto& store : stores_) ASSERT_THAT(store->publish_images(), IsOk());
+
+  const auto images = get_store(3).list_images("a", ListScope::rack).value();
+  ASSERT_EQ(images.size(), 2);
+  EXPECT_THAT(images[1].node_ids, ElementsAre(NodeId{0}, NodeId{1}));
+  EXPECT_EQ(images[1].resident_bytes, 3 * kUnitBytes);
+  EXPECT_EQ(images[0].shared_bytes + images[1].shared_bytes, 2 * kUnitBytes);
+  EXPECT_EQ(images[0].copy_bytes + images[1].copy_bytes, 4 * kUnitBytes);
+  EXPECT_FALSE(images[0].is_mounted);
+  EXPECT_TRUE(get_store(3).list_images("b", ListScope::rack).value().at(0).is_mounted);
+  auto tenants = get_store(3).list_tenants().value();
+  EXPECT_EQ(tenants["a"].image_count, 2);
+  EXPECT_EQ(tenants["a"].resident_bytes, 4 * kUnitBytes);
+  EXPECT_EQ(tenants["b"].size_bytes, 3 * kUnitBytes);
+  EXPECT_EQ(count_files(3, "tables"), 0);
+
+  // The lists return after their eviction, and evicted bytes save nothing.
+  evict_all_pages();
+  ASSERT_TRUE(wait_until([&] { return get_store(3).list_tenants().value().size() == 2; }));
+  EXPECT_EQ(get_store(3).list_images("a", ListScope::rack).value().at(1).shared_bytes, 0);
+  inject_fault(2, LinkFault::cut);
+  EXPECT_FALSE(get_store(3).list_tenants().value().contains("b"));
+  inject_fault(2, LinkFault::heal);
+  EXPECT_TRUE(wait_until([&] { return get_store(3).list_tenants().value().contains("b"); }));
+}
+
+TEST_F(CatalogTest, ListOfAnotherNodeIsCompleteWhileItChanges) {
+  constexpr std::size_t kTenantCount = 300;
+  start_rack(2);
+  const auto reference = push_version("app", 0);
+  std::atomic<std::size_t> published_count = 0;
+  const std::jthread reader([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const std::size_t min_count = published_count;
+      ASSERT_GE(get_store(1).list_tenants().value().size(), min_count);
+    }
+  });
+  for (; published_count < kTenantCount; ++published_count) {
+    ASSERT_THAT(get_store(0).pull({std::to_string(published_count), reference}), IsOk());
+    ASSERT_THAT(get_store(0).publish_images(), IsOk());
+  }
+}
+
+}  // namespace
+}  // namespace rackpool::image::testing

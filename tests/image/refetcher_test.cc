@@ -1,0 +1,167 @@
+#include <fstream>
+#include <future>
+
+#include "base/errors.h"
+#include "image/store_fixture.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+class RefetcherTest : public StoreFixture {
+ protected:
+  // Makes the responses for the layers of `repository` deliver one byte and then nothing more.
+  void stall_repository(const std::string& repository) {
+    registry_.set_layer_hook([=](const MockRequest& request, MockResponse& response) {
+      if (!request.target.starts_with("/v2/" + repository + "/")) return;
+      response.sent_byte_count = 1;
+      response.stalls = true;
+    });
+  }
+
+  const TestLayer layer_ = make_layer("d", 4);
+  const registry::Reference reference_ = registry_.push_image("production", {layer_});
+};
+
+TEST_F(RefetcherTest, TriesEveryRepositoryFromWhichTheTenantHasTheLayer) {
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  const auto preview = registry_.push_image("preview", {layer_, make_layer("top", 1)});
+  ASSERT_THAT(get_store().pull({"a", preview}), IsOk());
+  registry_.delete_repository("preview");
+  evict_all_pages();
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+
+  // The same layer with another compression, above another layer and on another registry.
+  TestLayer recompressed = layer_;
+  recompressed.set_blob(compress_zstd(build_tar(layer_.entries)));
+  TestRegistry other_registry;
+  const auto copy = other_registry.push_image("copy", {make_layer("bottom", 1), recompressed});
+  registry_.delete_repository("production");
+  ASSERT_THAT(get_store().pull({"b", copy}), IsOk());
+  evict_all_pages();
+  EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::not_found));
+  ASSERT_THAT(get_store().pull({"a", copy}), IsOk());
+  evict_all_pages();
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
+TEST_F(RefetcherTest, StalledRepositoryDoesNotBlockAReadThatHasAnother) {
+  options_.retry_timeout = 1h;
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  ASSERT_THAT(get_store().pull({"a", registry_.push_image("preview", {layer_})}), IsOk());
+  evict_all_pages();
+  stall_repository("preview");
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
+TEST_F(RefetcherTest, UsesTheCredentialsThatTheAuthenticationFileHoldsNow) {
+  start_rack(1);
+  const std::filesystem::path auth_file = directory_ / "config.json";
+  const auto rotate_password = [&](const std::string& password) {
+    registry::Keychain keychain = registry_.set_password("production", password);
+    std::ofstream(auth_file) << keychain.serialize();
+    return keychain;
+  };
+  ASSERT_THAT(get_store().pull({.tenant = "a",
+                                .reference = reference_,
+                                .keychain = rotate_password("first"),
+                                .auth_file = auth_file}),
+              IsOk());
+  restart_store(0);
+  const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
+  std::filesystem::remove(auth_file);
+  evict_all_pages();
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+
+  registry_.set_password("production", "second");
+  evict_all_pages();
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::access_denied));
+  }
+  rotate_password("second");
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
+TEST_F(RefetcherTest, UsesTheCredentialsOfALaterPullFromAnotherRepository) {
+  start_rack(1);
+  const Chain chain =
+      mount_image(0, reference_, "a", registry_.set_password("production", "old")).value();
+  const auto keychain = registry_.set_password("production", "new");
+  ASSERT_THAT(get_store().pull({"a", registry_.push_image("unrelated", {}), keychain}), IsOk());
+  evict_all_pages();
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
+TEST_F(RefetcherTest, LostBlobIsRequestedWithBackoffAndRecovers) {
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  registry_.delete_repository("production");
+  const std::size_t initial_count = registry_.count_requests();
+  const auto start_time = Clock::now();
+  for (int read = 0; read < 1000; ++read) {
+    ASSERT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::not_found));
+  }
+  EXPECT_LE(registry_.count_requests() - initial_count, 8 + (Clock::now() - start_time) / 3s);
+  registry_.push_image("production", {layer_});
+  EXPECT_TRUE(wait_until([&] { return verify_files(chain, layer_).has_value(); }));
+}
+
+TEST_F(RefetcherTest, BlockedReadsAndTheirRepeatsFailWithinOneTimeout) {
+  options_.retry_timeout = 3s;
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  const TestLayer healthy_layer = make_layer("healthy", 1);
+  const Chain healthy_chain =
+      mount_image(0, registry_.push_image("healthy", {healthy_layer})).value();
+  evict_all_pages();
+  stall_repository("production");
+  const auto start_time = Clock::now();
+  std::vector<std::future<Status>> reads(100);
+  for (auto& read : reads) {
+    read = std::async(std::launch::async, [&] {
+      EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::io_error, "production"));
+      return verify_files(chain, layer_);
+    });
+  }
+  EXPECT_THAT(verify_files(healthy_chain, healthy_layer), IsOk());
+  EXPECT_LT(Clock::now() - start_time, options_.retry_timeout);
+  for (auto& read : reads) EXPECT_THAT(read.get(), FailsWith(ErrorCode::io_error));
+  EXPECT_GE(Clock::now() - start_time, options_.retry_timeout);
+  EXPECT_LT(Clock::now() - start_time, 2 * options_.retry_timeout);
+}
+
+TEST_F(RefetcherTest, FrameLargerThanThePoolIsFetchedOnceInTheRack) {
+  constexpr std::size_t kNodeCount = 3;
+  options_.protection_interval = 1s;
+  options_.stall_timeout = 60s;
+  start_rack(kNodeCount, 32 << 20);
+  TestLayer layer = make_layer("large", 48);
+  layer.set_blob(compress_zstd(build_tar(layer.entries)));
+  const auto reference = registry_.push_image("large", {layer});
+  std::deque<Chain> chains;
+  for (std::size_t index = 0; index < kNodeCount; ++index) {
+    chains.push_back(start_image(index, reference).value());
+    ASSERT_TRUE(wait_until([&] { return count_files(index, "tables") == 2; }));
+  }
+  evict_all_pages();
+  registry_.take_layer_bytes();
+  // Each node reads other files, from the end of the layer to its start.
+  std::vector<std::future<Status>> reads(kNodeCount);
+  for (std::size_t index = 0; index < kNodeCount; ++index) {
+    TestLayer part({});
+    for (std::size_t offset = index * 3 + 3; offset <= layer.entries.size(); offset += 18) {
+      part.entries.push_back(layer.entries[layer.entries.size() - offset]);
+    }
+    reads[index] = std::async(std::launch::async, verify_files, chains[index], part);
+  }
+  for (auto& read : reads) EXPECT_THAT(read.get(), IsOk());
+  EXPECT_EQ(registry_.take_layer_bytes(), layer.blob.size());
+}
+
+}  // namespace
+}  // namespace rackpool::image::testing
