@@ -17,6 +17,7 @@ from typing import Any
 sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
 
 from built_programs import PROGRAM_DIRECTORY  # noqa: E402
+from bulk_commands import measure_bulk_commands  # noqa: E402
 
 RACKPOOL = PROGRAM_DIRECTORY / "rackpool"
 IDLE_INTERVAL_S = 3
@@ -114,9 +115,16 @@ def main() -> None:
     rack_table = {"title": "Idle racks of daemons", "columns": list(largest),
                   "rows": [list(rack.values()) for rack in racks],
                   "note": "Memory and threads are those of the largest node."}
+    bulk_rows = []
+    for key_count in (1000, 10**6 if arguments.quick else 10**8):
+        with create_rack_directory() as rackpool:
+            bulk_rows += measure_bulk_commands(rackpool, key_count)
+    bulk_table = {"title": "Commands that touch every key", "rows": bulk_rows,
+                  "columns": ["Command", "Keys", "Seconds", "Private memory (MiB)"],
+                  "note": "One run each, with values of 64 bytes and files on tmpfs."}
     arguments.output.write_text(json.dumps(
         {"targets": [target],
-         "tables": [rack_table, measure_commands(10 if arguments.quick else 100)]}))
+         "tables": [rack_table, measure_commands(10 if arguments.quick else 100), bulk_table]}))
 
 
 if __name__ == "__main__":
