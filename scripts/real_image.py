@@ -26,6 +26,7 @@ from pathlib import Path
 from typing import IO, Any
 
 BASE_PACKAGES = ("bash", "coreutils", "dash", "findutils", "grep", "python3", "sed", "util-linux")
+DEFAULT_COMMAND = ("python3",)
 LAYER_BYTES = 400_000_000
 RANDOM_FILE_BYTES = 50_000_000
 CHUNK_BYTES = 1 << 20
@@ -209,10 +210,11 @@ def build_layer(plan: LayerPlan, layer_index: int, cache_directory: Path,
     return layer
 
 
-def write_layout(layers: list[Document], cache_directory: Path) -> Path:
+def write_layout(layers: list[Document], cache_directory: Path,
+                 command: Sequence[str] = DEFAULT_COMMAND) -> Path:
     config = {
         "architecture": "amd64", "os": "linux",
-        "config": {"Env": ["PATH=/usr/sbin:/usr/bin", "LANG=C.UTF-8"], "Cmd": ["python3"]},
+        "config": {"Env": ["PATH=/usr/sbin:/usr/bin", "LANG=C.UTF-8"], "Cmd": command},
         "rootfs": {"type": "layers", "diff_ids": [layer["diff_id"] for layer in layers]},
     }
     manifest = store_document({
@@ -231,8 +233,8 @@ def write_layout(layers: list[Document], cache_directory: Path) -> Path:
     return layout
 
 
-def build_image(plans: Sequence[LayerPlan],
-                cache_directory: Path = DEFAULT_CACHE_DIRECTORY) -> RealImage:
+def build_image(plans: Sequence[LayerPlan], cache_directory: Path = DEFAULT_CACHE_DIRECTORY,
+                command: Sequence[str] = DEFAULT_COMMAND) -> RealImage:
     cache_directory = cache_directory.absolute()
     (cache_directory / "blobs/sha256").mkdir(parents=True, exist_ok=True)
     thread_count = len(os.sched_getaffinity(0))
@@ -243,7 +245,7 @@ def build_image(plans: Sequence[LayerPlan],
         layers = list(builders.map(
             lambda index: build_layer(plans[index], index, cache_directory, compressors),
             range(len(plans))))
-        return RealImage(write_layout(layers, cache_directory),
+        return RealImage(write_layout(layers, cache_directory, command),
                          [layer["descriptor"]["digest"] for layer in layers],
                          sum(layer["descriptor"]["size"] for layer in layers),
                          sum(layer["size"] for layer in layers))

@@ -14,7 +14,7 @@ from report.results import Json, format_cell, format_table, load_result
 TITLES = {"replay": "Starts, index load and faults", "page_cache": "Page cache and roofline",
           "space": "Space", "index": "Index", "starts": "Container starts",
           "images": "Image pulls", "tcp": "TCP transport",
-          "commands": "Daemons and commands"}
+          "commands": "Daemons and commands", "scale": "Fill, failures and costs at scale"}
 
 INTRODUCTION = """\
 # Performance

@@ -15,6 +15,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 sys.path += [str(SOURCE_DIRECTORY / "scripts"), str(SOURCE_DIRECTORY / "tests/system")]
 
 import idle_rack  # noqa: E402
+from containerd_starts import measure_containerd_starts  # noqa: E402
 from harness import Harness, Report  # noqa: E402
 from loopback_registry import start_registry  # noqa: E402
 from sustained_load import measure_sustained_load  # noqa: E402
@@ -30,6 +31,7 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "processor": idle_rack.measure_processor_time,
     "rate": idle_rack.measure_start_rate,
     "programs": idle_rack.measure_programs,
+    "containerd": measure_containerd_starts,
     "cold": idle_rack.measure_cold_starts,
     "load_tcp": lambda harness: measure_sustained_load(harness, "over TCP", "--transport=tcp"),
 }

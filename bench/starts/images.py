@@ -159,3 +159,8 @@ def load_program_images() -> list[Image]:
                     directory / "packages.txt"], check=True)
     return load_images(f"programs-{hashlib.sha256(repr(PROGRAMS).encode()).hexdigest()[:8]}",
                        build_program_images)
+
+
+def load_sandbox_image() -> Image:
+    return load_images("sandbox", lambda _: [
+        Image("pause", "1", build_image(plan_layers(0), command=["sleep", "infinity"]))])[0]
