@@ -66,6 +66,8 @@ void write_store_counters(const image::StoreCounters& counters, MetricWriter& wr
                      counters.refetch_count);
   writer.add_counter("image_uncached_pages_total", "Loaded pages that did not fit in the pool.",
                      counters.uncached_page_count);
+  writer.add_counter("image_damaged_tables_total", "Image tables that failed their checksum.",
+                     counters.damaged_table_count);
   writer.add_gauge("image_protected_bytes", "Bytes that this node's mounts protect from eviction.",
                    counters.protected_bytes);
 }

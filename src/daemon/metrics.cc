@@ -2,6 +2,8 @@
 
 #include <prometheus/text_serializer.h>
 
+#include <cmath>
+
 #include "base/errors.h"
 #include "daemon/settings.h"
 
@@ -26,6 +28,19 @@ void MetricWriter::add_counter(std::string_view name, std::string_view help, dou
 void MetricWriter::add_gauge(std::string_view name, std::string_view help, double value,
                              Labels labels) {
   add_sample(name, help, prometheus::MetricType::Gauge, std::move(labels)).gauge.value = value;
+}
+
+void MetricWriter::add_histogram(std::string_view name, std::string_view help,
+                                 const DurationCounts& durations) {
+  using Seconds = std::chrono::duration<double>;
+  auto& histogram = add_sample(name, help, prometheus::MetricType::Histogram, {}).histogram;
+  histogram.sample_sum = Seconds(durations.sum).count();
+  for (std::size_t index = 0; index < durations.counts.size(); ++index) {
+    histogram.sample_count += durations.counts[index];
+    histogram.bucket.push_back(
+        {histogram.sample_count, Seconds(DurationCounts::get_upper_bound(index)).count()});
+  }
+  histogram.bucket.back().upper_bound = INFINITY;
 }
 
 Result<std::string> Metrics::start_server(const std::string& address) {

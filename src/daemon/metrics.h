@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/duration_histogram.h"
 #include "rackpool/result.h"
 
 namespace rackpool::daemon {
@@ -20,6 +21,7 @@ class MetricWriter {
   // Samples of one name must be added consecutively.
   void add_counter(std::string_view name, std::string_view help, double value, Labels labels = {});
   void add_gauge(std::string_view name, std::string_view help, double value, Labels labels = {});
+  void add_histogram(std::string_view name, std::string_view help, const DurationCounts& durations);
 
   [[nodiscard]] std::vector<prometheus::MetricFamily> release_families() && {
     return std::move(families_);
