@@ -50,7 +50,6 @@ void run_loads(benchmark::State& state, const Pool* pool, Method method, std::si
     for (std::size_t index = 0; index < batch_size; ++index) {
       const PoolOffset offset = base + (generator() & (kDataBytes - 1) & -size);
       loads[index] = {offset, std::span(output).subspan(index * size, size), true};
-      if (method != Method::memcpy) port.prefetch_cached(offset, size);
       for (std::size_t line = 0; method == Method::memcpy && line < std::min(size, 1024UL);
            line += kLineBytes) {
         __builtin_prefetch(device.get_address(offset + line));

@@ -18,15 +18,28 @@ namespace rackpool {
   return value ^ value >> 32;
 }
 
+struct WideProduct {
+  std::uint64_t low;
+  std::uint64_t high;
+};
+
+// With __uint128_t, GCC 12 moves each product through the stack in a large function.
+[[nodiscard, gnu::always_inline]] inline WideProduct multiply_wide(std::uint64_t first,
+                                                                   std::uint64_t second) {
+  WideProduct product;
+  asm("mulq %3" : "=a"(product.low), "=d"(product.high) : "%a"(first), "r"(second) : "cc");
+  return product;
+}
+
 // Maps the high bits of `hash` to [0, limit).
-[[nodiscard]] constexpr std::uint64_t reduce_to_range(std::uint64_t hash, std::uint64_t limit) {
-  return static_cast<std::uint64_t>(static_cast<__uint128_t>(hash) * limit >> 64);
+[[nodiscard]] inline std::uint64_t reduce_to_range(std::uint64_t hash, std::uint64_t limit) {
+  return multiply_wide(hash, limit).high;
 }
 
 // Both halves of the 128-bit product, combined.
-[[nodiscard]] constexpr std::uint64_t multiply_and_fold(std::uint64_t first, std::uint64_t second) {
-  const __uint128_t product = static_cast<__uint128_t>(first) * second;
-  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+[[nodiscard]] inline std::uint64_t multiply_and_fold(std::uint64_t first, std::uint64_t second) {
+  const WideProduct product = multiply_wide(first, second);
+  return product.low ^ product.high;
 }
 
 // The branch lets the compiler inline XXH3's short cases alone.
@@ -58,7 +71,11 @@ std::uint64_t hash_with_prefetch_avx512(const void* data, std::size_t size,
              : hash_long_bytes(bytes);
 }
 
-[[nodiscard]] inline std::uint64_t hash_bytes(Bytes bytes) {
+[[nodiscard, gnu::always_inline]] inline std::uint64_t hash_bytes(Bytes bytes) {
+  if (bytes.size() > 16 && bytes.size() <= 128) {
+    return XXH3_len_17to128_64b(reinterpret_cast<const xxh_u8*>(bytes.data()), bytes.size(),
+                                XXH3_kSecret, sizeof XXH3_kSecret, 0);
+  }
   // XXH3 uses no SIMD up to this size, so the inline version is the faster one.
   constexpr std::size_t kScalarLimit = 240;
   return bytes.size() <= kScalarLimit ? XXH3_64bits(bytes.data(), bytes.size())

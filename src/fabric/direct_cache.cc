@@ -15,6 +15,8 @@ struct DirectLoader {
   static constexpr std::size_t kPrefetchDistanceBytes = 4096;
 
   static constexpr std::size_t kMaxSmallLoadBytes = 1024;
+  // How many loads of a batch are prefetched together.
+  static constexpr std::size_t kWindowSize = 64;
 
   // Copies a chunk whose lines are all resident, without writing to the group.
   [[gnu::always_inline]] static bool try_load_resident(const CacheChunk& chunk, std::byte* output) {
@@ -67,66 +69,123 @@ struct DirectLoader {
                   load.output.data() + position,
                   load.output.size() - position + (load.is_continued ? kPrefetchDistanceBytes : 0));
     order_loads();  // The fill, then the port word.
-    const bool is_attached = cache.device_.is_attached(cache.incarnation_);
+    const bool is_attached = cache.is_attached();
     chunk.set_tags(is_attached ? chunk.tag : CacheGroup::kInvalidTag);
     return is_attached;
   }
 
-  // The common small load: whole lines of one frame, in a group without dirty lines. It does what
-  // the general path does, and returns false if that path is needed.
-  [[gnu::always_inline]] static bool try_load_lines(const DirectCache& cache,
-                                                    const CachedLoad& load, pid_t thread_id) {
-    [[maybe_unused]] const IgnoredRaceScope ignored_races;
+  // The lines of a small load in the cache.
+  struct SmallRange {
+    // Null unless the load is of whole lines of one frame, and at most kMaxSmallLoadBytes.
+    CacheGroup* group;
+    std::uint32_t* tags;
+    std::byte* lines;
+    std::uint32_t tag;
+  };
+
+  // The lock of each load waits for the stores of the one before, so those must not miss.
+  [[gnu::always_inline]] static void locate_and_prefetch(const CacheStorage& storage,
+                                                         const CachedLoad& load,
+                                                         SmallRange& range) {
     const std::size_t size = load.output.size();
-    const CacheChunk chunk = cache.storage_.get_chunk(load.offset, size);
-    if (size > kMaxSmallLoadBytes || chunk.get_size() != size ||
-        (chunk.begin | size) % kLineBytes != 0)
-      return false;
-    CacheGroup& group = *chunk.group;
-    std::uint32_t* const tags = &group.tags[chunk.get_first_line()];
-    std::byte* const lines = chunk.lines + chunk.begin;
+    const CacheChunk chunk = storage.get_chunk(load.offset, size);
+    const bool is_small = size - 1 < kMaxSmallLoadBytes && chunk.get_size() == size &&
+                          (chunk.begin | size) % kLineBytes == 0;
+    range = {is_small ? chunk.group : nullptr, &chunk.group->tags[chunk.get_first_line()],
+             chunk.lines + chunk.begin, chunk.tag};
+    __builtin_prefetch(chunk.group);
+    __builtin_prefetch(range.tags);
+    prefetch_range(range.lines, std::min<std::size_t>(chunk.get_size(), kMaxSmallLoadBytes));
+  }
+
+  [[gnu::always_inline]] static void prefetch_range(const std::byte* line, std::size_t size) {
+    for (const std::byte* const end = line + size; line < end; line += kLineBytes) {
+      __builtin_prefetch(line);
+    }
+  }
+
+  // The common small load, in a group without dirty lines. It does what the general path does, and
+  // returns false if that path is needed.
+  [[gnu::always_inline]] static bool try_load_lines(const DirectCache& cache,
+                                                    const CachedLoad& load, const SmallRange& range,
+                                                    pid_t thread_id) {
+    [[maybe_unused]] const IgnoredRaceScope ignored_races;
+    const auto [group, tags, lines, tag] = range;
+    const std::size_t line_count = load.output.size() / kLineBytes;
     std::byte* const output = load.output.data();
     if (!load.invalidate_first) {
-      const std::uint32_t sequence = group.lock.get_sequence();
+      const std::uint32_t sequence = group->lock.get_sequence();
       std::uint32_t difference = sequence & 1;
-      for (std::size_t position = 0; position < size; position += kLineBytes) {
-        difference |= tags[position / kLineBytes] ^ chunk.tag;
-        copy_line<kVectorBytes>(lines + position, output + position);
+#pragma GCC unroll 1
+      for (std::size_t line = 0; line < line_count; ++line) {
+        difference |= tags[line] ^ tag;
+        copy_line<kVectorBytes>(lines + line * kLineBytes, output + line * kLineBytes);
       }
       order_loads();  // The copy, then the sequence.
-      if ((difference | (group.lock.get_sequence() ^ sequence)) == 0) return true;
+      if ((difference | (group->lock.get_sequence() ^ sequence)) == 0) return true;
     }
     const std::byte* const source = cache.memory_ + to_integer(load.offset);
-    group.lock.lock(thread_id);
-    const std::scoped_lock lock(std::adopt_lock, group.lock);
-    if ((group.dirty | group.writing) != 0) return false;
-    ++group.generation;
-    for (std::size_t position = 0; position < size; position += kLineBytes) {
+    group->lock.lock(thread_id);
+    const std::scoped_lock lock(std::adopt_lock, group->lock);
+    if ((group->dirty | group->writing) != 0) return false;
+    ++group->generation;
+#pragma GCC unroll 1
+    for (std::size_t line = 0; line < line_count; ++line) {
+      const std::size_t position = line * kLineBytes;
       copy_line<kVectorBytes>(source + position, lines + position, output + position);
-      tags[position / kLineBytes] = chunk.tag;
+      tags[line] = tag;
     }
     order_loads();  // The fill, then the port word.
-    if (cache.device_.is_attached(cache.incarnation_)) [[likely]]
+    if (cache.is_attached()) [[likely]] {
       return true;
-    chunk.set_tags(CacheGroup::kInvalidTag);
+    }
+    std::fill_n(tags, line_count, CacheGroup::kInvalidTag);
     return false;
+  }
+
+  [[gnu::always_inline]] static bool load_chunks(const DirectCache& cache, const CachedLoad& load) {
+    for (std::size_t position = 0; position < load.output.size();) {
+      const CacheChunk chunk =
+          cache.storage_.get_chunk(load.offset + position, load.output.size() - position);
+      if ((load.invalidate_first || !try_load_resident(chunk, load.output.data() + position)) &&
+          !load_missing(cache, chunk, load, position)) {
+        return false;
+      }
+      position += chunk.get_size();
+    }
+    return true;
+  }
+
+  // A prefetch instruction does not retire before its address is translated, so the host overlaps
+  // many page walks only in a loop that does nothing else. The prefetches hide the latency of the
+  // host's memory, and fill no line of the simulated cache.
+  [[gnu::always_inline]] static bool load_window(const DirectCache& cache,
+                                                 std::span<const CachedLoad> loads) {
+    for (const CachedLoad& load : loads) {
+      if (!is_range_below(load.offset, load.output.size(), cache.end_offset_)) return false;
+      prefetch_range(cache.memory_ + to_integer(load.offset),
+                     std::min(load.output.size(), kMaxSmallLoadBytes));
+    }
+    std::array<SmallRange, kWindowSize> ranges;
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      locate_and_prefetch(cache.storage_, loads[index], ranges[index]);
+    }
+    const pid_t thread_id = get_current_thread_id();
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      if (ranges[index].group != nullptr &&
+          try_load_lines(cache, loads[index], ranges[index], thread_id)) [[likely]] {
+        continue;
+      }
+      if (!load_chunks(cache, loads[index])) return false;
+    }
+    return true;
   }
 
   [[gnu::always_inline]] static bool load_batch(const DirectCache& cache,
                                                 std::span<const CachedLoad> loads) {
-    const pid_t thread_id = get_current_thread_id();
-    for (const CachedLoad& load : loads) {
-      if (!is_range_below(load.offset, load.output.size(), cache.end_offset_)) return false;
-      if (try_load_lines(cache, load, thread_id)) continue;
-      for (std::size_t position = 0; position < load.output.size();) {
-        const CacheChunk chunk =
-            cache.storage_.get_chunk(load.offset + position, load.output.size() - position);
-        if ((load.invalidate_first || !try_load_resident(chunk, load.output.data() + position)) &&
-            !load_missing(cache, chunk, load, position)) {
-          return false;
-        }
-        position += chunk.get_size();
-      }
+    for (std::size_t first = 0; first < loads.size(); first += kWindowSize) {
+      if (!load_window(cache, loads.subspan(first, std::min(kWindowSize, loads.size() - first))))
+        return false;
     }
     return true;
   }
@@ -156,6 +215,8 @@ DirectCache::DirectCache(CacheStorage& storage, const Device& device, Incarnatio
       memory_(device.get_address(PoolOffset{0})),
       end_offset_(device.get_geometry().get_end_offset()),
       incarnation_(incarnation),
+      port_word_(device.get_word(Geometry::get_port_offset(get_node_id(incarnation)))),
+      attached_word_(PortWord{incarnation, PortState::attached}.encode()),
       load_batch_(get_vector_bytes() == 64   ? load_with_avx512
                   : get_vector_bytes() == 32 ? load_with_avx2
                                              : load_with_baseline) {}

@@ -28,6 +28,7 @@ class DirectCache {
   friend struct DirectLoader;
   using LoadBatchFunction = bool (*)(const DirectCache&, std::span<const CachedLoad>);
 
+  [[nodiscard]] bool is_attached() const { return port_word_.load() == attached_word_; }
   // Writes back the dirty lines among `mask`. The caller holds the group's lock.
   [[nodiscard]] bool write_back(const CacheChunk& chunk, std::uint64_t mask) const;
 
@@ -36,6 +37,8 @@ class DirectCache {
   const std::byte* memory_;
   PoolOffset end_offset_;
   Incarnation incarnation_;
+  std::atomic_ref<std::uint64_t> port_word_;
+  std::uint64_t attached_word_;
   LoadBatchFunction load_batch_;
 };
 

@@ -35,23 +35,6 @@ EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry,
   if (cache_mode == CacheMode::fast) direct_cache_.emplace(storage_, *device_, get_incarnation());
 }
 
-void EmulatedPort::prefetch_cached(PoolOffset offset, std::uint64_t size) const {
-  // Beyond this, the host's stream prefetcher takes over.
-  constexpr std::uint64_t kMaxPrefetchBytes = 1024;
-  if (memory_ == nullptr) return;
-  const CacheChunk chunk = storage_.get_chunk(offset, size);
-  const std::byte* const source = memory_ + to_integer(offset);
-  const std::byte* const destination = chunk.lines + chunk.begin;
-  std::uint64_t position = 0;
-  do {
-    __builtin_prefetch(source + position);
-    __builtin_prefetch(destination + position);
-    position += kLineBytes;
-  } while (position < std::min(size, kMaxPrefetchBytes));
-  __builtin_prefetch(chunk.group);
-  __builtin_prefetch(&chunk.group->tags[chunk.get_first_line()]);
-}
-
 void EmulatedPort::load_batch(std::span<const CachedLoad> loads) {
   if (direct_cache_ && is_direct() && direct_cache_->load_batch(loads)) [[likely]] {
     return;
@@ -173,6 +156,7 @@ void EmulatedPort::load_word_lines(std::span<const PoolOffset> lines,
     [[maybe_unused]] const IgnoredRaceScope ignored_races;
     const std::byte* const memory = memory_;
     const PoolOffset end_offset = end_offset_;
+    prefetch_lines(lines);
     auto* output = reinterpret_cast<std::byte*>(words.data());
     for (const PoolOffset line : lines) {
       if (line >= end_offset || to_integer(line) % kLineBytes != 0) [[unlikely]] {

@@ -25,7 +25,6 @@ class EmulatedPort final : public Port {
     return metered_link_.get_counters();
   }
 
-  void prefetch_cached(PoolOffset offset, std::uint64_t size) const override;
   void load_batch(std::span<const CachedLoad> loads) override;
   void load_and_hash(std::span<const CachedLoad> loads, std::span<std::uint64_t> hashes) override;
   void store(PoolOffset offset, Bytes bytes) override;

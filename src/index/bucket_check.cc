@@ -3,47 +3,30 @@
 #include "index/object_reader.h"
 
 namespace rackpool {
-namespace {
-
-// Any change of one slot's fingerprint, kind or tentative bit changes the XOR of these terms.
-std::uint64_t compute_checksum_term(Slot slot, std::size_t position) {
-  const bool is_committed_value = !slot.is_tentative() && slot.get_kind() == ObjectKind::value;
-  const std::uint16_t fingerprint = is_committed_value ? slot.get_fingerprint() : 0;
-  return std::uint64_t{std::rotl(fingerprint, static_cast<int>(position))} << 1;
-}
-
-}  // namespace
 
 bool is_bucket_damaged(Port& port, const Layout& layout, PoolOffset bucket, BucketWords words,
                        std::uint32_t suspect_positions) {
-  const bool is_checksum_valid = (words[kChecksumPosition] ^ compute_bucket_checksum(words)) ==
-                                 layout.get_empty_word(bucket + kChecksumPosition * kWordBytes);
-  for (std::uint32_t positions = is_checksum_valid ? suspect_positions : 0xff; positions != 0;
-       positions &= positions - 1) {
+  for (std::uint32_t positions = has_valid_checksum(layout, bucket, words) ? suspect_positions
+                                                                           : 0xff;
+       positions != 0; positions &= positions - 1) {
     const int position = std::countr_zero(positions);
     const PoolOffset offset = bucket + position * kWordBytes;
     const Slot slot(words[position]);
     if (!is_well_formed_slot(layout, offset, slot.get_word())) return true;
-    if (slot.is_empty() || !port.exposes_control_words()) continue;
+    if (slot.is_empty() || slot.is_destroyed() || !port.exposes_control_words()) continue;
     if (has_invalid_reference(port, layout, offset, slot)) return true;
   }
   return false;
-}
-
-std::uint64_t compute_bucket_checksum(BucketWords words) {
-  std::uint64_t checksum = 0;
-  for (std::size_t position = 0; position < kChecksumPosition; ++position) {
-    checksum ^= compute_checksum_term(Slot(words[position]), position);
-  }
-  return checksum;
 }
 
 // The update applies a difference. Concurrent updates therefore commute, and none of them makes the
 // checksum agree with a damaged bucket.
 void update_bucket_checksum(Port& port, const Layout& layout, PoolOffset offset, Slot slot) {
   const std::size_t position = to_integer(offset) % kLineBytes / kWordBytes;
-  const std::uint64_t term = compute_checksum_term(slot, position);
-  if (!port.exposes_control_words() || term == 0 || position == kChecksumPosition) return;
+  const std::uint64_t term = std::uint64_t{slot.get_fingerprint()} << 1;
+  if (!port.exposes_control_words() || slot.get_kind() != ObjectKind::value ||
+      position == kChecksumPosition)
+    return;
   const PoolOffset last_slot = offset + (kChecksumPosition - position) * kWordBytes;
   for (std::uint64_t word = port.load_word(last_slot); is_free_slot(layout, last_slot, word);) {
     const std::uint64_t seen = port.compare_exchange(last_slot, word, word ^ term);

@@ -30,11 +30,28 @@ inline constexpr std::uint64_t kChecksumMask = std::uint64_t{0xffff} << 1;
                                               std::uint64_t word) {
   const Slot slot(word);
   return slot.get_fingerprint() == 0 ? is_free_slot(layout, offset, word)
-                                     : slot.is_in_bounds(layout);
+                                     : slot.is_in_bounds(layout) || slot.is_destroyed();
 }
 
 // Returns the checksum bits, which the bucket's last slot holds XORed into its empty word.
-[[nodiscard]] std::uint64_t compute_bucket_checksum(BucketWords words);
+// They are the XOR of the fingerprints of its committed values, so any change of one slot's
+// fingerprint, kind or tentative bit changes them.
+[[nodiscard]] inline std::uint64_t compute_bucket_checksum(BucketWords words) {
+  const auto select_values = [&](std::size_t first) {
+    const __m128i tags = load_four_tags(&words[first]);
+    return _mm_and_si128(tags, _mm_cmpeq_epi32(_mm_slli_epi32(tags, 30), _mm_setzero_si128()));
+  };
+  const auto halves = std::bit_cast<std::array<std::uint64_t, 2>>(
+      _mm_xor_si128(select_values(0), select_values(4)));
+  const std::uint64_t tags = halves[0] ^ halves[1];
+  return static_cast<std::uint32_t>(tags ^ tags >> 32) >> 1;
+}
+
+[[nodiscard]] inline bool has_valid_checksum(const Layout& layout, PoolOffset bucket,
+                                             BucketWords words) {
+  return (words[kChecksumPosition] ^ compute_bucket_checksum(words)) ==
+         layout.get_empty_word(bucket + kChecksumPosition * kWordBytes);
+}
 
 // Call it after inserting or erasing the committed `slot` at `offset`.
 void update_bucket_checksum(Port& port, const Layout& layout, PoolOffset offset, Slot slot);

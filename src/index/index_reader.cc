@@ -8,25 +8,23 @@
 namespace rackpool {
 namespace {
 
-template <typename T>
-void grow_to(std::vector<T>& elements, std::size_t size) {
-  if (elements.size() < size) [[unlikely]] {
-    elements.resize(std::max(size, 2 * elements.size()));
-  }
-}
+// Where round trips cost nothing, a batch is split into groups whose scratch fits the processor's
+// first-level cache.
+constexpr std::size_t kDirectGroupSize = 64;
 
 // Up to this many bytes in a batch, one more copy costs less than a round trip over a network.
 constexpr std::size_t kMaxWholeBlockBytes = std::size_t{192} << 10;
 
-// A block that may hold a small value is loaded whole; of a larger one, only the header and key.
-std::size_t get_min_load_bytes(Slot slot) {
-  return slot.get_block_bytes() <= kMaxSmallBlockBytes ? slot.get_block_bytes() : kMaxPrefixBytes;
-}
-
-tl::unexpected<Error> make_miss_error(Port& port, const Layout& layout, const Probe& probe,
-                                      PairWords words) {
-  return may_be_lost(port, layout, probe, words) ? make_loss_error()
-                                                 : make_error(ErrorCode::not_found);
+// Most values are short enough to save the call of memcpy.
+[[gnu::always_inline]] inline void copy_value(const std::byte* source, std::size_t size,
+                                              std::byte* output) {
+  const auto copy_both_ends = [&]<std::size_t kCount>() {
+    std::memcpy(output, source, kCount);
+    std::memcpy(output + size - kCount, source + size - kCount, kCount);
+  };
+  if (size > 32 && size <= 64) return copy_both_ends.operator()<32>();
+  if (size >= 8 && size <= 16) return copy_both_ends.operator()<8>();
+  std::copy_n(source, size, output);
 }
 
 }  // namespace
@@ -43,48 +41,7 @@ Status check_key(ObjectKind kind, Key key) {
 
 IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps,
                          const DamageReporter& damage)
-    : port_(port),
-      layout_(layout),
-      stamps_(stamps),
-      damage_(damage),
-      ranges_(port),
-      probes_(1),
-      candidates_(kPairSlotCount),
-      objects_(kMaxSmallBlockBytes / kLineBytes) {}
-
-// Leaves a lookup that has a candidate with a provisional success, which saves the common case
-// from constructing an error and destroying it again.
-[[gnu::always_inline]] inline void IndexReader::add_candidates(Lookup& lookup, std::size_t index,
-                                                               const Probe& probe,
-                                                               PairWords words) {
-  std::uint32_t matches = match_tag(words, probe.tag);
-  if (RACKPOOL_MUTANT(read_tentative_slots)) matches |= match_tag(words, probe.tag | 2);
-  if (!is_valid_key(probe.get_kind(), probe.key)) [[unlikely]] {
-    lookup.result = tl::unexpected(check_key(probe.get_kind(), probe.key).error());
-    return;
-  }
-  if (matches == 0) [[unlikely]] {
-    lookup.result = make_miss_error(port_, layout_, probe, words);
-    return;
-  }
-  if (!lookup.result) [[unlikely]]
-    lookup.result = ValueInfo{};
-  do {
-    Slot slot(words[std::countr_zero(matches)]);
-    if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative()) {
-      slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
-    }
-    matches &= matches - 1;
-    if (!slot.is_in_bounds(layout_)) [[unlikely]] {
-      lookup.result = damage_.make_error(slot);
-      continue;
-    }
-    RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
-    port_.prefetch_cached(slot.get_offset(), get_min_load_bytes(slot));
-    if (stamps_ != nullptr) stamps_->prefetch(slot);
-    candidates_[candidate_count_++] = {slot, index};
-  } while (matches != 0);
-}
+    : port_(port), layout_(layout), stamps_(stamps), damage_(damage), ranges_(port) {}
 
 [[gnu::always_inline]] inline std::size_t IndexReader::get_load_bytes(
     const Batch& batch, const Candidate& candidate) const {
@@ -93,7 +50,8 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps,
     return block_bytes;
   }
   const bool is_loaded_whole =
-      port_.is_remote() && block_bytes * batch.lookups.size() <= kMaxWholeBlockBytes &&
+      block_bytes * batch.lookups.size() <=
+          std::min(kMaxWholeBlockBytes, port_.get_round_trip_bytes()) &&
       batch.lookups[candidate.lookup_index].output.size() >= block_bytes / 2;
   return is_loaded_whole ? block_bytes : kMaxPrefixBytes;
 }
@@ -112,34 +70,39 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps,
 
 [[gnu::always_inline]] inline bool IndexReader::deliver_object(const Batch& batch,
                                                                const Candidate& candidate,
-                                                               const Probe& probe, Bytes object) {
-  const Slot slot = candidate.slot;
-  Lookup& lookup = batch.lookups[candidate.lookup_index];
+                                                               Bytes object) {
+  const auto [slot, index] = candidate;
+  Lookup& lookup = batch.lookups[index];
   if (is_stampable(slot)) stamps_->record(slot, batch.epoch);
-  const std::optional<ObjectHeader> header = match_object(probe, slot, object);
-  if (!header) [[unlikely]] {
-    report_mismatch(lookup, probe, slot, object);
+  // The buffer is private and aligned, so the header needs no copy.
+  const auto& header = *reinterpret_cast<const ObjectHeader*>(object.data());
+  const std::uint64_t identity = header.compute_identity(hashes_[index]);
+  if (!is_object_of_key(lookup.key, header, identity, slot, object)) [[unlikely]] {
     return false;
   }
-  const std::uint64_t identity = header->compute_identity(probe.hash);
-  const std::size_t size = header->value_size;
-  const std::size_t count = std::min(lookup.output.size(), size - std::min(lookup.offset, size));
-  lookup.result = ValueInfo{size, header->get_version(layout_)};
-  if (!batch.found.empty()) [[unlikely]]
-    batch.found[candidate.lookup_index] = {slot, *header, identity};
-  if (header->is_large() || header->get_key_end() + size > object.size()) [[unlikely]] {
+  const std::size_t size = header.value_size;
+  const std::size_t offset = std::min(lookup.offset, size);
+  const std::size_t count = std::min(lookup.output.size(), size - offset);
+  if (!lookup.result) [[unlikely]] {
+    lookup.result.emplace();
+  }
+  *lookup.result = {size, header.get_version(layout_)};
+  if (!batch.found.empty()) [[unlikely]] {
+    batch.found[index] = {slot, header, identity};
+  }
+  if (header.is_large() || header.get_key_end() + size > object.size()) [[unlikely]] {
     if (count != 0) {
-      read_range(batch, candidate.lookup_index,
-                 {slot, *header, identity, lookup.offset, lookup.output.first(count)}, object);
+      read_range(batch, index, {slot, header, identity, offset, lookup.output.first(count)},
+                 object);
     }
     return true;
   }
-  const Bytes value = object.subspan(header->get_key_end(), size);
-  if (header->value_checksum != ObjectHeader::compute_checksum(identity, 0, value) &&
+  const Bytes value(object.data() + header.get_key_end(), size);
+  if (header.value_checksum != ObjectHeader::compute_checksum(identity, 0, value) &&
       !RACKPOOL_MUTANT(skip_checksums)) [[unlikely]] {
     lookup.result = damage_.make_error(slot);
-  } else if (count != 0) {
-    std::memcpy(lookup.output.data(), value.data() + lookup.offset, count);
+  } else {
+    copy_value(value.data() + offset, count, lookup.output.data());
   }
   return true;
 }
@@ -154,38 +117,113 @@ void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
   }
 }
 
-void IndexReader::report_mismatch(Lookup& lookup, const Probe& probe, Slot slot, Bytes object) {
-  RACKPOOL_EVENT(fingerprint_collided);
-  if (!identify_object(layout_, slot, object)) {
-    lookup.result = damage_.make_error(slot);
-  } else if (lookup.result) {
-    // A lost slot stays zero, so this rare case can load the buckets again.
-    std::array<std::uint64_t, kPairSlotCount> words;
-    port_.load_word_lines(probe.buckets.lines, words);
-    lookup.result = make_miss_error(port_, layout_, probe, words);
+[[gnu::noinline]] void IndexReader::search_buckets(const Batch& batch, std::size_t lookup_index,
+                                                   Bytes object) {
+  Lookup& lookup = batch.lookups[lookup_index];
+  if (!is_valid_key(batch.kind, lookup.key)) {
+    lookup.result = tl::unexpected(check_key(batch.kind, lookup.key).error());
+    return;
+  }
+  const Probe probe(layout_, batch.kind, lookup.key);
+  const PairWords words = get_words(lookup_index);
+  std::uint32_t matches = match_tag(words, probe.tag);
+  if (RACKPOOL_MUTANT(read_tentative_slots) && matches == 0)
+    matches = match_tag(words, probe.tag | 2);
+  Slot damaged_slot;
+  std::vector<std::byte> buffer;
+  for (; matches != 0; matches &= matches - 1, object = {}) {
+    Slot slot(words[std::countr_zero(matches)]);
+    if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative()) {
+      slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
+    }
+    if (object.empty() && slot.is_in_bounds(layout_)) {
+      RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
+      buffer.resize(get_load_bytes(batch, {slot, lookup_index}));
+      port_.load_batch({{plan_load(slot, batch.epoch, buffer)}});
+      object = buffer;
+      if (deliver_object(batch, {slot, lookup_index}, object)) return;
+    }
+    RACKPOOL_EVENT(fingerprint_collided);
+    if (object.empty() || !identify_object(layout_, slot, object)) damaged_slot = slot;
+  }
+  if (!damaged_slot.is_empty()) {
+    lookup.result = damage_.make_error(damaged_slot);
+  } else {
+    lookup.result = may_be_lost(port_, layout_, probe, words) ? make_loss_error()
+                                                              : make_error(ErrorCode::not_found);
   }
 }
 
-// The same steps as a batch's, with the intermediate values in registers.
-[[gnu::always_inline]] inline void IndexReader::look_up_one(const Batch& batch) {
-  const Probe probe(layout_, batch.kind, batch.lookups[0].key);
-  std::array<std::uint64_t, kPairSlotCount> words;
-  port_.load_word_lines(probe.buckets.lines, words);
-  candidate_count_ = 0;
-  add_candidates(batch.lookups[0], 0, probe, words);
-  const Candidate candidate{candidates_[0].slot, 0};
-  const std::size_t size = candidate_count_ == 1 ? get_load_bytes(batch, candidate) : SIZE_MAX;
-  if (size <= kMaxSmallBlockBytes) [[likely]] {
-    const CachedLoad load = plan_load(candidate.slot, batch.epoch,
-                                      {reinterpret_cast<std::byte*>(objects_.data()), size});
-    port_.load_batch({&load, 1});
-    deliver_object(batch, candidate, probe, load.output);
-  } else {
-    probes_[0] = probe;
-    read_candidates(batch, 0, candidate_count_);
+[[gnu::always_inline]] inline void IndexReader::hash_keys(const Batch& batch, std::size_t count) {
+  KeyHasher hasher(layout_, batch.kind);
+  const BucketArray buckets = layout_.index;
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::uint64_t hash = hashes_[index] = hasher.hash_key(batch.lookups[index].key);
+    const BucketPair pair = BucketPair::select(buckets, hash);
+    lines_[2 * index] = pair.lines[0];
+    lines_[2 * index + 1] = pair.lines[1];
   }
-  if (!range_requests_.empty()) [[unlikely]]
+}
+
+[[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
+                                                                       std::size_t count) {
+  std::size_t candidate_count = 0;
+  std::size_t total_bytes = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    Lookup& lookup = batch.lookups[index];
+    const PairWords words = get_words(index);
+    const std::uint32_t matches =
+        match_tag(words, Probe::make_tag(layout_, batch.kind, hashes_[index]));
+    const Slot slot(matches == 0 ? 0 : words[std::countr_zero(matches)]);
+    if (slot.is_in_bounds(layout_)) [[likely]] {
+      RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
+      if (stamps_ != nullptr) stamps_->prefetch(slot);
+      candidates_[candidate_count++] = {slot, index};
+      total_bytes += get_load_bytes(batch, {slot, index});
+    } else if (matches == 0 && is_valid_key(batch.kind, lookup.key) &&
+               has_valid_checksum(layout_, lines_[2 * index], words.first<kWordsPerLine>()) &&
+               has_valid_checksum(layout_, lines_[2 * index + 1], words.last<kWordsPerLine>()) &&
+               !RACKPOOL_MUTANT(read_tentative_slots)) {
+      // Assigning an error costs as much as the rest of a miss.
+      if (!has_error(lookup.result, ErrorCode::not_found))
+        lookup.result = make_error(ErrorCode::not_found);
+    } else {
+      search_buckets(batch, index, {});
+    }
+  }
+  grow_to(objects_, total_bytes);
+  std::byte* output = objects_.data();
+  for (std::size_t index = 0; index < candidate_count; ++index) {
+    const std::size_t size = get_load_bytes(batch, candidates_[index]);
+    loads_[index] = plan_load(candidates_[index].slot, batch.epoch, {output, size});
+    output += size;
+  }
+  return candidate_count;
+}
+
+// Each step takes the whole group, so that the port issues all its loads together. Overlapping the
+// steps is slower; see journal/lookup-and-publish-speed.md.
+[[gnu::always_inline]] inline void IndexReader::look_up_group(const Batch& batch,
+                                                              std::size_t count) {
+  if (hashes_.size() < count) [[unlikely]] {
+    hashes_.resize(count);
+    lines_.resize(2 * count);
+    words_.resize(kPairSlotCount * count);
+    candidates_.resize(count);
+    loads_.resize(count);
+  }
+  hash_keys(batch, count);
+  port_.load_word_lines({lines_.data(), 2 * count}, {words_.data(), kPairSlotCount * count});
+  const std::size_t candidate_count = find_candidates(batch, count);
+  if (candidate_count != 0) port_.load_batch({loads_.data(), candidate_count});
+  for (std::size_t index = 0; index < candidate_count; ++index) {
+    if (!deliver_object(batch, candidates_[index], loads_[index].output)) [[unlikely]] {
+      search_buckets(batch, candidates_[index].lookup_index, loads_[index].output);
+    }
+  }
+  if (!range_requests_.empty()) [[unlikely]] {
     read_large_values(batch.lookups);
+  }
 }
 
 void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
@@ -194,90 +232,14 @@ void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoc
     port_.invalidate(layout_.data_begin, layout_.data_end - layout_.data_begin);
     port_.barrier();
   }
-  if (lookups.size() == 1) return look_up_one({kind, lookups, epoch, found});
-  for (std::size_t first = 0; first < lookups.size(); first += kMaxBatchSize) {
-    const std::size_t count = std::min(kMaxBatchSize, lookups.size() - first);
-    look_up_many({kind, lookups.subspan(first, count), epoch,
-                  found.empty() ? found : found.subspan(first, count)});
-  }
-}
-
-// Where a round trip has a cost of its own, each stage takes the whole batch. With direct loads the
-// stages overlap instead, a group apart, so that the processor verifies one group's objects while
-// it waits for the objects of the next and the buckets of the one after.
-void IndexReader::look_up_many(const Batch& batch) {
-  constexpr std::size_t kPipelineGroupSize = 8;
-  const std::size_t count = batch.lookups.size();
-  const std::size_t group_size = port_.has_direct_loads() ? kPipelineGroupSize : count;
-  grow_to(probes_, count);
-  grow_to(lines_, 2 * count);
-  grow_to(words_, kPairSlotCount * group_size);
-  candidate_count_ = 0;
-  std::size_t read_count = 0;
-  hash_keys(batch, 0, std::min(2 * group_size, count));
-  for (std::size_t begin = 0; begin < count; begin += group_size) {
-    const std::size_t previous_count = candidate_count_;
-    find_candidates(batch, begin, std::min(begin + group_size, count));
-    hash_keys(batch, begin + 2 * group_size, std::min(begin + 3 * group_size, count));
-    read_candidates(batch, std::exchange(read_count, previous_count), previous_count);
-  }
-  read_candidates(batch, read_count, candidate_count_);
-  if (!range_requests_.empty()) read_large_values(batch.lookups);
-}
-
-void IndexReader::hash_keys(const Batch& batch, std::size_t begin, std::size_t end) {
-  std::string_view tenant;
-  std::uint64_t tenant_hash = 0;
-  for (std::size_t index = begin; index < end; ++index) {
-    const Key& key = batch.lookups[index].key;
-    if (index == begin || key.tenant.data() != tenant.data() ||
-        key.tenant.size() != tenant.size()) {
-      tenant = key.tenant;
-      tenant_hash = Probe::hash_tenant(layout_, batch.kind, tenant);
-    }
-    // Constructed in place: a copy would reload its fields with wider loads, which stalls.
-    const Probe& probe = *new (&probes_[index]) Probe(layout_, batch.kind, key, tenant_hash);
-    for (std::size_t bucket = 0; bucket < 2; ++bucket) {
-      lines_[2 * index + bucket] = probe.buckets.lines[bucket];
-      port_.prefetch_line(probe.buckets.lines[bucket]);
-    }
-  }
-}
-
-void IndexReader::find_candidates(const Batch& batch, std::size_t begin, std::size_t end) {
-  const std::size_t count = end - begin;
-  port_.load_word_lines({&lines_[2 * begin], 2 * count}, {words_.data(), kPairSlotCount * count});
-  for (std::size_t index = begin; index < end; ++index) {
-    grow_to(candidates_, candidate_count_ + kPairSlotCount);
-    add_candidates(batch.lookups[index], index, probes_[index],
-                   PairWords(&words_[(index - begin) * kPairSlotCount], kPairSlotCount));
-  }
-}
-
-void IndexReader::read_candidates(const Batch& batch, std::size_t begin, std::size_t end) {
-  if (begin == end) return;
-  const std::span candidates(&candidates_[begin], end - begin);
-  std::size_t total_bytes = 0;
-  for (const Candidate& candidate : candidates) total_bytes += get_load_bytes(batch, candidate);
-  grow_to(objects_, total_bytes / kLineBytes);
-  grow_to(loads_, candidates.size());
-  const std::span loads(loads_.data(), candidates.size());
-  auto* output = reinterpret_cast<std::byte*>(objects_.data());
-  for (std::size_t index = 0; index < loads.size(); ++index) {
-    loads[index] = plan_load(candidates[index].slot, batch.epoch,
-                             {output, get_load_bytes(batch, candidates[index])});
-    output += loads[index].output.size();
-  }
-  port_.load_batch(loads);
-
-  // An erase and an insert between the two bucket loads can leave two matches. Either is valid.
-  std::size_t matched_index = batch.lookups.size();
-  for (std::size_t index = 0; index < loads.size(); ++index) {
-    const Candidate& candidate = candidates[index];
-    if (candidate.lookup_index != matched_index &&
-        deliver_object(batch, candidate, probes_[candidate.lookup_index], loads[index].output)) {
-      matched_index = candidate.lookup_index;
-    }
+  if (lookups.size() == 1) return look_up_group({kind, lookups, epoch, found}, 1);
+  const std::size_t group_size =
+      port_.get_round_trip_bytes() == 0 ? kDirectGroupSize : kMaxBatchSize;
+  for (std::size_t first = 0; first < lookups.size(); first += group_size) {
+    const std::size_t count = std::min(group_size, lookups.size() - first);
+    look_up_group({kind, lookups.subspan(first, count), epoch,
+                   found.empty() ? found : found.subspan(first, count)},
+                  count);
   }
 }
 

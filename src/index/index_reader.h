@@ -5,6 +5,7 @@
 
 #include "index/damage_reporter.h"
 #include "index/object_reader.h"
+#include "index/scratch.h"
 #include "index/stamp_table.h"
 #include "rackpool/session.h"
 
@@ -45,7 +46,7 @@ class IndexReader {
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
  private:
-  // A slot whose fingerprint matches the key of a lookup.
+  // The first slot whose fingerprint matches the key of a lookup.
   struct Candidate {
     Slot slot;
     std::size_t lookup_index;
@@ -59,14 +60,18 @@ class IndexReader {
     std::span<FoundObject> found;
   };
 
-  void look_up_one(const Batch& batch);
-  void look_up_many(const Batch& batch);
-  // The three stages of a batch. The first two take lookup indexes, and the last candidate indexes.
-  void hash_keys(const Batch& batch, std::size_t begin, std::size_t end);
-  void find_candidates(const Batch& batch, std::size_t begin, std::size_t end);
-  void read_candidates(const Batch& batch, std::size_t begin, std::size_t end);
+  // `count` is the number of lookups, which is a constant where a single lookup is inlined.
+  void look_up_group(const Batch& batch, std::size_t count);
+  void hash_keys(const Batch& batch, std::size_t count);
+  // Fills `candidates_` and `loads_`, and returns their count. Completes each lookup that has none.
+  std::size_t find_candidates(const Batch& batch, std::size_t count);
+  // Completes a lookup that its first candidate does not answer. `object` is what was loaded of
+  // that candidate, if anything.
+  void search_buckets(const Batch& batch, std::size_t lookup_index, Bytes object);
 
-  void add_candidates(Lookup& lookup, std::size_t index, const Probe& probe, PairWords words);
+  [[nodiscard]] PairWords get_words(std::size_t lookup_index) const {
+    return PairWords(&words_[lookup_index * kPairSlotCount], kPairSlotCount);
+  }
   [[nodiscard]] bool is_stampable(Slot slot) const {
     return stamps_ != nullptr && slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes);
   }
@@ -74,12 +79,10 @@ class IndexReader {
   [[nodiscard]] std::size_t get_load_bytes(const Batch& batch, const Candidate& candidate) const;
   CachedLoad plan_load(Slot slot, Epoch epoch, MutableBytes output);
   // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.
-  bool deliver_object(const Batch& batch, const Candidate& candidate, const Probe& probe,
-                      Bytes object);
+  bool deliver_object(const Batch& batch, const Candidate& candidate, Bytes object);
   // Copies from `object` if that holds the whole value, and otherwise queues `request`.
   void read_range(const Batch& batch, std::size_t lookup_index, const RangeReader::Request& request,
                   Bytes object);
-  void report_mismatch(Lookup& lookup, const Probe& probe, Slot slot, Bytes object);
   void read_large_values(std::span<Lookup> lookups);
 
   Port& port_;
@@ -89,16 +92,12 @@ class IndexReader {
   RangeReader ranges_;
 
   // Scratch for one batch. The vectors only grow.
-  std::vector<Probe> probes_;
+  std::vector<std::uint64_t> hashes_;
   std::vector<PoolOffset> lines_;
-  std::vector<std::uint64_t> words_;
+  LineAlignedVector<std::uint64_t> words_;
   std::vector<Candidate> candidates_;
-  std::size_t candidate_count_ = 0;
   std::vector<CachedLoad> loads_;
-  struct alignas(kLineBytes) Line {
-    std::array<std::byte, kLineBytes> bytes;
-  };
-  std::vector<Line> objects_;
+  LineAlignedVector<std::byte> objects_;
   std::vector<RangeReader::Request> range_requests_;
   std::vector<std::size_t> range_lookup_indexes_;
 };

@@ -18,7 +18,7 @@ namespace rackpool {
 
 inline constexpr std::size_t kChunkBytes = 4096;
 
-struct ObjectHeader {
+struct [[gnu::may_alias]] ObjectHeader {
   // Of a small value. Zero for a large one.
   std::uint64_t value_checksum;
   std::uint64_t check : 32;
@@ -70,8 +70,9 @@ struct ObjectHeader {
   [[nodiscard]] static std::uint32_t compute_check(std::uint64_t identity, PoolOffset offset) {
     return (identity ^ to_integer(offset) * kOddMultiplier) >> 32;
   }
-  [[nodiscard]] static std::uint64_t compute_checksum(std::uint64_t identity,
-                                                      std::size_t chunk_index, Bytes chunk) {
+  [[nodiscard, gnu::always_inline]] static std::uint64_t compute_checksum(std::uint64_t identity,
+                                                                          std::size_t chunk_index,
+                                                                          Bytes chunk) {
     return bind_checksum(identity, chunk_index, hash_bytes(chunk));
   }
   [[nodiscard]] static std::uint64_t bind_checksum(std::uint64_t identity, std::size_t chunk_index,

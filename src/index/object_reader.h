@@ -26,24 +26,30 @@ namespace rackpool {
   return text == std::string_view(stored, size);
 }
 
-// Returns the header if `object`, the first bytes of the block of `slot`, belongs to the key of
-// `probe` and the header is intact.
+// Whether `object`, the first bytes of the block of `slot`, belongs to `key` and its `header` is
+// intact. `identity` is computed from that header and the hash of `key`.
+[[nodiscard, gnu::always_inline]] inline bool is_object_of_key(const Key& key,
+                                                               const ObjectHeader& header,
+                                                               std::uint64_t identity, Slot slot,
+                                                               Bytes object) {
+  if (header.tenant_size != key.tenant.size() || header.name_size != key.name.size() ||
+      header.get_key_end() > object.size() || header.get_object_bytes() > slot.get_block_bytes()) {
+    return false;
+  }
+  const Key stored = header.get_key(object.data());
+  return (is_stored_text(key.tenant, stored.tenant.data()) ||
+          RACKPOOL_MUTANT(skip_tenant_comparison)) &&
+         is_stored_text(key.name, stored.name.data()) &&
+         (header.check == ObjectHeader::compute_check(identity, slot.get_offset()) ||
+          RACKPOOL_MUTANT(skip_checksums));
+}
+
+// Returns the header if `object` belongs to the key of `probe`.
 [[nodiscard, gnu::always_inline]] inline std::optional<ObjectHeader> match_object(
     const Probe& probe, Slot slot, Bytes object) {
   const ObjectHeader header = ObjectHeader::decode(object.data());
-  const Key& key = probe.key;
-  if (header.tenant_size != key.tenant.size() || header.name_size != key.name.size() ||
-      header.get_key_end() > object.size() || header.get_object_bytes() > slot.get_block_bytes()) {
+  if (!is_object_of_key(probe.key, header, header.compute_identity(probe.hash), slot, object))
     return std::nullopt;
-  }
-  const auto* tenant = reinterpret_cast<const char*>(object.data()) + sizeof header;
-  const bool is_same_key =
-      (is_stored_text(key.tenant, tenant) || RACKPOOL_MUTANT(skip_tenant_comparison)) &&
-      is_stored_text(key.name, tenant + key.tenant.size());
-  const bool is_intact =
-      header.check ==
-      ObjectHeader::compute_check(header.compute_identity(probe.hash), slot.get_offset());
-  if (!is_same_key || !(is_intact || RACKPOOL_MUTANT(skip_checksums))) return std::nullopt;
   return header;
 }
 

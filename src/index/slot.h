@@ -48,6 +48,14 @@ class Slot {
   [[nodiscard]] constexpr Slot to_tentative() const {
     return Slot(Slot(get_tag(), get_offset(), kTentativeClass).word_ | kTentativeBit);
   }
+  // Replaces a value whose header is destroyed, so that its segment can be reused while its key
+  // keeps reading as corrupt.
+  [[nodiscard]] constexpr Slot to_destroyed() const {
+    return {get_tag(), PoolOffset{0}, SizeClass{1}};
+  }
+  [[nodiscard]] constexpr bool is_destroyed() const {
+    return get_fingerprint() != 0 && word_ == to_destroyed().word_;
+  }
   [[nodiscard]] constexpr ObjectKind get_kind() const {
     return ObjectKind{static_cast<std::uint8_t>(get_tag() & 1)};
   }
@@ -93,24 +101,45 @@ struct BucketPair {
   }
 };
 
+// Hashes a sequence of keys, and their tenant only when it changes. The keys must outlive it.
+class KeyHasher {
+ public:
+  KeyHasher(const Layout& layout, ObjectKind kind)
+      : seed_(layout.parameters.hash_seed + to_integer(kind)) {}
+
+  [[nodiscard, gnu::always_inline]] std::uint64_t hash_key(const Key& key) {
+    if (key.tenant.data() != tenant_data_ || key.tenant.size() != tenant_size_) {
+      tenant_data_ = key.tenant.data();
+      tenant_size_ = key.tenant.size();
+      tenant_hash_ = hash_text(key.tenant, seed_);
+    }
+    return hash_text(key.name, tenant_hash_);
+  }
+
+ private:
+  std::uint64_t seed_;
+  const char* tenant_data_ = nullptr;
+  std::size_t tenant_size_ = SIZE_MAX;
+  std::uint64_t tenant_hash_ = 0;
+};
+
 // A key with everything that derives from its hash.
 struct Probe {
   Probe() = default;
-  [[gnu::always_inline]] Probe(const Layout& layout, ObjectKind kind, Key key)
-      : Probe(layout, kind, key, hash_tenant(layout, kind, key.tenant)) {}
-  [[gnu::always_inline]] Probe(const Layout& layout, ObjectKind kind, Key key,
-                               std::uint64_t tenant_hash)
+  [[gnu::always_inline]] Probe(const Layout& layout, ObjectKind kind, const Key& key)
+      : Probe(layout, kind, key, KeyHasher(layout, kind).hash_key(key)) {}
+  [[gnu::always_inline]] Probe(const Layout& layout, ObjectKind kind, const Key& key,
+                               std::uint64_t hash)
       : key(key),
-        hash(hash_text(key.name, tenant_hash)),
-        buckets(BucketPair::select(layout.index, hash)) {
+        hash(hash),
+        buckets(BucketPair::select(layout.index, hash)),
+        tag(make_tag(layout, kind, hash)) {}
+
+  [[nodiscard]] static std::uint32_t make_tag(const Layout& layout, ObjectKind kind,
+                                              std::uint64_t hash) {
     const auto fingerprint =
         static_cast<std::uint32_t>(hash & ((1U << layout.parameters.fingerprint_bits) - 1));
-    tag = std::max(fingerprint, 1U) << 2 | to_integer(kind);
-  }
-
-  [[nodiscard]] static std::uint64_t hash_tenant(const Layout& layout, ObjectKind kind,
-                                                 std::string_view tenant) {
-    return hash_text(tenant, layout.parameters.hash_seed + to_integer(kind));
+    return std::max(fingerprint, 1U) << 2 | to_integer(kind);
   }
   [[nodiscard]] ObjectKind get_kind() const {
     return ObjectKind{static_cast<std::uint8_t>(tag & 1)};
@@ -123,16 +152,20 @@ struct Probe {
   std::uint32_t tag;
 };
 
-// Returns a bit for each of `words` whose tag equals `tag`. SSE2 is part of every x86-64 processor.
+// SSE2 is part of every x86-64 processor.
+[[nodiscard, gnu::always_inline]] inline __m128i load_four_tags(const std::uint64_t* words) {
+  const auto* halves = reinterpret_cast<const float*>(words);
+  const __m128 high_halves =
+      _mm_shuffle_ps(_mm_loadu_ps(halves), _mm_loadu_ps(halves + 4), _MM_SHUFFLE(3, 1, 3, 1));
+  return _mm_srli_epi32(_mm_castps_si128(high_halves), Slot::kTagShift - 32);
+}
+
+// Returns a bit for each of `words` whose tag equals `tag`.
 [[nodiscard, gnu::always_inline]] inline std::uint32_t match_tag(PairWords words,
                                                                  std::uint32_t tag) {
   const __m128i expected = _mm_set1_epi32(static_cast<int>(tag));
   const auto match_four = [&](std::size_t first) {
-    const auto* halves = reinterpret_cast<const float*>(&words[first]);
-    const __m128 high_halves =
-        _mm_shuffle_ps(_mm_loadu_ps(halves), _mm_loadu_ps(halves + 4), _MM_SHUFFLE(3, 1, 3, 1));
-    const __m128i tags = _mm_srli_epi32(_mm_castps_si128(high_halves), Slot::kTagShift - 32);
-    return _mm_cmpeq_epi32(tags, expected);
+    return _mm_cmpeq_epi32(load_four_tags(&words[first]), expected);
   };
   return static_cast<std::uint32_t>(
       _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(match_four(0), match_four(4)),
