@@ -7,6 +7,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "cli/image_nodes.h"
 #include "cli/parallel_sessions.h"
 #include "cli/settings_options.h"
 #include "cli/table.h"
@@ -122,13 +123,17 @@ class TenantsCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
     parser.add_flag("--json", prints_json_, "Print JSON");
-    settings_.add_options(parser, daemon::kInspectScope);
     parser.footer("The largest tenant comes first.");
   }
 
   Result<int> run_command(const GlobalOptions& options) override {
-    RACKPOOL_ASSIGN(node, settings_.join_rack(options));
+    RACKPOOL_ASSIGN(node, SettingsOptions().join_rack(options));
     RACKPOOL_ASSIGN(usage_by_tenant, count_values(node));
+    RACKPOOL_ASSIGN(image_tenants,
+                    query_rack_images(options, {{"operation", "list_image_tenants"}}));
+    for (const daemon::Message& entry : image_tenants) {
+      usage_by_tenant[entry.at("tenant")].image_bytes = entry.at("resident_bytes");
+    }
     Tenants tenants(usage_by_tenant.begin(), usage_by_tenant.end());
     std::ranges::stable_sort(tenants, std::greater(), [](const auto& tenant) {
       return tenant.second.value_bytes + tenant.second.image_bytes;
@@ -159,7 +164,6 @@ class TenantsCommand : public Command {
     return format_table(rows);
   }
 
-  SettingsOptions settings_;
   bool prints_json_ = false;
 };
 

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from container_fixtures import create_registry  # noqa: F401
+from image_builder import build_image
 from rack_driver import (EXIT_CORRUPT, EXIT_FULL, EXIT_NOT_FOUND, EXIT_OTHER, EXIT_UNAVAILABLE,
                          EXIT_USAGE)
 
@@ -57,6 +59,14 @@ def test_tenants_counts_the_values_of_every_node(source):
         {"tenant": tenant, "key_count": len(values), "value_bytes": sum(map(len, values.values())),
          "image_bytes": 0} for tenant, values in VALUES.items()]
     assert source.run_command("tenants").stdout.split(b"\n")[1].split()[:2] == [b"red", b"6"]
+
+
+def test_tenants_counts_an_image_on_two_nodes_once(rack, registry):
+    reference = registry.push_image("app", build_image([{"a": random.Random(3).randbytes(MIB)}]))
+    for node in (0, 1):
+        rack.run_command("pull", reference, tenant="green", node=node)
+    assert list_tenants(rack) == [
+        {"tenant": "green", "key_count": 0, "value_bytes": 0, "image_bytes": MIB}]
 
 
 def test_erase_all_affects_one_tenant(source):
