@@ -1,0 +1,28 @@
+#!/bin/busybox sh
+# shellcheck shell=dash
+# The first process of a guest of scripts/guests.py. It puts a writable layer in memory over the
+# host's read-only root, and runs the QEMU guest agent there.
+set -e
+/bin/busybox mkdir -p /proc /host /layer /new
+/bin/busybox mount -t proc proc /proc
+for module in /modules/*.ko; do insmod "$module"; done
+ip link set lo up
+ip link set eth0 up
+ip address add 10.0.2.15/24 dev eth0
+
+mount -t 9p -o ro,trans=virtio,cache=loose,msize=512000 host /host
+mount -t tmpfs layer /layer
+mkdir /layer/upper /layer/work
+mount -t overlay -o lowerdir=/host,upperdir=/layer/upper,workdir=/layer/work root /new
+mkdir -p /new/shared
+mount -t 9p -o trans=virtio,msize=512000 shared /new/shared
+mount -t proc proc /new/proc
+mount -t sysfs sysfs /new/sys
+mount -t cgroup2 cgroup2 /new/sys/fs/cgroup
+mount -t devtmpfs dev /new/dev
+mkdir -p /new/dev/shm /new/dev/pts
+mount -t tmpfs shm /new/dev/shm
+mount -t devpts pts /new/dev/pts
+mount -t tmpfs run /new/run
+cp /bin/qemu-ga /new/run/
+exec switch_root /new /bin/sh -c '/run/qemu-ga --statedir /run --path /dev/vport*p1; exit'
