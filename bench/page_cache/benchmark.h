@@ -23,7 +23,7 @@ void check_layer_bytes(std::uint64_t seed, std::uint64_t offset, Bytes bytes);
 // A pool with one node and one session, whose sources are the layers of `rackpool replay`.
 class SingleNodeRack {
  public:
-  SingleNodeRack(const PoolOptions& options, const Tuning& tuning);
+  SingleNodeRack(const PoolOptions& options, const Tuning& tuning = {});
 
   // With `is_modelled`, loads take as long as those of replay's registry.
   [[nodiscard]] PageReader open_layer(std::uint64_t seed, bool is_modelled = false);

@@ -1,4 +1,4 @@
-// Hit ratios of the eviction policies.
+// Hit ratios of the eviction policy.
 
 #include <future>
 #include <thread>
@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 
 class EvictionRun {
  public:
-  EvictionRun(EvictionPolicy policy, std::uint64_t pool_bytes)
-      : rack_({.pool_bytes = pool_bytes}, {.eviction_policy = policy}), pool_bytes_(pool_bytes) {}
+  explicit EvictionRun(std::uint64_t pool_bytes)
+      : rack_({.pool_bytes = pool_bytes}), pool_bytes_(pool_bytes) {}
 
   // Each returns a hit ratio in percent.
 
@@ -68,33 +68,24 @@ class EvictionRun {
 }  // namespace
 
 void measure_eviction(Json& result, std::uint64_t scale) {
-  constexpr std::array kPolicies{std::pair("LRU", EvictionPolicy::lru),
-                                 std::pair("Segmented LRU", EvictionPolicy::segmented_lru),
-                                 std::pair("Segmented LRU with load history (default)",
-                                           EvictionPolicy::segmented_lru_with_history)};
   // The runs mostly sleep, and each has a pool of its own.
   std::vector<std::future<double>> futures;
-  for (const auto& [name, policy] : kPolicies) {
-    for (const auto measure : {&EvictionRun::measure_scan, &EvictionRun::measure_new_working_set,
-                               &EvictionRun::measure_skewed_popularity}) {
-      futures.push_back(std::async(std::launch::async, [=, policy = policy] {
-        return (*std::make_unique<EvictionRun>(policy, 512 * kMebibyte / scale).*measure)();
-      }));
-    }
+  for (const auto measure : {&EvictionRun::measure_scan, &EvictionRun::measure_new_working_set,
+                             &EvictionRun::measure_skewed_popularity}) {
+    futures.push_back(std::async(std::launch::async, [=] {
+      return (*std::make_unique<EvictionRun>(512 * kMebibyte / scale).*measure)();
+    }));
   }
+  const double scan_percent = futures[0].get();
   Json rows;
-  for (std::size_t index = 0; index < kPolicies.size(); ++index) {
-    rows.push_back({kPolicies[index].first, futures[3 * index].get(), futures[3 * index + 1].get(),
-                    futures[3 * index + 2].get()});
-  }
-  const double scan_percent = rows.back()[1];
+  rows.push_back({scan_percent, futures[1].get(), futures[2].get()});
   add_percent_target(result, "Hit ratio of a hot set after a scan", "Above 90%", scan_percent,
                      scan_percent > 90);
-  add_table(result, "Hit ratios by eviction policy",
+  add_table(result, "Hit ratios under eviction",
             "Scan: a hot set of half the pool, which is not read during a scan of four pools. New "
             "working set: the fourth pass over 60% of the pool, after another set held 70%. Zipf: "
             "64 images at Zipf 0.99, of which 15 fit.",
-            {"Policy", "Scan (%)", "New working set (%)", "Zipf (%)"}, rows);
+            {"Scan (%)", "New working set (%)", "Zipf (%)"}, rows);
 }
 
 }  // namespace rackpool::bench

@@ -53,7 +53,7 @@ struct PoolOptions {
 
 enum class NodeState { absent, live, fenced };
 
-// The byte and page counts are what the node last reported, at most 0.5 s ago if it is live.
+// The counts are at most 0.5 s old.
 struct NodeStatus {
   NodeId id;
   NodeState state;
@@ -62,9 +62,12 @@ struct NodeStatus {
   bool is_revoked = false;
   // By how many epochs the node holds back the grace period.
   std::uint64_t lag_epochs = 0;
+  // Bytes of the segments that the node is writing, recovering or about to free.
   std::uint64_t owned_bytes = 0;
-  // Bytes of unsealed segments, which the node's wild stores could reach.
+  // The unsealed ends of its segments, which the node's wild stores could reach.
   std::uint64_t exposed_bytes = 0;
+  // Of the segments that the node wrote last. The first live node also counts those of nodes that
+  // are not live, so that the sums over all nodes are the totals of the pool.
   std::uint64_t value_bytes = 0;
   std::uint64_t page_bytes = 0;
   std::uint64_t pending_reclaim_bytes = 0;
@@ -83,9 +86,10 @@ struct PoolStatus {
   // The node that advanced `epoch` last.
   std::optional<NodeId> ticking_node;
   std::uint64_t capacity_bytes = 0;
-  // Bytes of unowned segments, plus unused bytes inside the segments of live nodes.
+  // Bytes of free segments, plus the bytes of other segments that no value or page occupies.
   std::uint64_t free_bytes = 0;
   std::uint64_t free_segment_bytes = 0;
+  // Bytes of cleaned segments that wait for the end of a grace period.
   std::uint64_t pending_reclaim_bytes = 0;
   // Segments of revoked incarnations whose partial updates are not rolled back yet.
   std::uint64_t unrecovered_segment_count = 0;

@@ -31,6 +31,8 @@ void record_event(const char* name, std::uint64_t first = 0, std::uint64_t secon
     static const bool& is_enabled = ::rackpool::simulation::get_mutant_switch(#name); \
     return is_enabled;                                                                \
   }())
+// Whether this run takes a correct path that small pools would otherwise seldom reach.
+#define RACKPOOL_RARE_PATH RACKPOOL_MUTANT
 // Marks a rare branch or feeds a checker, with up to three integers.
 #define RACKPOOL_EVENT(name, ...) \
   ::rackpool::simulation::record_event(#name __VA_OPT__(, ) __VA_ARGS__)
@@ -39,6 +41,7 @@ void record_event(const char* name, std::uint64_t first = 0, std::uint64_t secon
 
 #define RACKPOOL_SCHEDULE_POINT() static_cast<void>(0)
 #define RACKPOOL_MUTANT(name) false
+#define RACKPOOL_RARE_PATH(name) false
 #define RACKPOOL_EVENT(name, ...) static_cast<void>(0)
 
 #endif

@@ -1,121 +1,147 @@
-// The segments that one incarnation owns, and the state of every block in them.
+// The open segments of one incarnation: one for values and one for pages, and full ones until their
+// last commit has ended. Sessions append to them, and one thread seals them.
 //
 // Invariants:
-// 1. All block state is private, so no other node's damage can cause a double allocation.
-// 2. A segment is writable while its drafts are stored. None that holds another incarnation's
-//    published objects is ever writable.
-// 3. Only the reclaimer's thread retires blocks or removes segments, so the handle of a published
-//    block stays valid on that thread.
+// 1. A block is reserved, stored and flushed under its appender's mutex. `seal` takes every such
+//    mutex after it has fixed the new prefixes, so no store is outstanding below them.
+// 2. A segment stays open while an appender lists it as uncommitted.
+//
+// Lock order: the list of appenders, an appender, the segments.
 #pragma once
 
+#include <functional>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "heap/segment_table.h"
-#include "heap/slab_allocator.h"
-#include "membership/node_record.h"
 
 namespace rackpool {
 
-struct SegmentSummary {
-  SegmentId id;
-  // Without retired blocks.
-  std::uint64_t used_bytes;
-  std::uint64_t peak_bytes;
-  Epoch last_use_epoch;
-  bool is_writable;
-  bool is_draining;
-  bool has_slabs;
+class Heap;
+
+// What appenders have left for the sealing thread.
+struct AppendReport {
+  // Reserved ranges that got no object.
+  std::vector<PoolRange> gaps;
+  std::vector<Garbage> garbage;
+  std::vector<SegmentId> uncommitted;
+  std::uint64_t discarded_count = 0;
+
+  void add_gap(const Layout& layout, ObjectKind kind, PoolRange gap);
+  // Moves all but `uncommitted`.
+  void move_to(AppendReport& other);
 };
 
-// A block that the index references, as recovery found it.
-struct AdoptedBlock {
-  PoolOffset offset;
-  PoolOffset slot;
-  SizeClass size_class;
-};
-
-// Thread-safe.
-class Heap {
+// A session's access to the heap. One thread uses it at a time.
+class Appender {
  public:
-  Heap(Port& port, const Layout& layout, SegmentTable& table);
+  explicit Appender(Heap& heap);
+  Appender(const Appender&) = delete;
+  ~Appender();
 
-  // Takes over a segment that SegmentTable::claim returned.
-  void add_empty_segment(SegmentId id, ObjectKind kind);
-  // Takes over a sealed segment. It is not released before `end_grace_period`.
-  void add_adopted_segment(SegmentId id, ObjectKind kind, std::vector<AdoptedBlock> blocks);
-
-  // Appends up to `count` drafts for values to `blocks`, from the segments already owned.
-  void allocate_values(SizeClass size_class, std::size_t count, std::vector<Block>& blocks);
-  [[nodiscard]] std::optional<Block> allocate_page(SizeClass size_class);
-  // Ends a draft whose flushes are complete and that `slot` now references. Returns whether the
-  // block may already be unlinked again.
-  [[nodiscard]] static bool mark_published(const Block& block, PoolOffset slot);
-  // Frees drafts that were never committed and have no dirty line, or retired blocks whose grace
-  // period has ended.
-  void release(std::span<const Block> blocks);
-
-  // The rest is for the reclaimer's thread, unless it is const.
-
-  // Appends the published blocks that start at `offsets`, which are untrusted.
-  void find_hinted_blocks(std::span<const PoolOffset> offsets, std::vector<PublishedBlock>& blocks);
-  [[nodiscard]] std::vector<PublishedBlock> list_published_blocks(SegmentId id);
-  // Retires those of `blocks` that are still published, and removes the others from it.
-  void retire(std::vector<Block>& blocks);
-  void end_grace_period(SegmentId id);
-
-  // A merge fills one newly claimed segment with drafts for adopted values, and seals it
-  // permanently before it publishes any. `is_full` says that the rest of the segment is an unusable
-  // remainder.
-  void add_merge_segment(SegmentId id);
-  [[nodiscard]] std::optional<Block> append_to_merge_segment(SegmentId id, SizeClass size_class);
-  void seal_merge_segment(SegmentId id, bool is_full);
-
-  // Stops allocation from a segment. Fails if it has drafts.
-  [[nodiscard]] bool begin_drain(SegmentId id);
-  void cancel_drain(SegmentId id);
-  // Abandons a sealed segment with its objects, for another node to adopt. Fails if some of its
-  // blocks are in a grace period.
-  [[nodiscard]] bool abandon_segment(SegmentId id);
-  // Returns empty segments to the pool: those that are idle or draining, or all of them.
-  void release_empty_segments(bool includes_recently_used);
-  // Seals each segment that has no draft and no allocation since the previous call.
-  void seal_idle_segments(Epoch epoch);
-
-  [[nodiscard]] std::vector<SegmentSummary> list_segments(ObjectKind kind) const;
-  // Returns up to `count` published values, each chosen with a probability that is proportional to
-  // its size. Off the reclaimer's thread, only their offsets and size classes stay valid.
-  [[nodiscard]] std::vector<Block> sample_values(std::size_t count, std::uint64_t seed) const;
-  // The page counts are zero.
-  [[nodiscard]] NodeStatistics get_statistics() const;
+  // Reserves `bytes` for one block or for several adjacent ones, and calls `write(offset)`, which
+  // must store and flush each of them without waiting for anything else. Returns nullopt if the
+  // heap needs another segment.
+  template <typename Write>
+  [[nodiscard]] std::optional<PoolOffset> try_append(ObjectKind kind, std::uint64_t bytes,
+                                                     const Write& write) {
+    const std::lock_guard lock(mutex_);
+    const std::optional<PoolOffset> offset = reserve_bytes(kind, bytes);
+    if (offset) write(*offset);
+    return offset;
+  }
+  // Announces a commit that appends nothing, so that the node does not leave before its garbage is
+  // counted.
+  void begin_commit();
+  // Counts a block as garbage: it was unlinked, or will never be linked.
+  void discard_block(ObjectKind kind, PoolOffset offset, std::uint32_t bytes);
+  // Declares that no block which was appended so far will be linked later.
+  void end_commits() { is_committing_.store(false, std::memory_order_release); }
 
  private:
-  OwnedSegment& create_segment(SegmentId id, ObjectKind kind);
-  // These two return the change of permission, which the caller executes before it unlocks. It
-  // fails only on a detached port, where nothing has any effect.
-  [[nodiscard]] WordOperation remove_segment(OwnedSegment& segment, Permission next_permission);
-  [[nodiscard]] WordOperation set_writable(OwnedSegment& segment, bool is_writable);
-  void stop_allocation(OwnedSegment& segment);
-  std::optional<Block> append_block(OwnedSegment& segment, SizeClass size_class);
-  void begin_draft(const Block& block);
-  [[nodiscard]] Permission get_permission(const OwnedSegment& segment) const;
-  [[nodiscard]] OwnedSegment* find_segment(PoolOffset offset) const;
-  [[nodiscard]] std::optional<Block> find_block(PoolOffset offset) const;
+  friend class Heap;
+
+  std::optional<PoolOffset> reserve_bytes(ObjectKind kind, std::uint64_t bytes);
+  void release_chunk();
+  void move_report_to(AppendReport& report);
+
+  Heap& heap_;
+  // Guards all below. The sealing thread is the only other that takes it.
+  Mutex mutex_;
+  // Reserved for small values, so that a busy session seldom takes the heap's mutex.
+  PoolRange chunk_;
+  // The bytes of values that were appended lately. Each sealing halves it.
+  std::uint64_t recent_bytes_ = 0;
+  // Its `uncommitted` counts only while `is_committing_`, which is cleared without the mutex.
+  AppendReport report_;
+  std::atomic<bool> is_committing_{false};
+};
+
+// Thread-safe unless stated.
+class Heap {
+ public:
+  struct SealResult {
+    // Segments that should be cleaned now.
+    std::vector<SegmentId> due;
+    std::uint64_t discarded_count = 0;
+  };
+
+  // `on_activity` is called when `needs_sealing` becomes true, and must not block.
+  Heap(Port& port, const Layout& layout, SegmentTable& table, std::function<void()> on_activity)
+      : port_(port), layout_(layout), table_(table), on_activity_(std::move(on_activity)) {}
+
+  [[nodiscard]] bool has_room(ObjectKind kind, std::uint64_t bytes);
+  // Appends objects of its kind to `segment` from now on.
+  void add_segment(const Segment& segment);
+
+  [[nodiscard]] bool needs_sealing() const { return needs_sealing_.load(); }
+  // Seals all that is written, reports the garbage, and closes the segments that are full or idle,
+  // or all of them. One thread calls it at a time.
+  [[nodiscard]] SealResult seal(bool closes_all);
+  // Calls `action(is_settled)` while no session can append or begin a commit. The heap is settled
+  // if it has no open segment, no unreported garbage and no commit in progress.
+  void run_exclusively(const std::function<void(bool is_settled)>& action);
+
+ private:
+  friend class Appender;
+
+  struct OpenSegment : Segment {
+    // The end of the reserved bytes.
+    std::uint64_t cursor;
+    // The number of consecutive sealings that found nothing appended.
+    int idle_count = 0;
+    // Cleared for good once the segment takes no more blocks.
+    bool is_current = true;
+  };
+
+  OpenSegment* find_room(ObjectKind kind, std::uint64_t bytes);
+  // Reserves from `min_bytes` to `max_bytes`, or returns an empty range.
+  PoolRange reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes);
+  void record_activity();
+  // Rounds each cursor up to the next sealed prefix, and returns copies of the segments.
+  std::vector<OpenSegment> fix_prefixes(bool closes_all);
+  void collect_reports();
+  void write_fillers();
+  // Returns the garbage of `report_`, with one entry per segment and kind.
+  std::vector<Garbage> sum_garbage();
+  void change_permissions(std::span<const OpenSegment> segments, std::vector<SegmentId>& due);
 
   Port& port_;
   const Layout& layout_;
   SegmentTable& table_;
+  std::function<void()> on_activity_;
+  std::atomic<bool> needs_sealing_{false};
 
-  mutable Mutex mutex_;
-  // By segment id. It is empty until the node owns a segment.
-  std::vector<std::unique_ptr<OwnedSegment>> segments_;
-  std::set<SegmentId> owned_ids_;
-  // Segments that were empty at some time since the last `release_empty_segments`.
-  std::set<SegmentId> empty_candidates_;
-  SlabAllocator slabs_;
-  // The segment that new pages are appended to.
-  OwnedSegment* page_segment_ = nullptr;
+  alignas(kLineBytes) Mutex segments_mutex_;
+  std::vector<OpenSegment> segments_;
+
+  alignas(kLineBytes) Mutex appenders_mutex_;
+  std::vector<Appender*> appenders_;
+  // That of destroyed appenders.
+  AppendReport orphaned_report_;
+
+  // Sealing thread only.
+  AppendReport report_;
 };
 
 }  // namespace rackpool

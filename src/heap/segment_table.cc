@@ -1,39 +1,45 @@
 #include "heap/segment_table.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace rackpool {
 namespace {
 
-constexpr std::size_t kContendedCandidateCount = 256;
+using Kind = WordOperation::Kind;
+
+constexpr std::size_t kGarbageField = offsetof(SegmentWords, garbage);
+constexpr std::size_t kSummaryField = offsetof(SegmentWords, summary);
+
+// The garbage word is kNoGarbageWord + count * kGarbageMultiplier. The count has the lines of
+// values in its low half and those of pages in its high half, so that a late report about the
+// values that a segment used to hold does not evict the pages that it holds now.
+constexpr std::uint64_t kNoGarbageWord = 0x5bd1e9955bd1e995;
+constexpr std::uint64_t kGarbageMultiplier = 0x9e3779b97f4a7c15;
+constexpr std::uint64_t kGarbageInverse = 0xf1de83e19937733d;
+static_assert(kGarbageMultiplier * kGarbageInverse == 1);
+
+std::uint64_t decode_garbage(std::uint64_t word, const Permission& permission) {
+  const std::uint64_t count = (word - kNoGarbageWord) * kGarbageInverse;
+  const auto line_count =
+      static_cast<std::uint32_t>(get_kind(permission) == ObjectKind::page ? count >> 32 : count);
+  return std::min(line_count * kLineBytes, permission.sealed_bytes);
+}
+
+// `words` and `usage` point to the segment's SegmentWords and UsageWords.
+SegmentState decode_state(SegmentId id, std::uint64_t permission_word, const std::uint64_t* words,
+                          const std::uint64_t* usage) {
+  SegmentState state{{id, Permission::decode(permission_word)}};
+  std::memcpy(&state.words, words, sizeof state.words);
+  std::memcpy(&state.usage, usage, sizeof state.usage);
+  state.garbage_bytes = decode_garbage(state.words.garbage, state.permission);
+  return state;
+}
+
+static_assert(sizeof(SegmentWords) == kSegmentWordCount * kWordBytes);
+static_assert(sizeof(UsageWords) == kUsageWordCount * kWordBytes);
 
 }  // namespace
-
-template <typename Visitor>
-bool SegmentTable::find(std::uint64_t first, Visitor visit) {
-  const std::uint64_t segment_count = layout_.geometry.segment_count;
-  std::vector<std::uint64_t> words;
-  // Most searches end early, so the chunks start small.
-  std::uint64_t chunk_size = 256;
-  for (std::uint64_t visited_count = 0; visited_count < segment_count; chunk_size *= 4) {
-    const auto start = static_cast<std::uint32_t>((first + visited_count) % segment_count);
-    words.resize(std::min({chunk_size, segment_count - start, segment_count - visited_count}));
-    port_.load_words(layout_.geometry.get_permission_offset(SegmentId{start}), words);
-    for (std::uint32_t index = 0; index < words.size(); ++index) {
-      if (visit(SegmentId{start + index}, Permission::decode(words[index]))) return true;
-    }
-    visited_count += words.size();
-  }
-  return false;
-}
-
-std::vector<Permission> SegmentTable::load_all() {
-  std::vector<std::uint64_t> words(layout_.geometry.segment_count);
-  port_.load_words(layout_.geometry.get_permission_offset(SegmentId{0}), words);
-  std::vector<Permission> permissions(words.size());
-  std::ranges::transform(words, permissions.begin(), Permission::decode);
-  return permissions;
-}
 
 std::vector<PortWord> SegmentTable::load_ports() {
   std::vector<std::uint64_t> words(layout_.geometry.port_count * kWordsPerLine);
@@ -45,53 +51,290 @@ std::vector<PortWord> SegmentTable::load_ports() {
   return ports;
 }
 
-WordOperation SegmentTable::make_change(SegmentId segment, Permission expected,
-                                        Permission desired) const {
-  return {.kind = WordOperation::Kind::compare_exchange,
-          .offset = layout_.geometry.get_permission_offset(segment),
-          .operand = desired.encode(),
-          .expected = expected.encode()};
+std::vector<Segment> SegmentTable::load_owned() {
+  std::vector<std::uint64_t> words(layout_.geometry.segment_count);
+  port_.load_words(layout_.geometry.get_permission_offset(SegmentId{0}), words);
+  std::vector<Segment> segments;
+  for (std::uint32_t id = 0; id < words.size(); ++id) {
+    const Segment segment{SegmentId{id}, Permission::decode(words[id])};
+    if (!segment.is_free() && !segment.is_closed()) segments.push_back(segment);
+  }
+  return segments;
 }
 
-bool SegmentTable::execute_change(WordOperation change) {
-  port_.execute({&change, 1});
-  return change.result == change.expected;
+SegmentState SegmentTable::load_state(SegmentId id) {
+  constexpr std::size_t kUsageIndex = 1 + kSegmentWordCount;
+  std::array<WordOperation, kUsageIndex + kUsageWordCount> loads{
+      {{.offset = layout_.geometry.get_permission_offset(id)}}};
+  for (std::size_t index = 1; index < loads.size(); ++index) {
+    loads[index].offset = index < kUsageIndex
+                              ? get_word_offset(id, (index - 1) * kWordBytes)
+                              : layout_.get_usage_offset(id) + (index - kUsageIndex) * kWordBytes;
+  }
+  port_.execute(loads);
+  std::array<std::uint64_t, loads.size()> words{};
+  std::ranges::transform(loads, words.begin(), &WordOperation::result);
+  return decode_state(id, words[0], &words[1], &words[kUsageIndex]);
 }
 
-std::optional<SegmentId> SegmentTable::claim(ObjectKind kind) {
-  // Each node starts in its own part of the table. Nodes then rarely contend, and reuse the
-  // segments whose memory is already mapped.
-  const std::uint64_t segment_count = layout_.geometry.segment_count;
-  std::uint64_t first = to_integer(get_node_id(port_.get_incarnation())) * segment_count /
-                        layout_.parameters.node_count;
-  // A lost race means that what was loaded is stale, and that other nodes chose alike. Trying its
-  // free segments in order would take one round trip for each contender.
-  for (std::size_t candidate_count = 1;; candidate_count = kContendedCandidateCount) {
-    std::vector<SegmentId> candidates;
-    find(first, [&](SegmentId segment, const Permission& permission) {
-      if (permission == Permission{}) candidates.push_back(segment);
-      return candidates.size() == candidate_count;
-    });
-    if (candidates.empty()) return std::nullopt;
-    const SegmentId segment = candidates[runtime_.get_random() % candidates.size()];
-    const Permission claimed{port_.get_incarnation(), true, get_label(kind)};
-    if (execute_change(make_change(segment, {}, claimed))) return segment;
-    first = runtime_.get_random() % segment_count;
+std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_t> groups) {
+  std::vector<PoolOffset> lines;
+  for (const std::uint64_t group : groups) {
+    const SegmentId first{static_cast<std::uint32_t>(group * kWordsPerLine)};
+    lines.push_back(layout_.geometry.get_permission_offset(first));
+    for (std::size_t index = 0; index < kSegmentWordCount; ++index)
+      lines.push_back(get_word_offset(first, index * kLineBytes));
+    for (std::size_t index = 0; index < kUsageWordCount; ++index)
+      lines.push_back(layout_.get_usage_offset(first) + index * kLineBytes);
+  }
+  std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
+  port_.load_word_lines(lines, words);
+
+  std::vector<SegmentState> states;
+  states.reserve(groups.size() * kWordsPerLine);
+  const std::uint64_t* permissions = words.data();
+  for (const std::uint64_t group : groups) {
+    const std::uint64_t* segment_words = permissions + kWordsPerLine;
+    const std::uint64_t* usage = segment_words + kSegmentWordCount * kWordsPerLine;
+    for (std::size_t index = 0; index < kWordsPerLine; ++index) {
+      const auto id = static_cast<std::uint32_t>(group * kWordsPerLine + index);
+      if (id == layout_.geometry.segment_count) break;
+      states.push_back(decode_state(SegmentId{id}, permissions[index],
+                                    segment_words + index * kSegmentWordCount,
+                                    usage + index * kUsageWordCount));
+    }
+    permissions = usage + kUsageWordCount * kWordsPerLine;
+  }
+  return states;
+}
+
+std::vector<SegmentState> SegmentTable::load_sample(std::uint64_t seed) {
+  const std::uint64_t group_count = (layout_.geometry.segment_count - 1) / kWordsPerLine + 1;
+  std::vector<std::uint64_t> groups(std::min(group_count, kSampleSize / kWordsPerLine));
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    const std::uint64_t begin = index * group_count / groups.size();
+    const std::uint64_t end = (index + 1) * group_count / groups.size();
+    groups[index] = begin + reduce_to_range(mix_bits(seed + index), end - begin);
+  }
+  return load_groups(groups);
+}
+
+void SegmentTable::visit_all(const std::function<void(const SegmentState&)>& visit) {
+  constexpr std::uint64_t kBatchSize = 1024;
+  const std::uint64_t group_count = (layout_.geometry.segment_count - 1) / kWordsPerLine + 1;
+  for (std::uint64_t first = 0; first < group_count; first += kBatchSize) {
+    std::vector<std::uint64_t> groups(std::min(kBatchSize, group_count - first));
+    std::iota(groups.begin(), groups.end(), first);
+    for (const SegmentState& state : load_groups(groups)) visit(state);
   }
 }
 
-bool SegmentTable::has_segments_without(std::uint16_t labels, std::uint64_t count) {
-  if (count == 0) return true;
-  const std::uint64_t first = runtime_.get_random() % layout_.geometry.segment_count;
-  return find(first, [&](SegmentId, const Permission& permission) {
-    if ((permission.label & labels) == 0) --count;
-    return count == 0;
-  });
+std::optional<Segment> SegmentTable::open_segment(std::span<const SegmentState> sample,
+                                                  std::uint8_t label, std::uint64_t min_bytes,
+                                                  bool may_claim_free) {
+  const std::uint64_t long_tail_bytes = layout_.geometry.get_segment_bytes() / 8;
+  std::optional<Segment> segment = reopen_any(sample, label, std::max(min_bytes, long_tail_bytes));
+  if (!segment && may_claim_free) segment = claim_free(sample, label);
+  return segment ? segment : reopen_any(sample, label, min_bytes);
 }
 
-std::uint64_t SegmentTable::get_reserved_count() const {
+// Each node first searches its own part of the table, so that it reuses the segments whose memory
+// is already mapped. After a lost race it chooses at random, since other nodes then choose alike.
+std::optional<Segment> SegmentTable::claim_free(std::span<const SegmentState> sample,
+                                                std::uint8_t label) {
+  constexpr std::uint64_t kMaxSearchCount = 4096;
+  std::vector<SegmentId> candidates;
+  for (const SegmentState& state : sample) {
+    if (state.is_free()) candidates.push_back(state.id);
+  }
   const std::uint64_t segment_count = layout_.geometry.segment_count;
-  return std::max(segment_count / 40, std::min<std::uint64_t>((segment_count + 12) / 16, 2));
+  std::uint64_t first = to_integer(get_node_id(port_.get_incarnation())) * segment_count /
+                        layout_.parameters.node_count % segment_count;
+  // In a pool that is nearly full, every segment has been used.
+  const bool prefers_own_part = candidates.size() > sample.size() / 8;
+  std::vector<std::uint64_t> words;
+  for (std::uint64_t count = 256; prefers_own_part && count <= kMaxSearchCount; count *= 4) {
+    words.resize(std::min(count, segment_count - first));
+    port_.load_words(layout_.geometry.get_permission_offset(SegmentId(first)), words);
+    const auto free_word = std::ranges::find(words, 0);
+    if (free_word != words.end()) {
+      if (auto segment = try_claim(SegmentId(first + (free_word - words.begin())), label))
+        return segment;
+      break;
+    }
+    first = (first + words.size()) % segment_count;
+  }
+  for (; !candidates.empty(); candidates.pop_back()) {
+    std::swap(candidates.back(), candidates[runtime_.get_random() % candidates.size()]);
+    if (auto segment = try_claim(candidates.back(), label)) return segment;
+  }
+  return std::nullopt;
+}
+
+std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label) {
+  Segment segment{id, {}};
+  if (!change_permission(segment, {port_.get_incarnation(), true, label})) return std::nullopt;
+  std::array<std::uint64_t, kSegmentWordCount> previous{};
+  port_.load_words(get_word_offset(id, 0), previous);
+  if (std::bit_cast<SegmentWords>(previous).summary != 0) {
+    request_audit(segment);
+    return std::nullopt;
+  }
+  const SegmentSummary summary{label, 0, to_integer(get_node_id(port_.get_incarnation())),
+                               runtime_.get_random() % (1 << 25)};
+  // The zero in `cleaner` ends every claim on what the segment held before.
+  const auto desired = std::bit_cast<decltype(previous)>(
+      SegmentWords{.garbage = kNoGarbageWord, .summary = std::bit_cast<std::uint64_t>(summary)});
+  // Control words accept only atomics, and an addition cannot fail.
+  std::array<WordOperation, kSegmentWordCount> resets;
+  for (std::size_t index = 0; index < resets.size(); ++index) {
+    resets[index] = {Kind::fetch_add, get_word_offset(id, index * kWordBytes),
+                     desired[index] - previous[index]};
+  }
+  port_.execute(resets);
+  return segment;
+}
+
+std::optional<Segment> SegmentTable::reopen_any(std::span<const SegmentState> sample,
+                                                std::uint8_t label, std::uint64_t min_tail_bytes) {
+  const std::size_t first = runtime_.get_random() % sample.size();
+  for (std::size_t index = first; index < first + sample.size(); ++index) {
+    const SegmentState& state = sample[index < sample.size() ? index : index - sample.size()];
+    if ((state.permission.label & label) == 0 ||
+        state.get_tail_bytes(layout_.geometry.get_segment_bytes()) < min_tail_bytes)
+      continue;
+    if (auto segment = reopen_segment(state.id, label, min_tail_bytes)) return segment;
+  }
+  return std::nullopt;
+}
+
+std::optional<Segment> SegmentTable::reopen_segment(SegmentId id, std::uint8_t label,
+                                                    std::uint64_t min_tail_bytes) {
+  const SegmentState state = load_state(id);
+  Segment segment{id, state.permission};
+  if ((state.permission.label & label) == 0 ||
+      state.get_tail_bytes(layout_.geometry.get_segment_bytes()) < min_tail_bytes ||
+      !confirm_summary(state) ||
+      !change_permission(
+          segment, {port_.get_incarnation(), true, label,
+                    RACKPOOL_MUTANT(reopen_sealed_prefix) ? 0 : state.permission.sealed_bytes})) {
+    return std::nullopt;
+  }
+  RACKPOOL_EVENT(segment_reopened, to_integer(id));
+  return segment;
+}
+
+WordOperation SegmentTable::make_change(const Segment& segment, Permission desired) const {
+  return {.kind = Kind::compare_exchange,
+          .offset = layout_.geometry.get_permission_offset(segment.id),
+          .operand = desired.encode(),
+          .expected = segment.permission.encode()};
+}
+
+bool SegmentTable::change_permission(Segment& segment, Permission desired) {
+  WordOperation change = make_change(segment, desired);
+  port_.execute({&change, 1});
+  if (change.result != change.expected) return false;
+  segment.permission = desired;
+  return true;
+}
+
+void SegmentTable::close_segment(const Segment& segment, std::uint8_t label,
+                                 std::uint64_t sealed_bytes) {
+  const PoolOffset offset = get_word_offset(segment.id, kSummaryField);
+  const std::uint64_t previous = port_.load_word(offset);
+  const SegmentSummary summary{label, sealed_bytes / kSealBytes,
+                               to_integer(get_node_id(port_.get_incarnation())),
+                               std::bit_cast<SegmentSummary>(previous).generation};
+  std::array<WordOperation, 2> changes{
+      {{Kind::fetch_add, offset, std::bit_cast<std::uint64_t>(summary) - previous},
+       make_change(segment, {Incarnation::none, false, label, sealed_bytes})}};
+  port_.execute(changes);
+}
+
+void SegmentTable::free_segment(const Segment& segment) {
+  RACKPOOL_EVENT(segment_freed, to_integer(segment.id));
+  const PoolOffset offset = get_word_offset(segment.id, kSummaryField);
+  std::array<WordOperation, 2> changes{
+      {{Kind::fetch_add, offset, -port_.load_word(offset)}, make_change(segment, {})}};
+  port_.execute(changes);
+}
+
+bool SegmentTable::confirm_summary(const SegmentState& state) {
+  const SegmentSummary summary = state.get_summary();
+  if (summary.label == state.permission.label &&
+      summary.sealed_count * kSealBytes == state.permission.sealed_bytes &&
+      state.permission.sealed_bytes <= layout_.geometry.get_segment_bytes()) {
+    return true;
+  }
+  // If the summary is merely newer, the permission has changed too, and this does nothing.
+  request_audit({state.id, state.permission});
+  return false;
+}
+
+void SegmentTable::request_audit(Segment segment) {
+  if (!change_permission(
+          segment, {port_.get_incarnation(), false, get_label(segment.get_kind(), kUnscannedLabel),
+                    layout_.geometry.get_segment_bytes()})) {
+    return;
+  }
+  RACKPOOL_EVENT(audit_requested, to_integer(segment.id));
+  const std::lock_guard lock(unscanned_mutex_);
+  unscanned_.push_back(segment);
+  has_unscanned_.store(true);
+}
+
+std::vector<Segment> SegmentTable::take_unscanned() {
+  const std::lock_guard lock(unscanned_mutex_);
+  has_unscanned_.store(false);
+  return std::exchange(unscanned_, {});
+}
+
+// The addition precedes the load of the permission word, and a node that closes a segment loads the
+// count afterwards. One of the two therefore sees that the segment is due.
+std::vector<SegmentId> SegmentTable::add_garbage(std::span<const Garbage> garbage) {
+  std::vector<WordOperation> operations;
+  operations.reserve(2 * garbage.size());
+  for (const Garbage& entry : garbage) {
+    const std::uint64_t count = entry.bytes / kLineBytes << (entry.is_page != 0 ? 32 : 0);
+    operations.push_back({Kind::fetch_add, get_word_offset(entry.segment, kGarbageField),
+                          count * kGarbageMultiplier});
+    operations.push_back({.offset = layout_.geometry.get_permission_offset(entry.segment)});
+  }
+  if (!operations.empty()) port_.execute(operations);
+
+  const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
+  std::vector<SegmentId> due;
+  for (std::size_t index = 0; index < garbage.size(); ++index) {
+    const WordOperation& addition = operations[2 * index];
+    SegmentState state{
+        {garbage[index].segment, Permission::decode(operations[2 * index + 1].result)}};
+    state.garbage_bytes = decode_garbage(addition.result, state.permission);
+    const bool was_due = state.is_due(segment_bytes);
+    state.garbage_bytes = decode_garbage(addition.result + addition.operand, state.permission);
+    // An empty segment is reported again, because its cleaning needs no free space.
+    if (state.is_due(segment_bytes) && (!was_due || state.get_live_bytes() == 0))
+      due.push_back(state.id);
+  }
+  return due;
+}
+
+void SegmentTable::reset_garbage(SegmentId id) {
+  const PoolOffset offset = get_word_offset(id, kGarbageField);
+  port_.fetch_add(offset, kNoGarbageWord - port_.load_word(offset));
+}
+
+void SegmentTable::record_tenant(PoolOffset offset, std::uint64_t size, std::string_view tenant) {
+  const PoolOffset word_offset =
+      get_word_offset(layout_.get_segment_id(offset), offsetof(SegmentWords, tenants));
+  const std::uint64_t previous = port_.load_word(word_offset);
+  std::uint64_t difference = 0;
+  for (std::uint64_t index = get_next_tenant_sample(offset, 0);
+       index < get_next_tenant_sample(offset, size); ++index) {
+    const std::uint64_t shift = index * kTenantTagBits;
+    difference += (get_tenant_tag(layout_, tenant) - (previous >> shift & kTenantTagMask)) << shift;
+  }
+  port_.fetch_add(word_offset, difference);
 }
 
 }  // namespace rackpool

@@ -1,81 +1,109 @@
-// Segment ownership, which lives in the fabric's permission words and nowhere else.
+// The transitions between the states of heap/segment_state.h.
+//
+// Invariants:
+// 1. A segment is closed only after the last commit that could link one of its blocks.
+// 2. Objects and fillers cover the sealed prefix without a gap, unless it is unscanned or untiled.
+// 3. A segment is reused, reopened or cleaned only if its summary confirms its permission word.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "fabric/port.h"
-#include "heap/block.h"
-#include "membership/layout.h"
+#include "heap/segment_state.h"
 
 namespace rackpool {
 
-// Bits of Permission::label. A free segment's whole permission word is zero.
-inline constexpr std::uint16_t kValueLabel = 1;
-inline constexpr std::uint16_t kPageLabel = 2;
-// The owner, if there is one, has not yet scanned the index for this segment's blocks.
-inline constexpr std::uint16_t kUnscannedLabel = 4;
-
-[[nodiscard]] constexpr std::uint16_t get_label(ObjectKind kind) {
-  return kind == ObjectKind::page ? kPageLabel : kValueLabel;
-}
-[[nodiscard]] constexpr ObjectKind get_kind(const Permission& permission) {
-  return (permission.label & kPageLabel) != 0 ? ObjectKind::page : ObjectKind::value;
-}
+// Bytes of a segment that hold no linked object any more, or never did.
+struct Garbage {
+  SegmentId segment;
+  std::uint32_t bytes : 31;
+  std::uint32_t is_page : 1;
+};
 
 // Thread-safe.
 class SegmentTable {
  public:
+  // How many segments `load_sample` returns at most.
+  static constexpr std::uint64_t kSampleSize = 512;
+
   SegmentTable(Port& port, const Layout& layout, Runtime& runtime)
       : port_(port), layout_(layout), runtime_(runtime) {}
 
-  // Returns the permissions of all segments, by segment id.
-  [[nodiscard]] std::vector<Permission> load_all();
   // Returns the port words of all nodes, by node id.
   [[nodiscard]] std::vector<PortWord> load_ports();
-  [[nodiscard]] WordOperation make_change(SegmentId segment, Permission expected,
-                                          Permission desired) const;
-  // Executes a result of `make_change`, and returns whether the permission changed.
-  bool execute_change(WordOperation change);
+  // Returns the segments that are neither free nor closed, in one round trip.
+  [[nodiscard]] std::vector<Segment> load_owned();
+  [[nodiscard]] SegmentState load_state(SegmentId id);
+  // Returns segments that are spread evenly over the pool, and depend on `seed` alone.
+  [[nodiscard]] std::vector<SegmentState> load_sample(std::uint64_t seed);
+  // Reads every segment's words, which no periodic or per-allocation step may do.
+  void visit_all(const std::function<void(const SegmentState&)>& visit);
 
-  // Claims a free segment as writable. Returns nullopt if none is free.
-  [[nodiscard]] std::optional<SegmentId> claim(ObjectKind kind);
-  // Returns whether at least `count` segments have none of the bits of `labels`.
-  [[nodiscard]] bool has_segments_without(std::uint16_t labels, std::uint64_t count);
+  // Opens a segment that has room for `min_bytes`, with `label`: a closed one with a long tail,
+  // else a free one if `may_claim_free`, else any closed one. Returns nullopt if `sample` has none.
+  [[nodiscard]] std::optional<Segment> open_segment(std::span<const SegmentState> sample,
+                                                    std::uint8_t label, std::uint64_t min_bytes,
+                                                    bool may_claim_free);
+  // The same for one segment, which must be closed.
+  [[nodiscard]] std::optional<Segment> reopen_segment(SegmentId id, std::uint8_t label,
+                                                      std::uint64_t min_tail_bytes);
 
-  // How many segments values leave to pages and to evacuation.
-  [[nodiscard]] std::uint64_t get_reserved_count() const;
+  // Returns whether the permission changed, and then updates `segment`.
+  bool change_permission(Segment& segment, Permission desired);
+  [[nodiscard]] WordOperation make_change(const Segment& segment, Permission desired) const;
+  // Gives up an owned segment, whose first `sealed_bytes` are final.
+  void close_segment(const Segment& segment, std::uint8_t label, std::uint64_t sealed_bytes);
+  // Frees an owned segment that neither a slot nor a read section references.
+  void free_segment(const Segment& segment);
+
+  // Returns whether the summary confirms `state`, a closed segment's. Otherwise it also calls
+  // `request_audit`. The summary must have been loaded after the permission word.
+  [[nodiscard]] bool confirm_summary(const SegmentState& state);
+  // Takes ownership of the segment as unscanned, unless its permission has changed.
+  void request_audit(Segment segment);
+  [[nodiscard]] bool has_unscanned() const { return has_unscanned_.load(); }
+  // Removes and returns the segments that `request_audit` has taken.
+  [[nodiscard]] std::vector<Segment> take_unscanned();
+
+  // Adds to the garbage counts in one round trip, and returns the segments that this made due.
+  std::vector<SegmentId> add_garbage(std::span<const Garbage> garbage);
+  // Sets an owned segment's garbage count to zero.
+  void reset_garbage(SegmentId id);
+  // Whether the `size` bytes at `offset` include a position whose tenant is sampled.
+  [[nodiscard]] bool has_tenant_sample(PoolOffset offset, std::uint64_t size) const {
+    return get_next_tenant_sample(offset, 0) != get_next_tenant_sample(offset, size);
+  }
+  // Records `tenant` for each such position. The segment is this node's.
+  void record_tenant(PoolOffset offset, std::uint64_t size, std::string_view tenant);
+
+  // `field_position` is an offsetof in SegmentWords.
+  [[nodiscard]] PoolOffset get_word_offset(SegmentId id, std::size_t field_position) const {
+    return layout_.segment_words + to_integer(id) * sizeof(SegmentWords) + field_position;
+  }
 
  private:
-  // Calls `visit(segment, permission)` once per segment, starting at `first` and wrapping around,
-  // until it returns true. Returns whether it did.
-  template <typename Visitor>
-  bool find(std::uint64_t first, Visitor visit);
+  // Returns the segments of each of `groups`. A group is one line of permission words.
+  std::vector<SegmentState> load_groups(std::span<const std::uint64_t> groups);
+  std::optional<Segment> claim_free(std::span<const SegmentState> sample, std::uint8_t label);
+  std::optional<Segment> reopen_any(std::span<const SegmentState> sample, std::uint8_t label,
+                                    std::uint64_t min_tail_bytes);
+  std::optional<Segment> try_claim(SegmentId id, std::uint8_t label);
+  // Returns the index of the first sampled position that is at least `distance` past `offset`.
+  [[nodiscard]] std::uint64_t get_next_tenant_sample(PoolOffset offset,
+                                                     std::uint64_t distance) const {
+    const std::uint64_t mask = layout_.geometry.get_segment_bytes() - 1;
+    return (((to_integer(offset) & mask) + distance) * kTenantSampleCount + mask) >>
+           layout_.geometry.segment_shift;
+  }
 
   Port& port_;
   const Layout& layout_;
   Runtime& runtime_;
+  Mutex unscanned_mutex_;
+  std::vector<Segment> unscanned_;
+  std::atomic<bool> has_unscanned_{false};
 };
-
-// `ports` is the result of SegmentTable::load_ports.
-[[nodiscard]] inline bool is_revoked(Incarnation incarnation, std::span<const PortWord> ports) {
-  const std::size_t id = to_integer(get_node_id(incarnation));
-  return id < ports.size() &&
-         (ports[id].has_revoked(incarnation) || (RACKPOOL_MUTANT(adopt_before_revocation_ends) &&
-                                                 ports[id].state == PortState::revoking));
-}
-
-// Whether the segment is in use but has no owner that can still act.
-[[nodiscard]] inline bool is_orphaned(const Permission& permission,
-                                      std::span<const PortWord> ports) {
-  return permission.owner == Incarnation::none ? permission != Permission{}
-                                               : is_revoked(permission.owner, ports);
-}
-
-// Whether no index scan has yet found the segment's blocks for its next owner.
-[[nodiscard]] inline bool is_unrecovered(const Permission& permission,
-                                         std::span<const PortWord> ports) {
-  return is_orphaned(permission, ports) || (permission.label & kUnscannedLabel) != 0;
-}
 
 }  // namespace rackpool

@@ -32,10 +32,10 @@ T apply_default(T requested, T default_value) {
   return requested == T{} ? default_value : requested;
 }
 
-// Large segments pack large values better. Each node keeps up to two partly filled, and eviction
+// Large segments pack large values better. Each node keeps up to three partly filled, and cleaning
 // frees whole ones, so they stay small against a node's share and against the pool.
 std::uint64_t choose_segment_bytes(const PoolOptions& options) {
-  const std::uint64_t segment_count = std::max<std::uint64_t>(128, 16ULL * options.node_count);
+  const std::uint64_t segment_count = std::max<std::uint64_t>(128, 64ULL * options.node_count);
   return std::bit_floor(
       std::clamp(options.pool_bytes / segment_count, 2 * kMebibyte, 16 * kMebibyte));
 }
@@ -54,9 +54,6 @@ PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_
           apply_default(options.index_capacity,
                         std::max(pool_bytes / 4096, std::min(pool_bytes / 256, kMebibyte))),
       .lock_capacity = apply_default(options.lock_capacity, std::uint64_t{16384}),
-      .inbox_word_count = apply_default(
-          tuning.inbox_word_count,
-          std::bit_floor(std::clamp<std::uint64_t>(pool_bytes / 1024 / node_count, 1024, 1 << 17))),
       .hash_seed = hash_seed,
       .fingerprint_bits = tuning.fingerprint_bits,
       .tenant_quota_percent = options.tenant_quota_percent,
@@ -90,7 +87,6 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
   RACKPOOL_TRY(check_range("the segment count", geometry.segment_count, 2, kMaxSegmentCount));
   RACKPOOL_TRY(check_range("index_capacity", parameters.index_capacity, 1, kMaxIndexCapacity));
   RACKPOOL_TRY(check_range("lock_capacity", parameters.lock_capacity, 1, kMaxLockCapacity));
-  RACKPOOL_TRY(check_range("inbox_word_count", parameters.inbox_word_count, 1, kMebibyte));
   RACKPOOL_TRY(check_range("fingerprint_bits", parameters.fingerprint_bits, 1, 16));
   RACKPOOL_TRY(check_range("empty_slot_word", parameters.empty_slot_word, 0, kEmptySlotWord));
   RACKPOOL_TRY(check_range("tenant_quota_percent", parameters.tenant_quota_percent, 1, 100));
@@ -120,7 +116,8 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   reserve_bytes(2 * layout.replica_stride_bytes);
   layout.lock_grants = reserve_bytes(2 * count_buckets(parameters.lock_capacity) * kLineBytes);
   layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
-  layout.segment_usage = reserve_bytes(geometry.segment_count * 2 * kWordBytes);
+  layout.segment_words = reserve_bytes(geometry.segment_count * kSegmentWordCount * kWordBytes);
+  layout.segment_usage = reserve_bytes(geometry.segment_count * kUsageWordCount * kWordBytes);
   layout.load_history_entry_count =
       2 * geometry.segment_count *
       std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
@@ -128,8 +125,12 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.locks = reserve_buckets(parameters.lock_capacity);
   layout.load_locks = reserve_buckets(parameters.lock_capacity);
   layout.load_progress = reserve_bytes(layout.load_locks.bucket_count * kLineBytes);
-  layout.inboxes = reserve_bytes(geometry.port_count *
-                                 (2 * kLineBytes + parameters.inbox_word_count * kWordBytes));
+  layout.recovery_words = reserve_bytes(geometry.port_count * kWordBytes);
+  // A migrated pool keeps its larger control region, so that neither its index nor its segments
+  // move.
+  const std::uint64_t needed_bytes =
+      next - geometry.get_control_offset() + count_buckets(parameters.index_capacity) * kLineBytes;
+  reserve_bytes(geometry.control_bytes - std::min(needed_bytes, geometry.control_bytes));
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.index.empty_word = parameters.empty_slot_word;
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});

@@ -10,6 +10,8 @@
 namespace rackpool {
 
 inline constexpr std::uint64_t kTokenStripeCount = 64;
+inline constexpr std::uint64_t kSegmentWordCount = 4;
+inline constexpr std::uint64_t kUsageWordCount = 2;
 // A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
 inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;
 
@@ -22,7 +24,6 @@ struct PoolParameters {
   std::uint64_t node_count;
   std::uint64_t index_capacity;
   std::uint64_t lock_capacity;
-  std::uint64_t inbox_word_count;
   std::uint64_t hash_seed;
   std::uint64_t fingerprint_bits;
   std::uint64_t tenant_quota_percent;
@@ -39,22 +40,15 @@ struct PoolParameters {
 enum class Signal : std::uint64_t {
   // Allocations are waiting for a segment. It rises by their number on each tick.
   pressure,
-  // Values are waiting for pages to be evicted. It rises by their number on each tick.
+  // Values are waiting for a segment to be cleaned. It rises by their number on each tick.
   value_priority,
-  // Under pressure, some node is compacting or adopting value segments.
-  relief,
   // Under pressure, some node has unlinked a block.
   reclamation,
-  // The number of revoked incarnations whose partial updates are rolled back.
-  recovered,
-  // A segment was abandoned with objects in it.
-  abandonment,
   count,
 };
 
 // Format settings that only tests change.
 struct FormatTuning {
-  std::uint64_t inbox_word_count = 0;
   std::uint64_t fingerprint_bits = 16;
   std::uint64_t empty_slot_word = kEmptySlotWord;
 };
@@ -99,10 +93,8 @@ struct Layout {
   [[nodiscard]] PoolOffset get_signal_offset(Signal signal) const {
     return signals + to_integer(signal) * kWordBytes;
   }
-  // An inbox is a line for its tail, a line for its count of lost hints, and then its cells.
-  [[nodiscard]] PoolOffset get_inbox_offset(NodeId node_id) const {
-    return inboxes +
-           to_integer(node_id) * (2 * kLineBytes + parameters.inbox_word_count * kWordBytes);
+  [[nodiscard]] PoolOffset get_usage_offset(SegmentId segment) const {
+    return segment_usage + to_integer(segment) * kUsageWordCount * kWordBytes;
   }
   [[nodiscard]] SegmentId get_segment_id(PoolOffset offset) const {
     return SegmentId{static_cast<std::uint32_t>((offset - data_begin) >> geometry.segment_shift)};
@@ -128,7 +120,8 @@ struct Layout {
   PoolOffset lock_tokens;
   // `epoch`, `safe_epoch` and `lock_tokens` have two more replicas each, this many bytes apart.
   std::uint64_t replica_stride_bytes;
-  // Two words for each segment, which belong to the eviction policy.
+  // A SegmentWords and a UsageWords for each segment; see heap/segment_state.h.
+  PoolOffset segment_words;
   PoolOffset segment_usage;
   // The eviction policy's record of recent loads: a line for its clock, and then its entries.
   PoolOffset load_history;
@@ -139,7 +132,8 @@ struct Layout {
   BucketArray load_locks;
   // One progress counter for each word of `load_locks`.
   PoolOffset load_progress;
-  PoolOffset inboxes;
+  // One word for each port; see recovery/rollback.h.
+  PoolOffset recovery_words;
   BucketArray index;
   PoolOffset data_begin;
   PoolOffset data_end;

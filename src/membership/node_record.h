@@ -37,23 +37,6 @@ inline constexpr std::uint64_t kEpochMask = (std::uint64_t{1} << kEpochBits) - 1
   return word == encode_lease(node_id, epoch) ? std::optional(epoch) : std::nullopt;
 }
 
-// For display only.
-struct NodeStatistics {
-  std::uint64_t owned_bytes = 0;
-  std::uint64_t exposed_bytes = 0;
-  std::uint64_t value_bytes = 0;
-  std::uint64_t page_bytes = 0;
-  std::uint64_t pending_reclaim_bytes = 0;
-  std::uint64_t page_hit_count = 0;
-  std::uint64_t page_miss_count = 0;
-  std::uint64_t unused = 0;
-
-  friend bool operator==(const NodeStatistics&, const NodeStatistics&) = default;
-};
-
-// The largest tenants of the node's value segments; see recovery/tenant_quota.h.
-using TenantShares = std::array<std::uint64_t, 16>;
-
 struct NodeRecord {
   std::uint64_t lease;
   // The incarnation, once it has left the rack of its own accord.
@@ -61,8 +44,10 @@ struct NodeRecord {
   // The epoch at which the node last took over the ticking. For display only.
   std::uint64_t takeover_epoch;
   std::array<std::uint64_t, 5> unused;
-  NodeStatistics statistics;
-  TenantShares tenant_shares;
+  // For display only.
+  std::uint64_t page_hit_count;
+  std::uint64_t page_miss_count;
+  std::array<std::uint64_t, 22> padding;
 };
 static_assert(sizeof(NodeRecord) == kRecordBytes);
 

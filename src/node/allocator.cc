@@ -1,6 +1,5 @@
 #include "node/allocator.h"
 
-#include "base/errors.h"
 #include "node/member.h"
 
 namespace rackpool {
@@ -8,94 +7,76 @@ namespace rackpool {
 // For how many leases a value waits at most.
 constexpr int kMaxLeaseCount = 5;
 
+// The timeout covers the closing of other nodes' idle segments, their cleaning and a grace period.
 Allocator::Allocator(Member& member)
     : member_(member),
-      prefaulter_(member.port),
-      quiet_timeout_(2 * get_maintenance_interval(member.layout) +
-                     (member.layout.parameters.incoherence_bound + 12) *
+      table_(member.segments),
+      quiet_timeout_(6 * get_sealing_interval(member.layout) +
+                     (member.layout.parameters.incoherence_bound + 16) *
                          member.layout.parameters.tick_interval) {}
 
-Result<Block> Allocator::allocate(ThreadCache& cache, const AllocationRequest& request) {
-  if (request.kind == ObjectKind::page) prefaulter_.touch_next_page();
-  if (const std::optional<Block> block = take_block(cache, request)) [[likely]] {
-    return *block;
+Status Allocator::add_draft(const AllocationRequest& request) {
+  RACKPOOL_TRY(ensure_room(request));
+  const std::uint64_t other_bytes = draft_bytes_.fetch_add(request.bytes);
+  if (other_bytes + request.bytes <= member_.layout.geometry.get_segment_bytes() ||
+      other_bytes <= member_.survey_space().estimate_bytes_for_values()) {
+    return {};
   }
-  return allocate_with_claim(cache, request);
+  remove_draft(request.bytes);
+  RACKPOOL_TRY(member_.check_attached());
+  return refuse_allocation(request, Shortage::value_limit);
 }
 
-void Allocator::release(const Block& block) {
-  member_.heap.release({&block, 1});
-  member_.caches.record_activity();
-}
-
-std::optional<Block> Allocator::take_block(ThreadCache& cache, const AllocationRequest& request) {
-  if (request.kind == ObjectKind::value) return cache.allocate(request.size_class);
-  member_.caches.record_activity();
-  return member_.heap.allocate_page(request.size_class);
-}
-
-Result<Block> Allocator::allocate_with_claim(ThreadCache& cache, const AllocationRequest& request) {
-  const PoolParameters& parameters = member_.layout.parameters;
+Status Allocator::ensure_room(const AllocationRequest& request) {
   SignalBoard& signals = member_.signals;
   // A value waits through several failures in a row, each of which stalls the grace period until
-  // its fence. A page does not: its reader is better served uncached. Ticks are counted as well as
+  // its fence. A page does not: its reader is better served uncached. Sleeps are counted as well as
   // time, so a stopped clock ends the wait too.
   const bool is_value = request.kind == ObjectKind::value;
   const Duration total_timeout =
-      quiet_timeout_ + (is_value ? kMaxLeaseCount : 0) * parameters.lease_duration;
+      quiet_timeout_ + (is_value ? kMaxLeaseCount : 0) * member_.layout.parameters.lease_duration;
   Duration wait_duration{};
-  // The absence of progress is measured in passes of this node's reclaimer, about one per tick, so
-  // that a thread which gets no processor does not turn into a refusal.
-  const std::uint64_t quiet_pass_count = quiet_timeout_ / parameters.tick_interval;
-  std::uint64_t progress_pass = member_.maintenance.get_pressure_pass_count();
+  // Only of the sleeps, so that a thread which gets no processor does not turn into a refusal.
+  Duration quiet_duration{};
   std::optional<SignalBoard::Hold> pressure;
   std::optional<SignalBoard::Hold> priority;
   while (true) {
     const TimePoint attempt_time = member_.runtime.get_time();
     std::unique_lock lock(claim_mutex_);
     const TimePoint locked_time = member_.runtime.get_time();
-    if (const std::optional<Block> block = take_block(cache, request)) return *block;
-    const Shortage shortage = claim_segment(request);
-    // At once, because an empty segment may be evicted, or released under pressure.
-    const std::optional<Block> block =
-        shortage == Shortage::none ? take_block(cache, request) : std::nullopt;
-    if (shortage == Shortage::none) {
-      // A hint that marked it since its claim has found no segment.
-      if (!is_value) member_.maintenance.request_mark_check();
-      member_.pages->request_eviction(false);
-    }
-    if (block) return *block;
+    if (member_.heap.has_room(request.kind, request.bytes)) return {};
+    const Shortage shortage = open_segment(request);
+    if (shortage == Shortage::none) return {};
     if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
-    if (shortage == Shortage::none) continue;
 
     RACKPOOL_EVENT(allocation_under_pressure);
-    // Values are within their limits, so the pool is not full: it holds pages that can be evicted.
-    const bool awaits_eviction = is_value && shortage == Shortage::no_free_segment;
+    const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
     signals.raise_with_next_poll(Signal::pressure);
-    if (awaits_eviction) signals.raise_with_next_poll(Signal::value_priority);
+    if (awaits_cleaning) signals.raise_with_next_poll(Signal::value_priority);
     if (!request.may_wait && !RACKPOOL_MUTANT(wait_inside_section))
       return refuse_allocation(request, shortage);
-    if (!pressure && !awaits_eviction && repeats_refusal(request.kind, shortage))
-      return refuse_allocation(request, shortage);
-    if (!pressure) pressure.emplace(signals, Signal::pressure);
-    priority.reset();
-    if (awaits_eviction) priority.emplace(signals, Signal::value_priority);
-    const std::uint64_t pass = member_.maintenance.get_pressure_pass_count();
-    if (awaits_eviction || signals.is_active(Signal::relief) ||
-        member_.membership.is_grace_period_stalled()) {
-      progress_pass = pass;
+    if (!pressure) {
+      if (!awaits_cleaning && repeats_refusal(request.kind, shortage))
+        return refuse_allocation(request, shortage);
+      pressure.emplace(signals, Signal::pressure);
+      member_.sealing.request_sealing();
     }
-    if (wait_duration >= total_timeout || pass - progress_pass >= quiet_pass_count) {
-      last_refusal_ = {request.kind, shortage, member_.runtime.get_time(), load_signal_sum()};
+    priority.reset();
+    if (awaits_cleaning) priority.emplace(signals, Signal::value_priority);
+    if (awaits_cleaning || member_.membership.is_grace_period_stalled()) quiet_duration = {};
+    if (wait_duration >= total_timeout || quiet_duration >= quiet_timeout_) {
+      last_refusal_ = {request.kind, shortage, member_.runtime.get_time(),
+                       signals.load_value(Signal::reclamation)};
       return refuse_allocation(request, shortage);
     }
     lock.unlock();
     const Duration sleep_duration = back_off(member_.runtime.get_time() - locked_time);
+    quiet_duration += sleep_duration;
     wait_duration += std::max(sleep_duration, member_.runtime.get_time() - attempt_time);
   }
 }
 
-// An attempt takes up to ten round trips, and a rack of waiting threads would starve the eviction
+// An attempt takes up to ten round trips, and a rack of waiting threads would starve the cleaning
 // that they wait for. However many wait, they together keep only a few attempts in flight.
 Duration Allocator::back_off(Duration attempt_duration) {
   constexpr std::uint64_t kConcurrentAttemptCount = 2;
@@ -111,67 +92,83 @@ Duration Allocator::back_off(Duration attempt_duration) {
   return delay;
 }
 
-Allocator::Shortage Allocator::claim_segment(const AllocationRequest& request) {
+Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
+  const std::uint8_t label = get_label(request.kind);
   const bool is_value = request.kind == ObjectKind::value;
-  if (is_value) {
-    // Periodic maintenance also reports, but a node can fill a small pool between two of its runs.
-    if (value_claim_count_ >= next_report_claim_count_) {
-      next_report_claim_count_ += 1 + value_claim_count_ / 8;
-      member_.quota.report_shares();
-    }
-    const Shortage shortage = check_value_limits(request.tenant, false);
-    if (shortage != Shortage::none) return shortage;
-  } else if (member_.signals.is_active(Signal::value_priority)) {
-    // Pages leave a free segment for each value that waits.
-    const std::uint64_t waiter_count =
-        std::max<std::uint64_t>(member_.signals.get_increase(Signal::value_priority), 1);
-    if (!member_.segments.has_segments_without(kValueLabel | kPageLabel, waiter_count + 1))
-      return Shortage::no_free_segment;
+  std::optional<SegmentId>& last_segment = last_segments_[to_integer(request.kind)];
+  const auto add_segment = [&](const Segment& segment) {
+    last_segment = segment.id;
+    member_.heap.add_segment(segment);
+    return Shortage::none;
+  };
+  if (const std::optional<SegmentId> id = std::exchange(last_segment, std::nullopt)) {
+    if (const auto segment = table_.reopen_segment(*id, label, request.bytes))
+      return add_segment(*segment);
   }
-  const std::optional<SegmentId> segment = member_.segments.claim(request.kind);
-  if (!segment) {
-    member_.pages->request_eviction(true);
-    return Shortage::no_free_segment;
-  }
-  if (is_value) {
+
+  const SpaceSurvey survey = member_.survey_space();
+  // A tail is already charged to the quota, so it needs no headroom.
+  const double headroom = get_quota_headroom(request, survey);
+  Shortage shortage = headroom < 1 ? Shortage::tenant_quota : check_limits(request, survey, 1);
+  if (headroom < 0) return shortage;
+  std::optional<Segment> segment =
+      table_.open_segment(survey.get_sample(), label, request.bytes, shortage == Shortage::none);
+  const bool is_new = segment && segment->permission.sealed_bytes == 0;
+  if (is_new && is_value && (survey.is_near_quota() || survey.is_near_value_limit())) {
     // Other nodes may have passed the first check at the same time.
-    const Shortage shortage = check_value_limits(request.tenant, true);
-    if (shortage != Shortage::none) {
-      member_.segments.execute_change(member_.segments.make_change(
-          *segment, {member_.port.get_incarnation(), true, kValueLabel}, {}));
-      return shortage;
-    }
-    ++value_claim_count_;
-  } else {
-    member_.pages->initialize_segment(*segment);
-    prefaulter_.begin_segment(*segment);
+    table_.record_tenant(member_.layout.get_segment_offset(segment->id), 1, request.tenant);
+    const SpaceSurvey later = member_.survey_space(survey.get_seed());
+    shortage = get_quota_headroom(request, later) < 0 ? Shortage::tenant_quota
+                                                      : check_limits(request, later, 0);
+    if (shortage != Shortage::none) table_.free_segment(*std::exchange(segment, std::nullopt));
+  } else if (is_new && !is_value) {
+    member_.page_usage.initialize_segment(segment->id, survey.estimate_page_segment_count());
     last_refusal_.reset();
   }
-  member_.heap.add_empty_segment(*segment, request.kind);
-  return Shortage::none;
+  if (!segment || survey.is_low()) {
+    member_.cleaning.request_space({.is_for_values = is_value,
+                                    .is_waiting = !segment,
+                                    .needs_tail = !segment && shortage == Shortage::tenant_quota});
+  }
+  if (segment) return add_segment(*segment);
+  return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
 }
 
-Allocator::Shortage Allocator::check_value_limits(std::string_view tenant, bool is_claimed) {
-  const std::uint64_t needed_count = member_.segments.get_reserved_count() + (is_claimed ? 0 : 1);
-  if (!member_.segments.has_segments_without(kValueLabel, needed_count))
-    return Shortage::value_limit;
-  return member_.quota.permits_segment(tenant, is_claimed) ? Shortage::none
-                                                           : Shortage::tenant_quota;
+Allocator::Shortage Allocator::check_limits(const AllocationRequest& request,
+                                            const SpaceSurvey& survey, int needed_count) {
+  if (request.kind == ObjectKind::page) {
+    // Pages leave a free segment for each value that waits.
+    const SignalBoard& signals = member_.signals;
+    const bool yields_to_values =
+        signals.is_active(Signal::value_priority) &&
+        survey.estimate_free_segment_count() <=
+            std::max<std::uint64_t>(signals.get_increase(Signal::value_priority), 1);
+    return yields_to_values ? Shortage::no_free_segment : Shortage::none;
+  }
+  if (!survey.permits_value_segments(needed_count))
+    return survey.can_compact() ? Shortage::needs_compaction : Shortage::value_limit;
+  const bool yields_to_cleaners =
+      needed_count != 0 && request.may_wait && survey.are_cleaners_starved();
+  return yields_to_cleaners ? Shortage::no_free_segment : Shortage::none;
+}
+
+// The quota is always judged on the same sample. With a new one for each attempt, a tenant would
+// retry until a sample happens to favour it.
+double Allocator::get_quota_headroom(const AllocationRequest& request, const SpaceSurvey& survey) {
+  if (request.kind == ObjectKind::page || !survey.is_near_quota()) return 1;
+  return survey.is_complete() ? survey.get_quota_headroom(request.tenant)
+                              : member_.survey_space(0).get_quota_headroom(request.tenant);
 }
 
 // On a pool that stays full, only the first refusal takes a wait. The others are immediate until
-// some node reports that it has unlinked or freed something. Pages, which can be served uncached,
+// some node reports that it has unlinked something. Pages, which can be served uncached,
 // wait again only after a claim has succeeded.
 bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
   return last_refusal_ && last_refusal_->kind == kind && last_refusal_->shortage == shortage &&
          member_.runtime.get_time() - last_refusal_->time <
              member_.layout.parameters.renew_deadline &&
-         (kind == ObjectKind::page || last_refusal_->signal_sum == load_signal_sum());
-}
-
-std::uint64_t Allocator::load_signal_sum() {
-  return member_.signals.load_value(Signal::relief) +
-         member_.signals.load_value(Signal::reclamation);
+         (kind == ObjectKind::page ||
+          last_refusal_->reclamation_count == member_.signals.load_value(Signal::reclamation));
 }
 
 tl::unexpected<Error> Allocator::refuse_allocation(const AllocationRequest& request,
@@ -180,8 +177,8 @@ tl::unexpected<Error> Allocator::refuse_allocation(const AllocationRequest& requ
   member_.counters->refused_count.fetch_add(1, std::memory_order_relaxed);
   const Layout& layout = member_.layout;
   const std::string detail =
-      concatenate("no free space for a block of ", get_block_bytes(request.size_class),
-                  " bytes in a pool of ", layout.data_end - layout.data_begin, " bytes");
+      concatenate("no free space for a block of ", request.bytes, " bytes in a pool of ",
+                  layout.data_end - layout.data_begin, " bytes");
   if (shortage != Shortage::tenant_quota) {
     return make_error(ErrorCode::full, "the pool is full: " + detail);
   }

@@ -1,11 +1,11 @@
-// The allocation policy: when a node may claim a segment, and how long it waits for one.
+// Gives the heap its next segment, and decides how long an allocation waits for one.
 #pragma once
 
 #include <string_view>
 
-#include "heap/thread_cache.h"
-#include "node/segment_prefaulter.h"
-#include "rackpool/result.h"
+#include "base/errors.h"
+#include "heap/heap.h"
+#include "recovery/space_survey.h"
 
 namespace rackpool {
 
@@ -13,7 +13,8 @@ struct Member;
 
 struct AllocationRequest {
   ObjectKind kind;
-  SizeClass size_class;
+  // Of one block, or of several adjacent ones. At most a segment.
+  std::uint64_t bytes;
   std::string_view tenant;
   // False inside a read section, which would hold back the grace period that the wait depends on.
   bool may_wait;
@@ -24,41 +25,69 @@ class Allocator {
  public:
   explicit Allocator(Member& member);
 
-  // Returns a draft, or fails with `full` or `fenced`.
-  [[nodiscard]] Result<Block> allocate(ThreadCache& cache, const AllocationRequest& request);
-  // Frees a draft that was never committed. Its stores and their flush happen together, so it has
-  // no dirty line.
-  void release(const Block& block);
+  // As Appender::try_append, but fails only with `full` or `fenced`.
+  template <typename Write>
+  [[nodiscard]] Result<PoolOffset> append(Appender& appender, const AllocationRequest& request,
+                                          const Write& write) {
+    while (true) {
+      if (const auto offset = appender.try_append(request.kind, request.bytes, write)) [[likely]] {
+        if (request.kind == ObjectKind::value && table_.has_tenant_sample(*offset, request.bytes))
+          table_.record_tenant(*offset, request.bytes, request.tenant);
+        return *offset;
+      }
+      // It repeats only if other sessions have filled the new segment, or it has become idle.
+      RACKPOOL_TRY(ensure_room(request));
+    }
+  }
+
+  // A draft has no block yet, since that would keep later objects from being sealed. Succeeds if
+  // the pool has room for this and the node's other drafts.
+  [[nodiscard]] Status add_draft(const AllocationRequest& request);
+  void remove_draft(std::uint64_t bytes) { draft_bytes_ -= bytes; }
+
+  // While the lock is held, the heap gets no segment.
+  [[nodiscard]] std::unique_lock<Mutex> block_claims() { return std::unique_lock(claim_mutex_); }
 
  private:
-  enum class Shortage { none, no_free_segment, value_limit, tenant_quota };
+  enum class Shortage {
+    none,
+    // Values are within their limits, and the segments that they leave are not free yet.
+    no_free_segment,
+    // Values are at their limit, but their segments have garbage.
+    needs_compaction,
+    value_limit,
+    tenant_quota,
+  };
 
   // What the rack looked like when a wait last ended in a refusal.
   struct Refusal {
     ObjectKind kind;
     Shortage shortage;
     TimePoint time;
-    std::uint64_t signal_sum;
+    std::uint64_t reclamation_count;
   };
 
-  std::optional<Block> take_block(ThreadCache& cache, const AllocationRequest& request);
-  Result<Block> allocate_with_claim(ThreadCache& cache, const AllocationRequest& request);
+  Status ensure_room(const AllocationRequest& request);
   // Sleeps until the next attempt is due, and returns how long it asked to sleep.
   Duration back_off(Duration attempt_duration);
-  Shortage claim_segment(const AllocationRequest& request);
-  Shortage check_value_limits(std::string_view tenant, bool is_claimed);
-  std::uint64_t load_signal_sum();
+  Shortage open_segment(const AllocationRequest& request);
+  // Returns why the request may not take a free segment, or `none`. `needed_count` is 0 if `survey`
+  // already shows that segment as taken, and otherwise 1.
+  Shortage check_limits(const AllocationRequest& request, const SpaceSurvey& survey,
+                        int needed_count);
+  double get_quota_headroom(const AllocationRequest& request, const SpaceSurvey& survey);
   bool repeats_refusal(ObjectKind kind, Shortage shortage);
   tl::unexpected<Error> refuse_allocation(const AllocationRequest& request, Shortage shortage);
 
   Member& member_;
-  SegmentPrefaulter prefaulter_;
+  SegmentTable& table_;
   // How long an allocation waits after the last sign that memory may become free.
   Duration quiet_timeout_;
+  std::atomic<std::uint64_t> draft_bytes_{0};
   // One thread claims at a time, so that a node's threads do not each take a segment.
   Mutex claim_mutex_;
-  std::uint64_t value_claim_count_ = 0;
-  std::uint64_t next_report_claim_count_ = 1;
+  // By kind: the segment that the heap got last, and may have closed for idleness.
+  std::array<std::optional<SegmentId>, 2> last_segments_;
   std::optional<Refusal> last_refusal_;
 };
 

@@ -33,41 +33,71 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       membership(register_thread(port), layout, runtime, attachment.time),
       signals(port, layout, membership.get_sections()),
       segments(port, layout, runtime),
-      heap(port, layout, segments),
-      caches(port, heap, layout),
+      heap(port, layout, segments, [this] { sealing.wake(); }),
+      page_usage(port, layout, membership.get_sections()),
       stamps(settings.options.cache_bytes / (2 * kLineBytes), layout.parameters.incoherence_bound),
       locks(port, layout, layout.locks),
       load_locks(port, layout, layout.load_locks),
       lock_queue(runtime),
-      quota(port, layout, runtime, segments, heap),
       allocator(*this),
-      maintenance(*this),
-      pages(make_page_service(*this)) {}
+      cleaning(*this),
+      sealing(*this),
+      recovery(*this) {}
 
 void Member::start(std::function<void(const char* reason)> on_detached) {
   membership.start({
       .on_renewal =
           [this](std::span<WordOperation> renewal) {
-            maintenance.poll(renewal);
+            execute_renewal(renewal);
             stamps.expire(membership.get_sections().get_node_epoch());
           },
-      .on_recovery_needed = [this] { maintenance.request_recovery(); },
+      .on_recovery_needed = [this] { recovery.request_recovery(); },
       .on_peer_fenced =
           [this](const ExpiredLease& lease) {
             report_event(NodeEvent::Kind::fenced_peer, lease.incarnation, lease.reason);
           },
       .on_detached = std::move(on_detached),
   });
-  maintenance.start();
+  cleaning.start();
+  sealing.start();
+  recovery.start();
+}
+
+void Member::execute_renewal(std::span<WordOperation> renewal) {
+  constexpr Duration kStatisticsInterval = std::chrono::milliseconds(250);
+  renewal_operations_.assign(renewal.begin(), renewal.end());
+  if (const TimePoint now = runtime.get_time(); now - statistics_time_ >= kStatisticsInterval) {
+    statistics_time_ = now;
+    const PoolOffset offset = membership.get_record_offset() + offsetof(NodeRecord, page_hit_count);
+    constexpr auto kStore = WordOperation::Kind::store;
+    renewal_operations_.push_back({kStore, offset, counters->page_hit_count.load()});
+    renewal_operations_.push_back({kStore, offset + kWordBytes, counters->page_miss_count.load()});
+  }
+  signals.poll(renewal_operations_);
+  std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
+  if (segments.has_unscanned()) recovery.wake();
 }
 
 void Member::leave() {
   port.register_thread();
-  membership.stop();
-  const Incarnation incarnation = port.get_incarnation();
-  port.store_word(membership.get_record_offset() + offsetof(NodeRecord, departed_incarnation),
-                  to_integer(incarnation));
-  port.revoke({&incarnation, 1});
+  recovery.stop();
+  sealing.stop();
+  cleaning.stop();
+  {
+    const std::unique_lock claim_lock = allocator.block_claims();
+    sealing.seal_heap(true);
+    const Leftovers leftovers =
+        std::max(recovery.get_leftovers(),
+                 cleaning.finish_cleaning() ? Leftovers::segments : Leftovers::none);
+    heap.run_exclusively([&](bool is_settled) {
+      if (is_settled) RecoveryState(port, layout, segments).record_departure(leftovers);
+      membership.stop();
+      const Incarnation incarnation = port.get_incarnation();
+      port.store_word(membership.get_record_offset() + offsetof(NodeRecord, departed_incarnation),
+                      to_integer(incarnation));
+      port.revoke({&incarnation, 1});
+    });
+  }
   stop();
 }
 
@@ -75,8 +105,9 @@ void Member::stop() {
   port.register_thread();
   port.detach();
   membership.stop();
-  maintenance.stop();
-  pages->stop();
+  recovery.stop();
+  sealing.stop();
+  cleaning.stop();
 }
 
 tl::unexpected<Error> Member::make_fenced_error() const {

@@ -11,11 +11,11 @@
 #include "membership/membership.h"
 #include "membership/signal_board.h"
 #include "node/allocator.h"
-#include "node/maintenance.h"
-#include "node/page_service.h"
+#include "node/cleaning_job.h"
+#include "node/recovery_job.h"
+#include "node/sealing_job.h"
 #include "node/tuning.h"
 #include "rackpool/node.h"
-#include "recovery/tenant_quota.h"
 
 namespace rackpool {
 
@@ -44,7 +44,8 @@ struct Member {
 
   // Starts the threads. `on_detached` is called once, on the agent thread.
   void start(std::function<void(const char* reason)> on_detached);
-  // Revokes this incarnation, so that the others need not wait for its lease, and stops.
+  // Closes its segments and revokes this incarnation, so that the others need neither wait for its
+  // lease nor recover it, and stops.
   void leave();
   // Detaches and waits for the threads. It must be called before destruction if `start` was.
   void stop();
@@ -57,6 +58,8 @@ struct Member {
     }
     return make_fenced_error();
   }
+  [[nodiscard]] SpaceSurvey survey_space(std::uint64_t seed) { return {layout, segments, seed}; }
+  [[nodiscard]] SpaceSurvey survey_space() { return survey_space(runtime.get_random()); }
   void report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const;
 
   const Layout layout;
@@ -71,17 +74,25 @@ struct Member {
   SignalBoard signals;
   SegmentTable segments;
   Heap heap;
-  ThreadCacheRegistry caches;
+  PageUsage page_usage;
   StampTable stamps;
   LockTable locks;
   LockTable load_locks;
   LockQueue lock_queue;
-  TenantQuota quota;
   Allocator allocator;
-  Maintenance maintenance;
-  const std::unique_ptr<PageService> pages;
+  CleaningJob cleaning;
+  SealingJob sealing;
+  RecoveryJob recovery;
   // The first version sequence number that no session has reserved.
   std::atomic<std::uint64_t> next_sequence{1};
+
+ private:
+  // Executes the agent's `renewal`, in one round trip with the signals and the statistics.
+  void execute_renewal(std::span<WordOperation> renewal);
+
+  // Agent thread only.
+  std::vector<WordOperation> renewal_operations_;
+  TimePoint statistics_time_{};
 };
 
 }  // namespace rackpool

@@ -8,6 +8,8 @@
 namespace rackpool::detail {
 namespace {
 
+constexpr Duration kMaxRejoinDelay = std::chrono::milliseconds(100);
+
 // Ids that read as attached come last: they are free only if their process has died, and over TCP
 // each refusal takes a new connection.
 Result<std::vector<NodeId>> list_application_ids(Fabric& fabric, const Layout& layout) {
@@ -105,7 +107,8 @@ Status NodeCore::join() {
   node_id_ = member->get_id();
   rejoin_backoff_.emplace(
       runtime_, layout.parameters.tick_interval,
-      std::max(get_maintenance_interval(layout), layout.parameters.tick_interval));
+      std::max(std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay),
+               2 * layout.parameters.tick_interval));
   member->start([this](const char* reason) {
     detachment_reason_.store(reason);
     supervisor_.wake();

@@ -6,9 +6,10 @@
 #include "base/errors.h"
 #include "fabric/mapped/pool_file.h"
 #include "heap/segment_table.h"
-#include "membership/lease_scan.h"
+#include "membership/node_record.h"
 #include "node/access.h"
 #include "recovery/consistency_check.h"
+#include "recovery/rollback.h"
 
 namespace rackpool {
 
@@ -44,14 +45,11 @@ struct detail::InspectorState {
 
 namespace {
 
-// A record is untrusted, so its byte counts are limited to what the node really owns.
-NodeStatus describe_node(NodeId id, const PortWord& port, const NodeRecord& record,
-                         std::uint64_t owned_bytes, Epoch epoch) {
+NodeStatus describe_node(NodeId id, const PortWord& port, const NodeRecord& record, Epoch epoch) {
   NodeStatus node{.id = id,
                   .state = NodeState::fenced,
                   .incarnation = port.incarnation,
-                  .is_revoked = port.state == PortState::revoked,
-                  .owned_bytes = owned_bytes};
+                  .is_revoked = port.state == PortState::revoked};
   if (port.state == PortState::unused ||
       (port.state != PortState::attached &&
        record.departed_incarnation == to_integer(port.incarnation))) {
@@ -60,16 +58,36 @@ NodeStatus describe_node(NodeId id, const PortWord& port, const NodeRecord& reco
   if (port.state != PortState::attached) return node;
   node.state = NodeState::live;
   node.lag_epochs = count_lag(decode_lease(id, record.lease).value_or(Epoch{0}), epoch);
-  const NodeStatistics& statistics = record.statistics;
-  // Segments that the node has claimed since its report count as full.
-  const std::uint64_t reported_bytes = std::min(statistics.owned_bytes, owned_bytes);
-  node.value_bytes = std::min(statistics.value_bytes, reported_bytes);
-  node.page_bytes = std::min(statistics.page_bytes, reported_bytes - node.value_bytes);
-  node.pending_reclaim_bytes = std::min(statistics.pending_reclaim_bytes,
-                                        reported_bytes - node.value_bytes - node.page_bytes);
-  node.page_hit_count = statistics.page_hit_count;
-  node.page_miss_count = statistics.page_miss_count;
+  node.page_hit_count = record.page_hit_count;
+  node.page_miss_count = record.page_miss_count;
   return node;
+}
+
+// `nodes` has an entry for each possible node id. Closed segments have no owner, so their bytes
+// count for the node that wrote them last, or for `heir` if that is not live.
+void count_segment(const SegmentState& segment, const RecoveryState& recovery,
+                   std::span<NodeStatus> nodes, NodeStatus& heir, PoolStatus& status) {
+  const std::uint64_t segment_bytes = status.options.segment_bytes;
+  const Permission& permission = segment.permission;
+  if (segment.is_free()) status.free_segment_bytes += segment_bytes;
+  if (recovery.is_unrecovered(permission)) ++status.unrecovered_segment_count;
+  const std::uint64_t sealed_bytes = std::min(permission.sealed_bytes, segment_bytes);
+  const std::uint64_t pending_bytes = segment.is_retired() ? segment_bytes : 0;
+  const std::uint64_t live_bytes =
+      std::min(segment.get_live_bytes(), segment_bytes - pending_bytes);
+  status.pending_reclaim_bytes += pending_bytes;
+  status.free_bytes += segment_bytes - pending_bytes - live_bytes;
+
+  NodeStatus& owner = nodes[to_integer(get_node_id(permission.owner))];
+  const bool is_owned = owner.state == NodeState::live && owner.incarnation == permission.owner;
+  if (is_owned) {
+    owner.owned_bytes += segment_bytes;
+    owner.exposed_bytes += permission.is_writable ? segment_bytes - sealed_bytes : 0;
+    owner.pending_reclaim_bytes += pending_bytes;
+  }
+  NodeStatus& writer = is_owned ? owner : nodes[segment.get_summary().writer_id];
+  NodeStatus& node = writer.state == NodeState::live ? writer : heir;
+  (segment.get_kind() == ObjectKind::page ? node.page_bytes : node.value_bytes) += live_bytes;
 }
 
 PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
@@ -81,46 +99,29 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
                     .capacity_bytes = layout.data_end - layout.data_begin};
   status.safe_epoch = port.load_word(layout.safe_epoch);
   status.epoch = port.load_word(layout.epoch);
-  const std::vector<PortWord> ports = table.load_ports();
-  const bool is_rollback_pending = port.load_word(layout.get_signal_offset(Signal::recovered)) <
-                                   count_revoked_incarnations(ports);
+  const RecoveryState recovery(port, layout, table);
   std::vector<std::uint64_t> words(geometry.port_count * kRecordBytes / kWordBytes);
   port.load_words(geometry.get_record_offset(NodeId{0}), words);
 
-  std::vector<std::uint64_t> owned_bytes(kMaxNodeCount);
-  std::vector<std::uint64_t> exposed_bytes(kMaxNodeCount);
-  for (const Permission& permission : table.load_all()) {
-    const std::size_t owner_id = to_integer(get_node_id(permission.owner));
-    if (permission == Permission{}) {
-      status.free_segment_bytes += geometry.get_segment_bytes();
-    } else if (is_unrecovered(permission, ports)) {
-      if (is_rollback_pending) ++status.unrecovered_segment_count;
-    } else {
-      owned_bytes[owner_id] += geometry.get_segment_bytes();
-      if (permission.is_writable) exposed_bytes[owner_id] += geometry.get_segment_bytes();
-    }
-  }
-
-  status.free_bytes = status.free_segment_bytes;
+  std::vector<NodeStatus> nodes(kMaxNodeCount);
   std::uint64_t takeover_epoch = 0;
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
     NodeRecord record;
     std::memcpy(static_cast<void*>(&record), &words[id * kRecordBytes / kWordBytes], sizeof record);
-    NodeStatus node =
-        describe_node(NodeId{id}, ports[id], record, owned_bytes[id], Epoch{status.epoch});
-    if (id >= layout.parameters.node_count && (node.is_revoked || node.state == NodeState::absent))
-      continue;
-    node.exposed_bytes = exposed_bytes[id];
-    status.pending_reclaim_bytes += node.pending_reclaim_bytes;
-    if (node.state == NodeState::live) {
-      status.free_bytes += std::min(record.statistics.owned_bytes, node.owned_bytes) -
-                           node.value_bytes - node.page_bytes - node.pending_reclaim_bytes;
-    }
+    nodes[id] = describe_node(NodeId{id}, recovery.get_ports()[id], record, Epoch{status.epoch});
     if (record.takeover_epoch > takeover_epoch && record.takeover_epoch <= status.epoch) {
       takeover_epoch = record.takeover_epoch;
-      status.ticking_node = node.id;
+      status.ticking_node = NodeId{id};
     }
-    status.nodes.push_back(node);
+  }
+  const auto first_live = std::ranges::find(nodes, NodeState::live, &NodeStatus::state);
+  NodeStatus& heir = first_live == nodes.end() ? nodes[0] : *first_live;
+  table.visit_all(
+      [&](const SegmentState& segment) { count_segment(segment, recovery, nodes, heir, status); });
+  for (const NodeStatus& node : std::span(nodes).first(geometry.port_count)) {
+    if (to_integer(node.id) < layout.parameters.node_count ||
+        (!node.is_revoked && node.state != NodeState::absent))
+      status.nodes.push_back(node);
   }
   return status;
 }

@@ -10,21 +10,20 @@ namespace rackpool {
 
 // A draft's bytes are staged privately and stored at publish, in whole lines with their checksums.
 struct detail::DraftState {
-  DraftState(std::shared_ptr<Member> member, Key key, const Block& block, std::size_t value_size)
+  DraftState(std::shared_ptr<Member> member, Key key, std::uint64_t block_bytes,
+             std::size_t value_size)
       : member(std::move(member)),
         tenant(key.tenant),
         name(key.name),
-        block(block),
+        block_bytes(block_bytes),
         value(value_size) {}
   DraftState(const DraftState&) = delete;
-  ~DraftState() {
-    if (block) member->allocator.release(*block);
-  }
+  ~DraftState() { member->allocator.remove_draft(block_bytes); }
 
   std::shared_ptr<Member> member;
   std::string tenant;
   std::string name;
-  std::optional<Block> block;
+  std::uint64_t block_bytes;
   std::vector<std::byte> value;
 };
 
@@ -153,10 +152,10 @@ Status Session::scan(const ScanOptions& options,
 
 Result<Draft> Session::allocate(Key key, std::size_t value_size) {
   RACKPOOL_TRY(check_attached());
-  const Probe probe(state_->get_member().layout, ObjectKind::value, key);
-  RACKPOOL_ASSIGN(block, state_->allocate(probe, value_size));
+  RACKPOOL_ASSIGN(request, state_->make_request(ObjectKind::value, key, value_size));
+  RACKPOOL_TRY(state_->get_member().allocator.add_draft(request));
   return Draft(
-      std::make_unique<detail::DraftState>(state_->share_member(), key, block, value_size));
+      std::make_unique<detail::DraftState>(state_->share_member(), key, request.bytes, value_size));
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): publishing consumes the draft.
@@ -167,8 +166,7 @@ Result<Version> Session::publish(Draft draft, std::optional<Version> expected) {
     return make_error(ErrorCode::invalid_argument,
                       "the draft was not allocated on this session's node");
   }
-  const Probe probe(state_->get_member().layout, ObjectKind::value, {state->tenant, state->name});
-  return state_->publish(probe, *std::exchange(state->block, std::nullopt), state->value, expected);
+  return put({state->tenant, state->name}, state->value, expected);
 }
 
 Result<Version> Session::put(Key key, Bytes value, std::optional<Version> expected) {

@@ -35,8 +35,9 @@ SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& s
               member_->tuning.uses_stamps ? &member_->stamps : nullptr, member_->damage),
       writer_(member_->port, member_->layout, member_->runtime, member_->tuning.absorbs_writes,
               member_->damage),
-      cache_(member_->caches),
-      hint_sender_(member_->port, member_->layout) {}
+      appender_(member_->heap),
+      lease_tick_count_(member_->layout.parameters.lease_duration /
+                        member_->layout.parameters.tick_interval) {}
 
 SessionState::~SessionState() { RACKPOOL_ASSERT(!sections_.is_open()); }
 
@@ -69,56 +70,49 @@ Status SessionState::load(const FoundObject& object, std::size_t offset, Mutable
   return member_->make_fenced_error();
 }
 
-Result<Block> SessionState::allocate(const Probe& probe, std::size_t value_size, bool may_wait) {
-  member_->port.register_thread();
-  RACKPOOL_TRY(check_key(probe.get_kind(), probe.key));
-  RACKPOOL_TRY(check_value_size(member_->layout, probe.key, value_size));
-  const SizeClass size_class =
-      get_size_class(make_header(probe.key, value_size).get_object_bytes());
-  return member_->allocator.allocate(
-      cache_, {probe.get_kind(), size_class, probe.key.tenant, may_wait && !sections_.is_open()});
-}
-
-Result<Version> SessionState::publish(const Probe& probe, const Block& block, Bytes value,
-                                      const std::optional<Version>& expected) {
-  Port& port = member_->port;
-  port.register_thread();
-  ObjectHeader header = make_header(probe.key, value.size());
-  header.incarnation = to_integer(port.get_incarnation());
-  header.sequence = take_sequence_number();
-  header.is_unconditional = expected ? 0 : 1;
-  write_object(port, block.offset, probe, header, value, object_buffer_);
-
-  const Slot object(probe.tag, block.offset, block.size_class);
-  if (RACKPOOL_MUTANT(mark_published_before_commit)) {
-    static_cast<void>(block.record->mark_published(probe.buckets.get_slot_offset(0)));
-  }
-  const Commit commit =
-      commit_with_retries([&] { return writer_.try_publish(probe, object, expected); });
-  if (commit.outcome != Outcome::committed) {
-    // No reader has seen the block: a tentative slot is never followed.
-    member_->allocator.release(block);
-  } else if (Heap::mark_published(block, commit.slot)) {
-    queue_hint(block.offset);
-  }
-  RACKPOOL_TRY(get_commit_status(commit.outcome));
-  return header.get_version(member_->layout);
+Result<AllocationRequest> SessionState::make_request(ObjectKind kind, Key key,
+                                                     std::size_t value_size, bool may_wait) {
+  RACKPOOL_TRY(check_key(kind, key));
+  RACKPOOL_TRY(check_value_size(member_->layout, key, value_size));
+  const SizeClass size_class = get_size_class(make_header(key, value_size).get_object_bytes());
+  return AllocationRequest{kind, get_block_bytes(size_class), key.tenant,
+                           may_wait && !sections_.is_open()};
 }
 
 Result<Version> SessionState::put(ObjectKind kind, Key key, Bytes value,
-                                  const std::optional<Version>& expected) {
+                                  const std::optional<Version>& expected, bool may_wait) {
+  Port& port = member_->port;
+  port.register_thread();
   const Probe probe(member_->layout, kind, key);
-  for (const PoolOffset line : probe.buckets.lines) member_->port.prefetch_line(line);
-  RACKPOOL_ASSIGN(block, allocate(probe, value.size()));
-  return publish(probe, block, value, expected);
+  for (const PoolOffset line : probe.buckets.lines) port.prefetch_line(line);
+  RACKPOOL_ASSIGN(request, make_request(kind, key, value.size(), may_wait));
+  ObjectHeader header = make_header(key, value.size());
+  header.incarnation = to_integer(port.get_incarnation());
+  header.sequence = take_sequence_number();
+  header.is_unconditional = expected ? 0 : 1;
+  RACKPOOL_ASSIGN(offset, member_->allocator.append(appender_, request, [&](PoolOffset block) {
+    write_object(port, block, probe, header, value, object_buffer_);
+  }));
+  if (kind == ObjectKind::page)
+    member_->page_usage.report_insert({offset, request.bytes}, probe.hash);
+
+  const Slot object(probe.tag, offset, get_size_class(request.bytes));
+  const Commit commit =
+      commit_with_retries([&] { return writer_.try_publish(probe, object, expected); });
+  if (commit.outcome != Outcome::committed) discard_block(object);
+  appender_.end_commits();
+  RACKPOOL_TRY(get_commit_status(commit.outcome));
+  return header.get_version(member_->layout);
 }
 
 Status SessionState::erase(ObjectKind kind, Key key, const std::optional<Version>& expected) {
   member_->port.register_thread();
   RACKPOOL_TRY(check_key(kind, key));
   const Probe probe(member_->layout, kind, key);
-  return get_commit_status(
-      commit_with_retries([&] { return writer_.try_erase(probe, expected); }).outcome);
+  appender_.begin_commit();
+  const Commit commit = commit_with_retries([&] { return writer_.try_erase(probe, expected); });
+  appender_.end_commits();
+  return get_commit_status(commit.outcome);
 }
 
 template <typename Attempt>
@@ -135,7 +129,7 @@ Commit SessionState::commit_with_retries(Attempt attempt) {
       const SectionGuard section(sections_);
       commit = attempt();
     }
-    if (!commit.unlinked.is_empty()) queue_hint(commit.unlinked.get_offset());
+    if (!commit.unlinked.is_empty()) discard_block(commit.unlinked);
     if (commit.outcome != Outcome::retry || !member_->port.is_attached()) return commit;
     // Two inserters of one key can clear each other's tentative slots for ever.
     if (retry_count < kImmediateRetryCount) continue;
@@ -180,13 +174,10 @@ Status SessionState::get_commit_status(Outcome outcome) {
   }
 }
 
-void SessionState::queue_hint(PoolOffset block) {
-  cache_.add_hint(block, hint_batch_);
-  if (!hint_batch_.empty()) {
-    hint_sender_.send(hint_batch_);
-    hint_batch_.clear();
-  }
-  if (member_->maintenance.has_recent_pressure()) [[unlikely]] {
+void SessionState::discard_block(Slot slot) {
+  if (!slot.is_in_bounds(member_->layout)) return;
+  appender_.discard_block(slot.get_kind(), slot.get_offset(), slot.get_block_bytes());
+  if (member_->signals.was_raised_within(Signal::pressure, lease_tick_count_)) [[unlikely]] {
     member_->signals.raise_once_per_tick(Signal::reclamation);
   }
 }

@@ -26,15 +26,13 @@ class SessionState {
   // Reads a range of an object that the open section has found.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
-  // Validates the key and the size, and returns a draft block that holds them. It waits for space
-  // only if `may_wait`, and never inside a read section.
-  [[nodiscard]] Result<Block> allocate(const Probe& probe, std::size_t value_size,
-                                       bool may_wait = true);
-  // Writes the object into `block` and commits it. The block is consumed in every case.
-  [[nodiscard]] Result<Version> publish(const Probe& probe, const Block& block, Bytes value,
-                                        const std::optional<Version>& expected);
+  // Validates the key and the size, and returns the request for a block that holds them. It waits
+  // for space only if `may_wait`, and never inside a read section.
+  [[nodiscard]] Result<AllocationRequest> make_request(ObjectKind kind, Key key,
+                                                       std::size_t value_size,
+                                                       bool may_wait = true);
   [[nodiscard]] Result<Version> put(ObjectKind kind, Key key, Bytes value,
-                                    const std::optional<Version>& expected);
+                                    const std::optional<Version>& expected, bool may_wait = true);
   [[nodiscard]] Status erase(ObjectKind kind, Key key, const std::optional<Version>& expected = {});
 
  private:
@@ -42,20 +40,20 @@ class SessionState {
   template <typename Attempt>
   Commit commit_with_retries(Attempt attempt);
   Status get_commit_status(Commit::Outcome outcome);
-  void queue_hint(PoolOffset block);
+  // Counts the block as garbage: it was unlinked, or will never be linked.
+  void discard_block(Slot slot);
   std::uint64_t take_sequence_number();
 
   std::shared_ptr<Member> member_;
   SectionStack sections_;
   IndexReader reader_;
   IndexWriter writer_;
-  ThreadCache cache_;
-  HintSender hint_sender_;
+  Appender appender_;
+  const std::uint64_t lease_tick_count_;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t end_sequence_ = 0;
   // Scratch.
   std::vector<std::byte> object_buffer_;
-  std::vector<PoolOffset> hint_batch_;
 };
 
 }  // namespace rackpool::detail

@@ -4,9 +4,6 @@
 
 namespace rackpool {
 
-// The first two exist for the comparison in journal/eviction.md, and gain nothing over the third.
-enum class EvictionPolicy { lru, segmented_lru, segmented_lru_with_history };
-
 // Switches for tests and for the comparisons in bench/. Users get the defaults.
 struct Tuning {
   // Off: every read invalidates its object. See journal/bounded-incoherence.md.
@@ -22,7 +19,6 @@ struct Tuning {
   std::size_t read_ahead_extent_count = 11;
   // A PageReader speculates on at most this fraction of the sequential run so far.
   std::size_t read_ahead_divisor = 16;
-  EvictionPolicy eviction_policy = EvictionPolicy::segmented_lru_with_history;
 };
 
 }  // namespace rackpool

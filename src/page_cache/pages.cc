@@ -5,7 +5,6 @@
 #include "base/errors.h"
 #include "node/access.h"
 #include "node/session_state.h"
-#include "page_cache/evictor.h"
 #include "page_cache/source_pages.h"
 #include "rackpool/page_cache.h"
 
@@ -25,8 +24,7 @@ Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess acc
     if (lookup.result) {
       ++hit_count;
       if (access == PageAccess::read) {
-        get_evictor(member).report_hit(
-            member.layout.get_segment_id(found[index].slot.get_offset()));
+        member.page_usage.report_hit(member.layout.get_segment_id(found[index].slot.get_offset()));
       }
     } else if (has_error(lookup.result, ErrorCode::corrupt)) {
       RACKPOOL_EVENT(damaged_page_erased);
@@ -60,11 +58,7 @@ Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
   // Page space returns only with its whole segment, so a duplicate is not even allocated.
   RACKPOOL_ASSIGN(is_present, contains_page(session, key));
   if (is_present) return false;
-  Member& member = state.get_member();
-  const Probe probe(member.layout, ObjectKind::page, key);
-  RACKPOOL_ASSIGN(block, state.allocate(probe, page.size(), may_wait));
-  get_evictor(member).report_insert(block, probe.hash);
-  Result<Version> version = state.publish(probe, block, page, kAbsent);
+  Result<Version> version = state.put(ObjectKind::page, key, page, kAbsent, may_wait);
   if (has_error(version, ErrorCode::conflict)) return false;
   // A second insert of the same bytes is harmless, so the caller need not know the outcome.
   if (has_error(version, ErrorCode::outcome_unknown)) version.error().code = ErrorCode::fenced;
@@ -100,13 +94,19 @@ Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, D
       segments.insert(member.layout.get_segment_id(found[index].slot.get_offset()));
     }
   }
-  for (const SegmentId segment : segments) get_evictor(member).protect_segment(segment, duration);
+  for (const SegmentId segment : segments) member.page_usage.protect_segment(segment, duration);
   return present_count;
 }
 
 Status evict_all_pages(Session& session) {
   RACKPOOL_TRY(session.check_attached());
-  get_evictor(Access::get_state(session).get_member()).mark_all_segments();
+  Member& member = Access::get_state(session).get_member();
+  // The owner of an open segment sees the mark when it next seals.
+  member.segments.visit_all([&member](const SegmentState& segment) {
+    if (segment.get_kind() != ObjectKind::page || segment.is_retired()) return;
+    member.page_usage.mark_segment(segment.id);
+    member.cleaning.add_due({&segment.id, 1});
+  });
   return session.check_attached();
 }
 

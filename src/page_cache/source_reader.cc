@@ -12,7 +12,6 @@
 #include "base/hash.h"
 #include "node/access.h"
 #include "node/session_state.h"
-#include "page_cache/evictor.h"
 #include "page_cache/source_pages.h"
 
 namespace rackpool {
@@ -130,11 +129,11 @@ class SourceReader {
   Status read_from_extent(Session& session, std::uint64_t offset, MutableBytes output,
                           ReadOutcome& outcome) {
     const SectionStack::PacedCall call(Access::get_state(session).get_sections());
-    Evictor& evictor = get_evictor(Access::get_state(session).get_member());
-    bool is_first_pass = evictor.take_first_pass(source_hash_ + offset);
+    PageUsage& usage = Access::get_state(session).get_member().page_usage;
+    bool is_first_pass = usage.take_first_pass(source_hash_ + offset);
     RACKPOOL_TRY(copy_or_load(session, offset, output, is_first_pass, outcome));
     const std::uint64_t end = offset + output.size();
-    if (is_first_pass && end % extent_bytes_ != 0) evictor.record_first_pass(source_hash_ + end);
+    if (is_first_pass && end % extent_bytes_ != 0) usage.record_first_pass(source_hash_ + end);
     return {};
   }
 

@@ -139,7 +139,9 @@ class Checker {
       if (finding.reference.slot.is_in_bounds(layout_)) {
         remaining.push_back(&finding);
       } else {
-        finding.problem = "lies outside the segments";
+        finding.problem = finding.reference.slot.get_offset() == PoolOffset{0}
+                              ? "has a damaged header or key"
+                              : "lies outside the segments";
       }
     }
     for (const auto step : {&Checker::check_permissions, &Checker::check_headers,
@@ -163,6 +165,11 @@ class Checker {
         findings[index]->problem = "lies in a free segment";
       } else if (get_kind(permission) != findings[index]->reference.slot.get_kind()) {
         findings[index]->problem = "lies in a segment of the other kind";
+      } else if (permission.owner == Incarnation::none &&
+                 to_integer(findings[index]->reference.slot.get_offset()) %
+                         layout_.geometry.get_segment_bytes() >=
+                     permission.sealed_bytes) {
+        findings[index]->problem = "lies past the end of its closed segment";
       }
     }
   }

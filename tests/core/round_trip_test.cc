@@ -18,8 +18,8 @@ class RoundTripTest : public RackFixture {
     return detail::Access::get_state(session).get_member();
   }
 
-  // Three nodes each write one sparse segment, and leave.
-  void write_sparse_segments() {
+  // Three nodes in turn append to one segment, and leave.
+  void write_values() {
     for (std::uint32_t id = 1; id <= 3; ++id) {
       Node node = join_node(id);
       Session session = get_or_throw(node.open_session());
@@ -32,7 +32,7 @@ class RoundTripTest : public RackFixture {
 };
 
 TEST_F(RoundTripTest, ConsistencyCheckIsBatched) {
-  write_sparse_segments();
+  write_values();
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   Member& member = get_member(session);
@@ -44,14 +44,16 @@ TEST_F(RoundTripTest, ConsistencyCheckIsBatched) {
   EXPECT_LT(member.port.get_counters().round_trip_count - first_count, kValueCount);
 }
 
-TEST_F(RoundTripTest, MergeOfAdoptedSegmentsIsBatched) {
-  write_sparse_segments();
+TEST_F(RoundTripTest, CleaningIsBatched) {
+  write_values();
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   Member& member = get_member(session);
-  ASSERT_TRUE(wait_until([&] { return member.heap.list_segments(ObjectKind::value).size() == 3; }));
   const std::uint64_t first_count = member.port.get_counters().round_trip_count;
-  const SignalBoard::Hold pressure(member.signals, Signal::pressure);
+  for (const SegmentState& segment : member.segments.load_sample(0)) {
+    const Garbage garbage{segment.id, 2 * kMebibyte, 0};
+    if (segment.is_closed()) member.cleaning.add_due(member.segments.add_garbage({&garbage, 1}));
+  }
   ASSERT_TRUE(wait_until([&] { return member.counters->evacuated_bytes != 0; }));
   EXPECT_LT(member.port.get_counters().round_trip_count - first_count, kValueCount);
   EXPECT_EQ(member.counters->evacuated_bytes, kValueCount * kLineBytes);

@@ -63,7 +63,7 @@ TEST_F(SpaceTest, BlocksFillThePoolAgainAfterTheSizeAndTheNodeChange) {
   expect_even_keys(second, "medium", medium_count, 5000);
 }
 
-TEST_F(SpaceTest, AdoptedSegmentsAreCompacted) {
+TEST_F(SpaceTest, SegmentsOfDepartedNodeAreCompacted) {
   create_rack({.pool_bytes = 128 * kMebibyte});
   std::size_t count = 0;
   {
@@ -165,18 +165,6 @@ TEST_F(SpaceTest, ValuesDisplacePagesFromAFullIndex) {
   }
   EXPECT_GE(fill_pool(session, "tenant", "key", 8), 200);
   expect_consistent();
-}
-
-TEST_F(SpaceTest, IdleSegmentsAreSealed) {
-  create_rack();
-  Node node = join_node(0);
-  Session session = get_or_throw(node.open_session());
-  Draft draft = get_or_throw(session.allocate({"tenant", "key"}, 100));
-  std::this_thread::sleep_for(400ms);
-  EXPECT_EQ(get_status().nodes[0].exposed_bytes, 2 * kMebibyte);
-  ASSERT_THAT(session.publish(std::move(draft)), IsOk());
-  EXPECT_TRUE(wait_until([this] { return get_status().nodes[0].exposed_bytes == 0; }));
-  EXPECT_THAT(session.put({"tenant", "other"}, {}), IsOk());
 }
 
 }  // namespace

@@ -92,15 +92,16 @@ void wait_for_rollback(const Stage& stage) {
 const std::vector<Scenario>& get_scenarios() {
   static const std::vector<Scenario> scenarios{
       {"insert",
-       {"operator"},
+       {"operator", "pool-sealer"},
        "overlap.checked_allocation",
        prepare_nothing,
        [](const Stage& stage) {
          stage.run_client(kVictim, [](Client& client) { client.put_value(0, kValueBytes); });
+         stage.sleep_ticks(8);
        }},
       {"replace",
-       {"operator", "pool-reclaimer"},
-       "block_freed",
+       {"operator", "pool-sealer", "pool-cleaner"},
+       "block_discarded",
        write_on_peer,
        [](const Stage& stage) {
          stage.run_client(kVictim, [](Client& client) {
@@ -110,8 +111,8 @@ const std::vector<Scenario>& get_scenarios() {
          stage.sleep_ticks(8);
        }},
       {"erase",
-       {"operator", "pool-reclaimer"},
-       "block_freed",
+       {"operator", "pool-sealer", "pool-cleaner"},
+       "block_discarded",
        write_on_peer,
        [](const Stage& stage) {
          stage.run_client(kVictim, [](Client& client) { client.erase_value(0); });
@@ -126,7 +127,7 @@ const std::vector<Scenario>& get_scenarios() {
        }},
       {"page_load", {"operator"}, "single_flight.load", prepare_nothing, load_pages},
       {"eviction",
-       {"operator", "pool-reclaimer"},
+       {"operator", "pool-sealer", "pool-cleaner"},
        "eviction_started",
        load_pages,
        [](const Stage& stage) {
@@ -135,14 +136,15 @@ const std::vector<Scenario>& get_scenarios() {
          });
          stage.sleep_ticks(8);
        }},
-      {"evacuation",
-       {"pool-reclaimer"},
-       "object_evacuated",
+      {"cleaning",
+       {"pool-cleaner"},
+       "object_moved",
        fragment_victim,
        [](const Stage& stage) {
-         stage.run_client(kPeer, [](Client& client) {
+         stage.run_client(kVictim, [](Client& client) {
            for (KeyIndex key = 1; key < 4; ++key) client.put_value(key, 3000);
          });
+         stage.sleep_ticks(8);
        }},
       {"recovery",
        {"pool-fencer", "pool-recovery"},
@@ -168,10 +170,11 @@ Configuration make_configuration(std::uint64_t seed) {
                .tick_interval = 40ms,
                .incoherence_bound = 1,
                .cache_mode = CacheMode::adversarial},
-      .format = {.inbox_word_count = 16, .fingerprint_bits = 2},
+      .format = {.fingerprint_bits = 2},
       .tuning = {.page_bytes = 1024},
       .cache_bytes = 16384,
       .has_checksums = false,
+      .rare_path_mask = seed % 2 == 0 ? kAllOnes : 0,
       .schedule = {.round_trip = 100us, .preemption_budget = 1ms},
       .workload = {.key_count = 12, .max_value_bytes = 3000},
   };

@@ -5,8 +5,11 @@ namespace {
 
 // The format of a slot, as docs/pool-format.md gives it.
 bool is_tentative(std::uint64_t word) { return (word >> 47 & 1) != 0; }
-bool is_committed(std::uint64_t word) { return word >> 48 != 0 && !is_tentative(word); }
 std::uint64_t decode_offset(std::uint64_t word) { return (word & 0x3f'ffff'ffff) * kLineBytes; }
+// Offset 0 stands for a value whose block is destroyed.
+bool is_committed(std::uint64_t word) {
+  return word >> 48 != 0 && !is_tentative(word) && decode_offset(word) != 0;
+}
 
 std::uint64_t decode_block_bytes(std::uint64_t word) {
   const std::uint64_t size_class = word >> 38 & 0xff;
@@ -17,12 +20,14 @@ std::uint64_t decode_block_bytes(std::uint64_t word) {
 }  // namespace
 
 BlockChecker::BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder,
-                           const Layout& layout, FenceChecker& fences, ValueChecker& values)
+                           const Layout& layout, FenceChecker& fences, ValueChecker& values,
+                           DeadlineChecker& deadlines)
     : scheduler_(scheduler),
       pool_(pool),
       recorder_(recorder),
       fences_(fences),
       values_(values),
+      deadlines_(deadlines),
       index_(layout.index),
       safe_epoch_(layout.safe_epoch),
       first_offset_(to_integer(pool.get_geometry().get_segment_offset({}))),
@@ -89,7 +94,12 @@ void BlockChecker::check_unreferenced(LineRange range, const char* action) {
 void BlockChecker::check_fault_box(LineRange range, Permission permission) {
   for (const Line& line : get_lines(range)) {
     if (!line.is_linked || line.writer == permission.owner) continue;
-    if (!permission.is_writable) return RACKPOOL_COUNT_CASE("fault_box.sealed_foreign_object");
+    const std::uint64_t position =
+        (&line - lines_.data()) * kLineBytes % pool_.get_geometry().get_segment_bytes();
+    if (!permission.is_writable || position < permission.sealed_bytes) {
+      RACKPOOL_COUNT_CASE("fault_box.sealed_foreign_object");
+      continue;
+    }
     recorder_.report_violation("fault_box", "an object of ", format_incarnation(line.writer),
                                " lies in a writable segment of ",
                                format_incarnation(permission.owner));
@@ -103,7 +113,7 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
     task.section_epoch = arguments[0];
   } else if (name == "section_closed") {
     end_section(task);
-  } else if (name == "block_allocated" || name == "block_freed") {
+  } else if (name == "block_allocated") {
     const auto [offset, size, incarnation] = arguments;
     // A detached incarnation's heap runs on for a while, without any effect.
     if (!fences_.is_attached(Incarnation{incarnation})) return;
@@ -112,15 +122,7 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
       recorder_.report_violation("overlap", name, " at ", format_hex(offset), " by ",
                                  format_incarnation(Incarnation{incarnation}), ", not its owner");
     }
-    if (name == "block_allocated") return allocate_block(range);
-    check_unreferenced(range, "freed");
-    for (Line& line : get_lines(range)) {
-      if (!std::exchange(line.is_allocated, false)) {
-        recorder_.report_violation("overlap", "the block at ", format_hex(offset),
-                                   " was freed twice");
-      }
-      line.free_time = scheduler_.get_time();
-    }
+    allocate_block(range);
   }
 }
 
@@ -173,8 +175,9 @@ void BlockChecker::handle_compare_exchange(Incarnation issuer, const WordOperati
       !fences_.is_attached(issuer))
     return;
   TaskState& task = get_task_state(scheduler_.get_current_task());
-  if (task.is_in_section || lines_[decode_slot(operation.expected).begin].free_time <=
-                                task.unprotected_load_times[operation.expected])
+  if (std::ranges::count(task.held_slots, operation.expected) != 0 ||
+      lines_[decode_slot(operation.expected).begin].free_time <=
+          task.unprotected_load_times[operation.expected])
     return;
   recorder_.report_violation("reuse", format_incarnation(issuer), " expects the block at ",
                              format_hex(decode_offset(operation.expected)),
@@ -193,11 +196,28 @@ void BlockChecker::handle_word_change(Incarnation issuer, const WordOperation& o
       (operation.offset - geometry.get_permission_offset({})) / kWordBytes;
   if (segment >= geometry.segment_count) return;
   const std::uint64_t line_count = geometry.get_segment_bytes() / kLineBytes;
-  const LineRange range{segment * line_count, (segment + 1) * line_count};
-  if (current == 0) check_unreferenced(range, "returned to the pool");
-  check_fault_box(range, Permission::decode(current));
-  if (Permission::decode(previous).owner == Permission::decode(current).owner) return;
-  for (Line& line : get_lines(range)) line.is_allocated = line.is_linked;
+  change_permission({segment * line_count, (segment + 1) * line_count},
+                    Permission::decode(previous), Permission::decode(current));
+}
+
+void BlockChecker::change_permission(LineRange segment, Permission previous, Permission current) {
+  check_fault_box(segment, current);
+  if (current == Permission{}) check_unreferenced(segment, "returned to the pool");
+  std::uint64_t position = 0;
+  for (Line& line : get_lines(segment)) {
+    const bool was_writable = previous.is_writable && position >= previous.sealed_bytes;
+    const bool is_writable = current.is_writable && position >= current.sealed_bytes;
+    position += kLineBytes;
+    if (current == Permission{}) {
+      line.is_allocated = false;
+      line.free_time = scheduler_.get_time();
+    } else if (line.is_linked && was_writable && !is_writable) {
+      deadlines_.check_sealed(previous.owner, line.link_time);
+    } else if (line.is_linked && !was_writable && is_writable) {
+      recorder_.report_violation("fault_box", "a sealed object became writable again for ",
+                                 format_incarnation(current.owner));
+    }
+  }
 }
 
 void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
@@ -224,6 +244,7 @@ void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_
   check_unreferenced(range, "linked");
   for (Line& line : get_lines(range)) {
     line.is_linked = true;
+    line.link_time = scheduler_.get_time();
     line.value = value;
     line.writer = writer;
     if (line.is_damaged && writer == issuer) values_.mark_damaged(value);

@@ -2,10 +2,11 @@
 // it knows which lines are linked, and which an open section could hold a reference to: those of
 // every committed slot that the section has loaded. Such a line must not be allocated or changed,
 // and its segment must not be freed. For P6, a linked line may lie in the fault box of the
-// incarnation that first published its object, and in no other.
+// incarnation that first published its object, until it is sealed, and in no other.
 #pragma once
 
 #include "membership/layout.h"
+#include "simulator/checkers/deadline_checker.h"
 #include "simulator/checkers/value_checker.h"
 #include "simulator/engine/hooks.h"
 
@@ -21,7 +22,7 @@ class BlockChecker final : public PoolObserver {
 
   // Takes only the positions of the index and of `safe_epoch` from `layout`.
   BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder, const Layout& layout,
-               FenceChecker& fences, ValueChecker& values);
+               FenceChecker& fences, ValueChecker& values, DeadlineChecker& deadlines);
 
   void handle_event(std::string_view name, const EventArguments& arguments);
   // Reports a tentative slot that `incarnation` has left behind.
@@ -38,7 +39,7 @@ class BlockChecker final : public PoolObserver {
  private:
   struct Line {
     bool is_linked = false;
-    // By the segment's present owner, or linked when that adopted it.
+    // Since the segment was last free.
     bool is_allocated = false;
     bool is_damaged = false;
     // The value that the line belongs to while it is linked.
@@ -46,6 +47,7 @@ class BlockChecker final : public PoolObserver {
     // The incarnation that first published the line's object. Moving the object keeps it.
     Incarnation writer = Incarnation::none;
     std::uint32_t hold_count = 0;
+    Duration link_time{};
     Duration free_time{};
   };
   struct TaskState {
@@ -68,6 +70,7 @@ class BlockChecker final : public PoolObserver {
   // `action` completes the sentence "the line was ...".
   void check_unreferenced(LineRange range, const char* action);
   void check_fault_box(LineRange range, Permission permission);
+  void change_permission(LineRange segment, Permission previous, Permission current);
   void check_section_epoch(const TaskState& task);
   void allocate_block(LineRange range);
   void end_section(TaskState& task);
@@ -79,6 +82,7 @@ class BlockChecker final : public PoolObserver {
   Recorder& recorder_;
   FenceChecker& fences_;
   ValueChecker& values_;
+  DeadlineChecker& deadlines_;
   BucketArray index_;
   PoolOffset safe_epoch_;
   std::uint64_t first_offset_;

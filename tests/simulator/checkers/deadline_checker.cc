@@ -3,12 +3,14 @@
 namespace rackpool::simulation {
 
 DeadlineChecker::DeadlineChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder,
-                                 FenceChecker& fences, Duration lease_duration, bool is_enabled)
+                                 FenceChecker& fences, Duration lease_duration,
+                                 Duration sealing_deadline, bool is_enabled)
     : scheduler_(scheduler),
       pool_(pool),
       recorder_(recorder),
       fences_(fences),
       lease_duration_(lease_duration),
+      sealing_deadline_(sealing_deadline),
       is_enabled_(is_enabled),
       nodes_(pool.get_geometry().port_count) {
   pool.add_observer(*this);
@@ -66,6 +68,18 @@ void DeadlineChecker::check_detached(Incarnation incarnation, Duration resume_ti
   if (!fences_.is_attached(incarnation)) return;
   recorder_.report_violation("deadlines", format_incarnation(incarnation),
                              " is still attached after a pause of more than lease_duration");
+}
+
+void DeadlineChecker::check_sealed(Incarnation incarnation, Duration link_time) {
+  // A round trip or a sleep that began during a fault may outlast it.
+  const NodeHealth& node = nodes_[to_integer(get_node_id(incarnation))];
+  if (!is_enabled_ || !fences_.is_attached(incarnation) || link_time < machine_stall_end_ ||
+      !node.is_healthy_since(link_time - lease_duration_))
+    return;
+  RACKPOOL_COUNT_CASE("sealing.checked_object");
+  if (scheduler_.get_time() - link_time <= sealing_deadline_) return;
+  recorder_.report_violation("sealing", "an object that ", format_incarnation(incarnation),
+                             " linked at ", format_duration(link_time), " was writable until now");
 }
 
 bool DeadlineChecker::is_fence_justified(const NodeHealth& victim, Incarnation actor) const {

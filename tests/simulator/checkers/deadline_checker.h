@@ -1,5 +1,5 @@
-// Checks the timing promises in virtual time: a failed node is revoked and its segments are adopted
-// within `lease_duration` (P3, P4), and a healthy node is never fenced.
+// Checks the timing promises in virtual time: a failed node is revoked and loses its segments
+// within `lease_duration` (P3, P4), and a healthy node seals in time (P6) and is never fenced.
 #pragma once
 
 #include "simulator/checkers/fence_checker.h"
@@ -10,12 +10,16 @@ class DeadlineChecker final : public PoolObserver {
  public:
   // Without `is_enabled`, because the run preempts threads without bound, nothing is checked.
   DeadlineChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder,
-                  FenceChecker& fences, Duration lease_duration, bool is_enabled);
+                  FenceChecker& fences, Duration lease_duration, Duration sealing_deadline,
+                  bool is_enabled);
 
   // Impairments nest. An impaired node may be fenced, and is not relied on to fence others. With
   // `affects_clock` it may also fence healthy nodes.
   void begin_impairment(NodeId node_id, bool affects_clock = false);
   void end_impairment(NodeId node_id);
+
+  // Every node stops until `end_time`. That excuses a late sealing, but no fence.
+  void begin_machine_stall(Duration end_time) { machine_stall_end_ = end_time; }
 
   // The node's next incarnation counts its first lease from now, which is before its attach.
   void begin_join(NodeId node_id);
@@ -27,6 +31,8 @@ class DeadlineChecker final : public PoolObserver {
   // Called shortly after `incarnation` resumed from a pause of more than `lease_duration` that
   // ended at `resume_time`.
   void check_detached(Incarnation incarnation, Duration resume_time);
+  // Called when an object that `incarnation` linked at `link_time` leaves its fault box.
+  void check_sealed(Incarnation incarnation, Duration link_time);
 
   void handle_port_change(Incarnation incarnation, PortState state, Incarnation actor) override;
 
@@ -57,6 +63,8 @@ class DeadlineChecker final : public PoolObserver {
   Recorder& recorder_;
   FenceChecker& fences_;
   Duration lease_duration_;
+  Duration sealing_deadline_;
+  Duration machine_stall_end_ = Duration::min();
   bool is_enabled_;
   std::vector<NodeHealth> nodes_;
 };

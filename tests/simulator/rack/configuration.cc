@@ -30,7 +30,7 @@ void draw_pool(Random& random, Configuration& configuration) {
   if (!is_large && random.draw_percent(1)) pool.tick_interval = pool.renew_deadline / 250;
   pool.incoherence_bound = random.draw_from({0, 1, 1, 2, 4});
   pool.cache_mode = random.draw_percent(80) ? CacheMode::adversarial : CacheMode::fast;
-  configuration.format.inbox_word_count = random.draw_from({1, 4, 64});
+  configuration.rare_path_mask = random.draw_below(1 << kRarePathNames.size());
   configuration.format.fingerprint_bits = random.draw_from({1, 2, 4, 16});
   if (configuration.seed % 8 == 7) configuration.format.empty_slot_word = 0;  // Format version 1.
   configuration.yields_to_tentative_rivals = is_large || random.draw_percent(40);
@@ -182,7 +182,7 @@ std::string describe_configuration(const Configuration& configuration) {
       "\n  pool: ", pool.node_count, " nodes, ", pool.pool_bytes / pool.segment_bytes,      //
       " segments of ", pool.segment_bytes, " bytes, index_capacity ", pool.index_capacity,  //
       ", fingerprint_bits ", configuration.format.fingerprint_bits,                         //
-      ", inbox_word_count ", configuration.format.inbox_word_count,                         //
+      ", rare_path_mask ", configuration.rare_path_mask,                                    //
       ", tenant_quota_percent ", pool.tenant_quota_percent,                                 //
       configuration.links.is_remote ? ", remote" : ", mapped", ", checksums ",
       configuration.has_checksums ? "on" : "off",                                              //

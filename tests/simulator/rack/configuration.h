@@ -54,6 +54,10 @@ inline constexpr std::array<std::string_view, to_integer(FaultKind::count)> kFau
     "crash",        "pause", "stall",        "cut",         "delay",       "stopped_clock",
     "skewed_clock", "leave", "stuck_reader", "epoch_jumps", "wild_stores", "plausible_damage"};
 
+// The arguments of RACKPOOL_RARE_PATH.
+inline constexpr std::array kRarePathNames{"always_reserve_chunks", "always_walk_open_segments",
+                                           "overtake_often"};
+
 // The relative frequency of each enumerator.
 template <typename Kind>
 struct Weights {
@@ -103,6 +107,8 @@ struct Configuration {
   // Both mechanisms can hide a defect and are not needed for safety, so many seeds turn them off.
   bool has_checksums = true;
   bool yields_to_tentative_rivals = true;
+  // Bit i enables the path kRarePathNames[i].
+  std::uint64_t rare_path_mask = 0;
   ScheduleOptions schedule;
   WorkloadOptions workload;
   Weights<FaultKind> faults;

@@ -44,16 +44,17 @@ void FaultInjector::handle_port_change(Incarnation incarnation, PortState state,
 }
 
 void FaultInjector::handle_word_change(Incarnation issuer, const WordOperation& operation,
-                                       std::uint64_t previous, std::uint64_t current) {
+                                       std::uint64_t previous, std::uint64_t) {
+  const Incarnation previous_owner = Permission::decode(previous).owner;
   if (operation.offset == world_.layout.epoch) ticker_ = get_node_id(issuer);
-  if (operation.offset < world_.pool.get_geometry().get_record_offset({}) && previous != 0 &&
-      current != 0 && Permission::decode(previous).owner != issuer) {
+  if (operation.offset < world_.pool.get_geometry().get_record_offset({}) &&
+      previous_owner != Incarnation::none && previous_owner != issuer) {
     recovering_task_ = &world_.scheduler.get_current_task();
   }
 }
 
 void FaultInjector::handle_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
-  if (world_.scheduler.get_current_task().name == "pool-reclaimer") last_copy_ = {issuer, offset};
+  if (world_.scheduler.get_current_task().name == "pool-cleaner") last_copy_ = {issuer, offset};
 }
 
 NodeId FaultInjector::wait_for_victim() {
@@ -251,11 +252,13 @@ void FaultInjector::block_reader(NodeId id, Duration duration) {
   });
 }
 
-// A copy of an object is exposed only between its flush and its commit, which chance seldom hits.
+// A copy of an object is exposed only between its flush and its sealing, which chance seldom hits.
 void FaultInjector::damage_next_copy(NodeId id) {
   last_copy_.reset();
-  const auto has_copied = [&](const Task&, std::uint32_t, bool) {
-    return last_copy_ && get_node_id(last_copy_->first) == id;
+  std::uint64_t remaining_steps = random_.draw_logarithmic(1, 16);
+  const auto has_copied = [&](const Task& task, std::uint32_t, bool) {
+    return last_copy_ && get_node_id(last_copy_->first) == id && task.name == "pool-cleaner" &&
+           --remaining_steps == 0;
   };
   if (world_.policy.wait_for_step(has_copied, options_.lease_duration) == nullptr) return;
   overwrite_line(world_, last_copy_->first, last_copy_->second);

@@ -89,7 +89,10 @@ class HealthyPhase {
     const std::uint32_t node_count = rack_.get_node_count();
     for (std::uint32_t id = 0; id < node_count; ++id)
       rack_.get_process(NodeId{id}).process.is_paused = true;
-    world_.scheduler.sleep_for(pool.renew_deadline * 5 / 4);
+    const Duration duration = pool.renew_deadline * 5 / 4;
+    world_.deadlines.begin_machine_stall(world_.scheduler.get_time() + duration +
+                                         3 * pool.tick_interval);
+    world_.scheduler.sleep_for(duration);
     for (std::uint32_t id = 0; id < node_count; ++id) {
       world_.scheduler.resume_process(rack_.get_process(NodeId{id}).process);
       world_.scheduler.sleep_for(world_.random.draw_duration(3 * pool.tick_interval / node_count));
@@ -177,13 +180,17 @@ class HealthyPhase {
     for (const BucketArray& table : {layout.index, layout.locks, layout.load_locks}) {
       for (PoolOffset slot = table.offset; slot < table.get_end_offset();
            slot = slot + kWordBytes) {
-        const std::uint64_t empty_word = table.get_empty_word(slot);
-        if (load_word(slot) == empty_word) continue;
-        world_.wait_until([&] { return load_word(slot) == empty_word; }, "leak",
-                          [&] {
-                            return concatenate("the slot at ", format_hex(to_integer(slot)),
-                                               " still holds ", format_hex(load_word(slot)));
-                          });
+        // A lock is free once its holder is revoked, and its next acquirer erases the word.
+        const auto is_free = [&] {
+          const Incarnation holder{load_word(slot) & kIncarnationMask};
+          return load_word(slot) == table.get_empty_word(slot) ||
+                 (table.offset != layout.index.offset && world_.fences.is_revoked(holder));
+        };
+        if (is_free()) continue;
+        world_.wait_until(is_free, "leak", [&] {
+          return concatenate("the slot at ", format_hex(to_integer(slot)), " still holds ",
+                             format_hex(load_word(slot)));
+        });
       }
     }
     RACKPOOL_COUNT_CASE("leak.empty_pool");

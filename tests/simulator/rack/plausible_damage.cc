@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "heap/segment_state.h"
 #include "index/object_format.h"
 #include "membership/node_record.h"
 #include "simulator/engine/simulated_link.h"
@@ -35,18 +36,19 @@ class Forger {
     }
   }
 
-  // Follows the protocol of recovery/hint_inbox.h, for a block that is linked.
-  void forge_hint() {
-    const std::vector<PoolOffset> blocks = world_.blocks.list_linked_blocks();
-    if (blocks.empty()) return;
-    RACKPOOL_COUNT_CASE("fault_box.forged_hint");
-    const PoolOffset block = blocks[random_.draw_below(blocks.size())];
-    const PoolOffset inbox = layout_.get_inbox_offset(get_node_id(load_permission(block).owner));
-    const auto hint = random_.draw_from(
-        {to_integer(block), to_integer(block), to_integer(block) + 8, kAllOnes - 63});
-    const std::uint64_t cell =
-        execute({Kind::fetch_add, inbox, 1}) % layout_.parameters.inbox_word_count;
-    execute({Kind::compare_exchange, inbox + 2 * kLineBytes + cell * kWordBytes, hint});
+  // Changes a word that steers cleaning or recovery, and that must never decide about reuse.
+  void forge_control_word() {
+    RACKPOOL_COUNT_CASE("fault_box.forged_control_word");
+    const std::uint64_t segment_count = layout_.geometry.segment_count;
+    const auto [first, word_count] = random_.draw_from<std::pair<PoolOffset, std::uint64_t>>(
+        {{layout_.segment_words, segment_count * kSegmentWordCount},
+         {layout_.segment_words, segment_count * kSegmentWordCount},
+         {layout_.segment_usage, segment_count * kUsageWordCount},
+         {layout_.recovery_words, layout_.geometry.port_count},
+         {layout_.signals, to_integer(Signal::count)}});
+    const PoolOffset offset = first + random_.draw_below(word_count) * kWordBytes;
+    const auto word = random_.draw_from<std::uint64_t>({0, 1, kAllOnes, random_.draw_bits()});
+    execute({Kind::compare_exchange, offset, word, execute({.offset = offset})});
   }
 
   // Overwrites one of the node's own objects with another object, or gives it other sizes.
@@ -55,7 +57,9 @@ class Forger {
     if (blocks.empty()) return;
     const PoolOffset source = blocks[random_.draw_below(blocks.size())];
     std::erase_if(blocks, [&](PoolOffset block) {
-      return load_permission(block).owner != incarnation_ || !load_permission(block).is_writable;
+      const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
+      return to_integer(block) % segment_bytes <
+             load_permission(block).get_read_only_bytes(incarnation_, segment_bytes);
     });
     if (blocks.empty()) return;
     RACKPOOL_COUNT_CASE("fault_box.forged_header");
@@ -110,7 +114,7 @@ void overwrite_line(World& world, Incarnation issuer, PoolOffset offset) {
 
 void inject_plausible_damage(World& world, NodeId id, Random& random) {
   Forger forger(world, id, random);
-  for (std::uint64_t count = random.draw_below(8); count > 0; --count) forger.forge_hint();
+  for (std::uint64_t count = random.draw_below(8); count > 0; --count) forger.forge_control_word();
   for (std::uint64_t count = random.draw_below(3); count > 0; --count) forger.forge_header();
   if (random.draw_percent(30)) forger.forge_statistics();
   if (random.draw_percent(60)) forger.forge_lease();

@@ -14,6 +14,13 @@ Layout plan_layout(const Configuration& configuration, Random& random) {
       .value();
 }
 
+// The promised 100 ms are of running, so the preemptions of the node are added.
+Duration get_sealing_deadline(const Configuration& configuration) {
+  return std::chrono::milliseconds(100) + (configuration.has_deadlines()
+                                               ? 2 * configuration.schedule.preemption_budget
+                                               : Duration{});
+}
+
 }  // namespace
 
 World::World(const Configuration& configuration, std::ostream* trace_stream)
@@ -27,11 +34,13 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
       values(scheduler, pool, recorder, fences),
       locks(recorder, fences),
       pages(recorder, fences, values),
-      blocks(scheduler, pool, recorder, layout, fences, values),
       deadlines(scheduler, pool, recorder, fences, configuration.pool.lease_duration,
-                configuration.has_deadlines()) {
+                get_sealing_deadline(configuration), configuration.has_deadlines()),
+      blocks(scheduler, pool, recorder, layout, fences, values, deadlines) {
   set_mutant_enabled("skip_checksums", !configuration.has_checksums);
   set_mutant_enabled("insert_beside_tentative_rival", !configuration.yields_to_tentative_rivals);
+  for (std::size_t index = 0; index < kRarePathNames.size(); ++index)
+    set_mutant_enabled(kRarePathNames[index], (configuration.rare_path_mask >> index & 1) != 0);
   set_event_handler([this](std::string_view name, const EventArguments& arguments) {
     RACKPOOL_TRACE(recorder, name, "(", format_hex(arguments[0]), ", ", arguments[1], ")");
     blocks.handle_event(name, arguments);

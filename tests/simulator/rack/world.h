@@ -35,8 +35,8 @@ struct World {
   ValueChecker values;
   LockChecker locks;
   PageChecker pages;
-  BlockChecker blocks;
   DeadlineChecker deadlines;
+  BlockChecker blocks;
 };
 
 }  // namespace rackpool::simulation

@@ -29,7 +29,6 @@ RunResult run_contenders(std::uint64_t seed, Attempt attempt, bool yields) {
                .segment_bytes = 4096,
                .renew_deadline = 10s,
                .tick_interval = 1s},
-      .format = {.inbox_word_count = 16},
       .cache_bytes = 1024,
       .yields_to_tentative_rivals = yields,
       .schedule = {.round_trip = kRoundTrip, .slow_step_percent = 10}};

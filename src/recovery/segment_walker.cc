@@ -1,0 +1,102 @@
+#include "recovery/segment_walker.h"
+
+#include <algorithm>
+
+namespace rackpool {
+namespace {
+
+constexpr std::uint64_t kMinWindowBytes = std::uint64_t{16} << 10;
+constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{256} << 10;
+// Of objects above this size, only the headers are loaded.
+constexpr std::uint64_t kMinSkippedBytes = 3 * kMaxPrefixBytes;
+constexpr std::size_t kMaxHeaderCount = 64;
+
+}  // namespace
+
+std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind, PoolOffset offset,
+                               Bytes object) {
+  const ObjectHeader header = ObjectHeader::decode(object.data());
+  if (header.incarnation == 0 || header.name_size > kMaxKeyBytes ||
+      header.value_size > kMaxValueBytes || header.get_key_end() > object.size()) {
+    return std::nullopt;
+  }
+  const auto* tenant = reinterpret_cast<const char*>(object.data()) + sizeof header;
+  const Probe probe(
+      layout, kind,
+      {{tenant, header.tenant_size}, {tenant + header.tenant_size, header.name_size}});
+  if (header.check != ObjectHeader::compute_check(header.compute_identity(probe.hash), offset))
+    return std::nullopt;
+  return probe;
+}
+
+std::uint64_t SegmentWalker::walk_segment(const Segment& segment, std::uint64_t length,
+                                          bool is_tiled, const Visitor& visit) {
+  const PoolOffset begin = layout_.get_segment_offset(segment.id);
+  Walk walk{begin, begin + length, segment.get_kind(), is_tiled};
+  std::uint64_t window_bytes = kMinWindowBytes;
+  while (walk.position < walk.end && !walk.is_damaged) {
+    const std::uint64_t visited_bytes = walk.position - begin;
+    load_windows(walk, window_bytes);
+    objects_.clear();
+    buckets_.clear();
+    for (const CachedLoad& window : windows_) parse_window(walk, window);
+    find_slots();
+    if (!visit(references_)) return visited_bytes;
+    window_bytes = walk.stride >= kMinSkippedBytes ? kMinWindowBytes
+                                                   : std::min(4 * window_bytes, kMaxWindowBytes);
+  }
+  return walk.position - begin;
+}
+
+// Large objects usually come in runs of one size, so their headers are loaded on speculation.
+void SegmentWalker::load_windows(const Walk& walk, std::uint64_t window_bytes) {
+  const bool skips_values = walk.stride >= kMinSkippedBytes;
+  const std::size_t count = skips_values ? kMaxHeaderCount : 1;
+  const std::uint64_t size =
+      std::min(skips_values ? kMaxPrefixBytes : window_bytes, walk.end - walk.position);
+  buffer_.resize(std::max(buffer_.size(), count * size));
+  windows_.clear();
+  for (PoolOffset offset = walk.position; offset < walk.end && windows_.size() < count;
+       offset = offset + walk.stride) {
+    windows_.push_back({offset,
+                        {&buffer_[windows_.size() * size], std::min(size, walk.end - offset)},
+                        !RACKPOOL_MUTANT(skip_walk_invalidate)});
+  }
+  port_.load_batch(windows_);
+}
+
+void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
+  const PoolOffset window_end = window.offset + window.output.size();
+  while (!walk.is_damaged && walk.position >= window.offset && walk.position < walk.end &&
+         std::min(walk.position + kMaxPrefixBytes, walk.end) <= window_end) {
+    const Bytes object = window.output.subspan(walk.position - window.offset);
+    std::uint64_t size = 0;
+    if (const std::optional<Probe> probe = parse_key(layout_, walk.kind, walk.position, object)) {
+      objects_.push_back(walk.position);
+      buckets_.insert(buckets_.end(), probe->buckets.lines.begin(), probe->buckets.lines.end());
+      size =
+          get_block_bytes(get_size_class(ObjectHeader::decode(object.data()).get_object_bytes()));
+      if (walk.is_tiled) walk.stride = size;
+    } else {
+      size = parse_filler_size(walk.position, object.data());
+    }
+    if (!walk.is_tiled || (size == 0 && RACKPOOL_MUTANT(ignore_damaged_header))) size = kLineBytes;
+    walk.is_damaged = size == 0 || size > walk.end - walk.position;
+    if (!walk.is_damaged) walk.position = walk.position + size;
+  }
+}
+
+void SegmentWalker::find_slots() {
+  references_.clear();
+  if (objects_.empty()) return;
+  bucket_words_.resize(buckets_.size() * kWordsPerLine);
+  port_.load_word_lines(buckets_, bucket_words_);
+  for (std::size_t index = 0; index < bucket_words_.size(); ++index) {
+    const Slot slot(bucket_words_[index]);
+    if (slot.get_offset() != objects_[index / kPairSlotCount] || slot.is_empty()) continue;
+    references_.push_back(
+        {buckets_[index / kWordsPerLine] + index % kWordsPerLine * kWordBytes, slot});
+  }
+}
+
+}  // namespace rackpool

@@ -1,0 +1,69 @@
+// Finds the index slots that reference a segment, from the segment's own bytes: each object's
+// header gives its key, its buckets and the position of the next object.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "heap/segment_state.h"
+#include "index/object_format.h"
+
+namespace rackpool {
+
+// An index slot, and the word that it held.
+struct SlotReference {
+  PoolOffset offset;
+  Slot slot;
+};
+
+// Returns the probe for the key of the object at `offset`, or nullopt if its header or key is
+// damaged. `object` has at least one line, and the key in the probe points into it.
+[[nodiscard]] std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind,
+                                             PoolOffset offset, Bytes object);
+
+// One thread uses it at a time. It needs no read section, and so its results are valid only if the
+// caller then confirms that the segment was not reused.
+class SegmentWalker {
+ public:
+  // Returns whether the walk is to continue.
+  using Visitor = std::function<bool(std::span<const SlotReference>)>;
+
+  SegmentWalker(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
+
+  // Passes the slots of the objects in the segment's first `length` bytes to `visit`, in batches
+  // and in order of position. Returns the position at which the walk ended, which is less than
+  // `length` only if `visit` ended it or a tiled segment has a damaged header there. Unless
+  // `is_tiled`, it tries every line as a header.
+  std::uint64_t walk_segment(const Segment& segment, std::uint64_t length, bool is_tiled,
+                             const Visitor& visit);
+
+ private:
+  struct Walk {
+    PoolOffset position;
+    PoolOffset end;
+    ObjectKind kind;
+    bool is_tiled;
+    // The size of the last object.
+    std::uint64_t stride = 0;
+    bool is_damaged = false;
+  };
+
+  void load_windows(const Walk& walk, std::uint64_t window_bytes);
+  // Advances `walk` through the headers that `window` holds, and notes their buckets.
+  void parse_window(Walk& walk, const CachedLoad& window);
+  void find_slots();
+
+  Port& port_;
+  const Layout& layout_;
+  // Scratch.
+  std::vector<std::byte> buffer_;
+  std::vector<CachedLoad> windows_;
+  std::vector<PoolOffset> objects_;
+  // Two for each of `objects_`.
+  std::vector<PoolOffset> buckets_;
+  std::vector<std::uint64_t> bucket_words_;
+  std::vector<SlotReference> references_;
+};
+
+}  // namespace rackpool
