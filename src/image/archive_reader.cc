@@ -37,10 +37,11 @@ bool is_xattr_permitted(std::string_view name) {
 
 class ArchiveReader {
  public:
-  ArchiveReader(const StreamSource& source, PageCutter& cutter, const ImageLimits& limits)
-      : stream_(source), cutter_(cutter), limits_(limits) {}
+  ArchiveReader(const StreamSource& source, PageCutter& cutter, const ImageLimits& limits,
+                ArchiveListing& listing)
+      : stream_(source), cutter_(cutter), limits_(limits), listing_(listing) {}
 
-  Result<ArchiveListing> read_entries() {
+  Status read_entries() {
     RACKPOOL_TRY(open_archive(0));
     while (true) {
       header_bytes_ = 0;
@@ -64,8 +65,7 @@ class ArchiveReader {
         RACKPOOL_TRY(open_archive(get_stream_offset()));
       }
     }
-    RACKPOOL_TRY(skip_trailing_bytes());
-    return std::move(listing_);
+    return skip_trailing_bytes();
   }
 
  private:
@@ -224,7 +224,7 @@ class ArchiveReader {
   // Where in the stream `archive_` started.
   std::uint64_t archive_offset_ = 0;
   archive_entry* entry_ = nullptr;
-  ArchiveListing listing_;
+  ArchiveListing& listing_;
   std::uint64_t file_bytes_ = 0;
   // While a header is being read: the bytes that the source has delivered for it.
   std::optional<std::uint64_t> header_bytes_;
@@ -232,9 +232,9 @@ class ArchiveReader {
 
 }  // namespace
 
-Result<ArchiveListing> read_archive(const StreamSource& source, PageCutter& cutter,
-                                    const ImageLimits& limits) {
-  return ArchiveReader(source, cutter, limits).read_entries();
+Status read_archive(const StreamSource& source, PageCutter& cutter, const ImageLimits& limits,
+                    ArchiveListing& listing) {
+  return ArchiveReader(source, cutter, limits, listing).read_entries();
 }
 
 }  // namespace rackpool::image

@@ -28,8 +28,9 @@ struct ArchiveListing {
   StringSection strings;
 };
 
-// Reads `source` to its end, and passes the contents of regular files to `cutter`.
-[[nodiscard]] Result<ArchiveListing> read_archive(const StreamSource& source, PageCutter& cutter,
-                                                  const ImageLimits& limits);
+// Reads `source` to its end. Appends each entry to `listing`, which `source` may inspect, and
+// passes the contents of regular files to `cutter`.
+[[nodiscard]] Status read_archive(const StreamSource& source, PageCutter& cutter,
+                                  const ImageLimits& limits, ArchiveListing& listing);
 
 }  // namespace rackpool::image

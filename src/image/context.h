@@ -30,7 +30,7 @@ struct Context {
   PoolAccess pool;
   TableStore tables;
   Catalog catalog;
-  LoadLimiter load_limiter;
+  LoadLimiter load_limiter{options.limits.max_load_memory_bytes};
   // A merge holds its tree in memory. It waits for no registry, so tenants share the permits.
   std::counting_semaphore<> merge_permits{kMaxConcurrentMergeCount};
 

@@ -63,6 +63,8 @@ class ZstdDecoder final : public Decoder {
     return {};
   }
 
+  std::uint64_t get_window_bytes() const override { return ZSTD_sizeof_DCtx(context_.get()); }
+
  private:
   bool is_complete() const override { return is_between_frames_; }
 

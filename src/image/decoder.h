@@ -37,6 +37,8 @@ class Decoder {
   [[nodiscard]] Status flush_output();
   // Flushes the output. Fails if the input has ended inside a gzip member or a zstd frame.
   [[nodiscard]] Status finish();
+  // Returns the memory whose size the input chooses.
+  [[nodiscard]] virtual std::uint64_t get_window_bytes() const { return 0; }
 
  protected:
   explicit Decoder(DecoderOptions options);

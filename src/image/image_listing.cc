@@ -82,7 +82,8 @@ class LayerMeter {
 // `copies` are the same image on several nodes, or with several pins.
 Result<ImageUsage> measure_image(LayerMeter& meter, std::span<const ListedImage> copies) {
   const ImageRecord& record = *copies.front().record;
-  ImageUsage usage{record.tenant, record.reference, record.manifest_digest};
+  ImageUsage usage{record.tenant, record.reference, record.manifest_digest,
+                   record.sum_compressed_bytes()};
   std::set<NodeId> node_ids;
   for (const ListedImage& copy : copies) {
     node_ids.insert(copy.node_id);
@@ -93,7 +94,6 @@ Result<ImageUsage> measure_image(LayerMeter& meter, std::span<const ListedImage>
     RACKPOOL_ASSIGN(measured, meter.measure_layer(layer));
     const std::size_t counted_node_count = measured->node_ids.size();
     measured->node_ids.insert(node_ids.begin(), node_ids.end());
-    usage.compressed_bytes += layer.blob.size;
     usage.size_bytes += measured->size_bytes;
     usage.resident_bytes += measured->resident_bytes;
     usage.shared_bytes +=

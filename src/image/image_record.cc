@@ -28,6 +28,12 @@ std::optional<std::span<const ImageLayer>> ImageRecord::find_chain(const Digest&
   return std::span(layers.begin(), top + 1);
 }
 
+std::uint64_t ImageRecord::sum_compressed_bytes() const {
+  std::uint64_t size = 0;
+  for (const ImageLayer& layer : layers) size += layer.blob.size;
+  return size;
+}
+
 // CBOR, because a tenant's name need not be UTF-8.
 std::string encode_record(const ImageRecord& record) {
   json layers = json::array();

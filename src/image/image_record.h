@@ -22,6 +22,7 @@ struct ImageRecord {
 
   // Returns the layers of the chain `chain_id`, or nullopt if it is not one of this image's.
   [[nodiscard]] std::optional<std::span<const ImageLayer>> find_chain(const Digest& chain_id) const;
+  [[nodiscard]] std::uint64_t sum_compressed_bytes() const;
 };
 
 using RecordPointer = std::shared_ptr<const ImageRecord>;

@@ -143,17 +143,16 @@ class LayerLoader {
   }
 
   Status decompress_blob() {
-    std::unique_ptr<Decoder> decoder;
     while (auto item = input_.pop()) {
-      if (!decoder) decoder = create_decoder(summary_.compression, make_decoder_options());
+      if (!decoder_) decoder_ = create_decoder(summary_.compression, make_decoder_options());
       if (auto speculation = item->speculation.take_result()) {
-        RACKPOOL_TRY(static_cast<GzipDecoder&>(*decoder).decode_with_speculation(
+        RACKPOOL_TRY(static_cast<GzipDecoder&>(*decoder_).decode_with_speculation(
             item->block.get_bytes(), std::move(*speculation)));
       } else {
-        RACKPOOL_TRY(decoder->decode(item->block.get_bytes()));
+        RACKPOOL_TRY(decoder_->decode(item->block.get_bytes()));
       }
     }
-    return decoder ? decoder->finish() : Status{};
+    return decoder_ ? decoder_->finish() : Status{};
   }
 
   DecoderOptions make_decoder_options() {
@@ -171,15 +170,29 @@ class LayerLoader {
     summary_.stream_bytes += block.size;
     RACKPOOL_TRY(check_limit("the uncompressed size", summary_.stream_bytes,
                              request_.limits.max_layer_bytes));
+    window_bytes_ = std::min(decoder_->get_window_bytes(), summary_.stream_bytes);
     stream_hash_.add_block(block);
     return output_.push(block) ? Status{} : make_error(ErrorCode::unavailable);
   }
 
   Status read_stream() {
-    const auto read_block = [&] { return output_.pop(); };
-    RACKPOOL_ASSIGN(listing, read_archive(read_block, cutter_, request_.limits));
-    listing_ = std::move(listing);
+    Status memory_status;
+    const auto read_block = [&] {
+      memory_status = memory_status.and_then([&] { return check_memory(); });
+      return memory_status ? output_.pop() : std::nullopt;
+    };
+    Status status = read_archive(read_block, cutter_, request_.limits, listing_);
+    RACKPOOL_TRY(memory_status);
+    RACKPOOL_TRY(status);
     return cutter_.finish();
+  }
+
+  Status check_memory() const {
+    if (!request_.check_memory) return {};
+    return request_.check_memory(std::span(listing_.entries).size_bytes() +
+                                     std::span(listing_.xattrs).size_bytes() +
+                                     listing_.strings.bytes.size(),
+                                 window_bytes_);
   }
 
   Status write_table() {
@@ -210,6 +223,8 @@ class LayerLoader {
   // `stream_bytes`, `checkpoints_` and the windows.
   LayerSummary summary_;
   std::vector<CheckpointRecord> checkpoints_;
+  std::unique_ptr<Decoder> decoder_;
+  std::atomic<std::uint64_t> window_bytes_{0};
   TableWriter writer_;
   PageCutter cutter_;
   ArchiveListing listing_;

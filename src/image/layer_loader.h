@@ -27,6 +27,9 @@ struct LayerLoadRequest {
   // Whether workers inflate a gzip stream ahead. It takes up to twice the processor time.
   bool inflate_in_parallel = false;
   ImageLimits limits;
+  // Receives the memory that depends on the layer's contents, whenever it may have grown: that of
+  // the table so far, and that of the decoder. An error ends the load. Optional.
+  std::function<Status(std::uint64_t table_bytes, std::uint64_t window_bytes)> check_memory;
 };
 
 // Completes the table only if the blob matches its digest. The table records the computed diffID.

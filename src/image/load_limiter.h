@@ -1,7 +1,8 @@
 // Bounds the layer loads of one node, and with them its memory.
 //
 // All tenants compete for the shared permits, which a slow registry can hold for long. So a tenant
-// can also get one reserved permit, for a load with smaller buffers.
+// can also get one reserved permit, for a load with smaller buffers. In the same way, each load
+// has kGuaranteedMemoryBytes for its table and its decoder, and all share a budget for the rest.
 #pragma once
 
 #include <condition_variable>
@@ -11,6 +12,8 @@
 #include <set>
 #include <string>
 
+#include "rackpool/result.h"
+
 namespace rackpool::image {
 
 // Thread-safe. It must outlive its permits.
@@ -18,6 +21,10 @@ class LoadLimiter {
  public:
   static constexpr std::size_t kSharedPermitCount = 8;
   static constexpr std::size_t kReservedPermitCount = 56;
+  static constexpr std::uint64_t kGuaranteedMemoryBytes = 16 << 20;
+
+  explicit LoadLimiter(std::uint64_t memory_budget_bytes = 0)
+      : memory_budget_bytes_(memory_budget_bytes) {}
 
   class Permit {
    public:
@@ -25,6 +32,8 @@ class LoadLimiter {
     ~Permit();
 
     [[nodiscard]] bool is_shared() const { return tenant_.empty(); }
+    // Sets the load's memory to `size`, or fails with `full` if the budget does not allow that.
+    [[nodiscard]] Status charge_memory(std::uint64_t size);
 
    private:
     friend class LoadLimiter;
@@ -34,6 +43,7 @@ class LoadLimiter {
     LoadLimiter& limiter_;
     // Whose reserved permit this is, or empty.
     std::string tenant_;
+    std::uint64_t charged_bytes_ = 0;
   };
 
   // Returns null if no permit is free for `tenant`, which is not empty.
@@ -53,7 +63,9 @@ class LoadLimiter {
   // Requires `mutex_`.
   [[nodiscard]] std::unique_ptr<Permit> take_permit(const std::string& tenant);
 
+  const std::uint64_t memory_budget_bytes_;
   std::mutex mutex_;
+  std::uint64_t charged_bytes_ = 0;
   std::size_t shared_count_ = 0;
   std::set<std::string> reserving_tenants_;
   std::list<Waiter> waiters_;

@@ -1,0 +1,71 @@
+// Small images that expand to large tables.
+#include "base/errors.h"
+#include "image/load_limiter.h"
+#include "image/store_fixture.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LoadBudgetTest : public StoreFixture {
+ protected:
+  // Returns a layer of a few kilobytes with `mebibyte_count` of extended attributes.
+  static TestLayer make_attribute_layer(const std::string& directory, std::size_t mebibyte_count) {
+    std::vector<TarEntry> entries(mebibyte_count * 16);
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      entries[index] = make_file(concatenate(directory, "/", index));
+      entries[index].pax_records["SCHILY.xattr.user.value"] = std::string(65'000, 'v');
+    }
+    TestLayer layer({});
+    const std::string tar = build_tar(entries);
+    layer.diff_id = registry::compute_digest(to_bytes(tar));
+    layer.set_blob(compress_zstd(tar));
+    return layer;
+  }
+
+  Result<Image> pull_layers(const std::vector<TestLayer>& layers) {
+    return get_store().pull({"a", registry_.push_image("app", layers)});
+  }
+};
+
+TEST_F(LoadBudgetTest, ImageIsRefusedWhileItLoadsAndLeavesNoTables) {
+  options_.protection_interval = 100ms;
+  start_rack(1);
+  std::vector<TestLayer> layers;
+  for (const char directory : std::string("abcdefghijklmnop")) {
+    layers.push_back(make_attribute_layer({directory}, 5));
+  }
+  EXPECT_THAT(pull_layers(layers), FailsWith(ErrorCode::invalid_argument, "compressed size"));
+  EXPECT_LE(get_store().get_counters().layer_load_count, 8);
+  EXPECT_TRUE(wait_until([&] { return count_files(0, "tables") == 0; }));
+}
+
+TEST_F(LoadBudgetTest, HugeSparseFileIsRefusedAtItsHeader) {
+  start_rack(1);
+  EXPECT_THAT(pull_layers({TestLayer({make_sparse_file("file", std::uint64_t{200} << 30, {})})}),
+              FailsWith(ErrorCode::invalid_argument, "exceeds the limit"));
+}
+
+TEST_F(LoadBudgetTest, LoadBeyondTheMemoryBudgetIsRefusedAndASmallOneIsNot) {
+  options_.limits.max_load_memory_bytes = 1 << 20;
+  start_rack(1);
+  EXPECT_THAT(pull_layers({make_attribute_layer("large", 20)}),
+              FailsWith(ErrorCode::full, "budget"));
+  EXPECT_THAT(pull_layers({make_attribute_layer("small", 4)}), IsOk());
+}
+
+TEST(LoadLimiterTest, LoadsShareOneMemoryBudgetAboveTheirGuarantee) {
+  constexpr std::uint64_t kGuaranteedBytes = LoadLimiter::kGuaranteedMemoryBytes;
+  LoadLimiter limiter(100);
+  auto first = limiter.try_acquire("a");
+  const auto second = limiter.try_acquire("b");
+  EXPECT_THAT(first->charge_memory(kGuaranteedBytes + 100), IsOk());
+  EXPECT_THAT(second->charge_memory(kGuaranteedBytes), IsOk());
+  EXPECT_THAT(second->charge_memory(kGuaranteedBytes + 1), FailsWith(ErrorCode::full));
+  first.reset();
+  EXPECT_THAT(second->charge_memory(kGuaranteedBytes + 100), IsOk());
+}
+
+}  // namespace
+}  // namespace rackpool::image::testing
