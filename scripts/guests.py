@@ -16,7 +16,6 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
@@ -149,8 +148,9 @@ def start_guests(directory: Path, guest_count: int, device_bytes: int, core_coun
     (directory / "shared").mkdir()
     with open(directory / "device", "wb") as device:
         device.truncate(device_bytes)
-    with ExitStack() as stack, ThreadPoolExecutor(guest_count) as executor:
+    with ExitStack() as stack:
         guests = [stack.enter_context(closing(Guest(directory, index, core_count, memory_mib)))
                   for index in range(guest_count)]
-        list(executor.map(lambda guest: guest.call_agent("guest-ping", {}), guests))
+        for guest in guests:
+            guest.call_agent("guest-ping", {})
         yield guests

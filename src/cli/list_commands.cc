@@ -54,7 +54,7 @@ class ListCommand : public Command {
 
   Status list_part(SessionThread& thread, std::string_view tenant) {
     std::string buffer;
-    const Status status =
+    Status status =
         thread.scan_part({.tenant = tenant, .prefix = prefix_}, [&](const ScanEntry& entry) {
           append_entry(entry, buffer);
           return buffer.size() < kBufferBytes ? Status() : flush_buffer(buffer);
