@@ -21,7 +21,7 @@ _rackpool_list_candidates() {
   elif [[ $current == -* ]]; then
     grep -oP '^  (-\w,)?\K--[a-z-]+' <<<"$help"
   elif [[ -z $command || $command == fault ]]; then
-    grep -oP '^  \K[a-z]+(, [a-z]+)*(?=  )' <<<"$help" | tr -d ,
+    grep -oP '^  \K[a-z][a-z-]*(, [a-z]+)*(?=  )' <<<"$help" | tr -d ,
   fi
 }
 

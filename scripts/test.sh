@@ -20,6 +20,7 @@ run_ctest() {
 
 # Torture sizes its racks for the whole machine, so nothing runs beside it.
 run_system_tests() {
+  scripts/install_containerd.sh
   local torture=tests/system/test_torture.py
   /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" --ignore $torture tests/system
   /usr/bin/python3 -m pytest $torture

@@ -37,6 +37,8 @@ class DownCommand : public Command {
   void add_options(CLI::App& parser) override {
     parser.add_flag("--purge", removes_snapshots_,
                     "Also delete containerd's snapshots, with its containers' writable layers");
+    parser.add_flag("--force", is_forced_,
+                    "Kill the containers that containerd runs on the rack, instead of refusing");
     add_duration_option(parser, "--reap-timeout", reap_timeout_,
                         "How long to wait for init to reap the ended processes (default: 3s)");
   }
@@ -45,7 +47,7 @@ class DownCommand : public Command {
     const daemon::RackLayout rack{options.rack_directory};
     const auto policy =
         removes_snapshots_ ? rack::SnapshotPolicy::remove : rack::SnapshotPolicy::keep;
-    RACKPOOL_ASSIGN(was_up, rack::stop_rack(rack, {policy, reap_timeout_}));
+    RACKPOOL_ASSIGN(was_up, rack::stop_rack(rack, {policy, reap_timeout_, is_forced_}));
     std::cout << (was_up ? "Removed the rack in " : "No rack is up in ") << rack.directory.native()
               << '\n';
     if (rack::has_kept_snapshots(rack)) {
@@ -56,6 +58,7 @@ class DownCommand : public Command {
 
  private:
   bool removes_snapshots_ = false;
+  bool is_forced_ = false;
   Duration reap_timeout_ = std::chrono::seconds(3);
 };
 

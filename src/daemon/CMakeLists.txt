@@ -5,7 +5,8 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_path(TOMLPLUSPLUS_INCLUDE_DIRECTORY toml++/toml.h REQUIRED)
-pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-pull)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
+find_library(CIVETWEB_LIBRARY civetweb REQUIRED)
 
 # fmt and toml++ are compiled in, because their shared libraries would load libstdc++.so.
 add_library(rackpool_control STATIC channel.cc client.cc files.cc settings.cc settings_file.cc)
@@ -15,7 +16,7 @@ target_link_libraries(
 target_include_directories(rackpool_control SYSTEM PRIVATE ${TOMLPLUSPLUS_INCLUDE_DIRECTORY})
 
 add_executable(rackpool-node control_server.cc image_handlers.cc image_services.cc main.cc
-                             metric_sources.cc metrics.cc request_admission.cc value_handlers.cc)
+                             http_server.cc metric_sources.cc metrics.cc request_admission.cc value_handlers.cc)
 target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rackpool_mount
                                             rackpool_snapshotter
-                                            PkgConfig::prometheus spdlog::spdlog)
+                                            PkgConfig::prometheus ${CIVETWEB_LIBRARY} spdlog::spdlog)

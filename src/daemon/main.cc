@@ -9,13 +9,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <csignal>
 #include <iostream>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
 #include "daemon/files.h"
+#include "daemon/http_server.h"
 #include "daemon/image_handlers.h"
 #include "daemon/metric_sources.h"
 #include "daemon/pool_status.h"
@@ -129,9 +129,7 @@ class Daemon {
  private:
   Status start_snapshotter() {
     snapshotter::Options options = settings_.snapshotter;
-    options.containerd_socket =
-        boost::replace_all_copy(options.containerd_socket.string(), "{node}",
-                                std::to_string(fmt::underlying(node_.get_id())));
+    options.containerd_socket = options.get_containerd_socket(node_.get_id());
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
     snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
       return image_services_.open_services().map([this](ImageServices* services) {
@@ -142,16 +140,46 @@ class Daemon {
     return {};
   }
 
+  // Fails at once while the node is fenced. A lookup in progress ends when the lease does.
+  Status probe_lookup() {
+    RACKPOOL_ASSIGN(session, node_.open_session(Duration()));
+    const auto start_time = std::chrono::steady_clock::now();
+    const Result<std::string> value = session.get_string({"rackpool", "health"});
+    lookup_latency_.record_duration(std::chrono::steady_clock::now() - start_time);
+    // A damaged bucket is the same for every node, and must not take them all out of service.
+    if (value || has_error(value, ErrorCode::not_found) || has_error(value, ErrorCode::corrupt))
+      return {};
+    return tl::unexpected(value.error());
+  }
+
+  // Succeeds if the node can start containers.
+  Result<std::string> check_health() {
+    RACKPOOL_TRY(probe_lookup());
+    RACKPOOL_TRY(snapshotter_->check_health());
+    return "ok\n";
+  }
+
   Status start_metrics() {
-    metrics_ = std::make_shared<Metrics>(std::vector<Metrics::Source>{
+    metrics_.emplace(std::vector<Metrics::Source>{
         std::bind_front(write_core_metrics, std::cref(node_), location_),
+        std::bind_front(write_lookup_metrics, std::cref(lookup_latency_)),
         std::bind_front(write_image_metrics, std::cref(image_services_)),
         std::bind_front(write_snapshotter_metrics, std::cref(snapshotter_->get_counters()))});
     handlers_["metrics"] = [this](const Message&, Connection&) {
       return Message{{"text", metrics_->format_text()}};
     };
     if (settings_.metrics_address == kMetricsDisabled) return {};
-    RACKPOOL_ASSIGN(address, metrics_->start_server(settings_.metrics_address));
+    const auto scrape_metrics = [this] {
+      // Gives the lookup histogram a sample for each scrape, on an idle node too.
+      std::ignore = probe_lookup();
+      return metrics_->format_text();
+    };
+    RACKPOOL_ASSIGN(server,
+                    HttpServer::start_server(settings_.metrics_address,
+                                             {{"/metrics", scrape_metrics},
+                                              {"/healthz", [this] { return check_health(); }}}));
+    http_server_ = std::move(server);
+    const std::string& address = http_server_->get_address();
     spdlog::info("serving metrics at http://{}/metrics", address);
     return write_private_file(layout_.get_metrics_address_file(), address);
   }
@@ -162,7 +190,9 @@ class Daemon {
   Settings settings_;
   LazyImageServices image_services_;
   std::optional<snapshotter::Server> snapshotter_;
-  std::shared_ptr<Metrics> metrics_;
+  DurationHistogram lookup_latency_;
+  std::optional<Metrics> metrics_;
+  std::unique_ptr<HttpServer> http_server_;
   HandlerTable handlers_;
 };
 

@@ -105,6 +105,13 @@ void write_core_metrics(const Node& node, const PoolLocation& location, MetricWr
   if (status) write_pool_status(*status, writer);
 }
 
+void write_lookup_metrics(const DurationHistogram& lookup_latency, MetricWriter& writer) {
+  writer.add_histogram(
+      "node_lookup_duration_seconds",
+      "Probe lookups, of which the daemon makes one for each scrape and health check.",
+      lookup_latency.get_counts());
+}
+
 void write_image_metrics(const LazyImageServices& lazy_services, MetricWriter& writer) {
   const ImageServices* services = lazy_services.find_services();
   write_store_counters(services ? services->store->get_counters() : image::StoreCounters(), writer);

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/errors.h"
-#include "daemon/settings.h"
 
 namespace rackpool::daemon {
 
@@ -43,28 +42,10 @@ void MetricWriter::add_histogram(std::string_view name, std::string_view help,
   histogram.bucket.back().upper_bound = INFINITY;
 }
 
-Result<std::string> Metrics::start_server(const std::string& address) {
-  RACKPOOL_ASSIGN(endpoint, parse_address(address));
-  try {
-    exposer_ = std::make_unique<prometheus::Exposer>(std::vector<std::string>{
-        "listening_ports", address, "num_threads", "1", "request_timeout_ms", "2000"});
-  } catch (const std::exception&) {
-    return make_error(ErrorCode::io_error,
-                      concatenate("cannot serve metrics at ", address,
-                                  ": the address is in use or does not belong to this machine"));
-  }
-  exposer_->RegisterCollectable(weak_from_this());
-  return concatenate(endpoint.host, ":", exposer_->GetListeningPorts().front());
-}
-
 std::string Metrics::format_text() const {
-  return prometheus::TextSerializer().Serialize(Collect());
-}
-
-std::vector<prometheus::MetricFamily> Metrics::Collect() const {
   MetricWriter writer;
   for (const Source& source : sources_) source(writer);
-  return std::move(writer).release_families();
+  return prometheus::TextSerializer().Serialize(std::move(writer).release_families());
 }
 
 }  // namespace rackpool::daemon

@@ -17,6 +17,8 @@ namespace rackpool::rack {
 // Refers to one process through a pidfd.
 class Process {
  public:
+  explicit Process(pid_t pid);
+
   // Returns nullopt if no process holds the lock of `layout`.
   [[nodiscard]] static Result<std::optional<Process>> find_lock_holder(
       const daemon::ProcessLayout& layout);
@@ -35,8 +37,6 @@ class Process {
   [[nodiscard]] bool is_stopped() const;
 
  private:
-  explicit Process(pid_t pid);
-
   pid_t pid_;
   FileDescriptor descriptor_;
 };

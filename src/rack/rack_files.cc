@@ -1,17 +1,16 @@
 #include "rack/rack_files.h"
 
 #include <fcntl.h>
-#include <mntent.h>
 #include <sys/mount.h>
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 
 #include "base/errors.h"
 #include "daemon/files.h"
 #include "mount/process.h"
 #include "rack/memory_pool.h"
+#include "rack/mount_table.h"
 
 namespace rackpool::rack {
 namespace {
@@ -58,14 +57,9 @@ Status publish_path(const RackLayout& rack, const char* name, const fs::path& pa
 // Returns the mount points below `directory`, oldest first.
 std::vector<std::string> list_mount_points(const fs::path& directory) {
   const std::string prefix = fs::weakly_canonical(directory) / "";
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent("/proc/self/mounts", "re"),
-                                                    ::endmntent);
   std::vector<std::string> mount_points;
-  mntent entry{};
-  std::array<char, 8 * PATH_MAX> buffer;
-  while (table && ::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
-    if (std::string_view(entry.mnt_dir).starts_with(prefix))
-      mount_points.emplace_back(entry.mnt_dir);
+  for (MountEntry& mount : read_mount_table("/proc/self")) {
+    if (mount.mount_point.starts_with(prefix)) mount_points.push_back(std::move(mount.mount_point));
   }
   return mount_points;
 }

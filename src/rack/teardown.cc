@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "mount/container.h"
 #include "mount/keeper.h"
+#include "rack/containerd_containers.h"
 #include "rack/memory_pool.h"
 #include "rack/process.h"
 
@@ -62,6 +63,24 @@ tl::unexpected<Error> make_signal_timeout_error(std::string_view signal_name) {
                                 " after ", signal_name));
 }
 
+Status check_no_containerd_containers(const daemon::RackLayout& rack) {
+  const std::size_t container_count = find_containerd_containers(rack).container_count;
+  if (container_count == 0) return {};
+  return make_error(
+      ErrorCode::conflict,
+      concatenate("containerd has ", container_count, " running container",
+                  container_count == 1 ? "" : "s", " on the rack in ", rack.directory.native(),
+                  "; drain the node first, or kill the containers with --force"));
+}
+
+// A container that outlived its mount would be reported as running, and fail every read.
+Status kill_containerd_containers(const daemon::RackLayout& rack) {
+  for (const Process& process : find_containerd_containers(rack).processes) {
+    RACKPOOL_TRY(process.send_signal(SIGKILL));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status kill_processes(std::span<const ProcessLayout> layouts) {
@@ -99,6 +118,8 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
   RACKPOOL_TRY(terminate_processes(nodes));
   RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
+  // After the nodes, so that containerd can start no replacement.
+  RACKPOOL_TRY(kill_containerd_containers(rack));
   for (const ProcessLayout& node : nodes) {
     mount::kill_containers(node.get_containers_directory());
     RACKPOOL_TRY(mount::remove_mount(node.get_mount_directory()));
@@ -121,6 +142,7 @@ Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& option
     // A program that uses only create_memory_pool may have crashed.
     return remove_memory_pool(rack.directory).map([] { return false; });
   }
+  if (!options.kills_containerd_containers) RACKPOOL_TRY(check_no_containerd_containers(rack));
   return stop_locked_rack(rack, *lock, options).map([] { return true; });
 }
 

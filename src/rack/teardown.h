@@ -21,6 +21,9 @@ struct StopOptions {
   SnapshotPolicy snapshot_policy = SnapshotPolicy::keep;
   // How long to wait for the init process to reap the zombies. Some do so only every few seconds.
   Duration reap_timeout{};
+  // Whether to kill the containers that containerd runs on the rack, or else to fail with
+  // `conflict`.
+  bool kills_containerd_containers = false;
 };
 
 // Ends the rack's containers and processes, and removes its mounts, its files and a pool in

@@ -1,13 +1,16 @@
 // The operator's settings for containerd.
 #pragma once
 
+#include <boost/algorithm/string/replace.hpp>
 #include <filesystem>
 #include <string>
+
+#include "rackpool/types.h"
 
 namespace rackpool::snapshotter {
 
 struct Options {
-  // Where the CRI proxy forwards requests.
+  // Where the CRI proxy forwards requests. "{node}" stands for the node's id.
   std::filesystem::path containerd_socket = "/run/containerd/containerd.sock";
   // The tenant of a pull that bypasses the CRI proxy or belongs to no pod.
   std::string tenant = "default";
@@ -15,6 +18,11 @@ struct Options {
   bool tenant_from_namespace = true;
   // Docker's config.json, for pulls that bring no credentials. Every tenant can use it.
   std::filesystem::path auth_file;
+
+  [[nodiscard]] std::filesystem::path get_containerd_socket(NodeId node_id) const {
+    return boost::replace_all_copy(containerd_socket.native(), "{node}",
+                                   std::to_string(static_cast<std::uint32_t>(node_id)));
+  }
 };
 
 }  // namespace rackpool::snapshotter

@@ -52,6 +52,7 @@ class Server::State {
         thread_([this](const std::stop_token& stop_token) { accept_connections(stop_token); }) {}
 
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
+  [[nodiscard]] bool is_failing() const { return is_failing_; }
 
  private:
   void accept_connections(const std::stop_token& stop_token) {
@@ -61,6 +62,7 @@ class Server::State {
           ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
       if (stop_token.stop_requested()) return;
       const Status status = connection ? start_services() : make_system_error("accept");
+      is_failing_ = !status;
       if (status) {
         grpc::AddInsecureChannelFromFd(services_->server.get(), connection.release());
       } else {
@@ -83,7 +85,8 @@ class Server::State {
   const Options options_;
   const std::function<Result<Backend>()> open_backend_;
   Counters counters_;
-  // Written by `thread_` only.
+  // Both are written by `thread_` only.
+  std::atomic<bool> is_failing_{false};
   std::optional<Services> services_;
   std::jthread thread_;
 };
@@ -96,5 +99,11 @@ Server::Server(FileDescriptor listener, std::filesystem::path state_directory, O
 Server::~Server() = default;
 
 const Counters& Server::get_counters() const { return state_->get_counters(); }
+
+Status Server::check_health() const {
+  if (!state_->is_failing()) return {};
+  return make_error(ErrorCode::unavailable,
+                    "the snapshotter cannot serve containerd; the node's log has the cause");
+}
 
 }  // namespace rackpool::snapshotter

@@ -24,6 +24,8 @@ class Server {
   ~Server();
 
   [[nodiscard]] const Counters& get_counters() const;
+  // Fails if the last connection could not be served, for example because a record is damaged.
+  [[nodiscard]] Status check_health() const;
 
  private:
   class State;

@@ -1,6 +1,8 @@
 """Runs a private instance of containerd and drives it through CRI, as the kubelet does."""
 
 import functools
+import os
+import re
 import subprocess
 import time
 import uuid
@@ -11,35 +13,51 @@ from typing import Any
 import grpc  # type: ignore
 from google.protobuf import descriptor_pb2, message_factory  # type: ignore
 
+from rack_driver import RACKPOOL
+
 CALL_TIMEOUT_S = 120
 CONTAINER_EXITED = 2
 NODE_NAMESPACE = 2
 
-CONFIG_TEMPLATE = """
-version = 2
+# scripts/install_containerd.sh unpacks the versions after 1.6, which is the machine's own.
+VERSIONS = ["1.6", "1.7", "2"]
+DEFAULT_VERSION = os.environ.get("RACKPOOL_CONTAINERD_VERSION", "1.6")
+TOOLS_DIRECTORY = Path(__file__).resolve().parents[2] / "build" / "tools"
+
+# These keep an instance inside its directory. They say nothing about the snapshotter.
+COMMON_TEMPLATE = """
 root = "{directory}/root"
 state = "{directory}/state"
 grpc.address = "{directory}/containerd.sock"
-plugins."io.containerd.internal.v1.opt".path = "{directory}/opt"
-
-[plugins."io.containerd.grpc.v1.cri"]
-  sandbox_image = "{sandbox_image}"
+[plugins."io.containerd.internal.v1.opt"]
+  path = "{directory}/opt"
+[plugins."io.containerd.nri.v1.nri"]
+  disable = true
+[plugins."{runtime_plugin}"]
   disable_apparmor = true
   restrict_oom_score_adj = true
   disable_hugetlb_controller = true
   cni.conf_dir = "{directory}/cni"
-[plugins."io.containerd.grpc.v1.cri".containerd]
-  snapshotter = "{snapshotter}"
-  disable_snapshot_annotations = {disable_annotations}
-[plugins."io.containerd.grpc.v1.cri".containerd.runtimes.runc]
-  runtime_type = "io.containerd.runc.v2"
-  options.Root = "{directory}/runc"
+  cni.bin_dir = "{directory}/cni"
+  containerd.runtimes.runc.runtime_type = "io.containerd.runc.v2"
+  containerd.runtimes.runc.options.Root = "{directory}/runc"
 """
-PROXY_PLUGIN_TEMPLATE = """
-[proxy_plugins.rackpool]
-  type = "snapshot"
-  address = "{address}"
+VERSION_1_TEMPLATE = "version = 2" + COMMON_TEMPLATE + """\
+  sandbox_image = "{sandbox_image}"
 """
+VERSION_2_TEMPLATE = "version = 3" + COMMON_TEMPLATE + """\
+[plugins."io.containerd.cri.v1.images"]
+  pinned_images.sandbox = "{sandbox_image}"
+[plugins."io.containerd.image-verifier.v1.bindir"]
+  bin_dir = "{directory}/verifiers"
+"""
+
+
+def build_environment(version: str) -> dict[str, str]:
+    """Returns an environment whose PATH has `version` of containerd, its shim and ctr."""
+    directory = TOOLS_DIRECTORY / f"containerd-{version}"
+    assert version == "1.6" or directory.exists(), "run scripts/install_containerd.sh"
+    return {**os.environ, "PATH": f"{directory}:{os.environ['PATH']}"}
 
 
 @functools.cache
@@ -82,30 +100,45 @@ class Pod:
 class Containerd:
     """A containerd whose root, state and sockets are all in `directory`.
 
-    It uses the RackPool snapshotter at `snapshotter_socket`, or else overlayfs. `sandbox_image`
-    must have a command that does not end.
+    With `snapshotter_socket` it runs on the output of that node's `rackpool containerd-config`, and
+    otherwise on overlayfs. `sandbox_image` must have a command that does not end.
     """
 
     def __init__(self, directory: Path, sandbox_image: str, snapshotter_socket: str | None = None,
-                 sends_labels: bool = True) -> None:
+                 sends_labels: bool = True, version: str = DEFAULT_VERSION) -> None:
         self.directory, self.socket_path = directory, directory / "containerd.sock"
-        self.snapshotter = "rackpool" if snapshotter_socket else "overlayfs"
-        config = CONFIG_TEMPLATE.format(
-            directory=directory, sandbox_image=sandbox_image, snapshotter=self.snapshotter,
-            disable_annotations=str(not sends_labels).lower())
-        if snapshotter_socket:
-            config += PROXY_PLUGIN_TEMPLATE.format(address=snapshotter_socket)
-        directory.mkdir(parents=True)
-        (directory / "config.toml").write_text(config)
+        self.version, self.environment = version, build_environment(version)
+        template, runtime_plugin = (
+            (VERSION_2_TEMPLATE, "io.containerd.cri.v1.runtime") if version == "2"
+            else (VERSION_1_TEMPLATE, "io.containerd.grpc.v1.cri"))
+        (directory / "verifiers").mkdir(parents=True)
+        (directory / "base.toml").write_text(template.format(
+            directory=directory, sandbox_image=sandbox_image, runtime_plugin=runtime_plugin))
+        self.write_config(snapshotter_socket, sends_labels)
         self.runtime = Service(self.socket_path, "runtime.v1.RuntimeService")
         self.images = Service(self.socket_path, "runtime.v1.ImageService")
         self.proxy = Service(snapshotter_socket or self.socket_path, "runtime.v1.ImageService")
         self.start_process()
 
+    def write_config(self, snapshotter_socket: str | None, sends_labels: bool = True) -> None:
+        """Takes effect at the next `start_process`."""
+        self.snapshotter = "rackpool" if snapshotter_socket else "overlayfs"
+        config = (self.directory / "base.toml").read_text()
+        if snapshotter_socket:
+            node_directory = Path(snapshotter_socket).parent
+            config = subprocess.check_output(
+                [str(RACKPOOL), "containerd-config", f"--rack={node_directory.parents[1]}",
+                 f"--node={node_directory.name}", f"--merge={self.directory}/base.toml"],
+                env=self.environment, text=True)
+        if not sends_labels:
+            config = re.sub(r".*_snapshot_annotations = .*", "", config)
+        (self.directory / "config.toml").write_text(config)
+
     def start_process(self) -> None:
         with open(self.directory / "containerd.log", "ab") as log:
             self.process = subprocess.Popen(
-                ["containerd", "--config", self.directory / "config.toml"], stdout=log, stderr=log)
+                ["containerd", "--config", self.directory / "config.toml"], stdout=log, stderr=log,
+                env=self.environment)
         deadline = time.monotonic() + CALL_TIMEOUT_S
         while True:
             try:
@@ -136,7 +169,7 @@ class Containerd:
     def run_ctr(self, *arguments: str) -> str:
         command = ["ctr", "--address", str(self.socket_path), "--namespace", "k8s.io", *arguments]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True,
-                              timeout=CALL_TIMEOUT_S).stdout
+                              env=self.environment, timeout=CALL_TIMEOUT_S).stdout
 
     def pull_image(self, reference: str, uses_proxy: bool = False, namespace: str = "",
                    timeout_s: float = CALL_TIMEOUT_S, **auth: str) -> str:

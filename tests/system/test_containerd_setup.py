@@ -1,0 +1,128 @@
+"""The documented procedures, on each version of containerd and the settings that RackPool prints."""
+
+import subprocess
+import tomllib
+
+import pytest
+
+from containerd_driver import CONTAINER_EXITED, VERSIONS, build_environment
+from containerd_fixtures import (  # noqa: F401
+    BASE_LAYER, POOL_LAYERS, SLEEP, USERS, build_data_image, expect_rpc_error, hash_data,
+    start_cluster)
+from image_builder import build_image, build_layer
+from rack_driver import EXIT_OTHER, EXIT_USAGE, needs_root, wait_until
+
+pytestmark = needs_root
+for_each_version = pytest.mark.parametrize("version", VERSIONS)
+
+
+def load_printed_config(rack, **options):
+    return tomllib.loads(rack.run_command("containerd-config", **options).stdout.decode())
+
+
+@for_each_version
+def test_printed_setup_serves_layers_from_pool_and_separates_tenants(cluster, version):
+    rack = cluster.start_rack(nodes=2)
+    containerd = cluster.start_containerd(1, version=version)
+    socket_path = rack.get_node_status(1)["snapshotter_socket"]
+    kubelet_config = rack.run_command("containerd-config", "--kubelet", node=1).stdout.decode()
+    assert f'imageServiceEndpoint: "unix://{socket_path}"\n' in kubelet_config
+    config = (containerd.directory / "config.toml").read_text()
+    assert all(f"# {line}\n" in config for line in kubelet_config.splitlines())
+    assert "AlwaysPullImages" in config
+
+    image, expected = build_data_image(1)
+    reference = cluster.registry.push_image("private", image)
+    containerd.pull_image(reference, True, "team-a", username="alice", password=USERS["alice"])
+    assert hash_data(containerd, reference) == expected
+    # The third layer is that of the sandbox image, which containerd pulls without the proxy.
+    assert rack.get_metrics(1)[POOL_LAYERS] == 3
+    assert cluster.count_layer_bytes(image, "containerd") == 0
+
+    own_layer = build_layer({"data": b"own"})
+    own_layer.diff_id = image.layers[1].diff_id
+    wrong_reference = cluster.registry.push_image("app", build_image([BASE_LAYER, own_layer]))
+    assert "diffID" in expect_rpc_error(None, containerd.pull_image, wrong_reference, True, "team-b")
+
+    for seed, snapshotter in enumerate(["rackpool", "overlayfs"], 2):
+        reference = cluster.registry.push_image(f"other:{seed}", build_data_image(seed)[0])
+        containerd.run_ctr("images", "pull", "--plain-http", "--snapshotter", snapshotter,
+                           reference)
+
+
+def test_printed_setup_keeps_image_verifiers(cluster):
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="2")
+    verifier = containerd.directory / "verifiers" / "verify"
+    verifier.write_text('#!/bin/sh\ncase "$*" in */other*) echo unsigned; exit 1;; esac\n')
+    verifier.chmod(0o755)
+    image, expected = build_data_image(1)
+    accepted, rejected = (cluster.registry.push_image(name, image) for name in ("app", "other"))
+    for uses_proxy in (True, False):
+        assert "unsigned" in expect_rpc_error(None, containerd.pull_image, rejected, uses_proxy)
+        containerd.pull_image(accepted, uses_proxy)
+    assert "/other" not in containerd.run_ctr("images", "list")
+    assert hash_data(containerd, accepted) == expected
+    assert cluster.count_layer_bytes(image, "containerd") == 0
+
+
+@for_each_version
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_containerd_loads_printed_setup(make_rack, tmp_path, version, is_merged):
+    rack, environment = make_rack(nodes=1), build_environment(version)
+    default_file, config_file = tmp_path / "default.toml", tmp_path / "config.toml"
+    default_config = subprocess.check_output(["containerd", "config", "default"], env=environment)
+    default_file.write_bytes(b"\xef\xbb\xbf" + default_config.replace(b"\n", b"\r\n"))
+    config = subprocess.check_output(
+        rack.build_command("containerd-config", merge=default_file if is_merged else None),
+        env=environment)
+    config_file.write_bytes(config)
+    assert config == subprocess.check_output(
+        rack.build_command("containerd-config", merge=config_file), env=environment)
+    dump = subprocess.run(["containerd", "--config", config_file, "config", "dump"],
+                          env=environment, capture_output=True, text=True, check=True)
+    plugins = tomllib.loads(dump.stdout)["plugins"]
+    cri = (plugins["io.containerd.cri.v1.images"] if version == "2"
+           else plugins["io.containerd.grpc.v1.cri"]["containerd"])
+    assert (cri["snapshotter"], dump.stderr) == ("rackpool", "")
+
+
+def test_containerd_2_0_gets_labels_from_cri(make_rack):
+    config = load_printed_config(make_rack(nodes=1), containerd_version="v2.0.5")
+    assert config["plugins"]["io.containerd.cri.v1.images"] == {
+        "snapshotter": "rackpool", "disable_snapshot_annotations": False}
+
+
+def test_unusable_setups_are_refused(make_rack, create_rack, tmp_path):
+    rack, base_file = make_rack(nodes=1), tmp_path / "config.toml"
+    for version in ("1.5.9", "3.0", "latest"):
+        rack.expect_error(EXIT_USAGE, "supports containerd 1.6", "containerd-config",
+                          containerd_version=version)
+    for text, message in [("version = 2", "containerd config migrate"), ("\n[", "config.toml:2"),
+                          ('version = 3\ngrpc.address = "/a"', "snapshotter.containerd_socket")]:
+        base_file.write_text(text)
+        rack.expect_error(EXIT_USAGE, message, "containerd-config", containerd_version="2.1",
+                          merge=base_file)
+    create_rack("a,b").start_nodes(nodes=1).expect_error(EXIT_USAGE, "comma", "containerd-config")
+
+
+@for_each_version
+def test_down_refuses_under_running_containers(cluster, version):
+    rack = cluster.start_rack(nodes=2)
+    image, expected = build_data_image(1)
+    reference = cluster.registry.push_image("app", image)
+    containerd = cluster.start_containerd(1, version=version)
+    containerd.pull_image(reference, True)
+    container_id = containerd.start_container(containerd.run_pod(), reference, SLEEP)
+    for arguments in ([], ["--purge"]):
+        rack.expect_error(EXIT_OTHER, "containerd has 2 running containers", "down", *arguments)
+    assert containerd.execute_script(container_id, "sha256sum /data") == expected
+
+    containerd.stop_process()
+    rack.inject_fault("kill", 1)
+    rack.expect_error(EXIT_OTHER, "--force", "down")
+    containerd.start_process()
+    rack.run_command("down", "--force", reap_timeout=0)
+    wait_until(lambda: containerd.runtime.call_method(
+        "ContainerStatus", "Id", "ContainerStatusResponse", id=container_id
+    ).status.state == CONTAINER_EXITED)

@@ -1,0 +1,60 @@
+"""The /healthz endpoint and the metrics that the daemon measures itself."""
+
+import socket
+import urllib.error
+import urllib.request
+
+import pytest
+
+from rack_driver import wait_until
+
+LOOKUP_HISTOGRAM = "rackpool_node_lookup_duration_seconds"
+
+
+def fetch_page(rack, node, path="healthz"):
+    """Returns the status and the text. The status is 0 if the node does not answer in time."""
+    address = (rack.directory / f"nodes/{node}/metrics.address").read_text()
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{address}/{path}", timeout=5) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.status, error.read().decode()
+    except OSError as error:
+        return 0, str(error)
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp"])
+@pytest.mark.parametrize("fault", ["cut", "stall"])
+def test_node_is_unhealthy_while_its_link_fails(make_rack, transport, fault):
+    rack = make_rack(transport=transport)
+    assert fetch_page(rack, 1) == (200, "ok\n")
+    rack.inject_fault(fault, 1)
+    wait_until(lambda: fetch_page(rack, 1)[0] == 503)
+    assert (fetch_page(rack, 0)[0], fetch_page(rack, 1, "metrics")[0]) == (200, 200)
+    rack.inject_fault("heal", 1)
+    wait_until(lambda: fetch_page(rack, 1)[0] == 200)
+
+
+def test_node_is_unhealthy_while_its_snapshotter_fails(make_rack):
+    rack = make_rack(nodes=1)
+    record = rack.directory / "nodes/0/snapshots/records/1"
+    record.parent.mkdir(parents=True)
+    record.write_bytes(b"damaged")
+    for expected_status in (503, 200):
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(rack.get_node_status(0)["snapshotter_socket"])
+            wait_until(lambda: fetch_page(rack, 0)[0] == expected_status)
+        record.unlink(missing_ok=True)
+
+
+def test_lookup_histogram_counts_probes(make_rack):
+    rack = make_rack(nodes=1, round_trip_latency="500us")
+    assert [fetch_page(rack, 0, path)[0] for path in ("healthz", "metrics", "other")] == [
+        200, 200, 404]
+    metrics = rack.get_metrics()
+    buckets = {float(name.split('"')[1]): count for name, count in metrics.items()
+               if name.startswith(f"{LOOKUP_HISTOGRAM}_bucket")}
+    assert metrics[f"{LOOKUP_HISTOGRAM}_count"] == buckets[float("inf")] == 2
+    assert {count for bound, count in buckets.items() if bound < 500e-6} == {0}
+    assert metrics[f"{LOOKUP_HISTOGRAM}_sum"] >= 2 * 500e-6
