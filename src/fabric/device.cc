@@ -41,11 +41,7 @@ Result<Incarnation> Device::get_next_incarnation(NodeId node_id) const {
 
 Result<Incarnation> Device::attach(NodeId node_id, std::uint64_t first_record_word) const {
   RACKPOOL_ASSIGN(incarnation, get_next_incarnation(node_id));
-  const PortWord port = load_port(node_id);
-  if ((port.state != PortState::unused && port.state != PortState::revoked) ||
-      port.is_quarantined) {
-    return make_port_conflict_error(node_id);
-  }
+  if (!load_port(node_id).is_free()) return make_port_conflict_error(node_id);
   const auto store_word = [this](PoolOffset offset, std::uint64_t value) {
     modify_word(offset, [value](auto word) { word.store(value); });
   };
@@ -156,6 +152,15 @@ bool Device::can_write_segment(Incarnation issuer, PoolOffset offset) const {
   return (to_integer(offset) & (segment_bytes - 1)) >=
              permission.get_read_only_bytes(issuer, segment_bytes) ||
          RACKPOOL_MUTANT(device_allows_any_segment_write);
+}
+
+bool Device::can_write_lines(Incarnation issuer, const LineWrite& write) const {
+  if (!is_line_range(write.offset, write.bytes.size())) return false;
+  for (PoolOffset offset = write.offset; offset < write.offset + write.bytes.size();
+       offset = PoolOffset{(to_integer(offset) | (geometry_.get_segment_bytes() - 1)) + 1}) {
+    if (!can_write_segment(issuer, offset)) return false;
+  }
+  return true;
 }
 
 void Device::write_lines(Incarnation issuer, const LineWrite& write) const {

@@ -90,6 +90,9 @@ class Device {
   void execute(Incarnation issuer, WordOperation& operation) const;
   void read_lines(Incarnation issuer, const LineRead& read) const;
   void write_lines(Incarnation issuer, const LineWrite& write) const;
+  // The checks of `execute` and `write_lines` alone, apart from the attachment.
+  [[nodiscard]] bool is_allowed(Incarnation issuer, const WordOperation& operation) const;
+  [[nodiscard]] bool can_write_lines(Incarnation issuer, const LineWrite& write) const;
 
   // Unchecked access, for the direct paths of Port and of the back ends.
   [[nodiscard]] std::byte* get_address(PoolOffset offset) const {
@@ -124,7 +127,6 @@ class Device {
 
  private:
   [[nodiscard]] bool has_port(Incarnation incarnation) const;
-  [[nodiscard]] bool is_allowed(Incarnation issuer, const WordOperation& operation) const;
   [[nodiscard]] bool can_change_permission(Incarnation issuer,
                                            const WordOperation& operation) const;
   [[nodiscard]] bool can_write_segment(Incarnation issuer, PoolOffset offset) const;

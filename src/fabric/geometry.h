@@ -119,6 +119,10 @@ struct PortWord {
     return state <= PortState::revoked &&
            (other < incarnation || (other == incarnation && state == PortState::revoked));
   }
+  // Whether a new incarnation may attach.
+  [[nodiscard]] constexpr bool is_free() const {
+    return state == PortState::unused || (state == PortState::revoked && !is_quarantined);
+  }
   // Whether other nodes may change `permission`, whose owner is an incarnation of this port.
   [[nodiscard]] constexpr bool allows_takeover(const Permission& permission) const {
     return has_revoked(permission.owner) &&
@@ -145,7 +149,9 @@ struct Geometry {
   // The latency profile's cost of a round trip, or 0.
   std::uint64_t round_trip_latency_ns = 0;
   // Settings of the layers above, which the fabric stores without interpreting them.
-  std::array<std::uint64_t, 24> parameters{};
+  std::array<std::uint64_t, 23> parameters{};
+  // 1 if the pool is for the native back end, and 0 if it is for those that simulate the cache.
+  std::uint64_t is_native = 0;
 
   [[nodiscard]] std::uint64_t get_segment_bytes() const {
     return std::uint64_t{1} << segment_shift;

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -99,9 +100,16 @@ class Fabric {
   // Returns a link that can only read, has no port and is not subject to injected faults.
   [[nodiscard]] virtual Result<std::unique_ptr<Link>> open_inspection_link() = 0;
   [[nodiscard]] virtual Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) = 0;
+  // Records an operator's statement that the host of a fenced node, or without `node_id` that of
+  // the pool process, can no longer reach the pool. A back end that revokes by itself needs none.
+  [[nodiscard]] virtual Status confirm_fence(std::optional<NodeId> /*node_id*/) {
+    return make_error(ErrorCode::invalid_argument, "only a native pool quarantines hosts");
+  }
 };
 
-// Creates a pool file with `geometry`, whose address space is zero apart from `fill`.
+// Creates a pool file with `geometry`, whose address space is zero apart from `fill`. For a native
+// pool, `path` may be a DAX device, whose segments keep their contents; it fails with `conflict` if
+// that holds data.
 [[nodiscard]] Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
                                       const WordFill& fill = {});
 

@@ -8,17 +8,26 @@ namespace {
 constexpr Duration kMaxDelay = std::chrono::hours(1);
 // An atomic occupies its line for this fraction of a round trip: the device's own memory access.
 constexpr int kAtomicsPerRoundTrip = 4;
+// How often a stalled operation checks for the heal.
+constexpr Duration kStallPollInterval = std::chrono::milliseconds(1);
+// A sleep overshoots by about this much, so shorter waits spin.
+constexpr Duration kMaxSpinDuration = std::chrono::microseconds(50);
 
 }  // namespace
 
 Status FaultState::inject(const Device& device, NodeId node_id, LinkFault fault, Duration amount) {
+  RACKPOOL_TRY(apply_fault(fault, amount));
+  if (fault == LinkFault::cut) device.detach(device.load_port(node_id).incarnation);
+  return {};
+}
+
+Status FaultState::apply_fault(LinkFault fault, Duration amount) {
   switch (fault) {
     case LinkFault::stall:
       word.fetch_or(kStalled);
       return {};
     case LinkFault::cut:
       word.fetch_or(kCut);
-      device.detach(device.load_port(node_id).incarnation);
       return {};
     case LinkFault::heal:
       word.fetch_and(kLatencyProfile);
@@ -43,6 +52,20 @@ Status FaultState::check_attachable(NodeId node_id) const {
   if (!is_cut() && !is_stalled()) return {};
   return make_error(ErrorCode::unavailable, concatenate("the link of node ", to_integer(node_id),
                                                         is_cut() ? " is cut" : " is stalled"));
+}
+
+bool wait_for_faults(Runtime& runtime, TimePoint arrival, Duration timeout,
+                     const std::function<std::uint64_t()>& load_faults) {
+  const TimePoint start = runtime.get_time();
+  for (TimePoint now = start;; now = runtime.get_time()) {
+    const FaultState faults{load_faults()};
+    const Duration remaining =
+        faults.is_stalled() ? kStallPollInterval : arrival + faults.get_delay() - now;
+    if (faults.is_cut()) return false;
+    if (remaining <= Duration::zero()) return true;
+    if (timeout > Duration::zero() && now - start >= timeout) return false;
+    if (remaining > kMaxSpinDuration) runtime.sleep_for(std::min(remaining, kStallPollInterval));
+  }
 }
 
 TimePoint LineQueues::reserve_round_trip(const Geometry& geometry,

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <span>
 
 #include "base/runtime.h"
@@ -27,12 +28,19 @@ struct alignas(kLineBytes) FaultState {
   [[nodiscard]] Duration get_delay() const { return Duration(word.load() >> kDelayShift); }
 
   void set_latency_profile(bool is_enabled) { word.fetch_or(is_enabled ? kLatencyProfile : 0); }
-  // Applies `fault` to this state, which is that of `node_id`.
+  [[nodiscard]] Status apply_fault(LinkFault fault, Duration amount);
+  // Applies `fault` to this state, which is that of `node_id`, and to its port.
   [[nodiscard]] Status inject(const Device& device, NodeId node_id, LinkFault fault,
                               Duration amount);
   // Fails with `unavailable` while the link is cut or stalled.
   [[nodiscard]] Status check_attachable(NodeId node_id) const;
 };
+
+// Waits until `arrival` plus the link's delay, and while the link is stalled. `load_faults` returns
+// the current word of its FaultState. Returns false if the link is cut, or after a non-zero
+// `timeout`.
+[[nodiscard]] bool wait_for_faults(Runtime& runtime, TimePoint arrival, Duration timeout,
+                                   const std::function<std::uint64_t()>& load_faults);
 
 // The latency profile's model of the device's atomic engine, which serves one atomic per line at a
 // time. Lines share a queue when their hashes collide. Thread-safe.

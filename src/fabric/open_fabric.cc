@@ -3,12 +3,16 @@
 #include "base/rack_directory.h"
 #include "fabric/emulated_port.h"
 #include "fabric/mapped/mapped_fabric.h"
+#include "fabric/native/native_port.h"
 #include "fabric/tcp/tcp_fabric.h"
 
 namespace rackpool {
 
 std::unique_ptr<Port> create_port(std::unique_ptr<Link> link, const Geometry& geometry,
                                   Runtime& runtime, CacheMode cache_mode, std::size_t cache_bytes) {
+  if (dynamic_cast<native::NativeLink*>(link.get()) != nullptr) {
+    return std::make_unique<native::NativePort>(std::move(link), geometry);
+  }
   return std::make_unique<EmulatedPort>(std::move(link), geometry, runtime, cache_mode,
                                         cache_bytes);
 }

@@ -28,6 +28,12 @@ struct WordOperation {
   std::uint64_t result = 0;
 
   [[nodiscard]] bool is_atomic() const { return kind >= Kind::fetch_add; }
+  // Returns the value that the operation leaves in a word that held `word`.
+  [[nodiscard]] std::uint64_t apply_to(std::uint64_t word) const {
+    if (kind == Kind::fetch_add) return word + operand;
+    return kind == Kind::store || (kind == Kind::compare_exchange && word == expected) ? operand
+                                                                                       : word;
+  }
 };
 
 // Whole lines: `offset` and the size of `bytes` are multiples of kLineBytes.

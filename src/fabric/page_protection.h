@@ -6,8 +6,6 @@
 // mapping has at most two areas for each open segment.
 #pragma once
 
-#include <sys/mman.h>
-
 #include "fabric/operations.h"
 
 namespace rackpool {
@@ -34,11 +32,5 @@ struct AccessChange {
     if (after < before) gained = {after, before - after};
   }
 };
-
-// `memory` is the address of offset 0. Returns false if the kernel refuses.
-[[nodiscard]] inline bool set_writable(std::byte* memory, PoolRange range, bool is_writable) {
-  return range.size == 0 || mprotect(memory + to_integer(range.offset), range.size,
-                                     is_writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0;
-}
 
 }  // namespace rackpool

@@ -23,6 +23,8 @@ constexpr TestPort::Options kAdversarial{.cache_mode = CacheMode::adversarial};
   TEST_P(FabricContract, name) { GetParam().run(kGeometry, name::run); } \
   void name::run(Fabric& fabric, [[maybe_unused]] Runtime& runtime)
 
+bool is_native() { return FabricContract::GetParam().is_native; }
+
 void run_threads(Runtime& runtime, int thread_count, const std::function<void(int)>& body) {
   std::vector<std::unique_ptr<Thread>> threads;
   threads.reserve(thread_count);
@@ -42,6 +44,7 @@ CONTRACT_TEST(AttachResetsTheRecordAndCountsIncarnations) {
   EXPECT_TRUE(has_error(fabric.attach({.node_id = NodeId{8}}), ErrorCode::invalid_argument));
 
   const auto make_word = [] { return std::uint64_t{55}; };
+  if (is_native()) first.detach();
   const auto second = fabric.attach({NodeId{3}, make_word, 60s, first.get_incarnation()}).value();
   EXPECT_GT(second->get_incarnation(), first.get_incarnation());
   EXPECT_EQ(get_node_id(second->get_incarnation()), NodeId{3});
@@ -88,6 +91,7 @@ CONTRACT_TEST(AtomicsOfManyNodesAndThreadsAreNotLost) {
 }
 
 CONTRACT_TEST(CachesAreNotCoherent) {
+  if (is_native()) GTEST_SKIP() << "the cache is not simulated";
   TestPort writer(fabric, runtime, 0);
   TestPort reader(fabric, runtime, 1);
   const PoolOffset offset = writer.claim_segment(0);
@@ -226,6 +230,7 @@ CONTRACT_TEST(NoEarlierFillLandsAfterAnInvalidation) {
 }
 
 CONTRACT_TEST(AdversarialCacheExposesEachMissingStep) {
+  if (is_native()) GTEST_SKIP() << "the cache is not simulated";
   TestPort writer(fabric, runtime, 0, kAdversarial);
   TestPort reader(fabric, runtime, 1, kAdversarial);
   const PoolOffset offset = writer.claim_segment(0);
@@ -327,6 +332,7 @@ CONTRACT_TEST(SealedPrefixRefusesItsOwner) {
 }
 
 CONTRACT_TEST(RevokedPortIsSilentAndLosesItsSegments) {
+  if (is_native()) GTEST_SKIP() << "NativeTest covers the quarantine";
   TestPort victim(fabric, runtime, 0);
   TestPort revoker(fabric, runtime, 1);
   const PoolOffset offset = victim.claim_segment(0);
@@ -439,7 +445,7 @@ CONTRACT_TEST(DelayAppliesOncePerRoundTrip) {
                     CachedLoad{offset + 9000, std::span(output).last(100), false}}});
   std::array<std::uint64_t, 16> words{};
   port.load_word_lines({{kControl, kControl + 640}}, words);
-  EXPECT_EQ(port.get_counters().round_trip_count - before, 3U);
+  EXPECT_EQ(port.get_counters().round_trip_count - before, is_native() ? 0U : 3U);
   EXPECT_GE(runtime.get_time() - start, 15ms);
 }
 

@@ -19,6 +19,8 @@ struct ContractBackend {
   // Creates an empty pool with `geometry` and calls `body` on a thread of `runtime`. The body
   // attaches several nodes, and injects all faults itself.
   std::function<void(const Geometry& geometry, const Body& body)> run;
+  // The cache is then the processor's, which may be coherent, and a revocation starts a quarantine.
+  bool is_native = false;
 };
 
 inline void PrintTo(const ContractBackend& backend, std::ostream* stream) {

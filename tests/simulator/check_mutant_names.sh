@@ -8,10 +8,10 @@ release_library=$2
 simulation_library=$3
 
 names=$(grep -rhoP '(?<!#define )RACKPOOL_MUTANT\(\K\w+' "$source_directory/src" | sort -u)
-documented_names=$(sed -n '/^## Mutants/,/^## /p' "$source_directory/docs/simulator.md" |
+documented_names=$(sed -sn '/^## Mutants/,/^## /p' "$source_directory"/docs/{simulator,native}.md |
   grep -oP '^\| .\K\w+(?=. \|[^|]+\| P\d)' | sort)
 if ! diff <(echo "$names") <(echo "$documented_names"); then
-  echo "the mutants in src/ (<) differ from the table in docs/simulator.md (>)"
+  echo "the mutants in src/ (<) differ from the tables in docs/ (>)"
   exit 1
 fi
 if ! diff <(echo "$names") <(grep -aoF -f <(echo "$names") "$simulation_library" | sort -u); then

@@ -5,14 +5,10 @@
 #include "base/errors.h"
 #include "base/runtime.h"
 #include "fabric/mapped/revocation.h"
+#include "fabric/native/native_fabric.h"
 
 namespace rackpool {
 namespace {
-
-// How often a stalled operation checks for the heal.
-constexpr Duration kStallPollInterval = std::chrono::milliseconds(1);
-// A sleep overshoots by about this much, so shorter waits spin.
-constexpr Duration kMaxSpinDuration = std::chrono::microseconds(50);
 
 // The file and a mapping that belongs to no incarnation. Only port state transitions, which are
 // safe at any time, and fault injection write through it.
@@ -95,19 +91,12 @@ class MappedLink final : public Link {
   void wait_for_round_trip(std::span<const WordOperation> operations) {
     if (faults_.word.load() == 0) return;
     Runtime& runtime = get_system_runtime();
-    const TimePoint start = runtime.get_time();
-    const TimePoint arrival =
-        mapping_->get_line_queues().reserve_round_trip(device_.get_geometry(), operations, start);
-    const TimePoint deadline =
-        timeout_ > Duration::zero() ? add_saturating(start, timeout_) : TimePoint::max();
-    for (TimePoint now = start; device_.is_attached(incarnation_); now = runtime.get_time()) {
-      const Duration remaining =
-          faults_.is_stalled() ? kStallPollInterval : arrival + faults_.get_delay() - now;
-      if (faults_.is_cut()) return detach();
-      if (remaining <= Duration::zero()) return;
-      if (now >= deadline) return detach();
-      if (remaining > kMaxSpinDuration) runtime.sleep_for(std::min(remaining, kStallPollInterval));
-    }
+    const TimePoint arrival = mapping_->get_line_queues().reserve_round_trip(
+        device_.get_geometry(), operations, runtime.get_time());
+    const auto load_faults = [this] {
+      return device_.is_attached(incarnation_) ? faults_.word.load() : FaultState::kCut;
+    };
+    if (!wait_for_faults(runtime, arrival, timeout_, load_faults)) detach();
   }
 
   std::shared_ptr<SharedPool> pool_;
@@ -227,6 +216,9 @@ class MappedFabric final : public Fabric {
 
 Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
+  if (file.get_geometry().is_native != 0) {
+    return native::open_system_host(path).and_then(native::NativeFabric::open);
+  }
   RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
   return std::make_shared<MappedFabric>(
       std::make_shared<SharedPool>(SharedPool{path, std::move(file), std::move(mapping)}));

@@ -8,6 +8,7 @@
 
 namespace rackpool {
 
+// Returns the native back end instead if the pool was created for that.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path);
 
 }  // namespace rackpool

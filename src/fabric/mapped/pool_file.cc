@@ -51,46 +51,102 @@ bool write_boot_id(int descriptor, const BootId& id) {
          fdatasync(descriptor) == 0;
 }
 
+// A file or a DAX device.
+struct Storage {
+  int descriptor;
+  std::uint64_t size = 0;
+  std::optional<DaxDevice> device;
+
+  [[nodiscard]] static Result<Storage> open(const std::filesystem::path& path, int descriptor) {
+    struct stat status = {};
+    if (descriptor < 0 || fstat(descriptor, &status) != 0) {
+      return make_system_error(concatenate("cannot open pool file ", path));
+    }
+    if (!S_ISCHR(status.st_mode))
+      return Storage{descriptor, static_cast<std::uint64_t>(status.st_size)};
+    RACKPOOL_ASSIGN(device, DaxDevice::open(path, descriptor));
+    return Storage{descriptor, device.get_size(), device};
+  }
+  // A file that ends inside the header fills a part of it.
+  [[nodiscard]] bool read_header(std::uint64_t position, PoolHeader& header) const {
+    return device ? device->read_bytes(position, std::as_writable_bytes(std::span(&header, 1)))
+                  : pread(descriptor, &header, sizeof header, static_cast<off_t>(position)) ==
+                        sizeof header;
+  }
+  [[nodiscard]] bool write_bytes(std::uint64_t position, Bytes bytes) const {
+    return device ? device->write_bytes(position, bytes)
+                  : pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(position)) ==
+                        std::ssize(bytes);
+  }
+};
+
 std::uint64_t compute_checksum(const PoolHeader& header) {
   return XXH3_64bits(&header, offsetof(PoolHeader, checksum));
 }
 
-Status write_fill(int descriptor, const PoolFileLayout& layout, const WordFill& fill) {
-  if (fill.bytes == 0) return {};
-  const std::uint64_t begin = layout.address_space + to_integer(fill.offset);
-  const std::string context = concatenate("cannot initialise ", fill.bytes, " bytes of the pool");
-  // Some kernels choose a page's size by the call that allocates it, so whole ones come first.
-  const std::uint64_t first_page = begin / kHugePageBytes * kHugePageBytes;
-  const std::uint64_t end = std::min(round_up(begin + fill.bytes, kHugePageBytes), layout.trailer);
-  errno = posix_fallocate(descriptor, static_cast<off_t>(first_page),
-                          static_cast<off_t>(end - first_page));
-  if (errno != 0) return make_system_error(context);
-  std::vector<std::uint64_t> words(kHugePageBytes / kWordBytes);
-  for (std::uint64_t position = 0; position < fill.bytes;) {
+// Writes `get_word(position)` to each word of a range of the file.
+template <typename WordSource>
+Status write_words(const Storage& storage, std::uint64_t begin, std::uint64_t size,
+                   WordSource get_word) {
+  std::vector<std::uint64_t> words;
+  for (std::uint64_t position = 0; position < size; position += kHugePageBytes) {
+    words.resize(std::min(kHugePageBytes, size - position) / kWordBytes);
     for (std::size_t index = 0; index < words.size(); ++index) {
-      words[index] = fill.get_word(fill.offset + position + index * kWordBytes);
+      words[index] = get_word(position + index * kWordBytes);
     }
-    const ssize_t size =
-        pwrite(descriptor, words.data(), std::min(kHugePageBytes, fill.bytes - position),
-               static_cast<off_t>(begin + position));
-    if (size <= 0) return make_system_error(context);
-    position += size;
+    if (!storage.write_bytes(begin + position, std::as_bytes(std::span(words)))) {
+      return make_system_error(concatenate("cannot initialise ", size, " bytes of the pool"));
+    }
   }
   return {};
 }
 
-// The header comes last, so that no other process opens a pool that is half formatted.
-Status format_file(int descriptor, const Geometry& geometry, const WordFill& fill) {
-  const PoolFileLayout layout(geometry);
-  PoolHeader header{.geometry = geometry};
-  header.checksum = compute_checksum(header);
+Status size_file(int descriptor, const PoolFileLayout& layout, const WordFill& fill) {
   if (ftruncate(descriptor, static_cast<off_t>(layout.file_bytes)) != 0) {
     return make_system_error(
         concatenate("cannot size the pool file to ", layout.file_bytes, " bytes"));
   }
-  RACKPOOL_TRY(write_fill(descriptor, layout, fill));
-  for (const std::uint64_t offset : {layout.trailer, std::uint64_t{0}}) {
-    if (pwrite(descriptor, &header, sizeof header, static_cast<off_t>(offset)) != sizeof header) {
+  if (fill.bytes == 0) return {};
+  // Some kernels choose a page's size by the call that allocates it, so whole ones come first.
+  const std::uint64_t begin = layout.get_position(fill.offset);
+  const std::uint64_t first_page = begin / kHugePageBytes * kHugePageBytes;
+  const std::uint64_t end = std::min(round_up(begin + fill.bytes, kHugePageBytes), layout.trailer);
+  errno = posix_fallocate(descriptor, static_cast<off_t>(first_page),
+                          static_cast<off_t>(end - first_page));
+  if (errno == 0) return {};
+  return make_system_error(concatenate("cannot initialise ", fill.bytes, " bytes of the pool"));
+}
+
+// Zeroes all before the segments, if the device is large enough and does not start with data.
+Status clear_device(const std::filesystem::path& path, const Storage& storage,
+                    const Geometry& geometry) {
+  const PoolFileLayout layout(geometry);
+  // Wide enough for the superblock of any file system.
+  std::vector<std::byte> start(kHugePageBytes);
+  if (storage.size < layout.file_bytes) {
+    return make_error(ErrorCode::full, concatenate("the pool needs ", layout.file_bytes,
+                                                   " bytes, but ", path, " has ", storage.size));
+  }
+  if (!storage.device->read_bytes(0, start))
+    return make_system_error(concatenate("cannot map ", path));
+  if (start != std::vector<std::byte>(start.size())) {
+    return make_error(ErrorCode::conflict,
+                      concatenate(path, " holds data; zero its first 2 MiB to give it up"));
+  }
+  return write_words(storage, 0, layout.get_position(geometry.get_segment_offset(SegmentId{0})),
+                     [](std::uint64_t) { return std::uint64_t{0}; });
+}
+
+// The header comes last, so that no other process opens a pool that is half formatted.
+Status format_storage(const Storage& storage, const Geometry& geometry, const WordFill& fill) {
+  const PoolFileLayout layout(geometry);
+  PoolHeader header{.geometry = geometry};
+  header.checksum = compute_checksum(header);
+  RACKPOOL_TRY(
+      write_words(storage, layout.get_position(fill.offset), fill.bytes,
+                  [&](std::uint64_t position) { return fill.get_word(fill.offset + position); }));
+  for (const std::uint64_t position : {layout.trailer, std::uint64_t{0}}) {
+    if (!storage.write_bytes(position, std::as_bytes(std::span(&header, 1)))) {
       return make_system_error("cannot write the pool header");
     }
   }
@@ -98,15 +154,16 @@ Status format_file(int descriptor, const Geometry& geometry, const WordFill& fil
 }
 
 // Returns the cause for refusing the file, or an empty string.
-std::string find_header_problem(int descriptor, std::uint64_t file_bytes, PoolHeader& header) {
+std::string find_header_problem(const Storage& storage, PoolHeader& header) {
+  const std::uint64_t file_bytes = storage.size;
   header.magic = 0;
-  const ssize_t header_bytes = pread(descriptor, &header, sizeof header, 0);
+  const bool is_header_whole = storage.read_header(0, header);
   if (file_bytes == 0) return "is empty: it was truncated or its memory was lost";
-  if (header.magic == 0 && header_bytes == sizeof header && header.checksum == 0) {
+  if (header.magic == 0 && is_header_whole && header.checksum == 0) {
     return "has a zeroed header: its memory was lost, or it was never formatted";
   }
   if (header.magic != PoolHeader::kMagic) return "is not a RackPool pool (wrong magic number)";
-  if (header_bytes != sizeof header) return "is truncated inside its header";
+  if (!is_header_whole) return "is truncated inside its header";
   if (header.format_version < kOldestPoolFormatVersion ||
       header.format_version > kPoolFormatVersion) {
     return concatenate("has format version ", header.format_version,
@@ -121,12 +178,14 @@ std::string find_header_problem(int descriptor, std::uint64_t file_bytes, PoolHe
     return concatenate("is truncated: it has ", file_bytes, " of ", layout.file_bytes, " bytes");
   }
   PoolHeader trailer;
-  if (pread(descriptor, &trailer, sizeof trailer, static_cast<off_t>(layout.trailer)) !=
-          sizeof trailer ||
+  if (!storage.read_header(layout.trailer, trailer) ||
       std::memcmp(&header, &trailer, sizeof header) != 0) {
     return "does not end with a copy of its header: part of its memory was lost";
   }
-  if (const BootId id = read_boot_id(descriptor); id != BootId{} && id != get_current_boot_id()) {
+  if (storage.device)
+    return header.geometry.is_native != 0 ? "" : "is a DAX device with a pool that is not native";
+  if (const BootId id = read_boot_id(storage.descriptor);
+      id != BootId{} && id != get_current_boot_id()) {
     return "was in use when the machine restarted: part of its memory was lost";
   }
   return {};
@@ -141,7 +200,8 @@ PoolFileLayout::PoolFileLayout(const Geometry& geometry)
       address_space(
           round_up(thread_tables + geometry.port_count * sizeof(ThreadTable), kHugePageBytes)),
       trailer(address_space + round_up(to_integer(geometry.get_end_offset()), kHeaderBytes)),
-      file_bytes(trailer + kHeaderBytes) {}
+      // A DAX device is mapped in whole huge pages.
+      file_bytes(round_up(trailer + kHeaderBytes, geometry.is_native != 0 ? kHugePageBytes : 1)) {}
 
 Status validate_geometry(const Geometry& geometry) {
   // The last 4 KiB frame has no cache tag.
@@ -163,28 +223,37 @@ Status validate_geometry(const Geometry& geometry) {
 Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
                         const WordFill& fill) {
   RACKPOOL_TRY(validate_geometry(geometry));
+  if (std::error_code error; geometry.is_native != 0 && is_character_file(path, error)) {
+    const FileDescriptor device(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+    RACKPOOL_ASSIGN(storage, Storage::open(path, device.get()));
+    RACKPOOL_TRY(clear_device(path, storage, geometry));
+    return format_storage(storage, geometry, fill);
+  }
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));
-  Status status = format_file(file.get(), geometry, fill);
+  Status status = size_file(file.get(), PoolFileLayout(geometry), fill).and_then([&] {
+    return format_storage({file.get()}, geometry, fill);
+  });
   if (!status) unlink(path.c_str());
   return status;
 }
 
-PoolFile::PoolFile(std::filesystem::path path, FileDescriptor descriptor, const Geometry& geometry)
-    : path_(std::move(path)), descriptor_(std::move(descriptor)), geometry_(geometry) {}
+PoolFile::PoolFile(std::filesystem::path path, FileDescriptor descriptor,
+                   const std::optional<DaxDevice>& device, const Geometry& geometry)
+    : path_(std::move(path)),
+      descriptor_(std::move(descriptor)),
+      device_(device),
+      geometry_(geometry) {}
 
 Result<PoolFile> PoolFile::open(const std::filesystem::path& path) {
   FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
-  struct stat file_status = {};
-  if (!descriptor || fstat(descriptor.get(), &file_status) != 0) {
-    return make_system_error(concatenate("cannot open pool file ", path));
-  }
+  RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
   PoolHeader header;
-  const std::string problem = find_header_problem(descriptor.get(), file_status.st_size, header);
+  const std::string problem = find_header_problem(storage, header);
   if (!problem.empty()) {
     return make_error(ErrorCode::corrupt, concatenate("pool file ", path, " ", problem));
   }
-  return PoolFile(path, std::move(descriptor), header.geometry);
+  return PoolFile(path, std::move(descriptor), storage.device, header.geometry);
 }
 
 bool PoolFile::is_same_file(const PoolFile& other) const {
@@ -206,12 +275,15 @@ bool PoolFile::is_incarnation_locked(Incarnation incarnation) const {
 
 Status PoolFile::mark_in_use() const {
   const BootId id = get_current_boot_id();
-  if (read_boot_id(get_descriptor()) == id || write_boot_id(get_descriptor(), id)) return {};
+  // A device's memory does not depend on any host's boot.
+  if (device_ || read_boot_id(get_descriptor()) == id || write_boot_id(get_descriptor(), id))
+    return {};
   return make_system_error(concatenate("cannot write to pool file ", path_));
 }
 
 Status PoolFile::mark_synchronised() const {
-  if (fdatasync(get_descriptor()) == 0 && write_boot_id(get_descriptor(), {})) return {};
+  if (device_ || (fdatasync(get_descriptor()) == 0 && write_boot_id(get_descriptor(), {})))
+    return {};
   return make_system_error(concatenate("cannot synchronise pool file ", path_));
 }
 

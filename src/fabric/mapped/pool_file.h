@@ -1,4 +1,4 @@
-// The pool file, which the mapped-file back end and the pool process share.
+// The pool file, which all back ends share. That of a native pool may be a DAX device.
 //
 //   header | fault states | line queues | thread tables | pool address space | copy of the header
 //
@@ -7,10 +7,12 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/file_descriptor.h"
 #include "fabric/geometry.h"
 #include "fabric/link_faults.h"
+#include "fabric/mapped/dax_device.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
@@ -48,6 +50,10 @@ struct ThreadTable {
 struct PoolFileLayout {
   explicit PoolFileLayout(const Geometry& geometry);
 
+  [[nodiscard]] std::uint64_t get_position(PoolOffset offset) const {
+    return address_space + to_integer(offset);
+  }
+
   std::uint64_t fault_states;
   std::uint64_t line_queues;
   std::uint64_t thread_tables;
@@ -69,6 +75,10 @@ class PoolFile {
 
   [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  // The granularity of its mappings and of their protection.
+  [[nodiscard]] std::uint64_t get_page_bytes() const {
+    return device_ ? device_->get_page_bytes() : 4096;
+  }
   // Whether both are the same file holding the same pool.
   [[nodiscard]] bool is_same_file(const PoolFile& other) const;
 
@@ -88,10 +98,12 @@ class PoolFile {
   // Records, before the first write, that the file's contents depend on this boot of the machine.
   [[nodiscard]] Status mark_in_use() const;
 
-  PoolFile(std::filesystem::path path, FileDescriptor descriptor, const Geometry& geometry);
+  PoolFile(std::filesystem::path path, FileDescriptor descriptor,
+           const std::optional<DaxDevice>& device, const Geometry& geometry);
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;
+  std::optional<DaxDevice> device_;
   Geometry geometry_;
 };
 

@@ -125,11 +125,10 @@ struct MappingRegistry {
 
 namespace {
 
-Result<MutableBytes> map_range(const PoolFile& file, std::uint64_t offset, std::uint64_t size,
-                               int protection) {
+Result<MutableBytes> map_file(const PoolFile& file, std::uint64_t size, int protection) {
   if (size == 0) return {};
-  void* const address = mmap(nullptr, size, protection, MAP_SHARED | MAP_NORESERVE,
-                             file.get_descriptor(), static_cast<off_t>(offset));
+  void* const address =
+      mmap(nullptr, size, protection, MAP_SHARED | MAP_NORESERVE, file.get_descriptor(), 0);
   if (address == MAP_FAILED) {
     return make_system_error(concatenate("cannot map the pool's ", size, " bytes"));
   }
@@ -138,24 +137,29 @@ Result<MutableBytes> map_range(const PoolFile& file, std::uint64_t offset, std::
   return MutableBytes(static_cast<std::byte*>(address), size);
 }
 
-DeviceMemory select_memory(std::byte* for_loads, MutableBytes store_mapping, int protection_key) {
-  if (store_mapping.empty()) return {for_loads};
-  return {for_loads, protection_key == kNoProtectionKey ? for_loads : store_mapping.data(),
-          store_mapping.data(), protection_key};
-}
-
 }  // namespace
 
 PoolMapping::PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
-                         const Geometry& geometry)
+                         const PoolFile& file)
     : address_(address),
       store_mapping_(store_mapping),
-      layout_(geometry),
-      device_(select_memory(address + layout_.address_space, store_mapping, protection_key),
-              geometry),
+      protection_key_(protection_key),
+      page_bytes_(file.get_page_bytes()),
+      layout_(file.get_geometry()),
+      device_(get_memory(layout_.address_space), file.get_geometry()),
       process_id_(getpid()) {}
 
+DeviceMemory PoolMapping::get_memory(std::uint64_t position) const {
+  std::byte* const for_loads = address_ + position;
+  if (store_mapping_.empty()) return {for_loads};
+  std::byte* const for_stores = store_mapping_.data() + position;
+  // Without a key, a second address would only cost each atomic another TLB entry.
+  return {for_loads, protection_key_ == kNoProtectionKey ? for_loads : for_stores, for_stores,
+          protection_key_};
+}
+
 Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, Access access) {
+  constexpr int kReadWrite = PROT_READ | PROT_WRITE;
   const Geometry& geometry = file.get_geometry();
   const PoolFileLayout layout(geometry);
   const bool is_restricted = access != Access::all;
@@ -163,28 +167,29 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
       to_integer(access == Access::node ? geometry.get_segment_offset(SegmentId{0})
                                         : geometry.get_permission_offset(SegmentId{0}));
   const std::uint64_t store_bytes =
-      access == Access::node ? to_integer(geometry.get_end_offset()) : word_bytes;
+      access == Access::port_words ? layout.address_space + word_bytes : layout.file_bytes;
   const int key = is_restricted ? get_protection_key() : kNoProtectionKey;
 
-  RACKPOOL_ASSIGN(whole, map_range(file, 0, layout.file_bytes,
-                                   is_restricted ? PROT_READ : PROT_READ | PROT_WRITE));
-  const Result<MutableBytes> stores =
-      map_range(file, layout.address_space, is_restricted ? store_bytes : 0, PROT_READ);
+  RACKPOOL_ASSIGN(whole, map_file(file, layout.file_bytes, is_restricted ? PROT_READ : kReadWrite));
+  const Result<MutableBytes> stores = map_file(file, is_restricted ? store_bytes : 0, PROT_READ);
   std::unique_ptr<PoolMapping> mapping(
-      new PoolMapping(whole.data(), stores.value_or(MutableBytes{}), key, geometry));
+      new PoolMapping(whole.data(), stores.value_or(MutableBytes{}), key, file));
   if (!stores) return tl::unexpected(stores.error());
   for (const MutableBytes range : mapping->list_ranges()) {
     if (madvise(range.data(), range.size(), MADV_DONTFORK) != 0) {
       return make_system_error("cannot exclude the pool mapping from child processes");
     }
   }
-  std::byte* const words =
-      select_memory(&whole[layout.address_space], *stores, key).for_word_stores;
-  if (mprotect(&whole[layout.fault_states], layout.address_space - layout.fault_states,
-               PROT_READ | PROT_WRITE) != 0 ||
-      pkey_mprotect(words, word_bytes, PROT_READ | PROT_WRITE, key) != 0) {
-    return make_system_error("cannot set the page protection of the pool mapping");
+  bool is_protected = true;
+  if (access == Access::none) {
+    is_protected = pkey_mprotect(stores->data(), stores->size(), PROT_READ, key) == 0;
+  } else if (is_restricted) {
+    std::byte* const words = mapping->get_memory(layout.address_space).for_word_stores;
+    is_protected = mprotect(&whole[layout.fault_states], layout.address_space - layout.fault_states,
+                            kReadWrite) == 0 &&
+                   pkey_mprotect(words, word_bytes, kReadWrite, key) == 0;
   }
+  if (!is_protected) return make_system_error("cannot set the page protection of the pool mapping");
   if (!MappingRegistry::add(mapping.get())) {
     return make_error(ErrorCode::full,
                       concatenate("this process already has ", MappingRegistry::entries.size(),
@@ -214,14 +219,22 @@ void PoolMapping::change_permission(WordOperation& operation) const {
   const AccessChange change(device_.get_geometry(), issuer, operation);
   // No other node changes a word that names an attached owner, so a match here predicts success.
   if (device_.get_word(operation.offset).load() == operation.expected &&
-      !set_writable(store_mapping_.data(), change.lost, false)) {
+      !set_writable(layout_.get_position(change.lost.offset), change.lost.size, false)) {
     device_.detach(issuer);
   }
   device_.execute(issuer, operation);
   if (operation.result == operation.expected && device_.is_attached(issuer) &&
-      !set_writable(store_mapping_.data(), change.gained, true)) {
+      !set_writable(layout_.get_position(change.gained.offset), change.gained.size, true)) {
     device_.detach(issuer);
   }
+}
+
+bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool is_writable) const {
+  const std::uint64_t begin = position / page_bytes_ * page_bytes_;
+  const std::uint64_t end = is_writable ? round_up(position + size, page_bytes_)
+                                        : (position + size) / page_bytes_ * page_bytes_;
+  return size == 0 || mprotect(store_mapping_.data() + begin, end - begin,
+                               is_writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0;
 }
 
 std::array<MutableBytes, 2> PoolMapping::list_ranges() const {

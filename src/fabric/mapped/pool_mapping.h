@@ -16,12 +16,14 @@ namespace rackpool {
 // a system call, which could access them after a revocation.
 class PoolMapping {
  public:
-  // The part of the address space that the page tables let this process write.
+  // The part of the file that the page tables let this process write.
   enum class Access {
     all,
     port_words,
     // All words, and the segment ranges that `change_permission` has gained.
     node,
+    // Only what `set_writable` allows.
+    none,
   };
 
   // Unless `access` is `all`, words are writable only inside Device, if the processor has
@@ -53,20 +55,30 @@ class PoolMapping {
   // Executes a compare-exchange of a permission word as the bound incarnation, and makes the page
   // tables follow it. Calls must not overlap.
   void change_permission(WordOperation& operation) const;
+  // The addresses of the file's first byte.
+  [[nodiscard]] DeviceMemory get_file_memory() const { return get_memory(0); }
+  // Changes the page tables of `for_line_stores` for a range of the file. A page that holds the end
+  // of the range stays or becomes writable. Returns false if the kernel refuses.
+  [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size,
+                                  bool is_writable) const;
+  // Replaces the mapping with anonymous zero pages. Async-signal-safe.
+  void replace();
 
  private:
   friend struct MappingRegistry;
   PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
-              const Geometry& geometry);
+              const PoolFile& file);
 
-  // Both are async-signal-safe.
+  [[nodiscard]] DeviceMemory get_memory(std::uint64_t position) const;
+  // Async-signal-safe.
   [[nodiscard]] std::array<MutableBytes, 2> list_ranges() const;
-  void replace();
 
   std::byte* address_;
-  // A second mapping, from the start of the address space; see fabric/page_protection.h. Empty with
+  // A second mapping, from the start of the file; see fabric/page_protection.h. Empty with
   // Access::all.
   MutableBytes store_mapping_;
+  int protection_key_;
+  std::uint64_t page_bytes_;
   PoolFileLayout layout_;
   Device device_;
   pid_t process_id_;

@@ -1,4 +1,5 @@
-// rackpool-pool: holds a pool's memory and serves the fabric contract over TCP.
+// rackpool-pool: holds a pool's memory and serves the fabric contract over TCP, or serves the
+// mailboxes of a native pool.
 
 #include <sys/resource.h>
 
@@ -9,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "fabric/native/mailbox_server.h"
 #include "fabric/pool_process/pool_server.h"
 
 namespace rackpool::tcp {
@@ -25,6 +27,17 @@ void raise_limits() {
   if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceValue;
 }
 
+Status serve_mailboxes(const std::filesystem::path& pool_file, const sigset_t& stop_signals) {
+  RACKPOOL_ASSIGN(server,
+                  native::open_system_host(pool_file).and_then(native::MailboxServer::start));
+  std::cout << "listening on mailboxes\n" << std::flush;
+  constexpr timespec kCheckInterval{.tv_sec = 1, .tv_nsec = 0};
+  while (sigtimedwait(&stop_signals, nullptr, &kCheckInterval) < 0) {
+    RACKPOOL_TRY(server->check_pool());
+  }
+  return server->shut_down();
+}
+
 Status serve_until_signal(const PoolServerOptions& options) {
   sigset_t signals;
   sigemptyset(&signals);
@@ -32,6 +45,8 @@ Status serve_until_signal(const PoolServerOptions& options) {
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   raise_limits();
+  RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
+  if (file.get_geometry().is_native != 0) return serve_mailboxes(options.pool_file, signals);
   RACKPOOL_ASSIGN(server, PoolServer::start(options));
   std::cout << "listening on " << server->get_address() << '\n' << std::flush;
   int signal_number = 0;
@@ -44,7 +59,9 @@ Status serve_until_signal(const PoolServerOptions& options) {
 
 int main(int argc, char** argv) {
   rackpool::tcp::PoolServerOptions options;
-  CLI::App parser("Serves a RackPool pool file to nodes over TCP.", "rackpool-pool");
+  CLI::App parser(
+      "Serves a RackPool pool file to nodes over TCP, or through its mailboxes if it is native.",
+      "rackpool-pool");
   parser.add_option("--pool-file", options.pool_file, "An existing pool file")->required();
   parser.add_option("--listen", options.listen_address, "HOST:PORT; port 0 selects a free port")
       ->capture_default_str();

@@ -1,0 +1,217 @@
+// The native back end on a shared file, with real processes. This host is coherent, so these tests
+// show function only; tests/native_simulator checks the flushes and fences.
+#include <gmock/gmock.h>
+
+#include <list>
+#include <random>
+#include <thread>
+
+#include "fabric/child_process.h"
+#include "fabric/contract_suite.h"
+#include "fabric/native/mailbox_server.h"
+#include "fabric/process_mappings.h"
+#include "fabric/temporary_pool.h"
+#include "support/wait_until.h"
+
+namespace rackpool::native {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+Geometry make_native(Geometry geometry) {
+  geometry.is_native = 1;
+  return geometry;
+}
+
+// This machine under the identity of another, whose file locks no other host sees.
+class OtherHost final : public Host {
+ public:
+  OtherHost(const std::filesystem::path& path, const HostId& id)
+      : host_(open_system_host(path).value()), id_(id) {}
+
+  [[nodiscard]] const Geometry& get_geometry() const override { return host_->get_geometry(); }
+  [[nodiscard]] HostId get_id() const override { return id_; }
+  [[nodiscard]] Runtime& get_runtime() const override { return host_->get_runtime(); }
+  Result<std::unique_ptr<Mapping>> map_pool(Incarnation) override {
+    return host_->map_pool(Incarnation::none);
+  }
+  [[nodiscard]] bool is_locked(Incarnation) const override { return true; }
+  Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
+    return host_->map_pool_for_server();
+  }
+
+ private:
+  std::shared_ptr<Host> host_;
+  HostId id_;
+};
+
+class NativeTest : public testing::Test {
+ protected:
+  [[nodiscard]] Result<std::unique_ptr<MailboxServer>> start_server() const {
+    return open_system_host(pool_.get_path()).and_then(MailboxServer::start);
+  }
+  [[nodiscard]] std::shared_ptr<Host> make_other_host() const {
+    return std::make_shared<OtherHost>(pool_.get_path(), HostId{1, 2, 3});
+  }
+  // It must be called while this process has one thread.
+  [[nodiscard]] std::unique_ptr<ChildProcess> spawn_restarting_server() const {
+    return std::make_unique<ChildProcess>([this] {
+      for (std::mt19937 generator(1);;) {  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+        const ChildProcess server([this] {
+          const auto running = start_server().value();
+          return pause();
+        });
+        std::this_thread::sleep_for(1us * (5000 + generator() % 20000));
+      }
+      return 0;
+    });
+  }
+
+  const Geometry geometry_ = make_native(make_test_geometry());
+  const PoolOffset control_ = geometry_.get_control_offset();
+  const TemporaryPool pool_{geometry_};
+  Runtime& runtime_ = get_system_runtime();
+  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool().value();
+};
+
+TEST_F(NativeTest, KilledPoolProcessLosesAndRepeatsNoOperation) {
+  const auto servers = spawn_restarting_server();
+  TestPort port(*fabric_, runtime_, 0);
+  const TimePoint end_time = runtime_.get_time() + 2s;
+  std::atomic<std::uint64_t> total_count{0};
+  std::list<std::jthread> threads;
+  for (const std::size_t batch_size : {1, 7, 300}) {
+    threads.emplace_back([&, batch_size, own = control_ + (threads.size() + 1) * kLineBytes] {
+      std::vector<WordOperation> batch(batch_size, {WordOperation::Kind::fetch_add, own, 1});
+      batch.push_back({WordOperation::Kind::fetch_add, control_, 1});
+      for (std::uint64_t count = 0; runtime_.get_time() < end_time; ++total_count) {
+        port.execute(batch);
+        for (std::size_t index = 0; index < batch_size; ++index) {
+          ASSERT_EQ(batch[index].result, count++);
+        }
+        ASSERT_EQ(port.load_word(own), count);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(port.load_word(control_), total_count);
+}
+
+TEST_F(NativeTest, SecondPoolProcessIsRefused) {
+  auto server = start_server().value();
+  EXPECT_TRUE(has_error(start_server(), ErrorCode::conflict));
+  EXPECT_TRUE(has_error(fabric_->confirm_fence(std::nullopt), ErrorCode::conflict));
+  // To another host, a killed process looks like a paused one.
+  server.reset();
+  EXPECT_THAT(MailboxServer::start(make_other_host()).error().message, HasSubstr("another host"));
+  EXPECT_TRUE(start_server().value()->shut_down());
+  EXPECT_TRUE(MailboxServer::start(make_other_host()));
+  EXPECT_TRUE(has_error(start_server(), ErrorCode::conflict));
+  EXPECT_TRUE(fabric_->confirm_fence(std::nullopt));
+  EXPECT_TRUE(start_server());
+}
+
+TEST_F(NativeTest, MissingPoolProcessDetachesAfterTheTimeout) {
+  auto server = start_server().value();
+  TestPort port(*fabric_, runtime_, 0, {.link_timeout = 100ms});
+  server.reset();
+  EXPECT_EQ(port.fetch_add(control_, 1), kAllOnes);
+  EXPECT_FALSE(port.is_attached());
+  EXPECT_TRUE(has_error(fabric_->attach({}), ErrorCode::unavailable));
+  server = start_server().value();
+  EXPECT_TRUE(TestPort(*fabric_, runtime_, 0).is_attached());
+}
+
+TEST_F(NativeTest, RevokedNodeIsQuarantinedUntilItDetaches) {
+  const auto server = start_server().value();
+  TestPort victim(*fabric_, runtime_, 0);
+  TestPort revoker(*fabric_, runtime_, 1);
+  const Permission open{victim.get_incarnation(), true};
+  const Permission sealed{victim.get_incarnation(), false};
+  const PoolOffset offset = victim.claim_segment(0);
+  EXPECT_TRUE(victim.change_permission(1, {}, sealed));
+
+  revoker.revoke_one(victim.get_incarnation());
+  EXPECT_FALSE(victim.is_attached());
+  EXPECT_EQ(victim.fetch_add(control_, 1), kAllOnes);
+  EXPECT_EQ(victim.load_fresh_bytes(offset, 64), std::vector(64, std::byte{0xff}));
+  EXPECT_EQ(revoker.load_word(control_), 0U);
+  EXPECT_TRUE(revoker.change_permission(1, sealed, {}));
+  std::this_thread::sleep_for(200ms);
+  EXPECT_TRUE(revoker.load_port_word(0).is_quarantined);
+  EXPECT_FALSE(TestPort(*fabric_, runtime_, 2).change_permission(0, open, {}));
+  EXPECT_THAT(fabric_->attach({}).error().message, HasSubstr("quarantined"));
+  EXPECT_THAT(fabric_->confirm_fence(NodeId{0}).error().message, HasSubstr("process on this host"));
+
+  victim.detach();
+  EXPECT_TRUE(wait_until([&] { return !revoker.load_port_word(0).is_quarantined; }));
+  EXPECT_TRUE(revoker.change_permission(0, open, {}));
+}
+
+TEST_F(NativeTest, OtherHostIsQuarantinedUntilAnOperatorConfirms) {
+  const auto server = start_server().value();
+  TestPort victim(*NativeFabric::open(make_other_host()).value(), runtime_, 0);
+  TestPort revoker(*fabric_, runtime_, 1);
+  EXPECT_THAT(fabric_->confirm_fence(NodeId{0}).error().message, HasSubstr("holds its lease"));
+  EXPECT_TRUE(has_error(fabric_->attach({}), ErrorCode::conflict));
+  revoker.revoke_one(victim.get_incarnation());
+  std::this_thread::sleep_for(200ms);
+  EXPECT_THAT(fabric_->attach({}).error().message, HasSubstr("rackpool fence --node 0"));
+  EXPECT_TRUE(fabric_->confirm_fence(NodeId{0}));
+  EXPECT_TRUE(fabric_->attach({}));
+}
+
+TEST_F(NativeTest, OnlyTheRequestLinesAndTheUnsealedTailAreWritable) {
+  const auto servers = spawn_restarting_server();
+  TestPort port(*fabric_, runtime_, 2);
+  const Incarnation self = port.get_incarnation();
+  const std::uint64_t sealed_bytes = geometry_.get_segment_bytes() - kSealBytes;
+  const PoolOffset tail = port.claim_segment(3) + sealed_bytes;
+  EXPECT_TRUE(port.change_permission(3, {self, true}, {self, true, 0, sealed_bytes}));
+
+  const MailboxLayout layout(geometry_);
+  std::vector<std::uint64_t> pages;
+  for (std::uint64_t page = 0; page < layout.file_bytes; page += kSealBytes) {
+    if (count_writable_addresses(pool_.get_path(), page) != 0) pages.push_back(page);
+  }
+  const std::uint64_t ring = layout.get_request(NodeId{2}, 0);
+  std::vector<std::uint64_t> expected{layout.host_requests, ring,
+                                      ring + 4096,          ring + 8192,
+                                      ring + 12288,         layout.get_position(tail)};
+  if (get_protection_key() != kNoProtectionKey) expected.clear();
+  EXPECT_EQ(pages, expected);
+}
+
+TEST_F(NativeTest, TruncationDetachesNodesAndIsReportedByThePoolProcess) {
+  const auto server = start_server().value();
+  TestPort port(*fabric_, runtime_, 0);
+  const PoolOffset offset = port.claim_segment(0);
+  port.write_through(offset, make_pattern(1, 64));
+  std::filesystem::resize_file(pool_.get_path(), 0);
+  EXPECT_EQ(port.load_fresh_bytes(offset, 64), std::vector(64, std::byte{0xff}));
+  EXPECT_FALSE(port.is_attached());
+  EXPECT_TRUE(has_error(server->check_pool(), ErrorCode::corrupt));
+  EXPECT_TRUE(has_error(fabric_->attach({}), ErrorCode::corrupt));
+}
+
+TEST_F(NativeTest, RefusesACharacterDeviceThatIsNoDaxDevice) {
+  EXPECT_THAT(create_pool_file("/dev/null", geometry_).error().message, HasSubstr("no DAX device"));
+}
+
+void run_on_native_pool(const Geometry& geometry, const ContractBackend::Body& body) {
+  const TemporaryPool pool(make_native(geometry));
+  const auto server = open_system_host(pool.get_path()).and_then(MailboxServer::start).value();
+  body(*pool.open_pool().value(), get_system_runtime());
+}
+
+}  // namespace
+}  // namespace rackpool::native
+
+namespace rackpool {
+
+INSTANTIATE_TEST_SUITE_P(Native, FabricContract,
+                         testing::Values(ContractBackend{"native", native::run_on_native_pool,
+                                                         /*is_native=*/true}));
+
+}  // namespace rackpool
