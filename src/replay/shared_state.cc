@@ -38,10 +38,12 @@ bool SharedState::wait_for_phase(Phase phase, TimePoint deadline) const {
   return true;
 }
 
-TimePoint SharedState::request_registry_bytes(std::uint64_t byte_count) {
+TimePoint SharedState::request_registry_bytes(std::uint64_t byte_count,
+                                              std::optional<TimePoint> previous_end_time) {
   Header& header = header_[0];
   header.registry_bytes += byte_count;
-  const TimePoint first_byte_time = Clock::now() + kRegistryFirstByteLatency;
+  const TimePoint first_byte_time = previous_end_time ? std::max(*previous_end_time, Clock::now())
+                                                      : Clock::now() + kRegistryFirstByteLatency;
   const Duration transfer_time(
       static_cast<Duration::rep>(byte_count / kRegistryBytesPerSecond * 1e9));
   for (TimePoint idle_time = header.registry_idle_time;;) {

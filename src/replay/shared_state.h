@@ -5,6 +5,7 @@
 #include <array>
 #include <chrono>
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -76,8 +77,10 @@ class SharedState {
   void set_fault_in_effect(bool is_in_effect) { header_[0].is_fault_in_effect = is_in_effect; }
   [[nodiscard]] bool is_fault_in_effect() const { return header_[0].is_fault_in_effect; }
 
-  // Reserves the modelled registry's bandwidth, and returns when the last byte arrives.
-  [[nodiscard]] TimePoint request_registry_bytes(std::uint64_t byte_count);
+  // Reserves the modelled registry's bandwidth, and returns when the last byte arrives. Bytes that
+  // continue a request follow its `previous_end_time` without a new latency.
+  [[nodiscard]] TimePoint request_registry_bytes(std::uint64_t byte_count,
+                                                 std::optional<TimePoint> previous_end_time = {});
   [[nodiscard]] std::uint64_t get_registry_bytes() const { return header_[0].registry_bytes; }
 
   // A wrong result.

@@ -3,12 +3,11 @@
 #include <sys/prctl.h>
 
 #include "base/errors.h"
+#include "replay/layer_reader.h"
 
 namespace rackpool::replay {
 namespace {
 
-// A longer read is issued in parts of this size, as the kernel issues reads to FUSE.
-constexpr std::size_t kBufferBytes = std::size_t{128} << 10;
 // Starts beyond a node's share of this many wait for a thread, and that wait counts as latency.
 constexpr std::size_t kRackThreadLimit = 4096;
 
@@ -17,22 +16,13 @@ template <typename Function>
 Status read_in_parts(const LayerRead& read, MutableBytes buffer, const Function& read_part) {
   const std::uint64_t end = read.offset + read.length;
   for (std::uint64_t offset = read.offset; offset < end;) {
-    const std::uint64_t size =
-        end - offset <= kBufferBytes ? end - offset : kBufferBytes - offset % kBufferBytes;
+    const std::uint64_t size = end - offset <= kMaxRequestBytes
+                                   ? end - offset
+                                   : kMaxRequestBytes - offset % kMaxRequestBytes;
     RACKPOOL_TRY(read_part(offset, buffer.first(size)));
     offset += size;
   }
   return {};
-}
-
-PageSource make_page_source(const Layer& layer, SharedState& state) {
-  return {Key{kSharedNamespace, layer.id}, layer.bytes,
-          [&](std::uint64_t offset, MutableBytes output) -> Status {
-            const TimePoint end_time = state.request_registry_bytes(output.size());
-            generate_layer_bytes(layer.seed, offset, output);
-            std::this_thread::sleep_until(end_time);
-            return {};
-          }};
 }
 
 }  // namespace
@@ -85,18 +75,16 @@ const StartRunner::Task* StartRunner::wait_for_task() {
 void StartRunner::run_tasks() {
   ::prctl(PR_SET_NAME, "start");
   struct alignas(4096) Buffer {
-    std::array<std::byte, kBufferBytes> bytes;
+    std::array<std::byte, kMaxRequestBytes> bytes;
   };
   const auto buffer = std::make_unique_for_overwrite<Buffer>();
   CheckedSession session(context_, node_);
   while (const Task* task = wait_for_task()) {
     const Start& start = context_.workload.starts[task->start_index];
     StartRecord& record = (task->is_peer ? state_.peer_starts : state_.starts)[task->start_index];
-    // Destroyed after the start has ended, since a reader waits for its unused read-ahead.
-    Readers readers;
-    const Result<bool> waited_for_load =
-        task->is_peer ? run_peer_start(start, record, buffer->bytes)
-                      : run_start(start, record, session, readers, buffer->bytes);
+    const Result<bool> waited_for_load = task->is_peer
+                                             ? run_peer_start(start, record, buffer->bytes)
+                                             : run_start(start, record, session, buffer->bytes);
     record.end_time = Clock::now();
     record.waited_for_load = waited_for_load.value_or(false);
     record.outcome = waited_for_load ? StartOutcome::completed : StartOutcome::failed;
@@ -109,25 +97,20 @@ void StartRunner::run_tasks() {
 }
 
 Result<bool> StartRunner::run_start(const Start& start, StartRecord& record,
-                                    CheckedSession& checked_session, Readers& readers,
-                                    MutableBytes buffer) {
+                                    CheckedSession& checked_session, MutableBytes buffer) {
   bool waited_for_load = false;
+  LayerReader reader(state_);
   for (const LayerRead& read : start.reads) {
-    PageReader& reader =
-        readers
-            .try_emplace(read.layer_index,
-                         make_page_source(context_.workload.layers[read.layer_index], state_))
-            .first->second;
-    reader.announce_range(read.offset, read.length);
+    reader.begin_read(context_.workload.layers[read.layer_index], read.offset, read.length);
     RACKPOOL_TRY(
         read_in_parts(read, buffer, [&](std::uint64_t offset, MutableBytes output) -> Status {
           while (state_.get_phase() < Phase::stop) {
             Session* const session = checked_session.begin_operation();
             if (session == nullptr) continue;
-            const Result<ReadOutcome> outcome = reader.read(*session, offset, output);
-            if (!checked_session.end_operation(outcome)) continue;
-            if (!outcome) return tl::unexpected(outcome.error());
-            waited_for_load |= outcome->waited_for_load;
+            const Result<bool> has_waited = reader.read_part(*session, offset, output);
+            if (!checked_session.end_operation(has_waited)) continue;
+            if (!has_waited) return tl::unexpected(has_waited.error());
+            waited_for_load |= *has_waited;
             check_bytes(read, offset, output, record);
             return {};
           }

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <map>
 #include <mutex>
 #include <thread>
 #include <vector>
 
-#include "rackpool/page_cache.h"
 #include "replay/context.h"
 
 namespace rackpool::replay {
@@ -29,16 +27,12 @@ class StartRunner {
     bool is_peer;
   };
 
-  // By layer index.
-  using Readers = std::map<std::uint32_t, PageReader>;
-
   void add_thread();
   void run_tasks();
   [[nodiscard]] const Task* wait_for_task();
   // Both return whether the start waited for a load.
   [[nodiscard]] Result<bool> run_start(const Start& start, StartRecord& record,
-                                       CheckedSession& session, Readers& readers,
-                                       MutableBytes buffer);
+                                       CheckedSession& session, MutableBytes buffer);
   [[nodiscard]] Result<bool> run_peer_start(const Start& start, StartRecord& record,
                                             MutableBytes buffer);
   void check_bytes(const LayerRead& read, std::uint64_t offset, Bytes bytes, StartRecord& record);
