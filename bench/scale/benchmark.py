@@ -109,18 +109,19 @@ def measure_rollback(benchmark: Benchmark) -> None:
         key_count = benchmark.scale_size(factor * 200e6)
         result = benchmark.run_scenario(
             "rollback", nodes=max(4, CORE_COUNT // 2), keys=key_count, value_size=16, repeats=2,
-            index_capacity=5 * key_count, pool_size=80 * key_count + GIB, tcp=is_tcp,
-            puts_per_s=5e4 if is_tcp else 2e6)
-        times = [result["seconds"], result["seconds_with_second_failure"]]
+            index_capacity=5 * key_count, pool_size=80 * key_count + 4 * GIB, tcp=is_tcp,
+            segment_size="16MiB", puts_per_s=5e4 if is_tcp else 2e6)
+        times = [result["seconds"], result["seconds_with_second_failure"],
+                 result["seconds_for_all_but_one_node"]]
         transport = "TCP" if is_tcp else "mapped file"
         rows.append([transport, 5 * key_count, key_count, *map(statistics.median, times)])
         if factor == 1:
-            seconds = max(map(max, times))
+            seconds = max(times[0] + times[1] + times[2])
             benchmark.add_target(f"Slowest rollback with {key_count:,} keys, {transport}", "2 s",
                                  seconds, "s", seconds <= 2)
     benchmark.add_table("Rollback", "Median seconds from a pause of the ticking node.",
                         ["Transport", "Index capacity", "Keys", "One failure",
-                         "The recovering node fails too"], rows)
+                         "The recovering node fails too", "All nodes but one fail"], rows)
 
 
 def measure_background_work(benchmark: Benchmark) -> None:

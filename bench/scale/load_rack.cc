@@ -63,6 +63,7 @@ PoolStatus LoadRack::get_status() { return get_or_throw(inspector_.get_status())
 
 void LoadRack::start_node(std::uint32_t node) {
   NodeChannel& channel = channels_[node];
+  kill_node(node);
   channel.has_joined = false;
   const pid_t pid = ::fork();
   RACKPOOL_ASSERT(pid >= 0);

@@ -47,7 +47,7 @@ class LoadRack {
   [[nodiscard]] std::uint32_t get_node_count() const { return options_.pool.node_count; }
   [[nodiscard]] NodeChannel& get_channel(std::uint32_t node) { return channels_[node]; }
 
-  // Returns when the node has joined. It continues its predecessor's load.
+  // Kills any predecessor, whose load the node continues. Returns when it has joined.
   void start_node(std::uint32_t node);
   void kill_node(std::uint32_t node) { processes_[node].kill_process(); }
   void signal_node(std::uint32_t node, int signal_number);

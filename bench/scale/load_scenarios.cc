@@ -82,6 +82,13 @@ Json measure_fault(LoadRack& rack, const ScenarioOptions& options, const std::st
   return result;
 }
 
+void wait_for_rollback(LoadRack& rack, const NodeStatus& node) {
+  rack.wait_until("the rollback", [&] {
+    const PoolStatus status = rack.get_status();
+    return is_revoked(status, node) && status.unrecovered_segment_count == 0;
+  });
+}
+
 // Returns the longest time from a node's failure to its rollback, in seconds. The ticking node is
 // paused first, which is the slowest failure to detect.
 double time_rollback(LoadRack& rack, bool has_second_failure) {
@@ -107,18 +114,25 @@ double time_rollback(LoadRack& rack, bool has_second_failure) {
 
   double max_seconds = 0;
   for (const NodeStatus& node : failed_nodes) {
-    rack.wait_until("the rollback", [&] {
-      const PoolStatus status = rack.get_status();
-      return is_revoked(status, node) && status.unrecovered_segment_count == 0;
-    });
+    wait_for_rollback(rack, node);
     max_seconds = std::max(max_seconds, get_seconds_since(failure_time));
     failure_time = second_failure_time;
   }
   for (const NodeStatus& node : failed_nodes) {
-    rack.kill_node(static_cast<std::uint32_t>(node.id));
     rack.start_node(static_cast<std::uint32_t>(node.id));
   }
   return round_figure(max_seconds);
+}
+
+// Returns the seconds from a pause of the first `count` nodes until all are rolled back.
+double time_correlated_rollback(LoadRack& rack, std::uint32_t count) {
+  const PoolStatus before = rack.get_status();
+  const Clock::time_point failure_time = Clock::now();
+  for (std::uint32_t node = 0; node < count; ++node) rack.signal_node(node, SIGSTOP);
+  for (std::uint32_t node = 0; node < count; ++node) wait_for_rollback(rack, before.nodes[node]);
+  const double seconds = get_seconds_since(failure_time);
+  for (std::uint32_t node = 0; node < count; ++node) rack.start_node(node);
+  return round_figure(seconds);
 }
 
 }  // namespace
@@ -173,6 +187,9 @@ Json measure_rollback(const ScenarioOptions& options) {
       result[has_second_failure ? "seconds_with_second_failure" : "seconds"].push_back(
           time_rollback(rack, has_second_failure));
     }
+    rack.sleep_for(1s);
+    result["seconds_for_all_but_one_node"].push_back(
+        time_correlated_rollback(rack, rack.get_node_count() - 1));
   }
   result["false_fence_count"] = rack.sum_counter(&NodeChannel::fence_count);
   result["refused_count"] = rack.sum_counter(&NodeChannel::refused_count);

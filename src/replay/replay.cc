@@ -144,7 +144,7 @@ class Coordinator {
                     tracker_.get_history(node_index).revoked_incarnation);
     }
     if (time <= workload_.duration) record_sample(status, time);
-    unfree_bytes_ = status.capacity_bytes - std::min(status.free_bytes, status.capacity_bytes);
+    unfree_bytes_ = status.capacity_bytes - status.free_segment_bytes;
     return {};
   }
 

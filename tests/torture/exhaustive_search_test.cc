@@ -18,6 +18,7 @@ Outcome apply_call(Record& call, std::uint64_t& state) {
   if (call.kind == RecordKind::read) call.value = state;
   if (call.kind == RecordKind::read || call.kind == RecordKind::erase) {
     const bool is_present = state != 0;
+    if (is_present && has_expected_value(call) && call.expected != state) return Outcome::conflict;
     if (call.kind == RecordKind::erase) state = 0;
     return is_present ? Outcome::ok : Outcome::not_found;
   }
@@ -71,7 +72,8 @@ History generate_history(Random& random, std::span<const RecordKind> kinds, std:
       state =
           states[states.size() - 1 - random.draw_below(std::min<std::size_t>(states.size(), 4))];
     }
-    if (call.kind == RecordKind::replace) {
+    if (call.kind == RecordKind::replace ||
+        (call.kind == RecordKind::erase && random.draw_one_in(2))) {
       // A client can only name a version whose write it has seen end.
       const auto seen = std::find_if(history.rbegin(), history.rend(), [&](const Record& other) {
         return other.outcome == Outcome::ok && other.kind != RecordKind::erase &&

@@ -171,6 +171,33 @@ TEST_F(RegisterTest, AcceptsCorruptionOnlyInTheScribblingNodesValues) {
   expect_violation(Check::damage_containment);
 }
 
+TEST_F(RegisterTest, RejectsCorruptionAfterWriterHasRunFor100Milliseconds) {
+  add_fault(FaultKind::scribble, 0, 1, 2);
+  add_put(10, 20, 1);
+  add_fault(FaultKind::scribble, 0, 121, 122);
+  add_record(RecordKind::read, 200, 201, 2, Outcome::corrupt);
+  add_fault(FaultKind::pause, 1, 30, 60);
+  expect_violation(Check::damage_containment);
+  add_fault(FaultKind::pause, 0, 30, 60);
+  expect_no_violation();
+}
+
+TEST_F(RegisterTest, RejectsConditionalEraseOfReplacedValue) {
+  add_put(1, 2, 1);
+  add_record(RecordKind::erase, 5, 6).expected = 1;
+  expect_no_violation();
+  add_put(3, 4, 2);
+  expect_rejected();
+}
+
+TEST_F(RegisterTest, RejectsRefusedConditionalEraseOfCurrentValue) {
+  add_put(1, 2, 1);
+  add_record(RecordKind::erase, 5, 6, 0, Outcome::conflict).expected = 1;
+  expect_rejected();
+  add_put(3, 4, 2);
+  expect_no_violation();
+}
+
 TEST_F(RegisterTest, RejectsCorruptionOfRevokedWritersValueByAnotherNode) {
   add_put(2, 3, 1);
   add_revocation(0, 4);

@@ -11,17 +11,18 @@
 namespace rackpool::torture {
 namespace {
 
-// Whether the public headers allow a call of `kind` to end with `outcome`.
-bool is_documented(RecordKind kind, Outcome outcome) {
+// Whether the public headers allow the call to end with its outcome.
+bool is_documented(const Record& call) {
+  const RecordKind kind = call.kind;
   const bool is_publish =
       kind == RecordKind::put || kind == RecordKind::insert || kind == RecordKind::replace;
   const bool is_write = is_publish || kind == RecordKind::erase;
-  switch (outcome) {
+  switch (call.outcome) {
     case Outcome::not_found:
       return kind == RecordKind::read || kind == RecordKind::erase ||
              kind == RecordKind::single_page;
     case Outcome::conflict:
-      return kind == RecordKind::insert || kind == RecordKind::replace;
+      return kind == RecordKind::insert || has_expected_value(call);
     case Outcome::corrupt:
       return kind <= RecordKind::erase;
     case Outcome::unknown:
@@ -145,7 +146,7 @@ void HistoryChecker::check_outcome(const Record& call) {
   }
   if (call.is_invocation != 0) return;
   report_.count_cases(Check::liveness);
-  if (!is_documented(call.kind, call.outcome)) report(Check::liveness, "an undocumented result");
+  if (!is_documented(call)) report(Check::liveness, "an undocumented result");
   if (Duration(call.end - call.start) > kMaxCallDuration) report(Check::liveness, "a call blocked");
 }
 
@@ -169,15 +170,15 @@ void HistoryChecker::dispatch_call(const Record& call) {
   if (call.kind == RecordKind::page_load) {
     if (call.outcome == Outcome::ok) check_load(call);
   } else if (call.kind == RecordKind::view_load) {
-    if (call.outcome == Outcome::corrupt &&
-        !timeline_.is_damage_possible(static_cast<Incarnation>(call.expected), call.end)) {
+    // A view names the writer of its value, but not the time of the write.
+    const Record write{kMinTimestamp, call.end, static_cast<Incarnation>(call.expected)};
+    if (call.outcome == Outcome::corrupt && !timeline_.is_damage_possible(write, call.end)) {
       report_.add_violation(Check::view_stability,
                             "an open view became corrupt: " + describe_record(call));
     }
   } else if (call.kind <= RecordKind::erase) {
     const bool has_effect = is_answer(call.outcome) || call.outcome == Outcome::unknown;
-    if (!has_effect || !is_documented(call.kind, call.outcome) ||
-        failed_keys_.contains(call.subject)) {
+    if (!has_effect || !is_documented(call) || failed_keys_.contains(call.subject)) {
       return;
     }
     registers_[call.subject].add_call(call);

@@ -124,7 +124,7 @@ void RegisterChecker::admit_writes(Timestamp watermark, const Timeline& timeline
         call.kind == RecordKind::erase ? kEraseIdBit | erase_count_++ : call.value;
     Period& period =
         periods_[id] = {call, call.start, is_certain ? call.end : kMaxTimestamp, is_certain};
-    if (call.kind == RecordKind::replace) replaces.push_back(&period);
+    if (has_expected_value(call)) replaces.push_back(&period);
     return true;
   });
   for (Period* period : replaces) {
@@ -146,7 +146,7 @@ RegisterChecker::Finding RegisterChecker::admit_reads(Timestamp watermark) {
   for (const Record& call : decided) {
     if (call.outcome == Outcome::ok) {
       if (Finding finding = admit_value_read(call)) return finding;
-    } else if (call.kind != RecordKind::replace || call.outcome != Outcome::conflict) {
+    } else if (!has_expected_value(call) || call.outcome != Outcome::conflict) {
       observations_.push_back(call);
     } else if (Finding finding = admit_conflict(call)) {
       return finding;
@@ -188,7 +188,7 @@ RegisterChecker::Finding RegisterChecker::admit_conflict(const Record& replace) 
            other.earliest_end >= expected.latest_start;
   });
   if (has_cause) return std::nullopt;
-  return fmt::format("a conditional publish was refused although its version was current: {}{}",
+  return fmt::format("a conditional write was refused although its version was current: {}{}",
                      describe_record(replace), describe_periods(replace.start, replace.end));
 }
 
@@ -197,7 +197,7 @@ RegisterChecker::Finding RegisterChecker::link_chains() {
   for (auto& [id, period] : periods_) {
     period.successor = nullptr;
     period.has_predecessor = false;
-    if (period.is_certain && period.write.kind == RecordKind::replace) unlinked.push_back(&period);
+    if (period.is_certain && has_expected_value(period.write)) unlinked.push_back(&period);
   }
   while (!unlinked.empty()) {
     Period& period = *unlinked.back();
@@ -205,14 +205,13 @@ RegisterChecker::Finding RegisterChecker::link_chains() {
     const auto found = periods_.find(period.write.expected);
     if (period.is_predecessor_missing ||
         (found != periods_.end() && found->second.successor != nullptr)) {
-      return fmt::format("a conditional publish replaced a value that was not current: {}{}",
+      return fmt::format("a conditional write replaced a value that was not current: {}{}",
                          describe_record(period.write),
                          describe_periods(period.write.start, period.earliest_end));
     }
     if (found == periods_.end()) continue;
     Period& predecessor = found->second;
-    if (!std::exchange(predecessor.is_certain, true) &&
-        predecessor.write.kind == RecordKind::replace) {
+    if (!std::exchange(predecessor.is_certain, true) && has_expected_value(predecessor.write)) {
       unlinked.push_back(&predecessor);
     }
     predecessor.successor = &period;
@@ -297,7 +296,7 @@ std::optional<Violation> RegisterChecker::check_causes(const Timeline& timeline)
       const Period& period = entry.second;
       return period.is_value() && period.write.start <= call.end &&
              period.get_last_time() >= threshold &&
-             timeline.is_damage_possible(period.write.incarnation, call.end);
+             timeline.is_damage_possible(period.write, call.end);
     };
     if (call.outcome == Outcome::corrupt && std::ranges::none_of(periods_, is_damaged_cause)) {
       return Violation{Check::damage_containment,
@@ -322,8 +321,9 @@ RegisterChecker::Finding RegisterChecker::check_consumers(RecordKind kind,
   std::vector<const Period*> consumers;
   std::vector<const Period*> candidates;
   for (const auto& [id, period] : periods_) {
-    if (period.write.kind == kind && period.is_certain && period.earliest_end < watermark &&
-        period.write.start >= retention_start_ && period.write.start != kMinTimestamp) {
+    if (period.write.kind == kind && !has_expected_value(period.write) && period.is_certain &&
+        period.earliest_end < watermark && period.write.start >= retention_start_ &&
+        period.write.start != kMinTimestamp) {
       consumers.push_back(&period);
     } else if (period.is_value() == needs_value && period.successor == nullptr) {
       candidates.push_back(&period);

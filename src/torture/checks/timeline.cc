@@ -1,8 +1,17 @@
 #include "torture/checks/timeline.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rackpool::torture {
+namespace {
+
+bool delays_sealing(FaultKind kind) {
+  return kind == FaultKind::pause || kind == FaultKind::stall || kind == FaultKind::delay ||
+         kind >= FaultKind::external;
+}
+
+}  // namespace
 
 void Timeline::add_record(const Record& record) {
   switch (record.kind) {
@@ -34,9 +43,33 @@ Timestamp Timeline::get_revocation_time(Incarnation incarnation) const {
   return found == incarnations_.end() ? kMaxTimestamp : found->second.revoked_by;
 }
 
-bool Timeline::is_damage_possible(Incarnation writer, Timestamp time) const {
-  const auto found = incarnations_.find(writer);
-  return found != incarnations_.end() && found->second.first_scribble <= time;
+bool Timeline::is_damage_possible(const Record& write, Timestamp time) const {
+  const auto found = incarnations_.find(write.incarnation);
+  if (found == incarnations_.end()) return false;
+  return std::ranges::any_of(found->second.scribbles, [&](std::size_t index) {
+    const Fault& scribble = faults_[index];
+    return scribble.injection_start <= time && scribble.heal_end >= write.start &&
+           (write.outcome == Outcome::unknown ||
+            scribble.injection_start <= get_exposure_end(scribble.node, write.end));
+  });
+}
+
+// A value leaves the fault box once its writer has run for 100 ms with a healthy link.
+Timestamp Timeline::get_exposure_end(std::uint16_t node, Timestamp save_time) const {
+  constexpr Timestamp kMaxExposureNs = 100'000'000;
+  // A round trip that began before the end of a delay is delayed in full.
+  constexpr Timestamp kMaxDelayNs = 400'000'000;
+  Timestamp start = save_time;
+  for (Timestamp previous = kMinTimestamp; std::exchange(previous, start) != start;) {
+    for (const Fault& fault : faults_) {
+      if (fault.node != node || fault.injection_start > start + kMaxExposureNs ||
+          !delays_sealing(fault.kind))
+        continue;
+      if (fault.heal_end == kMaxTimestamp) return kMaxTimestamp;
+      start = std::max(start, fault.heal_end + (fault.kind == FaultKind::delay ? kMaxDelayNs : 0));
+    }
+  }
+  return start + kMaxExposureNs;
 }
 
 void Timeline::add_call(const Record& record) {
@@ -73,10 +106,7 @@ void Timeline::add_fault_record(const Record& record) {
   fault.injection_start = record.start;
   fault.injection_end = record.end;
   // A fenced node may rejoin while it issues wild stores, so each incarnation has its own record.
-  if (fault.kind == FaultKind::scribble) {
-    IncarnationFacts& facts = get_facts(record);
-    facts.first_scribble = std::min(facts.first_scribble, record.start);
-  }
+  if (fault.kind == FaultKind::scribble) get_facts(record).scribbles.push_back(entry->second);
 }
 
 IncarnationFacts& Timeline::get_facts(const Record& record) {

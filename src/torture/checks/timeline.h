@@ -24,7 +24,8 @@ struct IncarnationFacts {
   // Of the calls that reported the fence, the one that ended first, and their number.
   Record first_fenced_call{.end = kMaxTimestamp};
   std::uint64_t fenced_call_count = 0;
-  Timestamp first_scribble = kMaxTimestamp;
+  // Its wild stores, as indexes of Timeline::get_faults.
+  std::vector<std::size_t> scribbles;
 
   // Returns a time by which it was revoked or had reported a fence, or kMaxTimestamp.
   [[nodiscard]] Timestamp get_fence_time() const {
@@ -52,8 +53,9 @@ class Timeline {
 
   // Returns a time by which `incarnation` was revoked, or kMaxTimestamp.
   [[nodiscard]] Timestamp get_revocation_time(Incarnation incarnation) const;
-  // Whether `writer` had issued wild stores by `time`. Nothing else may damage its values.
-  [[nodiscard]] bool is_damage_possible(Incarnation writer, Timestamp time) const;
+  // Whether the writer had issued wild stores by `time`, while the value of `write` was in its
+  // fault box. Nothing else may damage a value.
+  [[nodiscard]] bool is_damage_possible(const Record& write, Timestamp time) const;
 
   [[nodiscard]] const auto& get_incarnations() const { return incarnations_; }
   [[nodiscard]] const std::vector<Fault>& get_faults() const { return faults_; }
@@ -63,6 +65,7 @@ class Timeline {
   void add_call(const Record& record);
   void add_join(const Record& record);
   void add_fault_record(const Record& record);
+  [[nodiscard]] Timestamp get_exposure_end(std::uint16_t node, Timestamp save_time) const;
   IncarnationFacts& get_facts(const Record& record);
 
   std::unordered_map<Incarnation, IncarnationFacts> incarnations_;

@@ -120,15 +120,15 @@ class PoolAudit {
       return audit.erase_keys(present_keys[shard]);
     }));
     const auto is_empty = [](const PoolStatus& status) {
-      return status.free_bytes == status.capacity_bytes && status.pending_reclaim_bytes == 0;
+      return status.free_segment_bytes == status.capacity_bytes;
     };
     RACKPOOL_ASSIGN(status, wait_for_pool(is_empty));
-    record_audit(
-        history_, Check::leak, 1,
-        is_empty(status)
-            ? ""
-            : fmt::format("{} of {} bytes are free and {} wait for reclamation", status.free_bytes,
-                          status.capacity_bytes, status.pending_reclaim_bytes));
+    record_audit(history_, Check::leak, 1,
+                 is_empty(status)
+                     ? ""
+                     : fmt::format("{} of {} bytes are free and {} wait for reclamation",
+                                   status.free_segment_bytes, status.capacity_bytes,
+                                   status.pending_reclaim_bytes));
     return check_consistency(0);
   }
 

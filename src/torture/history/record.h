@@ -31,6 +31,7 @@ enum class RecordKind : std::uint8_t {
   insert,
   // Publishes on the condition that the value with the id `expected` is current.
   replace,
+  // It has the same condition, unless `expected` is 0.
   erase,
 
   // Calls on locks. variant: LockKind. subject: lock index or incarnation. value: fencing token.
@@ -143,6 +144,11 @@ static_assert(sizeof(Record) == 64);
 
 [[nodiscard]] constexpr bool is_client_record(RecordKind kind) {
   return kind <= RecordKind::client_finished;
+}
+
+// Whether the call names the value that it must succeed.
+[[nodiscard]] constexpr bool has_expected_value(const Record& call) {
+  return call.kind == RecordKind::replace || (call.kind == RecordKind::erase && call.expected != 0);
 }
 
 // Whether the call returned information about the pool, which a fenced incarnation must not.

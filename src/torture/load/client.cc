@@ -157,8 +157,8 @@ void Client::run_operation(std::uint64_t percentile) {
       {10, &ValueOperations::run_section},
       {18, &ValueOperations::run_put},
       {8, &ValueOperations::run_draft},
-      {12, &ValueOperations::run_conditional_publish},
-      {2, &ValueOperations::run_late_conditional_publish},
+      {12, &ValueOperations::run_conditional_write},
+      {2, &ValueOperations::run_late_conditional_write},
       {6, &ValueOperations::run_insert},
       {10, &ValueOperations::run_erase},
   }};

@@ -124,11 +124,13 @@ Outcome RecordingSession::put_value(std::uint32_t key, std::size_t size) {
   return call.outcome;
 }
 
-Outcome RecordingSession::erase_value(std::uint32_t key) {
+Outcome RecordingSession::erase_value(std::uint32_t key, const std::optional<SeenValue>& expected) {
   const KeyName name(key);
   Record call = begin_call(RecordKind::erase, key);
+  call.expected = expected ? expected->header.id : 0;
   record_invocation(call);
-  complete_call(call, session_->erase(name.get_key()));
+  complete_call(call, session_->erase(name.get_key(),
+                                      expected ? std::optional(expected->version) : std::nullopt));
   history_.append(call);
   return call.outcome;
 }

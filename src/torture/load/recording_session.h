@@ -66,7 +66,7 @@ class RecordingSession {
   // Recorded calls. Each returns its outcome. `read_value` copies up to `output_bytes`.
   Outcome read_value(std::uint32_t key, std::size_t output_bytes, std::optional<SeenValue>& seen);
   Outcome put_value(std::uint32_t key, std::size_t size);
-  Outcome erase_value(std::uint32_t key);
+  Outcome erase_value(std::uint32_t key, const std::optional<SeenValue>& expected = {});
   Outcome check_attached(bool is_drained = false);
 
   [[nodiscard]] Outcome classify_error(const Error& error);

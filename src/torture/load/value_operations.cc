@@ -132,24 +132,28 @@ void ValueOperations::run_draft() {
   session_.record_call(call, version);
 }
 
-void ValueOperations::run_conditional_publish() {
+void ValueOperations::run_conditional_write() {
   const std::uint32_t key = draw_key();
   std::optional<SeenValue> seen;
   const Outcome outcome = session_.read_value(key, kMaxSmallValueBytes, seen);
-  if (seen || outcome == Outcome::not_found) publish_conditionally(key, seen);
+  if (seen || outcome == Outcome::not_found) write_conditionally(key, seen);
 }
 
-void ValueOperations::run_late_conditional_publish() {
-  if (earlier_value_) publish_conditionally(earlier_value_->header.key, earlier_value_);
+void ValueOperations::run_late_conditional_write() {
+  if (earlier_value_) write_conditionally(earlier_value_->header.key, earlier_value_);
   earlier_value_.reset();
 }
 
-void ValueOperations::run_insert() { publish_conditionally(draw_key(), std::nullopt); }
+void ValueOperations::run_insert() { write_conditionally(draw_key(), std::nullopt); }
 
 void ValueOperations::run_erase() { session_.erase_value(draw_key()); }
 
-void ValueOperations::publish_conditionally(std::uint32_t key,
-                                            const std::optional<SeenValue>& expected) {
+void ValueOperations::write_conditionally(std::uint32_t key,
+                                          const std::optional<SeenValue>& expected) {
+  if (expected && random_.draw_one_in(4)) {
+    session_.erase_value(key, expected);
+    return;
+  }
   const KeyName name(key);
   const ValueHeader header = session_.make_header(key, draw_size(key));
   const Bytes value = session_.make_value(header);

@@ -19,16 +19,16 @@ class ValueOperations {
   // Stores a draft in pieces and with a gap, then publishes or abandons it.
   void run_draft();
   // Reads a key and publishes on the condition that it has not changed.
-  void run_conditional_publish();
+  void run_conditional_write();
   // Publishes on a condition that an earlier call saw, and that is probably out of date.
-  void run_late_conditional_publish();
+  void run_late_conditional_write();
   void run_insert();
   void run_erase();
 
  private:
   [[nodiscard]] std::uint32_t draw_key();
   [[nodiscard]] std::size_t draw_size(std::uint32_t key);
-  void publish_conditionally(std::uint32_t key, const std::optional<SeenValue>& expected);
+  void write_conditionally(std::uint32_t key, const std::optional<SeenValue>& expected);
   void verify_view(const ObjectView& view, const ValueHeader& header, Record& call);
 
   RecordingSession& session_;
