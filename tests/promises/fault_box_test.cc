@@ -1,13 +1,11 @@
 // P6: damage to a node's fault box does not spread to the rest of the pool.
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <cstring>
 
 #include "base/errors.h"
-#include "fabric/mapped/pool_file.h"
 #include "node/access.h"
+#include "promises/pool_memory.h"
 #include "promises/rack_test.h"
 #include "rackpool/page_cache.h"
 
@@ -16,54 +14,6 @@ namespace {
 
 // The victim writes the keys below this, and the healthy node as many after them.
 constexpr std::uint32_t kKeyCount = 64;
-constexpr std::size_t kValueBytes = 200;
-
-// The pool's memory, in which a test stores what a faulty node could have stored.
-class PoolMemory {
- public:
-  explicit PoolMemory(const std::filesystem::path& path) {
-    const PoolFile file = get_or_throw(PoolFile::open(path));
-    geometry_ = file.get_geometry();
-    const PoolFileLayout layout(geometry_);
-    void* address = ::mmap(nullptr, layout.file_bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
-                           file.get_descriptor(), 0);
-    RACKPOOL_ASSERT(address != MAP_FAILED);
-    mapping_ = {static_cast<std::byte*>(address), layout.file_bytes};
-    memory_ = mapping_.subspan(layout.address_space, to_integer(geometry_.get_end_offset()));
-  }
-  PoolMemory(const PoolMemory&) = delete;
-  PoolMemory& operator=(const PoolMemory&) = delete;
-  ~PoolMemory() { ::munmap(mapping_.data(), mapping_.size()); }
-
-  [[nodiscard]] MutableBytes get_record(NodeId node) const {
-    return memory_.subspan(to_integer(geometry_.get_record_offset(node)), kRecordBytes);
-  }
-
-  [[nodiscard]] std::span<std::atomic<std::uint64_t>> get_control_words() const {
-    std::byte* first = &memory_[to_integer(geometry_.get_control_offset())];
-    return {reinterpret_cast<std::atomic<std::uint64_t>*>(first),
-            geometry_.control_bytes / kWordBytes};
-  }
-
-  // Returns the object that holds the value which put_value wrote, from its header to its end.
-  [[nodiscard]] MutableBytes find_object(std::uint32_t key, std::uint64_t id) const {
-    std::vector<std::byte> value(kValueBytes);
-    torture::fill_value({id, Incarnation::none, key, kValueBytes, kValueBytes}, value);
-    const auto* found = static_cast<const std::byte*>(
-        ::memmem(memory_.data(), memory_.size(), value.data(), value.size()));
-    if (found == nullptr)
-      throw std::runtime_error(concatenate("value ", id, " is not in the pool"));
-    // The header and a short key take at most two lines.
-    const std::size_t offset = found - memory_.data();
-    const std::size_t start = (offset - kLineBytes / 2) / kLineBytes * kLineBytes;
-    return memory_.subspan(start, offset + kValueBytes - start);
-  }
-
- private:
-  Geometry geometry_;
-  MutableBytes mapping_;
-  MutableBytes memory_;
-};
 
 void fill_words(MutableBytes bytes, std::uint64_t word) {
   for (std::size_t offset = 0; offset + kWordBytes <= bytes.size(); offset += kWordBytes) {
@@ -92,7 +42,7 @@ class FaultBoxTest : public RackTest {
                            std::uint64_t id_offset = 1) {
     node.run_function([=](NodeContext& context) {
       for (std::uint32_t key = first_key; key < first_key + kKeyCount;) {
-        if (put_value(*context.session, key, key + id_offset, kValueBytes)) {
+        if (put_value(*context.session, key, key + id_offset)) {
           ++key;
         } else {
           context.reopen_session();
@@ -222,16 +172,16 @@ TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
 TEST_P(FaultBoxTest, RepairedDamageIsCounted) {
   const PoolMemory memory(get_pool_path());
   get_victim().run_function([](NodeContext& context) {
-    get_or_throw(put_value(*context.session, 0, 1, kValueBytes));
-    std::vector<std::byte> page(kValueBytes);
-    torture::fill_value({2, Incarnation::none, 0, kValueBytes, kValueBytes}, page);
+    get_or_throw(put_value(*context.session, 0, 1));
+    std::vector<std::byte> page(kDefaultValueBytes);
+    torture::fill_value({2, Incarnation::none, 0, kDefaultValueBytes, kDefaultValueBytes}, page);
     get_or_throw(page_cache::insert_page(*context.session, {"tenant", "damaged"}, page));
   });
   fill_words(memory.find_object(0, 1), UINT64_MAX);
   memory.find_object(0, 2).back() ^= std::byte{1};
   get_reader().run_function([](NodeContext& context) {
     EXPECT_EQ(context.node->get_counters().damage_count, 0);
-    std::vector<std::byte> page(kValueBytes);
+    std::vector<std::byte> page(kDefaultValueBytes);
     EXPECT_EQ(get_outcome(page_cache::read_page(*context.session, {"tenant", "damaged"}, 0, page)),
               "not_found");
     const std::uint64_t page_damage_count = context.node->get_counters().damage_count;
@@ -286,7 +236,7 @@ TEST_P(FaultBoxTest, CopyOfEarlierVersionReadsAsCorrupt) {
 TEST_P(FaultBoxTest, ConditionalPublishOnDamagedValueReportsCorruption) {
   const PoolMemory memory(get_pool_path());
   get_victim().run_function([](NodeContext& context) {
-    const Version version = get_or_throw(put_value(*context.session, 0, 1, kValueBytes));
+    const Version version = get_or_throw(put_value(*context.session, 0, 1));
     context.shared.counters[0] = version.writer;
     context.shared.counters[1] = version.sequence;
   });

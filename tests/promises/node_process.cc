@@ -13,8 +13,6 @@ namespace rackpool::promises {
 namespace {
 
 constexpr int kReplyTimeoutMs = 120'000;
-// As large as a real node's cache, so that no stale line is evicted before it can be read.
-constexpr std::size_t kCacheBytes = std::size_t{256} << 20;
 
 struct Reply {
   std::uint64_t result = 0;
@@ -101,11 +99,11 @@ void NodeProcess::wait_for_checkpoint() { receive_reply(/*is_checkpoint=*/true);
 
 void NodeProcess::pass_checkpoint() { send_message(socket_.get(), char{1}); }
 
-void NodeProcess::join_rack(NodeId id) {
+void NodeProcess::join_rack(NodeId id, std::size_t cache_bytes) {
   id_ = id;
-  incarnation_ = Incarnation{run_function([id](NodeContext& context) {
+  incarnation_ = Incarnation{run_function([=](NodeContext& context) {
     context.node.emplace(get_or_throw(
-        Node::join({.location = context.location, .node_id = id, .cache_bytes = kCacheBytes})));
+        Node::join({.location = context.location, .node_id = id, .cache_bytes = cache_bytes})));
     context.reopen_session();
     return context.session->get_incarnation();
   })};

@@ -70,7 +70,7 @@ class NodeProcess {
   void wait_for_checkpoint();
   void pass_checkpoint();
 
-  void join_rack(NodeId id);
+  void join_rack(NodeId id, std::size_t cache_bytes);
   [[nodiscard]] NodeId get_id() const { return id_; }
   // The incarnation of the first session.
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }

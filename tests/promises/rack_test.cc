@@ -53,9 +53,9 @@ void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options) {
   for (std::uint32_t id = 0; id < joined_count; ++id) join_node(id);
 }
 
-NodeProcess& RackTest::join_node(std::uint32_t id) {
+NodeProcess& RackTest::join_node(std::uint32_t id, std::size_t cache_bytes) {
   NodeProcess& node = processes_.at(joined_count_++);
-  node.join_rack(NodeId{id});
+  node.join_rack(NodeId{id}, cache_bytes);
   return node;
 }
 
@@ -103,7 +103,7 @@ void RackTest::wait_for_empty_pool() {
   std::this_thread::sleep_for(600ms);
   wait_until("an empty pool", [&] {
     const PoolStatus status = get_status();
-    return status.free_bytes == status.capacity_bytes && status.pending_reclaim_bytes == 0;
+    return status.free_segment_bytes == status.capacity_bytes;
   });
   expect_consistent(0);
 }

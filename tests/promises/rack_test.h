@@ -23,6 +23,8 @@ using Clock = std::chrono::steady_clock;
 
 inline constexpr std::uint64_t kPoolBytes = 32 << 20;
 inline constexpr std::size_t kLargeValueBytes = 60'000;
+// As large as a real node's cache, so that no stale line is evicted before it can be read.
+inline constexpr std::size_t kCacheBytes = 256 << 20;
 inline constexpr Duration kLease = 2s;
 
 enum class Failure { kill, pause, stall, cut };
@@ -35,7 +37,7 @@ class RackTest : public testing::TestWithParam<daemon::Transport> {
   // defaults to kPoolBytes.
   void start_rack(std::uint32_t joined_count, PoolOptions options = {});
   // Joins a further process as `id`.
-  NodeProcess& join_node(std::uint32_t id);
+  NodeProcess& join_node(std::uint32_t id, std::size_t cache_bytes = kCacheBytes);
   NodeProcess& get_node(std::size_t index) { return processes_.at(index); }
 
   void begin_failure(NodeProcess& node, Failure failure);
@@ -73,4 +75,7 @@ inline constexpr PoolOptions kLongLease{.renew_deadline = 60s, .tick_interval = 
 #define RACKPOOL_TEST_ON_BOTH_TRANSPORTS(Suite)                                              \
   INSTANTIATE_TEST_SUITE_P(, Suite,                                                          \
                            testing::Values(daemon::Transport::file, daemon::Transport::tcp), \
+                           testing::PrintToStringParamName())
+#define RACKPOOL_TEST_ON_MAPPED_FILE(Suite)                                   \
+  INSTANTIATE_TEST_SUITE_P(, Suite, testing::Values(daemon::Transport::file), \
                            testing::PrintToStringParamName())

@@ -9,9 +9,11 @@
 
 namespace rackpool::promises {
 
+inline constexpr std::size_t kDefaultValueBytes = 200;
+
 // Publishes the value with `id`, which is not 0, under the key with the index `key`.
 [[nodiscard]] Result<Version> put_value(Session& session, std::uint32_t key, std::uint64_t id,
-                                        std::size_t size = 200);
+                                        std::size_t size = kDefaultValueBytes);
 // Returns the id of the key's value. Throws if any byte of it is wrong.
 [[nodiscard]] Result<std::uint64_t> get_value_id(Session& session, std::uint32_t key);
 [[nodiscard]] Status erase_value(Session& session, std::uint32_t key);
