@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "rackpool/result.h"
@@ -132,6 +133,9 @@ class Lock {
   [[nodiscard]] std::uint64_t get_fencing_token() const;
   // Fails with `fenced` if the lock was lost.
   [[nodiscard]] Status check_held() const;
+  // Returns for how long, from the start of this call, even a fence cannot free the lock: 1.5 s by
+  // default. After a fence, `acquire_lock` waits for the rest of that time whatever its timeout.
+  [[nodiscard]] Result<Duration> extend();
   // Fails with `fenced` if the lock was lost before this call.
   [[nodiscard]] Status unlock();
 
@@ -179,6 +183,9 @@ class Session {
   // Waits up to `timeout` (not at all inside a read section) and then fails with `timeout`. Locks
   // are not reentrant, and their names are separate from those of values.
   [[nodiscard]] Result<Lock> acquire_lock(Key name, Duration timeout = Duration::max());
+  // The same, but a request on `stop_token` ends the wait as its timeout would.
+  [[nodiscard]] Result<Lock> acquire_lock(Key name, Duration timeout,
+                                          const std::stop_token& stop_token);
 
   [[nodiscard]] Incarnation get_incarnation() const;
   // Fails with `fenced` if the session's incarnation is fenced.

@@ -1,6 +1,5 @@
 // rackpool lock: runs a command while the node holds a rack-wide lock for this process.
 
-#include "base/units.h"
 #include "cli/command.h"
 #include "cli/supervisor.h"
 #include "cli/table.h"
@@ -9,18 +8,14 @@
 namespace rackpool::cli {
 namespace {
 
-// The daemon sends heartbeats while it holds the lock, and an error when it has lost it.
-Status receive_heartbeat(daemon::Client& client, bool is_readable) {
-  if (is_readable) return client.receive_result_if_ready().map([](auto&&) {});
-  return make_error(ErrorCode::unavailable, concatenate("the node has not responded for ",
-                                                        format_duration(daemon::kSilenceTimeout)));
-}
-
 class LockCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
     parser.add_option("NAME", name_, "The lock's name; each tenant has its own locks")->required();
     add_duration_option(parser, "--timeout", timeout_, "Fail if the lock is not free in time");
+    parser.add_flag("--no-trace", is_untraced_,
+                    "For debuggers and setuid programs. Descendants of COMMAND then survive if the "
+                    "supervising process is stopped or killed");
     parser.footer(
         "rackpool lock NAME -- COMMAND... exits with the code of COMMAND. If the lock is lost, it\n"
         "kills COMMAND and its descendants and exits with 4. COMMAND gets the lock's fencing\n"
@@ -41,25 +36,17 @@ class LockCommand : public Command {
                                                 {"key", name_},
                                                 {"timeout_ns", timeout_.count()}}));
     ::setenv("RACKPOOL_FENCING_TOKEN", grant.at("fencing_token").dump().c_str(), 1);
-    Status hold_status;
-    const auto is_held = [&](bool is_readable) {
-      hold_status = receive_heartbeat(client, is_readable);
-      return hold_status.has_value();
-    };
-    // The supervisor inherits the connection, so the lock outlasts the command's processes.
-    RACKPOOL_ASSIGN(exit_code,
-                    supervise_command(options.trailing_arguments,
-                                      {client.get_descriptor(), daemon::kSilenceTimeout, is_held}));
-    if (hold_status)
-      hold_status = client.send_request({{"operation", "unlock"}}).map([](auto&&) {});
-    if (hold_status) return exit_code;
+    LockLease lease(client);
+    Result<int> exit_code = supervise_command(options.trailing_arguments, lease, !is_untraced_);
+    if (!has_error(exit_code, ErrorCode::fenced)) return exit_code;
     return make_error(ErrorCode::fenced, concatenate("lock '", escape_text(name_),
                                                      "' was lost while the command ran: ",
-                                                     hold_status.error().describe()));
+                                                     exit_code.error().describe()));
   }
 
  private:
   std::string name_;
+  bool is_untraced_ = false;
   Duration timeout_ = Duration::max();
 };
 

@@ -74,15 +74,20 @@ Result<std::optional<Message>> Client::receive_result_if_ready(
   return std::nullopt;
 }
 
+Status Client::start_request(const Message& request) {
+  const Status sent = send_message(socket_.get(), request);
+  // A daemon that has closed the connection may have replied before that.
+  if (sent || has_error(sent, ErrorCode::unavailable)) return {};
+  return describe_failure(sent.error());
+}
+
 Result<Message> Client::send_request(Message request, const ProgressCallback& on_progress) {
   Runtime& runtime = get_system_runtime();
   const TimePoint deadline = add_saturating(
       runtime.get_time(), Duration(request.value("timeout_ns", Duration::max().count())));
   Backoff backoff(runtime, std::chrono::milliseconds(10), std::chrono::seconds(1));
   while (true) {
-    // A daemon that has closed the connection may have replied before that.
-    const Status sent = send_message(socket_.get(), request);
-    if (!sent && !has_error(sent, ErrorCode::unavailable)) return describe_failure(sent.error());
+    RACKPOOL_TRY(start_request(request));
     while (socket_) {
       RACKPOOL_ASSIGN(reply, receive_result_if_ready(on_progress));
       if (reply.has_value()) return std::move(*reply);

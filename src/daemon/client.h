@@ -31,6 +31,8 @@ class Client {
   [[nodiscard]] Result<Message> send_request(Message request,
                                              const ProgressCallback& on_progress = {});
 
+  // Sends `request` without waiting for its result.
+  [[nodiscard]] Status start_request(const Message& request);
   // For poll(2). When it is readable, call receive_result_if_ready.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   // Receives one frame. Returns nullopt unless that is the request's result or error.

@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/errors.h"
+#include "base/priority_boost.h"
 #include "base/runtime.h"
 #include "base/units.h"
+#include "daemon/client.h"
 #include "node/access.h"
-#include "node/lock_state.h"
 
 namespace rackpool::daemon {
 namespace {
@@ -15,8 +18,6 @@ using Clock = std::chrono::steady_clock;
 
 // How long a request waits for a fenced node to rejoin.
 constexpr Duration kRejoinTimeout = std::chrono::seconds(3);
-// How often a lock's holder checks the lock.
-constexpr Duration kLockPollInterval = std::chrono::milliseconds(100);
 
 Key get_key(const Message& request) {
   return {request.at("tenant").get_ref<const std::string&>(),
@@ -57,14 +58,13 @@ Result<Message> erase_value(Node& node, const Message& request, Connection& conn
   return Message::object();
 }
 
-Result<std::unique_ptr<detail::LockState>> wait_for_lock(Node& node, const Message& request,
-                                                         Connection& connection) {
+Result<Lock> wait_for_lock(Node& node, const Message& request, Connection& connection) {
   const Duration timeout(request.at("timeout_ns").get<std::int64_t>());
   const TimePoint deadline = add_saturating(Clock::now(), timeout);
   while (true) {
-    auto lock = run_in_session(node, connection, [&](Session& session) {
-      return detail::LockState::acquire(session, get_key(request), deadline - Clock::now(),
-                                        connection.get_stop_token());
+    Result<Lock> lock = run_in_session(node, connection, [&](Session& session) {
+      return session.acquire_lock(get_key(request), deadline - Clock::now(),
+                                  connection.get_stop_token());
     });
     // A lock whose acquisition was interrupted by a fence is free again.
     if (has_error(lock, ErrorCode::outcome_unknown)) continue;
@@ -74,15 +74,34 @@ Result<std::unique_ptr<detail::LockState>> wait_for_lock(Node& node, const Messa
   }
 }
 
-// Replies once when the lock is acquired, and again when it is released or lost. Any message from
-// the client releases it, and so does the client's death.
+// Succeeds when the client asks to unlock. Sets `expiry_time` to the end of each extension.
+Status extend_until_unlock(Lock& lock, Connection& connection, TimePoint& expiry_time) {
+  for (Duration timeout = kSilenceTimeout; connection.wait_for_request(timeout);) {
+    RACKPOOL_ASSIGN(request, connection.receive_request());
+    if (request["operation"] != "extend") return {};
+    RACKPOOL_ASSIGN(extension, lock.extend());
+    timeout = extension;
+    expiry_time = Clock::now() + extension;
+    RACKPOOL_TRY(connection.send_reply(Message{{"extension_ns", extension.count()}}));
+  }
+  return make_error(ErrorCode::fenced, "its client did not extend it in time");
+}
+
+// Replies when the lock is acquired, to each request for an extension, and when the lock is
+// released or lost. The command of a client that dies or falls silent may run until its last
+// extension ends.
 Result<Message> hold_lock(Node& node, const Message& request, Connection& connection) {
   RACKPOOL_ASSIGN(lock, wait_for_lock(node, request, connection));
-  RACKPOOL_TRY(connection.send_reply(Message{{"fencing_token", lock->fencing_token}}));
-  while (!connection.wait_for_request(kLockPollInterval)) RACKPOOL_TRY(lock->check_held());
-  RACKPOOL_TRY(connection.receive_request());
-  RACKPOOL_TRY(lock->unlock());
-  return Message::object();
+  RACKPOOL_TRY(connection.send_reply(Message{{"fencing_token", lock.get_fencing_token()}}));
+  const ScopedPriorityBoost boost;
+  TimePoint expiry_time;
+  const Status status = extend_until_unlock(lock, connection, expiry_time);
+  if (!status) {
+    std::ignore = connection.send_reply(tl::unexpected(status.error()));
+    std::this_thread::sleep_until(expiry_time);
+  }
+  RACKPOOL_TRY(lock.unlock());
+  return status.map([] { return Message::object(); });
 }
 
 Result<Message> inject_wild_stores(Node& node, const Message& request, Connection&) {

@@ -22,6 +22,20 @@ struct LockEntry {
   friend bool operator==(const LockEntry&, const LockEntry&) = default;
 };
 
+// Whether two lock words have the same fingerprint.
+[[nodiscard]] bool is_same_lock(std::uint64_t word, std::uint64_t other);
+
+enum class HolderState {
+  unrevoked,
+  // It is revoked, or the word is free.
+  gone,
+  // The word is damaged: it names an incarnation that never existed.
+  invalid,
+};
+
+// `word` is a lock word that was loaded before the call.
+[[nodiscard]] HolderState load_holder_state(Port& port, const Layout& layout, std::uint64_t word);
+
 // Thread-safe.
 class LockTable {
  public:
@@ -39,12 +53,11 @@ class LockTable {
   [[nodiscard]] Attempt try_acquire(std::uint64_t name_hash);
   // Returns whether `entry` was still there.
   bool erase(const LockEntry& entry);
-  // Erases the words of revoked incarnations.
-  void erase_revoked(std::span<const PortWord> ports);
 
  private:
   [[nodiscard]] Attempt insert(const BucketPair& buckets, PairWords words, std::uint64_t word);
-  bool erase_if_revoked(const LockEntry& entry);
+  // Erases those of `words` whose holders are revoked. Returns whether there were any.
+  bool erase_revoked(const BucketPair& buckets, PairWords words);
 
   Port& port_;
   const Layout& layout_;

@@ -3,8 +3,35 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "membership/replicated_counter.h"
 
 namespace rackpool {
+namespace {
+
+// The port word, the lease's replica and the lease: the reverse of the order of their stores.
+constexpr std::size_t kLoadsPerPort = 3;
+
+// The two lease words of a record.
+struct LeaseRange {
+  Epoch lower{};
+  Epoch upper{};
+  // Null if both are valid.
+  const char* damage = nullptr;
+};
+
+LeaseRange decode_lease_words(NodeId id, std::uint64_t word, std::uint64_t replica_word,
+                              Epoch final_epoch) {
+  const bool is_trusted = RACKPOOL_MUTANT(trust_future_record);
+  const std::optional<Epoch> lease = decode_lease(id, word);
+  const std::optional<Epoch> replica =
+      replica_word == 0 || is_trusted ? lease : decode_lease(id, replica_word);
+  if (!lease || !replica) return {.damage = "its record is malformed"};
+  const auto [lower, upper] = std::minmax(*lease, *replica);
+  if (upper > final_epoch && !is_trusted) return {.damage = "its record names a future epoch"};
+  return {lower, upper};
+}
+
+}  // namespace
 
 void EpochHistory::record(Epoch epoch, TimePoint now) {
   if (epoch == latest_.epoch) return;
@@ -19,50 +46,54 @@ void EpochHistory::record(Epoch epoch, TimePoint now) {
   }
 }
 
-std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, const EpochHistory& history) {
+std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, Epoch deadline_epoch) {
   const Geometry& geometry = layout_.geometry;
   if (operations_.empty()) {
-    // Each port word precedes its record: attach initialises the record before the port word.
     for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
+      const PoolOffset record = geometry.get_record_offset(NodeId{id});
       operations_.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
-      operations_.push_back({.offset = geometry.get_record_offset(NodeId{id})});
+      operations_.push_back({.offset = record + offsetof(NodeRecord, lease_replica)});
+      operations_.push_back({.offset = record + offsetof(NodeRecord, lease)});
     }
-    operations_.push_back({.offset = layout_.epoch});
+    std::ranges::copy(ReplicatedCounter(layout_, layout_.epoch).make_loads(),
+                      std::back_inserter(operations_));
   }
   port_.execute(operations_);
+  if (!port_.confirm_round_trips()) return std::nullopt;
   // Another node may have ticked during the scan, so only this epoch bounds a valid record.
-  const Epoch final_epoch{operations_.back().result};
-  if (to_integer(final_epoch) == kAllOnes) return std::nullopt;
+  const Epoch final_epoch{
+      ReplicatedCounter::decode(std::span(operations_).last<kReplicaCount>()).get_median()};
 
-  LeaseScan result;
-  Epoch minimum = epoch;
-  bool is_minimum_known = true;
+  LeaseScan result{.safe_epoch = epoch, .safe_epoch_limit = epoch};
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
-    const PortWord port = PortWord::decode(operations_[2 * id].result);
+    const WordOperation* const loads = &operations_[kLoadsPerPort * id];
+    const PortWord port = PortWord::decode(loads[0].result);
     result.revoked_count += count_revoked_incarnations(port);
     if (port.state == PortState::unused || port.state == PortState::revoked) continue;
 
-    const std::optional<Epoch> lease = decode_lease(NodeId{id}, operations_[2 * id + 1].result);
-    const bool is_valid = lease && (*lease <= final_epoch || RACKPOOL_MUTANT(trust_future_record));
-    std::string reason;
+    const LeaseRange lease =
+        decode_lease_words(NodeId{id}, loads[2].result, loads[1].result, final_epoch);
+    const std::size_t expired_count = result.expired.size();
     if (port.state != PortState::attached) {
-      reason = "its port is detached";
-    } else if (!is_valid) {
-      reason = lease ? "its record names a future epoch" : "its record is malformed";
+      result.expired.push_back({port.incarnation, "its port is detached"});
+    } else if (lease.damage != nullptr) {
+      result.expired.push_back({port.incarnation, lease.damage, /*is_damaged=*/true});
       RACKPOOL_EVENT(damaged_record_found);
-    } else if (*lease < history.get_deadline_epoch() && !RACKPOOL_MUTANT(skip_lease_expiry)) {
-      reason = "it missed renew_deadline and lags by " + std::to_string(count_lag(*lease, epoch)) +
-               " epochs";
+    } else if (lease.lower < deadline_epoch && !RACKPOOL_MUTANT(skip_lease_expiry)) {
+      result.expired.push_back(
+          {port.incarnation, concatenate("it missed renew_deadline and lags by ",
+                                         count_lag(lease.lower, epoch), " epochs")});
       RACKPOOL_EVENT(expired_record_found);
     }
-    const bool is_expired = !reason.empty();
-    if (is_expired) result.expired.push_back({port.incarnation, std::move(reason)});
     // An expired record holds back the grace period until its revocation is complete.
-    if (is_expired && RACKPOOL_MUTANT(end_grace_period_on_expiry)) continue;
-    is_minimum_known = is_minimum_known && is_valid;
-    if (is_valid) minimum = std::min(minimum, *lease);
+    if (result.expired.size() != expired_count && RACKPOOL_MUTANT(end_grace_period_on_expiry))
+      continue;
+    result.safe_epoch = std::min(result.safe_epoch, lease.lower);
+    // A lease without a replica was read before the attach, and may be older than the safe epoch.
+    if (lease.damage == nullptr && loads[1].result != 0) {
+      result.safe_epoch_limit = std::min(result.safe_epoch_limit, lease.upper);
+    }
   }
-  if (is_minimum_known) result.safe_epoch = minimum;
   return result;
 }
 

@@ -13,12 +13,10 @@
 namespace rackpool {
 
 // When this node saw each epoch, as far back as `max_age`. Its clock advances only with ticks, and
-// by at most a quarter of `renew_deadline` between two. After a stall of this node, of the whole
-// machine or of the pool, healthy nodes thus have time to catch up.
+// by at most `max_step` between two, so it never overestimates an age.
 class EpochHistory {
  public:
-  EpochHistory(Duration max_age, Duration renew_deadline)
-      : max_age_(max_age), max_step_(renew_deadline / 4) {}
+  EpochHistory(Duration max_age, Duration max_step) : max_age_(max_age), max_step_(max_step) {}
 
   // `now` must have been read after `epoch`, so that no epoch appears older than it is.
   void record(Epoch epoch, TimePoint now);
@@ -54,11 +52,14 @@ class EpochHistory {
 struct ExpiredLease {
   Incarnation incarnation;
   std::string reason;
+  bool is_damaged = false;
 };
 
 struct LeaseScan {
-  // The minimum over all unrevoked incarnations, or nullopt if one of them is unknown.
-  std::optional<Epoch> safe_epoch;
+  // The minimum over all unrevoked incarnations, or 0 if the record of one is damaged.
+  Epoch safe_epoch{};
+  // No earlier scan can have found a higher safe epoch.
+  Epoch safe_epoch_limit{};
   std::vector<ExpiredLease> expired;
   // The number of incarnations that were ever revoked in this pool.
   std::uint64_t revoked_count = 0;
@@ -68,9 +69,9 @@ class LeaseScanner {
  public:
   LeaseScanner(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
-  // Reads every record in one round trip. `epoch` must have been read, and `history` recorded,
-  // before the call. Returns nullopt if the port is detached.
-  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, const EpochHistory& history);
+  // Reads every record in one round trip. `epoch` must have been read before the call. Records
+  // before `deadline_epoch` have expired. Returns nullopt if the port is detached.
+  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, Epoch deadline_epoch);
 
  private:
   Port& port_;

@@ -1,16 +1,11 @@
 #include "membership/membership.h"
 
 #include <array>
-#include <bit>
+#include <cmath>
 
 #include "base/errors.h"
 
 namespace rackpool {
-namespace {
-
-constexpr std::uint64_t kMaxPromptNodeCount = 128;
-
-}  // namespace
 
 Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& runtime,
                                NodeId node_id, Incarnation predecessor) {
@@ -18,11 +13,11 @@ Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& ru
   const auto make_first_lease = [&]() -> Result<std::uint64_t> {
     RACKPOOL_ASSIGN(inspection_link, fabric.open_inspection_link());
     time = runtime.get_time();
-    WordOperation load{.offset = layout.epoch};
-    inspection_link->execute({&load, 1});
-    if (load.result == kAllOnes)
-      return make_error(ErrorCode::unavailable, "the pool is unreachable");
-    return encode_lease(node_id, Epoch{load.result});
+    const auto epochs =
+        ReplicatedCounter(layout, layout.epoch).load_stable(make_executor(*inspection_link));
+    if (!epochs) return make_error(ErrorCode::unavailable, "the pool is unreachable");
+    if (!epochs->has_majority()) return make_lost_epoch_error();
+    return encode_lease(node_id, Epoch{epochs->get_median()});
   };
   RACKPOOL_ASSIGN(link, fabric.attach({.node_id = node_id,
                                        .make_first_record_word = make_first_lease,
@@ -31,26 +26,52 @@ Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& ru
   return Attachment{std::move(link), time};
 }
 
-// The first node epoch is read after the attach. A scan that missed this port has therefore read
-// an epoch that is no later, and cannot raise `safe_epoch` above it.
+Status check_pool_history(Link& link, const Layout& layout, Epoch seen_epoch) {
+  if (seen_epoch == Epoch{0}) return {};
+  link.register_thread();
+  const ReplicatedCounter counter(layout, layout.epoch);
+  const std::optional<ReplicaValues> epochs = counter.load_stable(make_executor(link));
+  if (!epochs || Epoch{epochs->get_median()} >= seen_epoch) return {};
+  counter.invalidate(make_executor(link));
+  return make_lost_epoch_error();
+}
+
 Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimePoint attach_time)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
       record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
+      timing_(layout.parameters, port.is_remote() ? std::chrono::microseconds(250) : Duration{}),
+      epoch_counter_(layout, layout.epoch),
+      safe_epoch_counter_(layout, layout.safe_epoch),
       pacer_(port, layout.parameters, runtime),
-      sections_(RACKPOOL_MUTANT(load_first_epoch_before_attach)
-                    ? Epoch{port.load_word(record_offset_) & kEpochMask}
-                    : load_epoch(),
-                pacer_),
-      history_(layout.parameters.renew_deadline, layout.parameters.renew_deadline),
-      boost_history_(layout.parameters.renew_deadline / 5, layout.parameters.renew_deadline),
+      sections_(load_first_epoch(), pacer_),
+      history_(timing_.max_record_age, timing_.max_counted_gap),
+      boost_history_(timing_.boost_age, timing_.max_counted_gap),
+      extension_history_(timing_.lock_extension, timing_.lock_extension),
       scanner_(port, layout),
+      backup_scan_timer_(port, layout, timing_, runtime),
       quiescent_epoch_(sections_.get_node_epoch()),
       renewal_time_(RACKPOOL_MUTANT(start_lease_after_attach) ? runtime.get_time() : attach_time),
-      takeover_percent_(300 + runtime.get_random() % 300),
+      takeover_jitter_(std::ldexp(static_cast<std::uint32_t>(runtime.get_random()), -32)),
       fencer_(runtime),
-      agent_(runtime) {}
+      agent_(runtime) {
+  std::array stores = make_lease_stores();
+  port_.execute(stores);
+}
+
+// It is read after the attach. A scan that missed this port has therefore read an epoch that is no
+// later, and cannot raise `safe_epoch` above it.
+Epoch Membership::load_first_epoch() {
+  if (RACKPOOL_MUTANT(load_first_epoch_before_attach))
+    return Epoch{port_.load_word(record_offset_) & kEpochMask};
+  const std::optional<ReplicaValues> epochs = epoch_counter_.load_stable(make_executor(port_));
+  if (epochs && epochs->has_majority()) {
+    return Epoch{epochs->is_consistent() ? epochs->get_minimum() : epochs->get_median()};
+  }
+  port_.detach();
+  return Epoch{0};
+}
 
 void Membership::start(Callbacks callbacks) {
   callbacks_ = std::move(callbacks);
@@ -65,9 +86,12 @@ void Membership::stop() {
   fencer_.stop();
 }
 
+// A healthy record is two renewals old at most. The scan and the load of its result take a tick
+// each, and two more allow for scheduling delays.
 bool Membership::is_grace_period_stalled() const {
-  constexpr std::uint64_t kHealthyLagEpochs = 6;
-  return count_lag(safe_epoch_.load(), sections_.get_node_epoch()) > kHealthyLagEpochs;
+  const std::uint64_t healthy_lag =
+      2 * timing_.renewal_interval / layout_.parameters.tick_interval + 4;
+  return count_lag(safe_epoch_.load(), sections_.get_node_epoch()) > healthy_lag;
 }
 
 // A section with epoch s trusts a stamp t while s <= t + K, and t is at most `epoch`. Every such
@@ -80,76 +104,106 @@ bool Membership::has_grace_period_ended(Epoch epoch) const {
   return count_lag(epoch, safe_epoch_.load()) > bound;
 }
 
-WordOperation Membership::make_lease_store() const {
-  return {WordOperation::Kind::store, record_offset_,
-          encode_lease(get_node_id(port_.get_incarnation()), quiescent_epoch_)};
+Epoch Membership::load_epoch() {
+  const std::optional<ReplicaValues> epochs = load_epoch_replicas(sections_.get_node_epoch());
+  return Epoch{epochs ? epochs->get_median() : kAllOnes};
+}
+
+std::optional<ReplicaValues> Membership::load_epoch_replicas(Epoch seen_epoch,
+                                                             std::optional<ReplicaValues> loaded) {
+  loaded = epoch_counter_.load_and_repair(
+      make_executor(port_),
+      [this](PoolOffset offset) { report_damage(ControlWord::epoch, offset); }, loaded);
+  if (loaded && loaded->is_consistent() && Epoch{loaded->get_median()} >= seen_epoch) return loaded;
+  // Unless the port is detached, the pool went back in time or lost several replicas.
+  epoch_counter_.invalidate(make_executor(port_));
+  port_.detach();
+  return std::nullopt;
+}
+
+void Membership::report_damage(ControlWord word, PoolOffset offset) {
+  record_control_damage(port_, layout_, word, sections_.get_node_epoch());
+  if (callbacks_.on_damage) callbacks_.on_damage(offset, to_string(word));
+}
+
+std::array<WordOperation, 2> Membership::make_lease_stores() const {
+  const std::uint64_t lease = encode_lease(get_node_id(port_.get_incarnation()), quiescent_epoch_);
+  return {
+      {{WordOperation::Kind::store, record_offset_ + offsetof(NodeRecord, lease), lease},
+       {WordOperation::Kind::store, record_offset_ + offsetof(NodeRecord, lease_replica), lease}}};
 }
 
 Duration Membership::run_agent() {
   if (is_detached_) return Worker::kUntilWoken;
   port_.register_thread();
-  const NodeId node_id = get_node_id(port_.get_incarnation());
-  // A large remote rack stores each lease with the next tick's loads. That halves its round trips,
-  // and lengthens the grace period by one tick.
-  const bool defers_renewal =
-      port_.is_remote() && layout_.parameters.node_count > kMaxPromptNodeCount;
-  // Sections that have ended since the last tick no longer hold the lease back.
-  if (defers_renewal) quiescent_epoch_ = sections_.advance(sections_.get_node_epoch());
-  std::array<WordOperation, 5> operations{{make_lease_store(),
-                                           {.offset = layout_.safe_epoch},
-                                           {.offset = layout_.epoch},
-                                           {.offset = Geometry::get_port_offset(node_id)},
-                                           {.offset = layout_.backup_scan_count}}};
-  const std::span loads = std::span(operations).subspan(1);
   const TimePoint start = runtime_.get_time();
-  defers_renewal ? callbacks_.on_renewal(operations) : port_.execute(loads);
+  const Observation observation = observe_pool();
   const TimePoint now = runtime_.get_time();
-  if (loads[2].result != PortWord{port_.get_incarnation(), PortState::attached}.encode()) {
-    return report_detachment("its port was revoked or its link was lost");
-  }
-  Epoch epoch{loads[1].result};
-  if ((now - renewal_time_ >= layout_.parameters.lease_duration &&
-       !RACKPOOL_MUTANT(skip_self_detachment)) ||
-      count_lag(quiescent_epoch_, epoch) + 1 >= kMaxLagEpochs) {
-    RACKPOOL_EVENT(self_detached);
-    return report_detachment("it did not renew its lease for lease_duration");
-  }
-  safe_epoch_.store(Epoch{loads[0].result});
-  history_.record(epoch, now);
-
-  ticked_epoch_ = try_tick(epoch, now);
-  is_ticker_.store(ticked_epoch_.has_value());
-  if (ticked_epoch_) {
-    epoch = *ticked_epoch_;
-    history_.record(epoch, runtime_.get_time());
-  } else {
-    recovered_revoked_count_.reset();
-  }
+  if (const char* reason = find_detachment_reason(observation, now))
+    return report_detachment(reason);
 
   const Epoch previous_epoch = sections_.get_node_epoch();
-  quiescent_epoch_ = sections_.advance(epoch);
-  operations[0] = make_lease_store();
-  if (!defers_renewal) callbacks_.on_renewal(std::span(operations).first(1));
-  const TimePoint previous_renewal_time = std::exchange(renewal_time_, now);
-  boost_history_.record(epoch, now);
-  sections_.boost_sections_before(boost_history_.get_deadline_epoch());
-
-  if (ticked_epoch_ ||
-      (!RACKPOOL_MUTANT(skip_backup_scan) && try_claim_backup_scan(loads[3].result, now))) {
-    scan_leases(epoch);
+  const Epoch loaded_epoch = std::max(previous_epoch, observation.epoch);
+  if (const Epoch safe_epoch{observation.safe_epochs.get_minimum()}; safe_epoch <= loaded_epoch) {
+    safe_epoch_.store(std::max(safe_epoch_.load(), safe_epoch));
   }
-  // Round trips count towards the interval, so that a slow link does not also slow the ticks.
-  const Duration interval = layout_.parameters.tick_interval;
+  const Epoch epoch = advance_epoch(loaded_epoch, now);
+  const TimePoint previous_renewal_time = std::exchange(renewal_time_, now);
+  renew_lease(epoch, now);
+  if (ticked_epoch_ ||
+      (!RACKPOOL_MUTANT(skip_backup_scan) &&
+       backup_scan_timer_.try_claim_scan(safe_epoch_.load(), history_.get_deadline_epoch(),
+                                         observation.backup_scan_count, now))) {
+    scan_leases(epoch, observation.safe_epochs);
+  }
   iteration_duration_ = runtime_.get_time() - now;
-  const Duration delay = std::max(interval - iteration_duration_, interval / 4);
-  // The ticker keeps its rate, so that fences are prompt. So does a node whose open section holds
-  // its lease back, so that the record advances as soon as that ends.
-  if (!defers_renewal || ticked_epoch_ || quiescent_epoch_ < previous_epoch) return delay;
-  // The record holds the epoch of the previous renewal, so a late one shortens this interval.
-  const Duration paced_interval = pacer_.get_renewal_interval();
-  const TimePoint next_time =
-      std::min(start, previous_renewal_time + paced_interval) + paced_interval;
-  return std::max(delay, next_time - now - iteration_duration_);
+  return compute_agent_delay(start, previous_renewal_time, quiescent_epoch_ < previous_epoch);
+}
+
+Membership::Observation Membership::observe_pool() {
+  // Sections that have ended since the last renewal no longer hold the lease back.
+  if (timing_.defers_renewal()) quiescent_epoch_ = sections_.advance(sections_.get_node_epoch());
+  const auto stores = make_lease_stores();
+  const auto safe_loads = safe_epoch_counter_.make_loads();
+  const auto epoch_loads = epoch_counter_.make_loads();
+  const Incarnation incarnation = port_.get_incarnation();
+  // The safe epoch is loaded before the epoch, which therefore bounds it.
+  std::array operations{
+      stores[0],
+      stores[1],
+      safe_loads[0],
+      safe_loads[1],
+      safe_loads[2],
+      epoch_loads[0],
+      epoch_loads[1],
+      epoch_loads[2],
+      WordOperation{.offset = Geometry::get_port_offset(get_node_id(incarnation))},
+      WordOperation{.offset = layout_.backup_scan_count}};
+  const std::span loads = std::span(operations).subspan(stores.size());
+  timing_.defers_renewal() ? callbacks_.on_renewal(operations) : port_.execute(loads);
+
+  const std::span words = loads.subspan(2 * kReplicaCount);
+  if (words[0].result != PortWord{incarnation, PortState::attached}.encode()) return {};
+  const std::optional<ReplicaValues> epochs =
+      load_epoch_replicas(sections_.get_node_epoch(),
+                          ReplicatedCounter::decode(loads.subspan<kReplicaCount, kReplicaCount>()));
+  if (!epochs) return {};
+  return {.is_attached = true,
+          .safe_epochs = ReplicatedCounter::decode(loads.first<kReplicaCount>()),
+          .epoch = Epoch{epochs->get_minimum()},
+          .backup_scan_count = words[1].result};
+}
+
+const char* Membership::find_detachment_reason(const Observation& observation,
+                                               TimePoint now) const {
+  if (!observation.is_attached) return "its port was revoked or its link was lost";
+  if ((now - renewal_time_ >= layout_.parameters.lease_duration &&
+       !RACKPOOL_MUTANT(skip_self_detachment)) ||
+      count_lag(quiescent_epoch_, observation.epoch) + 1 >= kMaxLagEpochs) {
+    RACKPOOL_EVENT(self_detached);
+    return "it did not renew its lease for lease_duration";
+  }
+  return nullptr;
 }
 
 Duration Membership::report_detachment(const char* reason) {
@@ -161,77 +215,82 @@ Duration Membership::report_detachment(const char* reason) {
   return Worker::kUntilWoken;
 }
 
-std::optional<Epoch> Membership::try_tick(Epoch epoch, TimePoint now) {
-  // Where round trips are slow, the ticker's iteration takes about twice as long as this node's.
-  // Taking over sooner would change the ticker constantly, and each new one starts a recovery.
-  const PoolParameters& parameters = layout_.parameters;
-  const Duration slow_link_delay =
-      std::min(iteration_duration_, parameters.renew_deadline / 24) * takeover_percent_ / 100;
-  // Each takeover adds to the time of a recovery, so long ticks wait 2 to 3 intervals, not 3 to 6.
-  const Duration tick = parameters.tick_interval;
-  const Duration tick_delay =
-      std::min(tick * takeover_percent_ / 100, std::max(2 * tick, parameters.renew_deadline / 16) +
-                                                   tick * (takeover_percent_ - 300) / 300);
-  if (ticked_epoch_ != epoch &&
-      now - history_.get_last_change_time() < std::max(tick_delay, slow_link_delay)) {
-    return std::nullopt;
+Epoch Membership::advance_epoch(Epoch epoch, TimePoint now) {
+  history_.record(epoch, now);
+  extension_history_.record(epoch, now);
+  extension_deadline_epoch_.store(extension_history_.get_deadline_epoch());
+  const bool was_ticker = std::exchange(ticked_epoch_, std::nullopt) == epoch;
+  const bool should_tick =
+      was_ticker || now - history_.get_last_change_time() >=
+                        timing_.compute_takeover_delay(iteration_duration_, takeover_jitter_);
+  is_ticker_.store(should_tick && epoch_counter_.increment_from(
+                                      make_executor(port_), to_integer(epoch), to_integer(epoch)));
+  if (!is_ticker_.load()) {
+    recovered_revoked_count_.reset();
+    return epoch;
   }
-  const std::uint64_t current = to_integer(epoch);
-  if (port_.compare_exchange(layout_.epoch, current, current + 1) != current) return std::nullopt;
-  if (ticked_epoch_ != epoch) {
+  ticked_epoch_ = epoch + 1;
+  if (!was_ticker) {
     RACKPOOL_EVENT(ticker_taken_over);
-    port_.store_word(record_offset_ + offsetof(NodeRecord, takeover_epoch), current + 1);
+    port_.store_word(record_offset_ + offsetof(NodeRecord, takeover_epoch), to_integer(epoch + 1));
   }
+  history_.record(epoch + 1, runtime_.get_time());
   return epoch + 1;
 }
 
-// The ticker fences no node if it joined recently or its clock has stopped. Every other node
-// therefore scans too once a record is overdue, after a random delay. Of those whose delays end
-// together, only the one that increments `scan_count` does: on a slow link all of them do end.
-bool Membership::try_claim_backup_scan(std::uint64_t scan_count, TimePoint now) {
-  const bool has_other_scan = std::exchange(backup_scan_count_, scan_count) != scan_count;
-  if (safe_epoch_.load() >= history_.get_deadline_epoch()) {
-    backup_scan_time_.reset();
-    return false;
+void Membership::renew_lease(Epoch epoch, TimePoint now) {
+  quiescent_epoch_ = sections_.advance(epoch);
+  if (!timing_.defers_renewal()) {
+    std::array stores = make_lease_stores();
+    callbacks_.on_renewal(stores);
   }
-  // A safe epoch that rises also shows that some other node scans.
-  const bool has_progress =
-      std::exchange(backup_safe_epoch_, safe_epoch_.load()) != safe_epoch_.load() || has_other_scan;
-  if (has_progress) backup_scan_time_.reset();
-  const bool is_overdue = backup_scan_time_ && now >= *backup_scan_time_;
-  if (is_overdue || !backup_scan_time_) {
-    // Each step is half as likely as the next later one, so about one node of the rack takes the
-    // first. A uniform delay let hundreds of 1,000 nodes scan, revoke and recover at once.
-    const int step_count = std::bit_width(layout_.parameters.node_count);
-    const int early_step_count = std::min(std::countr_zero(runtime_.get_random()), step_count);
-    const Duration delay = layout_.parameters.renew_deadline / 8;
-    const Duration full_delay = 4 * delay - 3 * delay * early_step_count / step_count;
-    // The safe epoch also rises when one of several overdue nodes rejoins, and a node that claimed
-    // a scan may fail. The time for which the record has been overdue then counts towards the
-    // delay.
-    const auto overdue_tick_count = static_cast<std::int64_t>(
-        has_progress ? count_lag(safe_epoch_.load() + 1, history_.get_deadline_epoch()) : 0);
-    const Duration overdue_duration = layout_.parameters.tick_interval * overdue_tick_count;
-    backup_scan_time_ = now + std::max(full_delay - overdue_duration, full_delay / 4);
-  }
-  if (!is_overdue ||
-      port_.compare_exchange(layout_.backup_scan_count, scan_count, scan_count + 1) != scan_count) {
-    return false;
-  }
-  ++backup_scan_count_;
-  return true;
+  boost_history_.record(epoch, now);
+  sections_.boost_sections_before(boost_history_.get_deadline_epoch());
 }
 
-void Membership::scan_leases(Epoch epoch) {
-  std::optional<LeaseScan> scan = scanner_.scan(epoch, history_);
-  if (!scan) return;
-  // A lost race leaves a valid older value, which the next scan raises.
-  const std::uint64_t previous = to_integer(safe_epoch_.load());
-  if (scan->safe_epoch && to_integer(*scan->safe_epoch) > previous &&
-      port_.compare_exchange(layout_.safe_epoch, previous, to_integer(*scan->safe_epoch)) ==
-          previous) {
-    safe_epoch_.store(*scan->safe_epoch);
+Duration Membership::compute_agent_delay(TimePoint start, TimePoint previous_renewal_time,
+                                         bool is_held_back) const {
+  // Round trips count towards the tick, so that a slow link does not also slow the ticks. The
+  // minimum leaves the lease channel to the fencer.
+  const Duration tick = layout_.parameters.tick_interval;
+  const Duration tick_delay = std::max(tick - iteration_duration_, tick / 4);
+  // Each step of a fence waits for the ticker. A record that a section holds back should advance as
+  // soon as that section ends.
+  if (!timing_.defers_renewal() || ticked_epoch_ || is_held_back) return tick_delay;
+  // The record holds the epoch of the previous renewal, so a late one shortens this interval.
+  const Duration interval = timing_.renewal_interval;
+  const TimePoint next_time = std::min(start, previous_renewal_time + interval) + interval;
+  return std::max(tick_delay, next_time - renewal_time_ - iteration_duration_);
+}
+
+// A lost race leaves a valid older value, which the next scan raises.
+void Membership::update_safe_epoch(const ReplicaValues& replicas, const LeaseScan& scan) {
+  const Epoch known_epoch = safe_epoch_.load();
+  const Epoch safe_epoch = std::max(known_epoch, scan.safe_epoch);
+  ReplicatedCounter::Operations updates;
+  std::size_t update_count = 0;
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    const Epoch value{replicas.values[replica]};
+    const bool is_damaged =
+        value < known_epoch || value > std::max(safe_epoch, scan.safe_epoch_limit);
+    if (is_damaged) report_damage(ControlWord::safe_epoch, safe_epoch_counter_.get_offset(replica));
+    if (is_damaged || value < safe_epoch) {
+      updates[update_count++] =
+          safe_epoch_counter_.make_update(replica, to_integer(value), to_integer(safe_epoch));
+    }
   }
+  const std::span batch = std::span(updates).first(update_count);
+  port_.execute(batch);
+  if (std::ranges::all_of(
+          batch, [](const WordOperation& update) { return update.result == update.expected; })) {
+    safe_epoch_.store(safe_epoch);
+  }
+}
+
+void Membership::scan_leases(Epoch epoch, const ReplicaValues& safe_epochs) {
+  std::optional<LeaseScan> scan = scanner_.scan(epoch, history_.get_deadline_epoch());
+  if (!scan) return;
+  update_safe_epoch(safe_epochs, *scan);
   if (!scan->expired.empty()) {
     {
       const std::lock_guard lock(expired_mutex_);

@@ -25,10 +25,13 @@ enum class Epoch : std::uint64_t {};
 inline constexpr int kEpochBits = 44;
 inline constexpr std::uint64_t kEpochMask = (std::uint64_t{1} << kEpochBits) - 1;
 
+[[nodiscard]] constexpr std::uint64_t encode_checked_epoch(std::uint64_t salt, Epoch epoch) {
+  const std::uint64_t bits = to_integer(epoch) & kEpochMask;
+  return bits | (mix_bits(bits | salt << kEpochBits) & ~kEpochMask);
+}
+
 [[nodiscard]] constexpr std::uint64_t encode_lease(NodeId node_id, Epoch quiescent_epoch) {
-  const std::uint64_t epoch = to_integer(quiescent_epoch) & kEpochMask;
-  const std::uint64_t check = mix_bits(epoch | (to_integer(node_id) + 1ULL) << kEpochBits);
-  return epoch | (check & ~kEpochMask);
+  return encode_checked_epoch(to_integer(node_id) + 1, quiescent_epoch);
 }
 
 // Returns nullopt if `word` is malformed.
@@ -39,11 +42,14 @@ inline constexpr std::uint64_t kEpochMask = (std::uint64_t{1} << kEpochBits) - 1
 
 struct NodeRecord {
   std::uint64_t lease;
+  // Stored after `lease`, and zero until just before the first section. The lower of the two
+  // counts, so that one stray store cannot acknowledge an epoch.
+  std::uint64_t lease_replica;
   // The incarnation, once it has left the rack of its own accord.
   std::uint64_t departed_incarnation;
   // The epoch at which the node last took over the ticking. For display only.
   std::uint64_t takeover_epoch;
-  std::array<std::uint64_t, 5> unused;
+  std::array<std::uint64_t, 4> unused;
   // For display only.
   std::uint64_t page_hit_count;
   std::uint64_t page_miss_count;

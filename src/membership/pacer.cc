@@ -48,12 +48,4 @@ void Pacer::sleep_while_congested(Duration timeout) const {
   }
 }
 
-// Renewals give way before calls do, since that only delays reuse. A record is up to two intervals
-// old, so the longest leaves half of renew_deadline to sections and round trips.
-Duration Pacer::get_renewal_interval() const {
-  const double share = 2 * compute_congestion(port_.get_queueing_delay(), 0.5);
-  const Duration max_increase = parameters_.renew_deadline / 4 - parameters_.tick_interval;
-  return parameters_.tick_interval + std::chrono::duration_cast<Duration>(max_increase * share);
-}
-
 }  // namespace rackpool

@@ -23,8 +23,6 @@ class Pacer {
   void yield_to_leases(Duration timeout = Duration::max()) const {
     if (is_remote_) sleep_while_congested(timeout);
   }
-  // The time from one renewal to the next that the network can currently afford.
-  [[nodiscard]] Duration get_renewal_interval() const;
   void add_session() { ++session_count_; }
   void remove_session() { --session_count_; }
 

@@ -1,10 +1,34 @@
 #include "base/backoff.h"
 #include "base/errors.h"
-#include "node/access.h"
-#include "node/lock_state.h"
+#include "index/lock_grants.h"
 #include "node/session_state.h"
+#include "rackpool/session.h"
 
 namespace rackpool {
+
+struct detail::LockState {
+  LockState(std::shared_ptr<Member> member, std::uint64_t name_hash)
+      : member(std::move(member)), name_hash(name_hash) {}
+  LockState(const LockState&) = delete;
+  ~LockState() {
+    if (grant) release();
+  }
+
+  // Returns whether the lock was still held.
+  bool release() {
+    member->port.register_thread();
+    const bool was_held = grant->release();
+    grant.reset();
+    member->lock_queue.notify_release(name_hash);
+    return was_held;
+  }
+
+  std::shared_ptr<Member> member;
+  std::uint64_t name_hash;
+  // Empty unless the lock is held.
+  std::optional<LockGrant> grant;
+  std::uint64_t fencing_token = 0;
+};
 
 namespace {
 
@@ -48,44 +72,101 @@ class Poller {
   bool was_woken_ = false;
 };
 
-Result<LockEntry> wait_for_lock(Member& member, std::uint64_t name_hash, Duration timeout,
-                                const std::stop_token& stop_token) {
-  if (!member.lock_queue.has_starving_waiter(name_hash)) {
-    const LockTable::Attempt attempt = member.locks.try_acquire(name_hash);
-    if (attempt.outcome == Outcome::acquired) return attempt.entry;
+// Takes one lock word, its grant and its fencing token.
+class Acquisition {
+ public:
+  explicit Acquisition(detail::LockState& state)
+      : state_(state),
+        member_(*state.member),
+        tokens_(make_token_counter(member_.layout, state.name_hash)) {}
+
+  // A fenced holder's extension ends within the lease, so only `stop_token` ends the wait for that,
+  // unless `may_wait` is false.
+  Status wait_for_lock(bool may_wait, Duration timeout, const std::stop_token& stop_token) {
+    if (!member_.lock_queue.has_starving_waiter(state_.name_hash) &&
+        try_acquire() == Outcome::acquired)
+      return {};
+    const TimePoint deadline = add_saturating(member_.runtime.get_time(), timeout);
+    LockQueue::Waiter waiter(member_.lock_queue, state_.name_hash);
+    Poller poller(member_, waiter);
+    const std::stop_callback on_stop(stop_token, [&] { waiter.get_event().notify_all(); });
+    while (true) {
+      const std::uint32_t ticket = waiter.get_event().get_ticket();
+      const bool is_first = waiter.is_first();
+      may_wait = may_wait && !stop_token.stop_requested();
+      const Duration remaining = may_wait ? deadline - member_.runtime.get_time() : Duration{};
+      // A waiter never times out without an attempt of its own.
+      const Outcome outcome = is_first || remaining <= Duration{} ? try_acquire() : Outcome::held;
+      if (outcome == Outcome::acquired) return {};
+      // An attempt on a detached port finds the lock held or contended.
+      if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
+      if (outcome == Outcome::table_full) {
+        return make_error(ErrorCode::full,
+                          concatenate("the lock table is full (lock_capacity is ",
+                                      member_.layout.parameters.lock_capacity, ")"));
+      }
+      if (outcome == Outcome::contended) {
+        poller.back_off();
+      } else if (is_extended_ && may_wait) {
+        member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
+      } else if (remaining <= Duration{}) {
+        return make_error(ErrorCode::timeout, "the lock is held by another thread");
+      } else if (is_first) {
+        poller.sleep(ticket, remaining);
+        member_.membership.get_pacer().yield_to_leases(remaining);
+      } else {
+        waiter.get_event().wait(ticket, remaining);
+      }
+    }
   }
-  const TimePoint deadline = add_saturating(member.runtime.get_time(), timeout);
-  LockQueue::Waiter waiter(member.lock_queue, name_hash);
-  Poller poller(member, waiter);
-  const std::stop_callback on_stop(stop_token, [&] { waiter.get_event().notify_all(); });
-  while (true) {
-    const std::uint32_t ticket = waiter.get_event().get_ticket();
-    const bool is_first = waiter.is_first();
-    const Duration remaining =
-        stop_token.stop_requested() ? Duration{} : deadline - member.runtime.get_time();
-    // A waiter never times out without an attempt of its own.
-    Outcome outcome = Outcome::held;
-    if (is_first || remaining <= Duration{}) {
-      const LockTable::Attempt attempt = member.locks.try_acquire(name_hash);
-      if (attempt.outcome == Outcome::acquired) return attempt.entry;
-      outcome = attempt.outcome;
-    }
-    RACKPOOL_TRY(member.check_attached());
-    if (outcome == Outcome::table_full) {
-      return make_error(ErrorCode::full, concatenate("the lock table is full (lock_capacity is ",
-                                                     member.layout.parameters.lock_capacity, ")"));
-    }
-    if (outcome == Outcome::contended) {
-      poller.back_off();
-    } else if (remaining <= Duration{}) {
-      return make_error(ErrorCode::timeout, "the lock is held by another thread");
-    } else if (is_first) {
-      poller.sleep(ticket, remaining);
-      member.membership.get_pacer().yield_to_leases(remaining);
-    } else {
-      waiter.get_event().wait(ticket, remaining);
-    }
+
+  // Taken under the lock, so the next holder's token is greater.
+  Result<std::uint64_t> take_token() {
+    const WordExecutor execute = make_executor(member_.port);
+    const auto on_damage = [this](PoolOffset offset) {
+      member_.membership.report_damage(ControlWord::token_counter, offset);
+    };
+    const std::optional<ReplicaValues> last =
+        tokens_.load_and_repair(execute, on_damage, loaded_tokens_);
+    const bool is_valid = last && last->is_consistent();
+    if (is_valid) tokens_.increment_from(execute, last->get_minimum(), last->get_median());
+    if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
+    if (is_valid) return last->get_median() + 1;
+    on_damage(tokens_.get_offset(0));
+    return make_error(ErrorCode::corrupt,
+                      "the lock's fencing token counter is lost; 'rackpool restore' replaces it");
   }
+
+ private:
+  Outcome try_acquire() {
+    is_extended_ = false;
+    const LockTable::Attempt attempt = member_.locks.try_acquire(state_.name_hash);
+    if (attempt.outcome != Outcome::acquired) return attempt.outcome;
+    LockGrant grant(member_.port, member_.layout, member_.membership, attempt.entry);
+    ReplicatedCounter::Operations token_loads = tokens_.make_loads();
+    const LockGrant::Outcome outcome = grant.try_grant(state_.name_hash, token_loads);
+    if (outcome != LockGrant::Outcome::granted) {
+      member_.locks.erase(attempt.entry);
+      is_extended_ = outcome == LockGrant::Outcome::extended;
+      return Outcome::held;
+    }
+    state_.grant.emplace(grant);
+    loaded_tokens_ = ReplicatedCounter::decode(token_loads);
+    return Outcome::acquired;
+  }
+
+  detail::LockState& state_;
+  Member& member_;
+  const ReplicatedCounter tokens_;
+  // The token counter, as loaded under the lock.
+  std::optional<ReplicaValues> loaded_tokens_;
+  // Whether the last attempt failed only because of a fenced holder's extension.
+  bool is_extended_ = false;
+};
+
+tl::unexpected<Error> make_lost_lock_error(Member& member) {
+  if (!member.port.is_attached()) return member.make_fenced_error();
+  return make_error(ErrorCode::corrupt, "the lock was lost: both of its words are damaged");
 }
 
 tl::unexpected<Error> make_released_error() {
@@ -94,50 +175,24 @@ tl::unexpected<Error> make_released_error() {
 
 }  // namespace
 
-Result<std::unique_ptr<detail::LockState>> detail::LockState::acquire(
-    Session& session, Key name, Duration timeout, const std::stop_token& stop_token) {
-  RACKPOOL_TRY(check_key(ObjectKind::value, name));
-  SessionState& session_state = Access::get_state(session);
-  Member& member = session_state.get_member();
-  member.port.register_thread();
-  // A wait inside a read section would get the node fenced.
-  if (session_state.get_sections().is_open() || timeout < Duration{}) timeout = {};
-  const std::uint64_t name_hash = member.locks.hash_name(name);
-  const PoolOffset counter = member.layout.lock_tokens + name_hash % kTokenStripeCount * kLineBytes;
-  const std::uint64_t early_token =
-      RACKPOOL_MUTANT(take_token_before_lock) ? member.port.fetch_add(counter, 1) : 0;
-  RACKPOOL_ASSIGN(entry, wait_for_lock(member, name_hash, timeout, stop_token));
-
-  auto state = std::make_unique<detail::LockState>(session_state.share_member(), name_hash, entry);
-  // Taken under the lock, so the next holder's token is greater.
-  const std::uint64_t previous = member.port.fetch_add(counter, 1);
-  if (previous == kAllOnes) return member.make_fenced_error();
-  state->fencing_token = (RACKPOOL_MUTANT(take_token_before_lock) ? early_token : previous) + 1;
-  return state;
-}
-
-bool detail::LockState::release() {
-  member->port.register_thread();
-  const bool was_held = member->locks.erase(*std::exchange(entry, std::nullopt));
-  member->lock_queue.notify_release(name_hash);
-  return was_held;
-}
-
-Status detail::LockState::check_held() const {
-  member->port.register_thread();
-  RACKPOOL_TRY(member->check_attached());
-  if (!entry) return make_released_error();
-  return {};
-}
-
-Status detail::LockState::unlock() {
-  if (!entry) return check_held();
-  if (!release()) return member->make_fenced_error();
-  return {};
-}
-
 Result<Lock> Session::acquire_lock(Key name, Duration timeout) {
-  RACKPOOL_ASSIGN(state, detail::LockState::acquire(*this, name, timeout, {}));
+  return acquire_lock(name, timeout, {});
+}
+
+Result<Lock> Session::acquire_lock(Key name, Duration timeout, const std::stop_token& stop_token) {
+  RACKPOOL_TRY(check_key(ObjectKind::value, name));
+  Member& member = state_->get_member();
+  member.port.register_thread();
+  auto state =
+      std::make_unique<detail::LockState>(state_->share_member(), member.locks.hash_name(name));
+  Acquisition acquisition(*state);
+  if (RACKPOOL_MUTANT(take_token_before_lock))
+    state->fencing_token = acquisition.take_token().value_or(0);
+  // A wait inside a read section would get the node fenced.
+  RACKPOOL_TRY(acquisition.wait_for_lock(!state_->get_sections().is_open(),
+                                         std::max(timeout, Duration{}), stop_token));
+  RACKPOOL_ASSIGN(token, acquisition.take_token());
+  if (!RACKPOOL_MUTANT(take_token_before_lock)) state->fencing_token = token;
   return Lock(std::move(state));
 }
 
@@ -148,8 +203,28 @@ Lock::~Lock() = default;
 
 std::uint64_t Lock::get_fencing_token() const { return state_->fencing_token; }
 
-Status Lock::check_held() const { return state_ ? state_->check_held() : make_released_error(); }
+Status Lock::check_held() const {
+  if (!state_) return make_released_error();
+  Member& member = *state_->member;
+  member.port.register_thread();
+  if (!state_->grant) {
+    RACKPOOL_TRY(member.check_attached());
+    return make_released_error();
+  }
+  if (state_->grant->verify() && member.port.confirm_round_trips()) return {};
+  return make_lost_lock_error(member);
+}
 
-Status Lock::unlock() { return state_ ? state_->unlock() : make_released_error(); }
+Result<Duration> Lock::extend() {
+  RACKPOOL_TRY(check_held());
+  if (!state_->grant->extend()) return state_->member->make_fenced_error();
+  return state_->member->membership.get_timing().lock_extension;
+}
+
+Status Lock::unlock() {
+  if (!state_ || !state_->grant) return check_held();
+  if (!state_->release()) return make_lost_lock_error(*state_->member);
+  return {};
+}
 
 }  // namespace rackpool

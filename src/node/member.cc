@@ -57,6 +57,8 @@ void Member::start(std::function<void(const char* reason)> on_detached) {
             report_event(NodeEvent::Kind::fenced_peer, lease.incarnation, lease.reason);
           },
       .on_detached = std::move(on_detached),
+      .on_damage = [this](PoolOffset offset,
+                          std::string_view subject) { damage.report(offset, kWordBytes, subject); },
   });
   cleaning.start();
   sealing.start();

@@ -96,11 +96,13 @@ Status NodeCore::join() {
       settings_.options.on_event({NodeEvent::Kind::pool_replaced, get_id(), predecessor_, reason});
     }
     predecessor_ = Incarnation::none;
+    seen_epoch_ = {};
   }
   pool_id_ = layout.geometry.pool_id;
   // The lease runs from the attach, and no agent renews it before `start`.
   std::optional<ScopedPriorityBoost> boost(std::in_place);
   RACKPOOL_ASSIGN(attachment, attach(*fabric, layout));
+  RACKPOOL_TRY(check_pool_history(*attachment.link, layout, seen_epoch_));
 
   auto member = std::make_shared<Member>(std::move(attachment), layout, runtime_, settings_);
   predecessor_ = member->port.get_incarnation();
@@ -164,6 +166,7 @@ Duration NodeCore::run_supervisor() {
     settings_.counters->fence_count.fetch_add(1, std::memory_order_relaxed);
     member->report_event(NodeEvent::Kind::fenced, predecessor_, reason);
     member->stop();
+    seen_epoch_ = std::max(seen_epoch_, member->membership.get_sections().get_node_epoch());
   }
   if (get_member()) return Worker::kUntilWoken;
   const Status status = join();

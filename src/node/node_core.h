@@ -40,6 +40,8 @@ class NodeCore {
   // The joining thread only: first the caller of `start`, then the supervisor.
   std::optional<std::uint64_t> pool_id_;
   Incarnation predecessor_ = Incarnation::none;
+  // The latest epoch that an earlier incarnation adopted.
+  Epoch seen_epoch_{};
   std::optional<Backoff> rejoin_backoff_;
 
   // Written by the agent of the current incarnation, taken by the supervisor.

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "fabric/mapped/pool_file.h"
 #include "heap/segment_table.h"
+#include "index/lock_grants.h"
 #include "membership/node_record.h"
 #include "node/access.h"
 #include "recovery/consistency_check.h"
@@ -192,7 +193,15 @@ Result<PoolStatus> Inspector::get_verified_status() {
 }
 
 Result<CheckReport> Inspector::check() {
-  return state_->read_pool([this](Port& port) { return check_consistency(port, state_->layout); });
+  return state_->read_pool([this](Port& port) {
+    CheckReport report = check_consistency(port, state_->layout);
+    for (const auto find_damage : {find_lock_damage, find_control_damage}) {
+      const std::vector<std::string> problems = find_damage(port, state_->layout);
+      report.problem_count += problems.size();
+      report.problems.insert(report.problems.begin(), problems.begin(), problems.end());
+    }
+    return report;
+  });
 }
 
 Status Inspector::inject_fault(NodeId node_id, LinkFault fault, Duration amount) {

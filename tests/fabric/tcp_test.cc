@@ -123,7 +123,7 @@ class TcpTest : public testing::Test {
   std::optional<ChildProcess> process_;
 };
 
-TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
+TEST_F(TcpTest, QueueingDelayPostponesReadSections) {
   start_server();
   const auto fabric = connect_fabric().value();
   TestPort port(*fabric, runtime_, 0);
@@ -132,10 +132,8 @@ TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
   SectionTable sections(Epoch{1}, pacer);
   SectionStack stack(sections, *sections.claim_slot());
   const SectionStack other_stack(sections, *sections.claim_slot());
-  EXPECT_EQ(pacer.get_renewal_interval(), 50ms);
   ASSERT_TRUE(fabric->inject_fault(NodeId{0}, LinkFault::delay, 70ms));
   for (int count = 0; count < 12; ++count) EXPECT_EQ(port.load_word(control_), 0);
-  EXPECT_EQ(pacer.get_renewal_interval(), 250ms);
 
   const TimePoint start = runtime_.get_time();
   const SectionGuard section(stack);

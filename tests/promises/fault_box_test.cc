@@ -4,6 +4,8 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "fabric/mapped/pool_file.h"
+#include "membership/replicated_counter.h"
 #include "node/access.h"
 #include "promises/pool_memory.h"
 #include "promises/rack_test.h"
@@ -151,7 +153,12 @@ TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
   std::filesystem::create_directory(other_path.parent_path());
   get_or_throw(create_pool(other_path, {.pool_bytes = kPoolBytes}));
   const PoolMemory other_memory(other_path);
-  other_memory.get_control_words()[0] += std::uint64_t{1} << 42;
+  const Layout layout =
+      get_or_throw(Layout::parse(get_or_throw(PoolFile::open(other_path)).get_geometry()));
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    other_memory.get_control_words()[replica * layout.replica_stride_bytes / kWordBytes] =
+        ReplicatedCounter::encode(replica, std::uint64_t{1} << 42);
+  }
   get_reader().run_function([](NodeContext& context) {
     const PoolLocation location{.rack_directory = context.location.rack_directory / "other"};
     EXPECT_EQ(get_outcome(Node::join({.location = location, .node_id = NodeId{0}})), "ok");

@@ -1,11 +1,14 @@
 """rackpool lock."""
 
+import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from rack_driver import EXIT_OTHER, EXIT_UNAVAILABLE, EXIT_USAGE, is_running
+from rack_driver import EXIT_OTHER, EXIT_UNAVAILABLE, EXIT_USAGE, is_running, wait_until
 
 
 def start_holder(rack, **options):
@@ -78,3 +81,77 @@ def test_loss_of_the_lock_kills_the_descendants_of_the_command(rack, fault):
     assert holder.wait(timeout=30) == EXIT_UNAVAILABLE
     assert not is_running(child_pid)
     holder.communicate()
+
+
+def get_supervisor_pid(client):
+    return int(Path(f"/proc/{client.pid}/task/{client.pid}/children").read_text())
+
+
+def get_process_state(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
+
+
+@pytest.mark.parametrize("transport, faults, signal_number", [
+    ("file", ["pause"], None),
+    ("file", [], signal.SIGSTOP),
+    ("file", [], signal.SIGKILL),
+    ("file", ["pause"], signal.SIGSTOP),
+    ("file", ["pause"], signal.SIGKILL),
+    ("file", ["kill", "restart"], signal.SIGSTOP),
+    ("tcp", ["cut"], signal.SIGSTOP),
+    ("tcp", ["stall"], None),
+])
+def test_descendants_are_dead_before_the_next_command_starts(make_rack, transport, faults,
+                                                             signal_number):
+    rack = make_rack(transport=transport)
+    holder, child_pid = start_holder(rack, node=1)
+    successor = rack.spawn_command("lock", "name", "--", "sh", "-c",
+                                   f"cat /proc/{child_pid}/cmdline; echo started", node=2)
+    if signal_number is not None:
+        for pid in (get_supervisor_pid(holder), holder.pid):
+            os.kill(pid, signal_number)
+    for fault in faults:
+        rack.inject_fault(fault, 1)
+    output, _ = successor.communicate(timeout=30)
+    holder.send_signal(signal.SIGCONT)
+    holder.communicate(timeout=30)
+    assert (successor.returncode, output) == (0, b"started\n")
+    assert holder.returncode == EXIT_UNAVAILABLE or signal_number == signal.SIGKILL
+
+
+def test_lock_of_a_fenced_node_is_acquired_without_a_timeout(rack):
+    holder, _ = start_holder(rack, node=1)
+    rack.inject_fault("cut", 1)
+    holder.communicate()
+    rack.wait_for_state(1, "fenced")
+    rack.run_command("lock", "name", "--", "true", timeout="200ms")
+
+
+def test_command_that_job_control_stops_keeps_its_lock(rack):
+    command = rack.build_command("lock", "name", "--", "sh", "-c", "echo $$; exec cat")
+    holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              process_group=0)
+    child_pid = int(holder.stdout.readline())
+    os.killpg(holder.pid, signal.SIGTSTP)
+    rack.expect_error(EXIT_OTHER, "still held", "lock", "name", "--", "true", timeout="2s")
+    assert get_process_state(child_pid) in "tT"
+    os.killpg(holder.pid, signal.SIGCONT)
+    assert (holder.communicate(b"resumed")[0], holder.returncode) == (b"resumed", 0)
+
+
+@pytest.mark.parametrize("flags", [[], ["--no-trace"]])
+def test_background_process_outlives_a_normal_exit(rack, flags):
+    script = "sleep 60 >/dev/null 2>&1 & echo $!"
+    pid = int(rack.run_command("lock", *flags, "name", "--", "sh", "-c", script).stdout)
+    wait_until(lambda: get_process_state(pid) == "S")
+    assert "TracerPid:\t0\n" in Path(f"/proc/{pid}/status").read_text()
+    os.kill(pid, signal.SIGKILL)
+
+
+def test_nested_locks_run_threads_and_subprocesses(rack, monkeypatch):
+    # The leak sanitizer cannot attach to the inner client, which is traced.
+    monkeypatch.setenv("LSAN_OPTIONS", "detect_leaks=0")
+    script = ("import subprocess, concurrent.futures as futures;"
+              "print(sum(futures.ThreadPoolExecutor(8).map(subprocess.call, ['false'] * 200)))")
+    inner = rack.build_command("lock", "inner", "--", "/usr/bin/python3", "-c", script)
+    assert rack.run_command("lock", "outer", "--", *inner).stdout == b"200\n"

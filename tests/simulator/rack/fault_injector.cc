@@ -234,8 +234,7 @@ void FaultInjector::advance_epoch() {
     world_.deadlines.begin_impairment(NodeId{id});
   const std::uint64_t max_jump = random_.draw_from({30'000, 60'000, 140'000});
   for (std::uint64_t count = random_.draw_between(1, 8); count > 0; --count) {
-    world_.pool.get_device().get_word(world_.layout.epoch) +=
-        random_.draw_between(max_jump / 2, max_jump);
+    world_.add_to_counter(world_.layout.epoch, random_.draw_between(max_jump / 2, max_jump));
     world_.scheduler.sleep_for(2 * options_.tick_interval);
   }
   for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id)

@@ -1,5 +1,7 @@
 #include "simulator/rack/world.h"
 
+#include "membership/replicated_counter.h"
+
 #include "node/access.h"
 #include "simulator/engine/hooks.h"
 #include "simulator/engine/simulated_runtime.h"
@@ -52,8 +54,8 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
   for (std::uint64_t position = 0; position < fill.bytes; position += kWordBytes)
     device.get_word(fill.offset + position).store(fill.get_word(fill.offset + position));
   // The state of a pool that has been in use for a long time.
-  device.get_word(layout.epoch).store(configuration.initial_epoch);
-  device.get_word(layout.safe_epoch).store(configuration.initial_epoch);
+  add_to_counter(layout.epoch, configuration.initial_epoch);
+  add_to_counter(layout.safe_epoch, configuration.initial_epoch);
   for (std::uint32_t id = 0;
        id < layout.geometry.port_count && configuration.initial_attach_count != 0; ++id) {
     const Incarnation incarnation{configuration.initial_attach_count * kMaxNodeCount + id};
@@ -82,6 +84,14 @@ void World::wait_until(const std::function<bool()>& condition, const char* check
   while (!condition()) {
     if (scheduler.get_time() > deadline) recorder.report_violation(checker, description());
     scheduler.sleep_for(configuration.pool.tick_interval);
+  }
+}
+
+void World::add_to_counter(PoolOffset offset, std::uint64_t addend) {
+  // The encoding is linear.
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    pool.get_device().get_word(ReplicatedCounter(layout, offset).get_offset(replica)) +=
+        ReplicatedCounter::encode(replica, addend);
   }
 }
 

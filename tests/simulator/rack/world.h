@@ -15,6 +15,9 @@ struct World {
   World(const Configuration& configuration, std::ostream* trace_stream);
   ~World();
 
+  // Adds to every replica of the counter at `offset`, in one step.
+  void add_to_counter(PoolOffset offset, std::uint64_t addend);
+
   [[nodiscard]] Duration get_timeout() const { return 10 * configuration.pool.lease_duration; }
   // Polls `condition` until it holds. After the timeout, reports a violation of `checker`
   // with the text that `description` returns.

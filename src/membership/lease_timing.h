@@ -1,0 +1,36 @@
+// Every duration of the lease protocol, derived from the pool's settings. None of them affects the
+// safety of reads. The measurements behind them are in journal/slow-networks.md.
+#pragma once
+
+#include "base/runtime.h"
+#include "membership/layout.h"
+
+namespace rackpool {
+
+struct LeaseTiming {
+  // The fabric can afford one renewal in the whole rack per `renewal_cost`.
+  LeaseTiming(const PoolParameters& parameters, Duration renewal_cost);
+
+  // How long the epoch must stand still before this node ticks. `iteration_duration` is what the
+  // round trips of its own last renewal took, and `jitter` is in [0, 1).
+  [[nodiscard]] Duration compute_takeover_delay(Duration iteration_duration, double jitter) const;
+  // How long this node leaves an expired record to the ticker and to the other nodes.
+  [[nodiscard]] Duration compute_backup_scan_delay(std::uint64_t random) const;
+
+  // Whether a renewal is one round trip, which stores the epoch that the previous renewal loaded.
+  [[nodiscard]] bool defers_renewal() const { return renewal_interval > parameters.tick_interval; }
+
+  PoolParameters parameters;
+  Duration renewal_interval;
+  // A node is fenced once its record is this old.
+  Duration max_record_age;
+  // A longer gap between two ticks counts as this much, so that no healthy node is fenced when the
+  // whole rack resumes after a stall.
+  Duration max_counted_gap;
+  // The thread of a section gets real-time priority at this age, long before the section expires.
+  Duration boost_age;
+  // How long the extension of a lock outlasts its holder's revocation, at most.
+  Duration lock_extension;
+};
+
+}  // namespace rackpool
