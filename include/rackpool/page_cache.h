@@ -144,10 +144,13 @@ enum class PageAccess {
 [[nodiscard]] Result<bool> insert_page(Session& session, Key key, Bytes page);
 [[nodiscard]] Result<bool> contains_page(Session& session, Key key);
 [[nodiscard]] Status erase_page(Session& session, Key key);
-// Makes the present pages among `keys` the last to be evicted for `duration`. Returns how many
-// are present.
+// For `duration`, ranks the present pages among `keys` with those that are read repeatedly, which a
+// scan does not evict. Returns how many are present.
 [[nodiscard]] Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys,
                                                 Duration duration);
+// With `use_age`, the pages also count as having been read at most that long ago.
+[[nodiscard]] Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys,
+                                                Duration duration, std::optional<Duration> use_age);
 // Returns the lock, or nullopt once `options.is_loaded` returns true. It waits for a free word of a
 // full lock table as it waits for a holder.
 [[nodiscard]] Result<std::optional<LoadLock>> acquire_load_lock(Session& session, Key key,

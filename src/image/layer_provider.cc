@@ -122,6 +122,7 @@ Status LayerProvider::load_layers(std::span<Job*> jobs, const ProgressCallback& 
       }
     }));
   }
+  if (is_for_start_ && !jobs.empty()) sample_cached_layers();
   unsigned report_count = 0;
   for (const auto& thread : threads) {
     while (thread.wait_for(kProgressInterval) != std::future_status::ready) {
@@ -338,12 +339,29 @@ Status LayerProvider::store_page(const Digest& digest, Bytes page) {
   RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(digest), page));
   uncached_page_count_ += is_stored ? 0 : 1;
   context_.uncached_page_count += is_stored ? 0 : 1;
-  if (is_for_start_ && DigestHash()(digest) % kSamplePeriod == 0) {
-    protect_pages({&digest, 1});
-    const std::lock_guard lock(sample_mutex_);
-    sampled_pages_.push_back(digest);
-  }
+  sample_page({digest, static_cast<std::uint32_t>(page.size())});
   return {};
+}
+
+void LayerProvider::sample_page(const PageRecord& page) {
+  if (!is_for_start_ || DigestHash()(page.digest) % kSamplePeriod != 0) return;
+  const std::uint64_t quota_bytes = context_.options.protected_quota_bytes;
+  std::unique_lock lock(sample_mutex_);
+  sampled_bytes_ += page.size;
+  if (quota_bytes != 0 && sampled_bytes_ * kSamplePeriod > quota_bytes) return;
+  sampled_pages_.push_back(page.digest);
+  lock.unlock();
+  protect_pages({&page.digest, 1});
+}
+
+// The load of an image's new layers must not evict its other layers.
+void LayerProvider::sample_cached_layers() {
+  for (const Job& job : jobs_) {
+    if (job.state != LayerState::cached) continue;
+    if (const auto opened = find_layer_table(context_, *job.layer).value_or(std::nullopt)) {
+      for (const PageRecord& page : opened->table.shared.pages) sample_page(page);
+    }
+  }
 }
 
 // Without protection a load counts as a scan, and evicts its own pages before any reused ones.

@@ -78,6 +78,9 @@ class LayerProvider {
   [[nodiscard]] Status stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
                                    const std::stop_token& stop_token);
   [[nodiscard]] Status store_page(const Digest& digest, Bytes page);
+  // Protects the page for the rest of a load for a start, if it is one of the sample.
+  void sample_page(const PageRecord& page);
+  void sample_cached_layers();
   void protect_pages(std::span<const Digest> digests);
   void report_jobs(const ProgressCallback& on_progress) const;
 
@@ -96,6 +99,7 @@ class LayerProvider {
   std::mutex sample_mutex_;
   // Of a load for a start: enough of the stored pages to reach nearly all of their segments.
   std::vector<Digest> sampled_pages_;
+  std::uint64_t sampled_bytes_ = 0;
   WorkerPool workers_;
 };
 

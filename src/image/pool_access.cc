@@ -139,10 +139,10 @@ Status PoolAccess::erase_page(Key key) {
 }
 
 Result<std::size_t> PoolAccess::protect_pages(std::span<const Key> keys, Duration duration,
-                                              std::optional<Duration> /*use_age*/) {
+                                              std::optional<Duration> use_age) {
   Result<std::size_t> present_count = 0;
   RACKPOOL_TRY(run_once([&](Session& session) {
-    present_count = page_cache::protect_pages(session, keys, duration);
+    present_count = page_cache::protect_pages(session, keys, duration, use_age);
     return present_count.map([](std::size_t) {});
   }));
   return present_count;

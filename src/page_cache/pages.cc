@@ -77,6 +77,11 @@ Status erase_page(Session& session, Key key) {
 }
 
 Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration) {
+  return protect_pages(session, keys, duration, std::nullopt);
+}
+
+Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration,
+                                  std::optional<Duration> use_age) {
   constexpr std::size_t kBatchSize = 64;
   detail::SessionState& state = Access::get_state(session);
   Member& member = state.get_member();
@@ -94,7 +99,9 @@ Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, D
       segments.insert(member.layout.get_segment_id(found[index].slot.get_offset()));
     }
   }
-  for (const SegmentId segment : segments) member.page_usage.protect_segment(segment, duration);
+  for (const SegmentId segment : segments) {
+    member.page_usage.protect_segment(segment, duration, use_age);
+  }
   return present_count;
 }
 

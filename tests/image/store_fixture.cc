@@ -5,6 +5,8 @@
 
 #include "base/errors.h"
 #include "image/resolve_path.h"
+#include "node/access.h"
+#include "node/session_state.h"
 #include "rackpool/page_cache.h"
 #include "registry/base64.h"
 #include "support/wait_until.h"
@@ -173,9 +175,20 @@ Status StoreFixture::verify_files(const Chain& chain, const TestLayer& layer) {
 
 void StoreFixture::evict_all_pages() {
   Session session = nodes_[0].open_session().value();
-  ASSERT_TRUE(wait_until([&] {
-    return page_cache::evict_all_pages(session) && inspector_->check().value().page_count == 0;
-  }));
+  // The stores restore their lists and tables all the time, so the pool may never be empty.
+  const auto is_evicted = [&] {
+    bool has_marked_pages = false;
+    rackpool::detail::Access::get_state(session).get_member().segments.visit_all(
+        [&](const SegmentState& segment) {
+          has_marked_pages |= segment.is_marked() && !segment.is_retired();
+        });
+    return !has_marked_pages;
+  };
+  // The second pass evicts the end of a refetch that was still in progress during the first.
+  for (int pass = 0; pass < 2; ++pass) {
+    ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
+    ASSERT_TRUE(wait_until(is_evicted));
+  }
 }
 
 void StoreFixture::inject_fault(std::size_t index, LinkFault fault) {
