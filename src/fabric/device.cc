@@ -90,9 +90,10 @@ bool Device::can_change_permission(Incarnation issuer, const WordOperation& oper
   const Incarnation next = Permission::decode(operation.operand).owner;
   if (next != Incarnation::none && next != issuer) return false;
   const Permission previous = Permission::decode(operation.expected);
-  return previous.owner == Incarnation::none || previous.owner == issuer ||
-         (has_port(previous.owner) &&
-          load_port(get_node_id(previous.owner)).allows_takeover(previous));
+  // After a stray store, the word may name an owner that has never existed.
+  if (previous.owner == issuer || !has_port(previous.owner)) return true;
+  const PortWord port = load_port(get_node_id(previous.owner));
+  return previous.owner != port.incarnation || port.allows_takeover(previous);
 }
 
 bool Device::is_allowed(Incarnation issuer, const WordOperation& operation) const {

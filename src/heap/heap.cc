@@ -137,11 +137,7 @@ void Heap::change_permissions(std::span<const OpenSegment> segments, std::vector
     sealed[index].permission.sealed_bytes = segments[index].cursor;
     changes.push_back(table_.make_change(segments[index], sealed[index].permission));
   }
-  if (!changes.empty()) port_.execute(changes);
-  // Only a stray store changes the permission of an attached node's segment.
-  for (const WordOperation& change : changes) {
-    if (change.result != change.expected) port_.detach();
-  }
+  table_.execute_owned(changes);
 
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const Segment& segment = sealed[index];

@@ -96,6 +96,16 @@ struct Segment {
     return permission.owner == Incarnation::none && !permission.is_writable &&
            (has_label(permission, 0) || has_label(permission, kUntiledLabel));
   }
+  // Whether only a stray store can have written the permission word.
+  [[nodiscard]] bool is_malformed(const Geometry& geometry) const {
+    if (is_free() || is_closed()) return false;
+    const bool has_valid_label = permission.is_writable
+                                     ? has_label(permission, 0) || has_label(permission, kCopyLabel)
+                                     : is_retired() || has_label(permission, kUnscannedLabel) ||
+                                           has_label(permission, kCopyLabel);
+    return !has_valid_label || to_integer(permission.owner) < kMaxNodeCount ||
+           to_integer(get_node_id(permission.owner)) >= geometry.port_count;
+  }
 };
 
 // A snapshot, whose words were loaded in no particular order.

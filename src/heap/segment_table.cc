@@ -239,6 +239,14 @@ bool SegmentTable::change_permission(Segment& segment, Permission desired) {
   return true;
 }
 
+void SegmentTable::execute_owned(std::span<WordOperation> operations) {
+  if (!operations.empty()) port_.execute(operations);
+  for (const WordOperation& operation : operations) {
+    if (operation.kind == Kind::compare_exchange && operation.result != operation.expected)
+      port_.detach();
+  }
+}
+
 void SegmentTable::close_segment(const Segment& segment, std::uint8_t label,
                                  std::uint64_t sealed_bytes) {
   const PoolOffset offset = get_word_offset(segment.id, kSummaryField);
@@ -249,7 +257,7 @@ void SegmentTable::close_segment(const Segment& segment, std::uint8_t label,
   std::array<WordOperation, 2> changes{
       {{Kind::fetch_add, offset, std::bit_cast<std::uint64_t>(summary) - previous},
        make_change(segment, {Incarnation::none, false, label, sealed_bytes})}};
-  port_.execute(changes);
+  execute_owned(changes);
 }
 
 void SegmentTable::free_segment(const Segment& segment) {
@@ -257,7 +265,7 @@ void SegmentTable::free_segment(const Segment& segment) {
   const PoolOffset offset = get_word_offset(segment.id, kSummaryField);
   std::array<WordOperation, 2> changes{
       {{Kind::fetch_add, offset, -port_.load_word(offset)}, make_change(segment, {})}};
-  port_.execute(changes);
+  execute_owned(changes);
 }
 
 bool SegmentTable::confirm_summary(const SegmentState& state) {

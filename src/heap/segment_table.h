@@ -53,6 +53,10 @@ class SegmentTable {
   // Returns whether the permission changed, and then updates `segment`.
   bool change_permission(Segment& segment, Permission desired);
   [[nodiscard]] WordOperation make_change(const Segment& segment, Permission desired) const;
+  // Executes `operations`, whose compare-exchanges change this node's own permissions. One fails
+  // only after a stray store, and then detaches the port, so that another node recovers the
+  // segment.
+  void execute_owned(std::span<WordOperation> operations);
   // Gives up an owned segment, whose first `sealed_bytes` are final.
   void close_segment(const Segment& segment, std::uint8_t label, std::uint64_t sealed_bytes);
   // Frees an owned segment that neither a slot nor a read section references.

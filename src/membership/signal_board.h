@@ -40,6 +40,10 @@ class SignalBoard {
     std::atomic<std::uint32_t>& count_;
   };
 
+  [[nodiscard]] std::uint32_t get_hold_count(Signal signal) const {
+    return hold_counts_[to_integer(signal)].load();
+  }
+
   // Executes `operations`, raises the signals that are pending or held, and loads all signals, in
   // one round trip. Agent thread only.
   void poll(std::vector<WordOperation>& operations);

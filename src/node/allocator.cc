@@ -70,7 +70,12 @@ Status Allocator::ensure_room(const AllocationRequest& request) {
       return refuse_allocation(request, shortage);
     }
     lock.unlock();
-    const Duration sleep_duration = back_off(member_.runtime.get_time() - locked_time);
+    // The first waiter leaves its processor to the cleaning job.
+    const Duration attempt_duration = member_.runtime.get_time() - locked_time;
+    const bool has_cleaned = awaits_cleaning &&
+                             signals.get_hold_count(Signal::value_priority) > 1 &&
+                             member_.cleaning.help_cleaning();
+    const Duration sleep_duration = has_cleaned ? Duration(1) : back_off(attempt_duration);
     quiet_duration += sleep_duration;
     wait_duration += std::max(sleep_duration, member_.runtime.get_time() - attempt_time);
   }

@@ -10,27 +10,30 @@ namespace {
 constexpr std::uint64_t kCreditSegmentCount = 2;
 constexpr std::uint64_t kMaxCreditSegmentCount = 8;
 // Another cleaner is overtaken once it has taken this many ticks, and this many times as long as
-// this job's last attempt. Cleaners that are all slow thus leave each other alone.
+// this one's last attempt. Cleaners that are all slow thus leave each other alone.
 constexpr std::uint64_t kMinOvertakingEpochs = 32;
 constexpr std::uint64_t kOvertakingFactor = 4;
+// Each has up to 4 MiB of buffers, and a destination of its own.
+constexpr std::size_t kMaxHelperCount = 7;
 
 }  // namespace
 
+CleaningJob::Cleaner::Cleaner(Member& member)
+    : segments(member.port, member.layout, member.runtime, member.segments,
+               member.membership.get_sections(), member.damage) {}
+
 CleaningJob::CleaningJob(Member& member)
-    : member_(member),
-      cleaner_(member.port, member.layout, member.runtime, member.segments,
-               member.membership.get_sections(), member.damage),
-      worker_(member.runtime) {}
+    : member_(member), cleaner_(member), worker_(member.runtime) {}
 
 void CleaningJob::start() {
   worker_.start("pool-cleaner", ThreadPriority::normal, [this] { return run_step(); });
 }
 
-bool CleaningJob::finish_cleaning() {
-  cleaner_.close_destination();
-  add_due(cleaner_.take_due());
+Leftovers CleaningJob::finish_cleaning() {
+  if (close_destinations(Duration::zero())) return Leftovers::unknown;
   const std::lock_guard lock(mutex_);
-  return !retired_.empty() || !due_.empty() || !deferred_.empty();
+  return retired_.empty() && due_.empty() && deferred_.empty() ? Leftovers::none
+                                                               : Leftovers::segments;
 }
 
 void CleaningJob::request_space(SpaceDemand demand) {
@@ -44,6 +47,24 @@ void CleaningJob::request_space(SpaceDemand demand) {
                              kMaxCreditSegmentCount * segment_bytes);
   }
   worker_.wake();
+}
+
+bool CleaningJob::help_cleaning() {
+  std::unique_lock lock(mutex_);
+  if (credit_bytes_ == 0 || busy_helper_count_ >= kMaxHelperCount || worker_.is_stopping())
+    return false;
+  ++busy_helper_count_;
+  if (idle_helpers_.empty()) idle_helpers_.push_back(std::make_unique<Cleaner>(member_));
+  std::unique_ptr<Cleaner> helper = std::move(idle_helpers_.back());
+  idle_helpers_.pop_back();
+  lock.unlock();
+  const bool has_cleaned = clean_for_demand(*helper);
+  if (has_cleaned) RACKPOOL_EVENT(writer_cleaned);
+  lock.lock();
+  --busy_helper_count_;
+  idle_helpers_.push_back(std::move(helper));
+  worker_.wake();
+  return has_cleaned;
 }
 
 void CleaningJob::add_due(std::span<const SegmentId> segments) {
@@ -72,16 +93,35 @@ Duration CleaningJob::run_step() {
   member_.port.register_thread();
   free_expired();
   const bool has_more_due = clean_due_segment();
-  if (clean_for_demand() || has_more_due) return Duration::zero();
-
+  const bool has_more_demand = clean_for_demand(cleaner_);
   const Duration idle_timeout = 2 * get_sealing_interval(member_.layout);
-  if (member_.runtime.get_time() - last_cleaning_time_ >= idle_timeout)
-    cleaner_.close_destination();
-  std::ranges::copy(cleaner_.take_due(), std::back_inserter(deferred_));
+  const bool has_destination = close_destinations(idle_timeout);
+  if (has_more_due || has_more_demand) return Duration::zero();
+
   const std::lock_guard lock(mutex_);
   std::ranges::copy(std::exchange(deferred_, {}), std::back_inserter(due_));
   if (!retired_.empty() || !due_.empty()) return member_.layout.parameters.tick_interval;
-  return cleaner_.has_destination() ? idle_timeout : Worker::kUntilWoken;
+  return has_destination ? idle_timeout : Worker::kUntilWoken;
+}
+
+bool CleaningJob::close_destinations(Duration min_idle_duration) {
+  const auto is_idle = [&, now = member_.runtime.get_time()](const Cleaner& cleaner) {
+    return now - cleaner.last_use_time >= min_idle_duration;
+  };
+  const auto close_destination = [this](Cleaner& cleaner) {
+    cleaner.segments.close_destination();
+    add_due(cleaner.segments.take_due());
+  };
+  if (is_idle(cleaner_)) close_destination(cleaner_);
+  std::unique_lock lock(mutex_);
+  while (!idle_helpers_.empty() && is_idle(*idle_helpers_.front())) {
+    const std::unique_ptr<Cleaner> helper = std::move(idle_helpers_.front());
+    idle_helpers_.erase(idle_helpers_.begin());
+    lock.unlock();
+    close_destination(*helper);
+    lock.lock();
+  }
+  return cleaner_.segments.has_destination() || !idle_helpers_.empty() || busy_helper_count_ != 0;
 }
 
 void CleaningJob::free_expired() {
@@ -106,12 +146,12 @@ bool CleaningJob::clean_due_segment() {
   const SegmentState state = member_.segments.load_state(id);
   if (!state.is_due(member_.layout.geometry.get_segment_bytes())) return true;
   const SegmentCleaner::Outcome outcome =
-      is_claimed(state) ? SegmentCleaner::Outcome{} : clean_segment(state);
+      is_claimed(cleaner_, state) ? SegmentCleaner::Outcome{} : clean_segment(cleaner_, state);
   if (!outcome.retired && !outcome.needs_destination) deferred_.push_back(id);
   return true;
 }
 
-bool CleaningJob::clean_for_demand() {
+bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
   SpaceDemand demand;
   std::uint64_t initial_credit_bytes = 0;
   {
@@ -122,12 +162,19 @@ bool CleaningJob::clean_for_demand() {
     initial_credit_bytes = credit_bytes_;
   }
   const SpaceSurvey survey = member_.survey_space();
+  if (std::ranges::any_of(survey.get_sample(), [this](const Segment& segment) {
+        return segment.is_malformed(member_.layout.geometry);
+      })) {
+    member_.recovery.request_repair();
+  }
   const SpaceSurvey::Victim victim = survey.choose_victim(
-      demand, member_.page_usage, [this](const SegmentState& state) { return is_claimed(state); },
-      cleaner_.get_destination_bytes());
-  const SegmentCleaner::Outcome outcome =
-      victim.segment != nullptr ? clean_segment(*victim.segment) : SegmentCleaner::Outcome{};
-  if (victim.is_last_resort) cleaner_.close_destination();
+      demand, member_.page_usage,
+      [&](const SegmentState& state) { return is_claimed(cleaner, state); },
+      cleaner.segments.get_destination_bytes());
+  const SegmentCleaner::Outcome outcome = victim.segment != nullptr
+                                              ? clean_segment(cleaner, *victim.segment)
+                                              : SegmentCleaner::Outcome{};
+  if (victim.is_last_resort) cleaner.segments.close_destination();
 
   // A lost race for the victim costs a little credit too, which bounds the retries.
   const std::uint64_t segment_bytes = member_.layout.geometry.get_segment_bytes();
@@ -141,31 +188,32 @@ bool CleaningJob::clean_for_demand() {
   const std::lock_guard lock(mutex_);
   credit_bytes_ -= victim.is_last_resort ? credit_bytes_ : std::min(credit_bytes_, cost_bytes);
   if (credit_bytes_ == 0) demand_ = {};
-  return credit_bytes_ != 0;
+  return victim.segment != nullptr && !outcome.needs_destination;
 }
 
-SegmentCleaner::Outcome CleaningJob::clean_segment(const SegmentState& victim) {
+SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const SegmentState& victim) {
   const SectionTable& sections = member_.membership.get_sections();
   const Epoch start_epoch = sections.get_node_epoch();
-  const SegmentCleaner::Outcome outcome = cleaner_.clean_segment(victim, [this] {
+  const SegmentCleaner::Outcome outcome = cleaner.segments.clean_segment(victim, [this] {
     free_expired();
     return !worker_.is_stopping();
   });
   if (outcome.retired) add_retired(*outcome.retired);
+  add_due(cleaner.segments.take_due());
   SharedCounters& counters = *member_.counters;
   (victim.get_kind() == ObjectKind::page ? counters.evicted_bytes : counters.evacuated_bytes)
       .fetch_add(outcome.removed_bytes, std::memory_order_relaxed);
-  last_cleaning_time_ = member_.runtime.get_time();
+  cleaner.last_use_time = member_.runtime.get_time();
   const PoolParameters& parameters = member_.layout.parameters;
-  last_cleaning_epochs_ =
+  cleaner.last_attempt_epochs =
       std::min<std::uint64_t>(count_lag(start_epoch, sections.get_node_epoch()),
                               parameters.lease_duration / parameters.tick_interval);
   return outcome;
 }
 
-bool CleaningJob::is_claimed(const SegmentState& state) const {
+bool CleaningJob::is_claimed(const Cleaner& cleaner, const SegmentState& state) const {
   return get_claim_age(state.words.cleaner, member_.membership.get_sections().get_node_epoch()) <
-             std::max(kMinOvertakingEpochs, kOvertakingFactor * last_cleaning_epochs_) &&
+             std::max(kMinOvertakingEpochs, kOvertakingFactor * cleaner.last_attempt_epochs) &&
          !(RACKPOOL_RARE_PATH(overtake_often) && member_.runtime.get_random() % 4 == 0);
 }
 

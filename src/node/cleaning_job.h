@@ -1,10 +1,11 @@
 // The thread that turns closed segments into free ones. A node cleans in proportion to what it
-// allocates, and never waits for another node's cleaner.
+// allocates, and never waits for another node's cleaner. Writers that wait for it help.
 #pragma once
 
 #include <deque>
 
 #include "base/worker.h"
+#include "recovery/rollback.h"
 #include "recovery/segment_cleaner.h"
 #include "recovery/space_survey.h"
 
@@ -19,11 +20,14 @@ class CleaningJob {
 
   void start();
   void stop() { worker_.stop(); }
-  // After `stop`: closes the destination, and returns whether any due or retired segment is left.
-  [[nodiscard]] bool finish_cleaning();
+  // After `stop`: closes the destinations, and returns the work that is left.
+  [[nodiscard]] Leftovers finish_cleaning();
 
   // An allocation has taken one of the last free segments, or has found none.
   void request_space(SpaceDemand demand);
+  // Cleans one segment on the calling thread, which is outside any read section, if that is needed
+  // and few other threads do. Returns whether it has.
+  bool help_cleaning();
   void add_due(std::span<const SegmentId> segments);
   // Frees `segment`, which this node owns as retired, after a grace period from now.
   void add_retired(const Segment& segment);
@@ -35,13 +39,24 @@ class CleaningJob {
     Epoch epoch;
   };
 
+  // What one thread cleans with.
+  struct Cleaner {
+    explicit Cleaner(Member& member);
+
+    SegmentCleaner segments;
+    TimePoint last_use_time{};
+    std::uint64_t last_attempt_epochs = 0;
+  };
+
   Duration run_step();
+  // Returns whether any cleaner still has a destination.
+  bool close_destinations(Duration min_idle_duration);
   void free_expired();
-  // Each returns whether it should be called again at once.
+  // Each returns whether it has made an attempt.
   bool clean_due_segment();
-  bool clean_for_demand();
-  SegmentCleaner::Outcome clean_segment(const SegmentState& victim);
-  [[nodiscard]] bool is_claimed(const SegmentState& state) const;
+  bool clean_for_demand(Cleaner& cleaner);
+  SegmentCleaner::Outcome clean_segment(Cleaner& cleaner, const SegmentState& victim);
+  [[nodiscard]] bool is_claimed(const Cleaner& cleaner, const SegmentState& state) const;
 
   Member& member_;
 
@@ -51,13 +66,13 @@ class CleaningJob {
   SpaceDemand demand_;
   // How many bytes the job may still free without a further request.
   std::uint64_t credit_bytes_ = 0;
+  std::vector<std::unique_ptr<Cleaner>> idle_helpers_;
+  std::size_t busy_helper_count_ = 0;
 
   // The job's thread only.
-  SegmentCleaner cleaner_;
+  Cleaner cleaner_;
   // Due segments that are tried again after a pause.
   std::vector<SegmentId> deferred_;
-  TimePoint last_cleaning_time_{};
-  std::uint64_t last_cleaning_epochs_ = 0;
   Worker worker_;
 };
 

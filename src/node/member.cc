@@ -88,9 +88,7 @@ void Member::leave() {
   {
     const std::unique_lock claim_lock = allocator.block_claims();
     sealing.seal_heap(true);
-    const Leftovers leftovers =
-        std::max(recovery.get_leftovers(),
-                 cleaning.finish_cleaning() ? Leftovers::segments : Leftovers::none);
+    const Leftovers leftovers = std::max(recovery.get_leftovers(), cleaning.finish_cleaning());
     heap.run_exclusively([&](bool is_settled) {
       if (is_settled) RecoveryState(port, layout, segments).record_departure(leftovers);
       membership.stop();

@@ -27,6 +27,11 @@ void RecoveryJob::request_recovery() {
   worker_.wake();
 }
 
+void RecoveryJob::request_repair() {
+  is_repair_requested_.store(true);
+  request_recovery();
+}
+
 Duration RecoveryJob::run_step() {
   member_.port.register_thread();
   if (is_requested_.exchange(false) ||
@@ -42,12 +47,14 @@ Duration RecoveryJob::run_step() {
 void RecoveryJob::recover_incarnations() {
   RecoveryState state(member_.port, member_.layout, member_.segments);
   const Leftovers leftovers = state.get_all_leftovers();
-  if (leftovers == Leftovers::none && !quarantine_time_) return;
+  if (!is_repair_requested_.exchange(false) && leftovers == Leftovers::none && !quarantine_time_)
+    return;
   std::vector<Segment> orphans = member_.segments.load_owned();
   if (!member_.port.confirm_round_trips()) return;
   std::erase_if(orphans, [&](const Segment& segment) {
     const Incarnation owner = segment.permission.owner;
-    return owner != Incarnation::none && !is_revoked(owner, state.get_ports());
+    return !is_revoked(owner, state.get_ports()) &&
+           (!segment.is_malformed(member_.layout.geometry) || state.is_latest(owner));
   });
   std::vector<Segment> open_segments;
   std::ranges::copy_if(orphans, std::back_inserter(open_segments), [&](const Segment& segment) {
@@ -59,7 +66,11 @@ void RecoveryJob::recover_incarnations() {
   quarantine_time_.reset();
   for (const Segment& segment : orphans) {
     const Incarnation owner = segment.permission.owner;
-    if (owner == Incarnation::none || RACKPOOL_MUTANT(recover_before_revocation_ends) ||
+    if (segment.is_malformed(member_.layout.geometry)) {
+      member_.damage.report(member_.layout.geometry.get_permission_offset(segment.id), kWordBytes,
+                            "permission word");
+    }
+    if (!state.is_latest(owner) || RACKPOOL_MUTANT(recover_before_revocation_ends) ||
         state.get_ports()[to_integer(get_node_id(owner))].allows_takeover(segment.permission)) {
       take_over_segment(segment);
     } else {

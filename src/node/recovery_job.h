@@ -20,6 +20,8 @@ class RecoveryJob {
 
   // Thread-safe. Some incarnation may have been revoked without being recovered.
   void request_recovery();
+  // Thread-safe. Some permission word is malformed.
+  void request_repair();
   // Thread-safe. The segment table has unscanned segments.
   void wake() { worker_.wake(); }
 
@@ -31,6 +33,7 @@ class RecoveryJob {
 
   Member& member_;
   std::atomic<bool> is_requested_{false};
+  std::atomic<bool> is_repair_requested_{false};
   // When to look again at segments that are quarantined, if there are any.
   std::optional<TimePoint> quarantine_time_;
   bool needs_audit_ = false;

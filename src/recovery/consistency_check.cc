@@ -163,6 +163,8 @@ class Checker {
       const Permission permission = Permission::decode(loads[index].result);
       if (permission == Permission{}) {
         findings[index]->problem = "lies in a free segment";
+      } else if (Segment{{}, permission}.is_malformed(layout_.geometry)) {
+        findings[index]->problem = "lies in a segment whose permission word is damaged";
       } else if (get_kind(permission) != findings[index]->reference.slot.get_kind()) {
         findings[index]->problem = "lies in a segment of the other kind";
       } else if (permission.owner == Incarnation::none &&

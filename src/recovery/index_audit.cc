@@ -126,9 +126,8 @@ void IndexAudit::verify_headers() {
 // better, unless the scan is so long that its error would distort every count in the pool.
 std::uint64_t IndexAudit::compute_correction(const SegmentState& state) const {
   const Tally& tally = tallies_[to_integer(state.id)];
-  if (state.is_free() || state.get_summary().generation != tally.generation ||
-      (RACKPOOL_MUTANT(skip_garbage_correction) && !tally.is_unscanned))
-    return 0;
+  const bool is_reused = state.is_free() || state.get_summary().generation != tally.generation;
+  if (!tally.is_unscanned && (is_reused || RACKPOOL_MUTANT(skip_garbage_correction))) return 0;
   const bool rounds_up = tally.kind == ObjectKind::value &&
                          layout_.index.bucket_count * kLineBytes <= kMaxQuickScanBytes;
   const std::uint64_t known_bytes =

@@ -23,6 +23,12 @@ class RecoveryState {
 
   // By node id.
   [[nodiscard]] std::span<const PortWord> get_ports() const { return ports_; }
+  // Whether `incarnation` is the latest of an existing port.
+  [[nodiscard]] bool is_latest(Incarnation incarnation) const {
+    const std::size_t id = to_integer(get_node_id(incarnation));
+    return incarnation != Incarnation::none && id < ports_.size() &&
+           ports_[id].incarnation == incarnation;
+  }
   [[nodiscard]] Leftovers get_leftovers(NodeId node_id) const;
   // The maximum over all node ids.
   [[nodiscard]] Leftovers get_all_leftovers() const;

@@ -8,6 +8,7 @@ namespace rackpool {
 namespace {
 
 constexpr std::size_t kCleanerField = offsetof(SegmentWords, cleaner);
+constexpr std::uint64_t kReadBackBytes = 8 * kSealBytes;
 constexpr std::uint8_t kDestinationLabel = get_label(ObjectKind::value, kCopyLabel);
 
 }  // namespace
@@ -167,24 +168,25 @@ bool SegmentCleaner::store_copies(std::uint64_t size) {
   Permission sealed = destination_->permission;
   const PoolOffset begin = layout_.get_segment_offset(destination_->id) + sealed.sealed_bytes;
   sealed.sealed_bytes += size;
-  port_.store(begin, std::span(copies_).first(size));
-  port_.flush(begin, size);
+  port_.store_and_flush({{LineWrite{begin, std::span(copies_).first(size)}}});
   port_.barrier();
   const auto seal_copies = [&] {
-    // Only a stray store changes the permission of an attached node's segment.
-    if (!table_.change_permission(*destination_, sealed)) port_.detach();
+    WordOperation change = table_.make_change(*destination_, sealed);
+    table_.execute_owned({&change, 1});
+    destination_->permission = sealed;
   };
   if (!RACKPOOL_MUTANT(read_back_before_sealing)) seal_copies();
-  read_back_.resize(std::max(read_back_.size(), size));
-  const CachedLoad load{begin, std::span(read_back_).first(size), true};
-  port_.load_batch({&load, 1});
-  if (RACKPOOL_MUTANT(read_back_before_sealing)) seal_copies();
-  if (std::memcmp(read_back_.data(), copies_.data(), size) == 0 ||
-      RACKPOOL_MUTANT(skip_copy_read_back)) {
-    return true;
+  bool is_intact = true;
+  read_back_.resize(std::max(kReadBackBytes, port_.get_round_trip_bytes()));
+  for (std::uint64_t position = 0; position < size; position += read_back_.size()) {
+    const MutableBytes part =
+        std::span(read_back_).first(std::min(read_back_.size(), size - position));
+    port_.load_batch({{CachedLoad{begin + position, part, true}}});
+    is_intact &= std::memcmp(part.data(), &copies_[position], part.size()) == 0;
   }
-  damage_.report(begin, size, "copy of a value");
-  return false;
+  if (RACKPOOL_MUTANT(read_back_before_sealing)) seal_copies();
+  if (!is_intact) damage_.report(begin, size, "copy of a value");
+  return is_intact || RACKPOOL_MUTANT(skip_copy_read_back);
 }
 
 // A compare-exchange that fails has lost to a commit or to another cleaner, which unlinked the

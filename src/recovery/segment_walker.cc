@@ -5,10 +5,14 @@
 namespace rackpool {
 namespace {
 
-constexpr std::uint64_t kMinWindowBytes = std::uint64_t{16} << 10;
-constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{256} << 10;
-// Of objects above this size, only the headers are loaded.
-constexpr std::uint64_t kMinSkippedBytes = 3 * kMaxPrefixBytes;
+// In units of kSealBytes, which is small in the simulator. A window, its copy in the private cache
+// and its buckets should fit the processor's cache, unless round trips cost more than that saves.
+constexpr std::uint64_t kMinWindowBytes = 8 * kSealBytes;
+constexpr std::uint64_t kCachedWindowBytes = 16 * kSealBytes;
+constexpr std::uint64_t kMaxWindowBytes = 128 * kSealBytes;
+static_assert(kMinWindowBytes >= kMaxPrefixBytes);
+// Of objects of at least this size, only the headers are loaded.
+constexpr std::uint64_t kMinSkippedBytes = std::max(kSealBytes, kMaxPrefixBytes);
 constexpr std::size_t kMaxHeaderCount = 64;
 
 }  // namespace
@@ -33,6 +37,8 @@ std::uint64_t SegmentWalker::walk_segment(const Segment& segment, std::uint64_t 
                                           bool is_tiled, const Visitor& visit) {
   const PoolOffset begin = layout_.get_segment_offset(segment.id);
   Walk walk{begin, begin + length, segment.get_kind(), is_tiled};
+  const std::uint64_t max_window_bytes =
+      std::clamp(port_.get_round_trip_bytes(), kCachedWindowBytes, kMaxWindowBytes);
   std::uint64_t window_bytes = kMinWindowBytes;
   while (walk.position < walk.end && !walk.is_damaged) {
     const std::uint64_t visited_bytes = walk.position - begin;
@@ -43,7 +49,7 @@ std::uint64_t SegmentWalker::walk_segment(const Segment& segment, std::uint64_t 
     find_slots();
     if (!visit(references_)) return visited_bytes;
     window_bytes = walk.stride >= kMinSkippedBytes ? kMinWindowBytes
-                                                   : std::min(4 * window_bytes, kMaxWindowBytes);
+                                                   : std::min(4 * window_bytes, max_window_bytes);
   }
   return walk.position - begin;
 }
@@ -73,7 +79,7 @@ void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
     std::uint64_t size = 0;
     if (const std::optional<Probe> probe = parse_key(layout_, walk.kind, walk.position, object)) {
       objects_.push_back(walk.position);
-      buckets_.insert(buckets_.end(), probe->buckets.lines.begin(), probe->buckets.lines.end());
+      for (const PoolOffset line : probe->buckets.lines) buckets_.push_back(line);
       size =
           get_block_bytes(get_size_class(ObjectHeader::decode(object.data()).get_object_bytes()));
       if (walk.is_tiled) walk.stride = size;
@@ -91,11 +97,18 @@ void SegmentWalker::find_slots() {
   if (objects_.empty()) return;
   bucket_words_.resize(buckets_.size() * kWordsPerLine);
   port_.load_word_lines(buckets_, bucket_words_);
-  for (std::size_t index = 0; index < bucket_words_.size(); ++index) {
-    const Slot slot(bucket_words_[index]);
-    if (slot.get_offset() != objects_[index / kPairSlotCount] || slot.is_empty()) continue;
-    references_.push_back(
-        {buckets_[index / kWordsPerLine] + index % kWordsPerLine * kWordBytes, slot});
+  for (std::size_t index = 0; index < objects_.size(); ++index) {
+    const PairWords words(&bucket_words_[index * kPairSlotCount], kPairSlotCount);
+    // The position is random, so a branch for each word would be mispredicted.
+    std::uint32_t matches = 0;
+    for (std::size_t position = 0; position < kPairSlotCount; ++position)
+      matches |= (Slot(words[position]).get_offset() == objects_[index] ? 1U : 0U) << position;
+    const BucketPair buckets{{buckets_[2 * index], buckets_[2 * index + 1]}};
+    for (; matches != 0; matches &= matches - 1) {
+      const int position = std::countr_zero(matches);
+      const Slot slot(words[position]);
+      if (!slot.is_empty()) references_.push_back({buckets.get_slot_offset(position), slot});
+    }
   }
 }
 

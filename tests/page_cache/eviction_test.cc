@@ -91,6 +91,19 @@ TEST_F(EvictionTest, ProtectedPageOutlastsAScan) {
   EXPECT_EQ(output, page);
 }
 
+TEST_F(EvictionTest, RecentUseOutranksProtection) {
+  const std::string page = make_value(1, 120'000);
+  for (std::uint64_t index = 0; index * page.size() < kPoolBytes * 7 / 8; ++index) {
+    const std::string name = std::to_string(index);
+    const Key key{"idle", name};
+    get_or_throw(page_cache::insert_page(sessions_[0], key, to_bytes(page)));
+    get_or_throw(page_cache::protect_pages(sessions_[0], {&key, 1}, 1h));
+  }
+  CountingSource source("running", kPoolBytes / 2);
+  for (int pass = 0; pass < 4; ++pass) source.read_all(sessions_[1]);
+  EXPECT_LE(source.read_all(sessions_[1]), kPoolBytes / 2 / 10);
+}
+
 TEST_F(EvictionTest, ValuesEvictPagesAndAPoolFullOfValuesStillServesReads) {
   CountingSource source("s", kPoolBytes);
   source.read_all(sessions_[0]);

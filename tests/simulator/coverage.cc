@@ -76,7 +76,8 @@ constexpr std::array kCoreCases{"allocation_refused",
                                 "stamp_trusted",
                                 "tentative_rival_cleared",
                                 "ticker_taken_over",
-                                "write_absorbed"};
+                                "write_absorbed",
+                                "writer_cleaned"};
 
 }  // namespace
 
