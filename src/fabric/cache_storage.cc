@@ -9,8 +9,7 @@ namespace rackpool {
 
 CacheStorage::CacheStorage(std::size_t capacity_bytes, PoolOffset end_offset)
     : capacity_bytes_(capacity_bytes),
-      frame_shift_(
-          std::countr_zero(std::min(capacity_bytes, CacheGroup::kMaxLineCount * kLineBytes))) {
+      frame_bytes_(std::min(capacity_bytes, CacheGroup::kMaxLineCount * kLineBytes)) {
   RACKPOOL_ASSERT(std::has_single_bit(capacity_bytes) && capacity_bytes >= kLineBytes);
   RACKPOOL_ASSERT(to_integer(end_offset) >> frame_shift_ <
                   std::numeric_limits<std::uint32_t>::max());

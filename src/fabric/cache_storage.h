@@ -98,23 +98,22 @@ class CacheStorage {
   CacheStorage(std::size_t capacity_bytes, PoolOffset end_offset);
 
   [[nodiscard]] std::size_t get_capacity_bytes() const { return capacity_bytes_; }
-  [[nodiscard]] std::uint64_t get_frame_bytes() const { return std::uint64_t{1} << frame_shift_; }
+  [[nodiscard]] std::uint64_t get_frame_bytes() const { return frame_bytes_; }
   [[nodiscard]] PoolOffset get_line_offset(std::uint32_t tag, std::uint64_t line) const {
     return PoolOffset{((tag - std::uint64_t{1}) << frame_shift_) + line * kLineBytes};
   }
 
   // Returns the first chunk of a non-empty range.
   [[nodiscard]] CacheChunk get_chunk(PoolOffset offset, std::uint64_t size) const {
-    const std::uint64_t begin = to_integer(offset) & (get_frame_bytes() - 1);
+    const std::uint64_t begin = to_integer(offset) & (frame_bytes_ - 1);
+    const std::uint64_t frame = to_integer(offset) >> frame_shift_;
     // Each cache-sized part of the pool is rotated by its own number of frames. Segments are
     // aligned, so the first objects of all of them would otherwise compete for the same lines.
-    const std::uint64_t part = to_integer(offset) >> std::countr_zero(capacity_bytes_);
-    const std::uint64_t rotation = part * 0x9e3779b1 >> 12 << frame_shift_;
-    const std::uint64_t position = (to_integer(offset) - begin + rotation) & (capacity_bytes_ - 1);
-    return {&groups_[position >> frame_shift_], lines_.get() + position,
-            static_cast<std::uint32_t>((to_integer(offset) >> frame_shift_) + 1),
-            static_cast<std::uint32_t>(begin),
-            static_cast<std::uint32_t>(std::min(begin + size, get_frame_bytes()))};
+    const std::uint64_t rotation = (to_integer(offset) >> capacity_shift_) * 0x9e3779b1 >> 12;
+    const std::uint64_t group = (frame + rotation) & group_mask_;
+    return {&groups_[group], lines_.get() + (group << frame_shift_),
+            static_cast<std::uint32_t>(frame + 1), static_cast<std::uint32_t>(begin),
+            static_cast<std::uint32_t>(std::min(begin + size, frame_bytes_))};
   }
 
   // Calls `visit(chunk, position)`, where `position` counts from the start of the range.
@@ -149,7 +148,10 @@ class CacheStorage {
   };
 
   std::size_t capacity_bytes_;
-  int frame_shift_;
+  std::size_t frame_bytes_;
+  std::size_t group_mask_ = capacity_bytes_ / frame_bytes_ - 1;
+  int capacity_shift_ = std::countr_zero(capacity_bytes_);
+  int frame_shift_ = std::countr_zero(frame_bytes_);
   std::unique_ptr<CacheGroup[]> groups_;
   std::unique_ptr<std::byte, FreeDeleter> lines_;
 };

@@ -99,9 +99,20 @@ struct DirectLoader {
   }
 
   [[gnu::always_inline]] static void prefetch_range(const std::byte* line, std::size_t size) {
-    for (const std::byte* const end = line + size; line < end; line += kLineBytes) {
-      __builtin_prefetch(line);
-    }
+    for_each_line(size / kLineBytes, [line](std::size_t index) __attribute__((always_inline)) {
+      __builtin_prefetch(line + index * kLineBytes);
+    });
+  }
+
+  // Calls `visit` for the first line, and for each further one below `line_count`. Most objects
+  // have one or two, which then need no loop.
+  template <typename Visitor>
+  [[gnu::always_inline]] static void for_each_line(std::size_t line_count, Visitor visit) {
+    visit(0);
+    if (line_count < 2) return;
+    visit(1);
+#pragma GCC unroll 1
+    for (std::size_t line = 2; line < line_count; ++line) visit(line);
   }
 
   // The common small load, in a group without dirty lines. It does what the general path does, and
@@ -116,11 +127,10 @@ struct DirectLoader {
     if (!load.invalidate_first) {
       const std::uint32_t sequence = group->lock.get_sequence();
       std::uint32_t difference = sequence & 1;
-#pragma GCC unroll 1
-      for (std::size_t line = 0; line < line_count; ++line) {
+      for_each_line(line_count, [&](std::size_t line) __attribute__((always_inline)) {
         difference |= tags[line] ^ tag;
         copy_line<kVectorBytes>(lines + line * kLineBytes, output + line * kLineBytes);
-      }
+      });
       order_loads();  // The copy, then the sequence.
       if ((difference | (group->lock.get_sequence() ^ sequence)) == 0) return true;
     }
@@ -129,12 +139,11 @@ struct DirectLoader {
     const std::scoped_lock lock(std::adopt_lock, group->lock);
     if ((group->dirty | group->writing) != 0) return false;
     ++group->generation;
-#pragma GCC unroll 1
-    for (std::size_t line = 0; line < line_count; ++line) {
+    for_each_line(line_count, [&](std::size_t line) __attribute__((always_inline)) {
       const std::size_t position = line * kLineBytes;
       copy_line<kVectorBytes>(source + position, lines + position, output + position);
       tags[line] = tag;
-    }
+    });
     order_loads();  // The fill, then the port word.
     if (cache.is_attached()) [[likely]] {
       return true;

@@ -13,8 +13,6 @@
 
 namespace rackpool {
 
-using BucketWords = std::span<const std::uint64_t, kWordsPerLine>;
-
 inline constexpr std::size_t kChecksumPosition = kWordsPerLine - 1;
 inline constexpr std::uint64_t kChecksumMask = std::uint64_t{0xffff} << 1;
 

@@ -11,9 +11,14 @@ namespace {
 // Where round trips cost nothing, a batch is split into groups whose scratch fits the processor's
 // first-level cache.
 constexpr std::size_t kDirectGroupSize = 64;
+// In a smaller batch, one more dependent miss costs more than loading every second bucket.
+constexpr std::size_t kMinDeferringBatchSize = 16;
 
 // Up to this many bytes in a batch, one more copy costs less than a round trip over a network.
 constexpr std::size_t kMaxWholeBlockBytes = std::size_t{192} << 10;
+
+// Such a block is loaded whole, and gets a stamp.
+bool is_small(Slot slot) { return slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes); }
 
 // Most values are short enough to save the call of memcpy.
 [[gnu::always_inline]] inline void copy_value(const std::byte* source, std::size_t size,
@@ -39,13 +44,23 @@ Status check_key(ObjectKind kind, Key key) {
                                 is_name_valid ? kMaxTenantBytes : kMaxKeyBytes));
 }
 
-IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps,
+IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, bool trusts_stamps,
                          const DamageReporter& damage)
-    : port_(port), layout_(layout), stamps_(stamps), damage_(damage), ranges_(port) {}
+    : port_(port),
+      layout_(layout),
+      stamps_(stamps),
+      trusts_stamps_(trusts_stamps),
+      damage_(damage),
+      ranges_(port) {}
 
 [[gnu::always_inline]] inline std::size_t IndexReader::get_load_bytes(
     const Batch& batch, const Candidate& candidate) const {
   const std::size_t block_bytes = candidate.slot.get_block_bytes();
+  const PoolOffset offset = candidate.slot.get_offset();
+  if (offset < layout_.data_begin || offset + block_bytes > layout_.data_end) [[unlikely]] {
+    return 0;
+  }
+  RACKPOOL_EVENT(block_referenced, to_integer(offset), block_bytes);
   if (block_bytes <= kMaxSmallBlockBytes) [[likely]] {
     return block_bytes;
   }
@@ -58,22 +73,26 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable* stamps,
 
 // The invalidation follows the load of the slot: a line that was filled any earlier may be left
 // from the block's previous use.
-[[gnu::always_inline]] inline CachedLoad IndexReader::plan_load(Slot slot, Epoch epoch,
-                                                                MutableBytes output) {
-  const bool is_trusted = is_stampable(slot) && stamps_->is_trusted(slot, epoch);
+[[gnu::always_inline]] inline bool IndexReader::plan_invalidation(Candidate& candidate,
+                                                                  Epoch epoch) {
+  if (!is_small(candidate.slot)) [[unlikely]] {
+    return !RACKPOOL_MUTANT(skip_lookup_invalidate);
+  }
+  const StampTable::Stamp stamp = candidate.stamp = stamps_.make_stamp(candidate.slot, epoch);
+  const bool is_trusted = trusts_stamps_ && stamps_.is_trusted(stamp);
   if (is_trusted) RACKPOOL_EVENT(stamp_trusted);
-  if (is_stampable(slot) && RACKPOOL_MUTANT(stamp_before_invalidate)) stamps_->record(slot, epoch);
-  return {slot.get_offset(), output,
-          !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate) &&
-              !RACKPOOL_MUTANT(invalidate_before_slot_load)};
+  if (RACKPOOL_MUTANT(stamp_before_invalidate)) StampTable::record(stamp);
+  return !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate) &&
+         !RACKPOOL_MUTANT(invalidate_before_slot_load);
 }
 
 [[gnu::always_inline]] inline bool IndexReader::deliver_object(const Batch& batch,
                                                                const Candidate& candidate,
                                                                Bytes object) {
-  const auto [slot, index] = candidate;
+  const Slot slot = candidate.slot;
+  const std::size_t index = candidate.lookup_index;
   Lookup& lookup = batch.lookups[index];
-  if (is_stampable(slot)) stamps_->record(slot, batch.epoch);
+  if (is_small(slot)) StampTable::record(candidate.stamp);
   // The buffer is private and aligned, so the header needs no copy.
   const auto& header = *reinterpret_cast<const ObjectHeader*>(object.data());
   const std::uint64_t identity = header.compute_identity(hashes_[index]);
@@ -117,31 +136,33 @@ void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
   }
 }
 
-[[gnu::noinline]] void IndexReader::search_buckets(const Batch& batch, std::size_t lookup_index,
-                                                   Bytes object) {
-  Lookup& lookup = batch.lookups[lookup_index];
+void IndexReader::search_buckets(const Batch& batch, PairWords words, const Candidate& loaded,
+                                 Bytes loaded_object) {
+  Lookup& lookup = batch.lookups[loaded.lookup_index];
   if (!is_valid_key(batch.kind, lookup.key)) {
     lookup.result = tl::unexpected(check_key(batch.kind, lookup.key).error());
     return;
   }
-  const Probe probe(layout_, batch.kind, lookup.key);
-  const PairWords words = get_words(lookup_index);
+  const Probe probe(layout_, batch.kind, lookup.key, hashes_[loaded.lookup_index]);
   std::uint32_t matches = match_tag(words, probe.tag);
-  if (RACKPOOL_MUTANT(read_tentative_slots) && matches == 0)
-    matches = match_tag(words, probe.tag | 2);
+  if (RACKPOOL_MUTANT(read_tentative_slots)) matches |= match_tag(words, probe.tag | 2);
   Slot damaged_slot;
-  std::vector<std::byte> buffer;
-  for (; matches != 0; matches &= matches - 1, object = {}) {
+  LineAlignedVector<std::byte> buffer;
+  for (; matches != 0; matches &= matches - 1) {
     Slot slot(words[std::countr_zero(matches)]);
     if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative()) {
       slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
     }
-    if (object.empty() && slot.is_in_bounds(layout_)) {
-      RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
-      buffer.resize(get_load_bytes(batch, {slot, lookup_index}));
-      port_.load_batch({{plan_load(slot, batch.epoch, buffer)}});
+    Bytes object = loaded_object;
+    if (slot.get_word() != loaded.slot.get_word()) {
+      Candidate candidate{slot, loaded.lookup_index};
+      buffer.resize(get_load_bytes(batch, candidate));
       object = buffer;
-      if (deliver_object(batch, {slot, lookup_index}, object)) return;
+      if (!buffer.empty()) {
+        port_.load_batch(
+            {{CachedLoad{slot.get_offset(), buffer, plan_invalidation(candidate, batch.epoch)}}});
+        if (deliver_object(batch, candidate, object)) return;
+      }
     }
     RACKPOOL_EVENT(fingerprint_collided);
     if (object.empty() || !identify_object(layout_, slot, object)) damaged_slot = slot;
@@ -154,49 +175,111 @@ void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
   }
 }
 
-[[gnu::always_inline]] inline void IndexReader::hash_keys(const Batch& batch, std::size_t count) {
-  KeyHasher hasher(layout_, batch.kind);
-  const BucketArray buckets = layout_.index;
-  for (std::size_t index = 0; index < count; ++index) {
-    const std::uint64_t hash = hashes_[index] = hasher.hash_key(batch.lookups[index].key);
-    const BucketPair pair = BucketPair::select(buckets, hash);
-    lines_[2 * index] = pair.lines[0];
-    lines_[2 * index + 1] = pair.lines[1];
-  }
+[[gnu::cold]] void IndexReader::search_other_slots(const Batch& batch, const Candidate& candidate,
+                                                   Bytes object) {
+  std::array<std::uint64_t, kPairSlotCount> words;
+  port_.load_word_lines(BucketPair::select(layout_.index, hashes_[candidate.lookup_index]).lines,
+                        words);
+  search_buckets(batch, words, candidate, object);
 }
 
+[[gnu::always_inline]] inline void IndexReader::report_miss(const Batch& batch,
+                                                            std::size_t lookup_index,
+                                                            BucketWords first, BucketWords second) {
+  Lookup& lookup = batch.lookups[lookup_index];
+  const BucketPair buckets = BucketPair::select(layout_.index, hashes_[lookup_index]);
+  if (is_valid_key(batch.kind, lookup.key) &&
+      has_valid_checksum(layout_, buckets.lines[0], first) &&
+      has_valid_checksum(layout_, buckets.lines[1], second) &&
+      !RACKPOOL_MUTANT(read_tentative_slots)) [[likely]] {
+    // Assigning an error costs as much as the rest of a miss.
+    if (!has_error(lookup.result, ErrorCode::not_found))
+      lookup.result = make_error(ErrorCode::not_found);
+    return;
+  }
+  std::array<std::uint64_t, kPairSlotCount> words;
+  std::ranges::copy(second, std::ranges::copy(first, words.begin()).out);
+  search_buckets(batch, words, {Slot(), lookup_index}, {});
+}
+
+// Seven keys in ten are in their first bucket. Where a round trip costs nothing, a batch therefore
+// loads the second buckets only for the others.
 [[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
                                                                        std::size_t count) {
-  std::size_t candidate_count = 0;
-  std::size_t total_bytes = 0;
+  const bool loads_both = count < kMinDeferringBatchSize || port_.get_round_trip_bytes() != 0;
+  const BucketArray buckets = layout_.index;
+  std::uint64_t* const hashes = hashes_.data();
+  PoolOffset* const lines = lines_.data();
+  std::uint64_t* const words = words_.data();
+  Candidate* const candidates = candidates_.data();
+  std::size_t* const unmatched = unmatched_.data();
+
+  KeyHasher hasher(layout_, batch.kind);
   for (std::size_t index = 0; index < count; ++index) {
-    Lookup& lookup = batch.lookups[index];
-    const PairWords words = get_words(index);
-    const std::uint32_t matches =
-        match_tag(words, Probe::make_tag(layout_, batch.kind, hashes_[index]));
-    const Slot slot(matches == 0 ? 0 : words[std::countr_zero(matches)]);
-    if (slot.is_in_bounds(layout_)) [[likely]] {
-      RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
-      if (stamps_ != nullptr) stamps_->prefetch(slot);
-      candidates_[candidate_count++] = {slot, index};
-      total_bytes += get_load_bytes(batch, {slot, index});
-    } else if (matches == 0 && is_valid_key(batch.kind, lookup.key) &&
-               has_valid_checksum(layout_, lines_[2 * index], words.first<kWordsPerLine>()) &&
-               has_valid_checksum(layout_, lines_[2 * index + 1], words.last<kWordsPerLine>()) &&
-               !RACKPOOL_MUTANT(read_tentative_slots)) {
-      // Assigning an error costs as much as the rest of a miss.
-      if (!has_error(lookup.result, ErrorCode::not_found))
-        lookup.result = make_error(ErrorCode::not_found);
-    } else {
-      search_buckets(batch, index, {});
-    }
+    hashes[index] = hasher.hash_key(batch.lookups[index].key);
+    lines[index] = BucketPair::select(buckets, hashes[index]).lines[0];
   }
-  grow_to(objects_, total_bytes);
-  std::byte* output = objects_.data();
-  for (std::size_t index = 0; index < candidate_count; ++index) {
-    const std::size_t size = get_load_bytes(batch, candidates_[index]);
-    loads_[index] = plan_load(candidates_[index].slot, batch.epoch, {output, size});
-    output += size;
+  const std::size_t line_count = loads_both ? 2 * count : count;
+  for (std::size_t index = count; index < line_count; ++index) {
+    lines[index] = BucketPair::select(buckets, hashes[index - count]).lines[1];
+  }
+  port_.load_word_lines({lines, line_count}, {words, line_count * kWordsPerLine});
+
+  // It has no branch, which would be unpredictable.
+  std::size_t candidate_count = 0;
+  const auto add_candidate = [&](std::size_t index, std::size_t line_index) {
+    const BucketWords bucket(words + line_index * kWordsPerLine, kWordsPerLine);
+    const std::uint32_t matches =
+        match_bucket_tag(bucket, Probe::make_tag(layout_, batch.kind, hashes[index]));
+    candidates[candidate_count].slot =
+        Slot(bucket[std::countr_zero(matches | 1U << (kWordsPerLine - 1))]);
+    candidates[candidate_count].lookup_index = index;
+    candidate_count += (matches + 0xff) >> kWordsPerLine;
+    return matches != 0;
+  };
+  for (std::size_t index = 0; index < count; ++index) {
+    unmatched[index - candidate_count] = index;
+    add_candidate(index, index);
+  }
+
+  const std::size_t unmatched_count = count - candidate_count;
+  if (!loads_both) {
+    for (std::size_t rank = 0; rank < unmatched_count; ++rank) {
+      lines[rank] = BucketPair::select(buckets, hashes[unmatched[rank]]).lines[1];
+    }
+    port_.load_word_lines({lines, unmatched_count},
+                          {words + count * kWordsPerLine, unmatched_count * kWordsPerLine});
+  }
+  for (std::size_t rank = 0; rank < unmatched_count; ++rank) {
+    const std::size_t index = unmatched[rank];
+    const std::size_t line_index = count + (loads_both ? index : rank);
+    if (add_candidate(index, line_index)) continue;
+    report_miss(batch, index, BucketWords(words + index * kWordsPerLine, kWordsPerLine),
+                BucketWords(words + line_index * kWordsPerLine, kWordsPerLine));
+  }
+  return candidate_count;
+}
+
+[[gnu::always_inline]] inline std::size_t IndexReader::plan_loads(const Batch& batch,
+                                                                  std::size_t candidate_count) {
+  Candidate* const candidates = candidates_.data();
+  CachedLoad* const loads = loads_.data();
+  MutableBytes space = objects_;
+  for (std::size_t index = 0; index < candidate_count;) {
+    Candidate& candidate = candidates[index];
+    const std::size_t size = get_load_bytes(batch, candidate);
+    if (size - 1 < space.size()) [[likely]] {
+      loads[index++] = {candidate.slot.get_offset(), space.first(size),
+                        plan_invalidation(candidate, batch.epoch)};
+      space = space.subspan(size);
+    } else if (size == 0) {
+      search_other_slots(batch, candidate, {});
+      candidate = candidates[--candidate_count];
+    } else {
+      grow_to(objects_, objects_.size() + size);
+      space = objects_;
+      index = 0;
+    }
   }
   return candidate_count;
 }
@@ -210,16 +293,17 @@ void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
     lines_.resize(2 * count);
     words_.resize(kPairSlotCount * count);
     candidates_.resize(count);
+    unmatched_.resize(count);
     loads_.resize(count);
   }
-  hash_keys(batch, count);
-  port_.load_word_lines({lines_.data(), 2 * count}, {words_.data(), kPairSlotCount * count});
-  const std::size_t candidate_count = find_candidates(batch, count);
-  if (candidate_count != 0) port_.load_batch({loads_.data(), candidate_count});
-  for (std::size_t index = 0; index < candidate_count; ++index) {
-    if (!deliver_object(batch, candidates_[index], loads_[index].output)) [[unlikely]] {
-      search_buckets(batch, candidates_[index].lookup_index, loads_[index].output);
+  const std::span loads(loads_.data(), plan_loads(batch, find_candidates(batch, count)));
+  if (!loads.empty()) port_.load_batch(loads);
+  const Candidate* candidate = candidates_.data();
+  for (const CachedLoad& load : loads) {
+    if (!deliver_object(batch, *candidate, load.output)) [[unlikely]] {
+      search_other_slots(batch, *candidate, load.output);
     }
+    ++candidate;
   }
   if (!range_requests_.empty()) [[unlikely]] {
     read_large_values(batch.lookups);

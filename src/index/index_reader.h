@@ -34,8 +34,9 @@ class IndexReader {
   // A batch of up to this many lookups takes two round trips, or three with large values.
   static constexpr std::size_t kMaxBatchSize = 1024;
 
-  // Without `stamps`, every read invalidates.
-  IndexReader(Port& port, const Layout& layout, StampTable* stamps, const DamageReporter& damage);
+  // Unless `trusts_stamps`, every read invalidates.
+  IndexReader(Port& port, const Layout& layout, StampTable& stamps, bool trusts_stamps,
+              const DamageReporter& damage);
 
   // Sets the result of each lookup. Unless `found` is empty, also describes each found object in
   // the element of `found` with the same index.
@@ -46,10 +47,11 @@ class IndexReader {
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
  private:
-  // The first slot whose fingerprint matches the key of a lookup.
+  // A slot whose fingerprint matches the key of a lookup.
   struct Candidate {
     Slot slot;
     std::size_t lookup_index;
+    StampTable::Stamp stamp;
   };
 
   // The arguments of one call.
@@ -62,24 +64,26 @@ class IndexReader {
 
   // `count` is the number of lookups, which is a constant where a single lookup is inlined.
   void look_up_group(const Batch& batch, std::size_t count);
-  void hash_keys(const Batch& batch, std::size_t count);
-  // Fills `candidates_` and `loads_`, and returns their count. Completes each lookup that has none.
+  // Fills `candidates_` with each lookup's first one, and returns their count. Completes each
+  // lookup that has none.
   std::size_t find_candidates(const Batch& batch, std::size_t count);
-  // Completes a lookup that its first candidate does not answer. `object` is what was loaded of
-  // that candidate, if anything.
-  void search_buckets(const Batch& batch, std::size_t lookup_index, Bytes object);
-
-  [[nodiscard]] PairWords get_words(std::size_t lookup_index) const {
-    return PairWords(&words_[lookup_index * kPairSlotCount], kPairSlotCount);
-  }
-  [[nodiscard]] bool is_stampable(Slot slot) const {
-    return stamps_ != nullptr && slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes);
-  }
-  // How much of the block the second round trip loads.
+  // Fills `loads_` for the candidates that are in bounds, removes the others, and returns the
+  // count.
+  std::size_t plan_loads(const Batch& batch, std::size_t candidate_count);
+  // How much of the block the second round trip loads. Zero if the slot is out of bounds.
   [[nodiscard]] std::size_t get_load_bytes(const Batch& batch, const Candidate& candidate) const;
-  CachedLoad plan_load(Slot slot, Epoch epoch, MutableBytes output);
+  // Sets the candidate's stamp, and returns whether its block must be invalidated before its load.
+  bool plan_invalidation(Candidate& candidate, Epoch epoch);
   // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.
   bool deliver_object(const Batch& batch, const Candidate& candidate, Bytes object);
+  // Completes a lookup whose buckets, `first` and `second`, have no candidate.
+  void report_miss(const Batch& batch, std::size_t lookup_index, BucketWords first,
+                   BucketWords second);
+  // Completes a lookup whose first `candidate`, of which `object` was loaded, is not its key.
+  void search_other_slots(const Batch& batch, const Candidate& candidate, Bytes object);
+  // The general lookup in the buckets `words`, for the last two.
+  void search_buckets(const Batch& batch, PairWords words, const Candidate& loaded,
+                      Bytes loaded_object);
   // Copies from `object` if that holds the whole value, and otherwise queues `request`.
   void read_range(const Batch& batch, std::size_t lookup_index, const RangeReader::Request& request,
                   Bytes object);
@@ -87,7 +91,8 @@ class IndexReader {
 
   Port& port_;
   const Layout& layout_;
-  StampTable* stamps_;
+  StampTable& stamps_;
+  bool trusts_stamps_;
   const DamageReporter& damage_;
   RangeReader ranges_;
 
@@ -96,6 +101,8 @@ class IndexReader {
   std::vector<PoolOffset> lines_;
   LineAlignedVector<std::uint64_t> words_;
   std::vector<Candidate> candidates_;
+  // The lookups that have no candidate in their first bucket.
+  std::vector<std::size_t> unmatched_;
   std::vector<CachedLoad> loads_;
   LineAlignedVector<std::byte> objects_;
   std::vector<RangeReader::Request> range_requests_;

@@ -61,10 +61,13 @@ struct [[gnu::may_alias]] ObjectHeader {
 
   // A hash of the key and of every field but the two checks.
   [[nodiscard]] std::uint64_t compute_identity(std::uint64_t key_hash) const {
-    std::array<std::uint64_t, 4> words;
-    std::memcpy(words.data(), this, sizeof *this);
-    return multiply_and_fold(key_hash + words[3], kOddMultiplier) ^
-           multiply_and_fold(~key_hash + words[2] + (words[1] >> 32) * kOddMultiplier,
+    const auto get_word = [this](std::size_t index) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, reinterpret_cast<const std::byte*>(this) + index * kWordBytes, kWordBytes);
+      return word;
+    };
+    return multiply_and_fold(key_hash + sequence, kOddMultiplier) ^
+           multiply_and_fold(~key_hash + get_word(2) + (get_word(1) >> 32) * kOddMultiplier,
                              0xd6e8feb86659fd93);
   }
   [[nodiscard]] static std::uint32_t compute_check(std::uint64_t identity, PoolOffset offset) {

@@ -79,6 +79,7 @@ class Slot {
 };
 
 inline constexpr std::size_t kPairSlotCount = 2 * kWordsPerLine;
+using BucketWords = std::span<const std::uint64_t, kWordsPerLine>;
 using PairWords = std::span<const std::uint64_t, kPairSlotCount>;
 
 // Two distinct buckets. Their slots are numbered from 0 to kPairSlotCount - 1.
@@ -160,16 +161,19 @@ struct Probe {
   return _mm_srli_epi32(_mm_castps_si128(high_halves), Slot::kTagShift - 32);
 }
 
-// Returns a bit for each of `words` whose tag equals `tag`.
+// Both return a bit for each of `words` whose tag equals `tag`.
+[[nodiscard, gnu::always_inline]] inline std::uint32_t match_bucket_tag(BucketWords words,
+                                                                        std::uint32_t tag) {
+  const __m128i expected = _mm_set1_epi32(static_cast<int>(tag));
+  const __m128i matches = _mm_packs_epi32(_mm_cmpeq_epi32(load_four_tags(words.data()), expected),
+                                          _mm_cmpeq_epi32(load_four_tags(&words[4]), expected));
+  return static_cast<std::uint32_t>(
+      _mm_movemask_epi8(_mm_packs_epi16(matches, _mm_setzero_si128())));
+}
 [[nodiscard, gnu::always_inline]] inline std::uint32_t match_tag(PairWords words,
                                                                  std::uint32_t tag) {
-  const __m128i expected = _mm_set1_epi32(static_cast<int>(tag));
-  const auto match_four = [&](std::size_t first) {
-    return _mm_cmpeq_epi32(load_four_tags(&words[first]), expected);
-  };
-  return static_cast<std::uint32_t>(
-      _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(match_four(0), match_four(4)),
-                                        _mm_packs_epi32(match_four(8), match_four(12)))));
+  return match_bucket_tag(words.first<kWordsPerLine>(), tag) |
+         match_bucket_tag(words.last<kWordsPerLine>(), tag) << kWordsPerLine;
 }
 
 }  // namespace rackpool

@@ -16,36 +16,44 @@ namespace rackpool {
 // Lossy and thread-safe. Each stamp is one word: the slot's range under a truncated epoch.
 class StampTable {
  public:
+  // A stamp and its place in the table.
+  struct Stamp {
+    std::atomic<std::uint64_t>* entry;
+    std::uint64_t word;
+  };
+
   // `entry_count` is a power of two.
   StampTable(std::size_t entry_count, std::uint64_t incoherence_bound)
       : entries_(std::make_unique<std::atomic<std::uint64_t>[]>(entry_count)),
         index_mask_(entry_count - 1),
-        incoherence_bound_(incoherence_bound) {}
+        biased_age_limit_(kMaxLagEpochs + incoherence_bound + 1) {}
 
-  // Whether a section with `epoch`, which has seen `slot` linked, may trust cached lines of its
-  // block. A stamp from a later section is trusted too.
-  [[nodiscard]] bool is_trusted(Slot slot, Epoch epoch) {
+  // Returns the stamp of a section with `epoch` that has seen `slot` linked.
+  [[nodiscard]] Stamp make_stamp(Slot slot, Epoch epoch) {
+    const std::uint64_t range = slot.get_word() & Slot::kRangeMask;
+    return {&entries_[(range * 0x9e3779b97f4a7c15 >> 40) & index_mask_],
+            range | to_integer(epoch) << Slot::kTagShift};
+  }
+
+  // Whether the section may trust cached lines of the block. An entry from a later section is
+  // trusted too.
+  [[nodiscard]] bool is_trusted(const Stamp& stamp) const {
     // Pairs with the store in `record`: the invalidation is complete before this thread's load.
-    const std::uint64_t stamp = get_entry(slot).load(std::memory_order_acquire);
-    const std::uint64_t difference = encode(slot, epoch + kMaxLagEpochs) - stamp;
-    // If the ranges are equal, this is the stamp's age plus kMaxLagEpochs, and otherwise far more.
+    const std::uint64_t difference = stamp.word + (kMaxLagEpochs << Slot::kTagShift) -
+                                     stamp.entry->load(std::memory_order_acquire);
+    // If the ranges are equal, this is the entry's age plus kMaxLagEpochs, and otherwise far more.
     const std::uint64_t biased_age = std::rotr(difference, Slot::kTagShift);
-    if (RACKPOOL_MUTANT(trust_expired_stamp)) return biased_age < kEpochModulus;
-    return biased_age <= kMaxLagEpochs + incoherence_bound_;
+    return biased_age < (RACKPOOL_MUTANT(trust_expired_stamp) ? kEpochModulus : biased_age_limit_);
   }
 
   // Call it after a trusted read, or after the invalidation of the whole block is complete. A hot
   // stamp is written once per epoch, so the node's threads share its line. Lowering a stamp is
   // safe.
-  void record(Slot slot, Epoch epoch) {
+  static void record(const Stamp& stamp) {
     RACKPOOL_SCHEDULE_POINT();
-    std::atomic<std::uint64_t>& entry = get_entry(slot);
-    const std::uint64_t stamp = encode(slot, epoch);
-    if (entry.load(std::memory_order_relaxed) != stamp)
-      entry.store(stamp, std::memory_order_release);
+    if (stamp.entry->load(std::memory_order_relaxed) != stamp.word)
+      stamp.entry->store(stamp.word, std::memory_order_release);
   }
-
-  void prefetch(Slot slot) { __builtin_prefetch(&get_entry(slot)); }
 
   // Erases every stamp before its truncated epoch can look recent again. The agent calls it on
   // each tick. A stamp's age is thus below kClearInterval + 2 * kMaxLagEpochs: the interval, one
@@ -63,16 +71,9 @@ class StampTable {
   static constexpr std::uint64_t kClearInterval = kMaxLagEpochs / 2;
   static_assert(kClearInterval + 2 * kMaxLagEpochs < kEpochModulus - kMaxLagEpochs);
 
-  static std::uint64_t encode(Slot slot, Epoch epoch) {
-    return (slot.get_word() & Slot::kRangeMask) | to_integer(epoch) << Slot::kTagShift;
-  }
-  std::atomic<std::uint64_t>& get_entry(Slot slot) {
-    return entries_[(to_integer(slot.get_offset()) * 0x9e3779b97f4a7c15 >> 40) & index_mask_];
-  }
-
   std::unique_ptr<std::atomic<std::uint64_t>[]> entries_;
   std::size_t index_mask_;
-  std::uint64_t incoherence_bound_;
+  std::uint64_t biased_age_limit_;
   // Agent thread only.
   std::uint64_t period_ = 0;
 };

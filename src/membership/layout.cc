@@ -126,6 +126,8 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.load_locks = reserve_buckets(parameters.lock_capacity);
   layout.load_progress = reserve_bytes(layout.load_locks.bucket_count * kLineBytes);
   layout.recovery_words = reserve_bytes(geometry.port_count * kWordBytes);
+  layout.transactions =
+      reserve_bytes(geometry.port_count * kTransactionsPerPort * kTransactionBytes);
   // A migrated pool keeps its larger control region, so that neither its index nor its segments
   // move.
   const std::uint64_t needed_bytes =

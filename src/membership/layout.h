@@ -15,6 +15,9 @@ inline constexpr std::uint64_t kUsageWordCount = 2;
 // A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
 inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;
 
+inline constexpr std::uint64_t kTransactionsPerPort = 4;
+inline constexpr std::uint64_t kTransactionBytes = 25 * kLineBytes;
+
 // Neither lost memory nor a stray store may look like an empty index slot, so that holds this word
 // combined with the slot's position. See journal/lost-index-memory.md.
 inline constexpr std::uint64_t kEmptySlotWord = 0x3fed'2c6b'a597;
@@ -134,6 +137,8 @@ struct Layout {
   PoolOffset load_progress;
   // One word for each port; see recovery/rollback.h.
   PoolOffset recovery_words;
+  // The descriptors of index/transaction_table.h.
+  PoolOffset transactions;
   BucketArray index;
   PoolOffset data_begin;
   PoolOffset data_end;

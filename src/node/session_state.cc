@@ -31,8 +31,8 @@ Status check_value_size(const Layout& layout, Key key, std::size_t value_size) {
 SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& slot)
     : member_(std::move(member)),
       sections_(member_->membership.get_sections(), slot),
-      reader_(member_->port, member_->layout,
-              member_->tuning.uses_stamps ? &member_->stamps : nullptr, member_->damage),
+      reader_(member_->port, member_->layout, member_->stamps, member_->tuning.uses_stamps,
+              member_->damage),
       writer_(member_->port, member_->layout, member_->runtime, member_->tuning.absorbs_writes,
               member_->damage),
       appender_(member_->heap),
