@@ -53,9 +53,9 @@ class ImagesCommand : public Command {
   Result<int> run_command(const GlobalOptions& options) override {
     Message request{{"operation", "list_images"}, {"is_for_rack", !options.has_explicit_node}};
     if (!lists_all_tenants_) request["tenant"] = options.tenant;
-    RACKPOOL_ASSIGN(images, options.has_explicit_node ? daemon::call_node({options.rack_directory},
-                                                                          options.node_id, request)
-                                                      : query_rack_images(options, request));
+    RACKPOOL_ASSIGN(images, options.has_explicit_node
+                                ? request_list(options, options.node_id, request)
+                                : query_rack_images(options, request));
     if (prints_json_) {
       std::cout << images.dump(2, ' ', false, Message::error_handler_t::replace) << '\n';
     } else {

@@ -41,6 +41,19 @@ Result<std::vector<NodeReply>> call_image_nodes(const GlobalOptions& options,
   return replies;
 }
 
+Result<daemon::Message> request_list(const GlobalOptions& options, NodeId node_id,
+                                     const daemon::Message& request) {
+  RACKPOOL_ASSIGN(client, daemon::Client::connect_to_node({options.rack_directory}, node_id));
+  RACKPOOL_ASSIGN(list, client.send_request(request));
+  for (bool has_ended = list.empty(); !has_ended;) {
+    RACKPOOL_ASSIGN(part, client.receive_result_if_ready());
+    if (!part) continue;
+    list.insert(list.end(), part->begin(), part->end());
+    has_ended = part->empty();
+  }
+  return std::move(list);
+}
+
 Result<daemon::Message> query_rack_images(const GlobalOptions& options,
                                           const daemon::Message& request) {
   const daemon::RackLayout rack{options.rack_directory};
@@ -59,8 +72,10 @@ Result<daemon::Message> query_rack_images(const GlobalOptions& options,
     }
   }
   for (const NodeId node_id : node_ids) {
-    Result<daemon::Message> reply = daemon::call_node(rack, node_id, request);
-    if (!has_error(reply, ErrorCode::unavailable)) return reply;
+    Result<daemon::Message> reply = request_list(options, node_id, request);
+    if (!has_error(reply, ErrorCode::unavailable) && !has_error(reply, ErrorCode::fenced)) {
+      return reply;
+    }
   }
   return make_error(ErrorCode::unavailable, "no node on this machine is available");
 }

@@ -16,8 +16,12 @@ struct NodeReply {
 [[nodiscard]] Result<std::vector<NodeReply>> call_image_nodes(const GlobalOptions& options,
                                                               const daemon::Message& request);
 
-// Has the nodes on this machine publish their images, and sends `request` to one that is available.
-// Names each node whose images may be out of date on standard error.
+// Sends `request`, and joins the arrays with which the node replies, up to an empty one.
+[[nodiscard]] Result<daemon::Message> request_list(const GlobalOptions& options, NodeId node_id,
+                                                   const daemon::Message& request);
+
+// Has the nodes on this machine publish their images, and requests a list from one that is
+// available. Names each node whose images may be out of date on standard error.
 [[nodiscard]] Result<daemon::Message> query_rack_images(const GlobalOptions& options,
                                                         const daemon::Message& request);
 

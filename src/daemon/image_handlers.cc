@@ -99,7 +99,18 @@ Result<Message> handle_mount(ImageServices& services, const Message& request,
   return result;
 }
 
-Result<Message> list_images(ImageServices& services, const Message& request, Connection&) {
+// Sends `list` in parts, because a message has a size limit. The last reply is an empty array.
+Result<Message> send_list(const Message& list, Connection& connection) {
+  constexpr std::ptrdiff_t kPartSize = 256;
+  for (auto part = list.begin(); part != list.end();) {
+    const auto end = part + std::min(kPartSize, list.end() - part);
+    RACKPOOL_TRY(connection.send_reply(Message(std::exchange(part, end), end)));
+  }
+  return Message::array();
+}
+
+Result<Message> list_images(ImageServices& services, const Message& request,
+                            Connection& connection) {
   std::optional<std::string_view> tenant;
   if (request.contains("tenant")) tenant = get_tenant(request);
   const auto scope = request.at("is_for_rack") ? image::ListScope::rack : image::ListScope::node;
@@ -117,10 +128,11 @@ Result<Message> list_images(ImageServices& services, const Message& request, Con
                     {"is_mounted", image.is_mounted},
                     {"nodes", image.node_ids}});
   }
-  return list;
+  return send_list(list, connection);
 }
 
-Result<Message> list_image_tenants(ImageServices& services, const Message&, Connection&) {
+Result<Message> list_image_tenants(ImageServices& services, const Message&,
+                                   Connection& connection) {
   RACKPOOL_ASSIGN(tenants, services.store->list_tenants());
   Message list = Message::array();
   for (const auto& [tenant, usage] : tenants) {
@@ -129,7 +141,7 @@ Result<Message> list_image_tenants(ImageServices& services, const Message&, Conn
                     {"size_bytes", usage.size_bytes},
                     {"resident_bytes", usage.resident_bytes}});
   }
-  return list;
+  return send_list(list, connection);
 }
 
 Result<Message> publish_images(ImageServices& services, const Message&, Connection&) {

@@ -339,19 +339,21 @@ Status LayerProvider::store_page(const Digest& digest, Bytes page) {
   RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(digest), page));
   uncached_page_count_ += is_stored ? 0 : 1;
   context_.uncached_page_count += is_stored ? 0 : 1;
-  sample_page({digest, static_cast<std::uint32_t>(page.size())});
+  sample_pages(std::array{PageRecord{digest, static_cast<std::uint32_t>(page.size())}});
   return {};
 }
 
-void LayerProvider::sample_page(const PageRecord& page) {
-  if (!is_for_start_ || DigestHash()(page.digest) % kSamplePeriod != 0) return;
+void LayerProvider::sample_pages(std::span<const PageRecord> pages) {
   const std::uint64_t quota_bytes = context_.options.protected_quota_bytes;
-  std::unique_lock lock(sample_mutex_);
-  sampled_bytes_ += page.size;
-  if (quota_bytes != 0 && sampled_bytes_ * kSamplePeriod > quota_bytes) return;
-  sampled_pages_.push_back(page.digest);
-  lock.unlock();
-  protect_pages({&page.digest, 1});
+  std::vector<Digest> digests;
+  for (const PageRecord& page : pages) {
+    if (!is_for_start_ || DigestHash()(page.digest) % kSamplePeriod != 0) continue;
+    const std::lock_guard lock(sample_mutex_);
+    sampled_bytes_ += page.size;
+    if (quota_bytes != 0 && sampled_bytes_ * kSamplePeriod > quota_bytes) break;
+    digests.push_back(sampled_pages_.emplace_back(page.digest));
+  }
+  if (!digests.empty()) protect_pages(digests);
 }
 
 // The load of an image's new layers must not evict its other layers.
@@ -359,7 +361,7 @@ void LayerProvider::sample_cached_layers() {
   for (const Job& job : jobs_) {
     if (job.state != LayerState::cached) continue;
     if (const auto opened = find_layer_table(context_, *job.layer).value_or(std::nullopt)) {
-      for (const PageRecord& page : opened->table.shared.pages) sample_page(page);
+      sample_pages(opened->table.shared.pages);
     }
   }
 }

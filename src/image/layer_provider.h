@@ -78,8 +78,8 @@ class LayerProvider {
   [[nodiscard]] Status stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
                                    const std::stop_token& stop_token);
   [[nodiscard]] Status store_page(const Digest& digest, Bytes page);
-  // Protects the page for the rest of a load for a start, if it is one of the sample.
-  void sample_page(const PageRecord& page);
+  // Protects a sample of `pages` for the rest of a load for a start.
+  void sample_pages(std::span<const PageRecord> pages);
   void sample_cached_layers();
   void protect_pages(std::span<const Digest> digests);
   void report_jobs(const ProgressCallback& on_progress) const;

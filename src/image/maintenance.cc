@@ -84,6 +84,8 @@ Result<std::vector<ListedImage>> Maintenance::list_images(ListScope scope) const
                       is_chain_open(record->tenant, get_chain_id(record->layers))});
   }
   if (scope == ListScope::node) return images;
+  // The caller can ask another node instead of waiting for a rejoin.
+  RACKPOOL_TRY(context_.pool.run_once(&Session::check_attached));
   RACKPOOL_TRY(images_.read_entries([&](NodeId node_id, std::string_view entry) {
     if (auto image = decode_listed_image(node_id, entry)) images.push_back(std::move(*image));
   }));

@@ -3,6 +3,7 @@
 import json
 import random
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -185,3 +186,13 @@ def test_settings_file_configures_a_private_authority(make_rack, tmp_path):
         settings.write_text(f'[registry.hosts."{registry.host}"]\n'
                             f'ca_file = "{registry.ca_file.name}"\n')
         make_rack(nodes=1, config=settings).run_command("pull", reference)
+
+
+def test_images_and_remove_with_hundreds_of_tags(rack, registry):
+    image = build_image([{"file": make_contents(1)}])
+    references = [registry.push_image(f"app:{index:03}", image) for index in range(300)]
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(lambda reference: rack.run_command("pull", reference), references))
+    rack.run_command("pull", references[0], node=1)
+    rack.run_command("remove", references.pop())
+    assert [image["image"] for image in list_images(rack)] == references
