@@ -98,9 +98,10 @@ class ExportCommand : public BackupCommand {
       ++value_count;
       return {};
     };
-    RACKPOOL_TRY(thread.scan_part({.tenant = tenant, .reads_values = true}, export_value));
+    Status status = thread.scan_part({.tenant = tenant, .reads_values = true}, export_value);
     value_count_ += value_count;
-    return payload.empty() ? Status() : writer.write_block(payload);
+    if (!payload.empty()) RACKPOOL_TRY(writer.write_block(payload));
+    return status;
   }
 };
 

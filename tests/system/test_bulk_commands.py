@@ -135,6 +135,10 @@ def test_a_failed_export_keeps_the_earlier_file(source, tmp_path):
 
 
 def test_the_intact_values_of_a_damaged_pool_are_exported(source, make_rack, tmp_path):
+    # Enough for the thread that finds the damage to have intact values too.
+    green_values = {b"%d" % index: b"intact" for index in range(100)}
+    for key, value in green_values.items():
+        source.put_value(key, value, tenant="green")
     with open(source.directory / "pool", "r+b") as pool:
         pool.seek(pool.read().index(VALUES["blue"][b"large"][:64]))
         pool.write(b"damage")
@@ -144,7 +148,8 @@ def test_the_intact_values_of_a_damaged_pool_are_exported(source, make_rack, tmp
     assert (tmp_path / "earlier").read_bytes() == b"earlier"
     target = make_rack()
     target.run_command("import", "--all-tenants", tmp_path / "new")
-    assert read_all_values(target) == {"red": VALUES["red"], "blue": {b"user/1": b"another"}}
+    assert read_all_values(target) == {"red": VALUES["red"], "blue": {b"user/1": b"another"},
+                                       "green": green_values}
 
 
 def test_an_import_into_too_small_a_pool_fails(rack, make_rack):
