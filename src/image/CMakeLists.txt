@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
-pkg_check_modules(image_formats REQUIRED IMPORTED_TARGET GLOBAL libarchive libisal libzstd)
+pkg_check_modules(image_formats REQUIRED IMPORTED_TARGET GLOBAL libisal libzstd)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(rackpool_image STATIC ${sources})

@@ -1,5 +1,7 @@
-// Reading a layer's tar archive with libarchive.
+// Turns a layer's tar archive into the records of its table.
 #pragma once
+
+#include <sys/stat.h>
 
 #include <string>
 #include <vector>
@@ -9,6 +11,10 @@
 #include "image/stream_cursor.h"
 
 namespace rackpool::image {
+
+// The type of an entry that creates no file, such as a global PAX header. containerd still creates
+// its parent directories, and removes what its layer has at its path. Tar has no sockets.
+inline constexpr std::uint32_t kNoFileType = S_IFSOCK;
 
 // Builds the strings section of a table.
 struct StringSection {
@@ -28,8 +34,8 @@ struct ArchiveListing {
   StringSection strings;
 };
 
-// Reads `source` to its end. Appends each entry to `listing`, which `source` may inspect, and
-// passes the contents of regular files to `cutter`.
+// Reads `source` to its end, and passes the contents of regular files to `cutter`. `source` may
+// read `listing`, which grows with each entry.
 [[nodiscard]] Status read_archive(const StreamSource& source, PageCutter& cutter,
                                   const ImageLimits& limits, ArchiveListing& listing);
 

@@ -6,7 +6,9 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "image/archive_reader.h"
 #include "image/path.h"
+#include "image/posix_acl.h"
 #include "registry/text.h"
 
 namespace rackpool::image {
@@ -15,6 +17,8 @@ namespace {
 constexpr std::string_view kWhiteoutPrefix = ".wh.";
 constexpr std::string_view kOpaqueMarker = ".wh..wh..opq";
 constexpr std::uint32_t kDefaultDirectoryMode = S_IFDIR | 0755;
+// For lchown(2), this id keeps the current one.
+constexpr std::uint32_t kUnchangedId = -1;
 // The memory of one extended attribute, apart from its name and value.
 constexpr std::uint64_t kXattrOverheadBytes = 64;
 // The cost of an entry apart from its path, in lookups.
@@ -39,19 +43,13 @@ void remove_entry(StackInode& parent, std::string_view name) {
   }
 }
 
-// Has the effect of containerd's calls to lchown, lsetxattr, chmod and utimensat.
-void apply_attributes(StackInode& inode, const LayerTable& layer, const InodeRecord& header) {
-  InodeRecord& record = inode.record;
-  record.uid = header.uid;
-  record.gid = header.gid;
-  record.modification_time_ns = header.modification_time_ns;
-  record.mode = (record.mode & S_IFMT) | (S_ISLNK(record.mode) ? 0777 : header.mode & ALLPERMS);
-  if (!inode.is_directory()) inode.xattrs.erase("security.capability");
-  for (const auto& xattr : layer.shared.xattrs.subspan(header.first_xattr, header.xattr_count)) {
-    const std::string_view name = layer.shared.get_string(xattr.name);
-    if (name.starts_with("user.") && !S_ISREG(record.mode) && !inode.is_directory()) continue;
-    inode.xattrs[name] = layer.shared.get_string(xattr.value);
-  }
+// Gives a new inode what Linux takes from its directory: the group, and the default ACL.
+void inherit_from_parent(StackInode& inode, const StackInode& parent) {
+  if ((parent.record.mode & S_ISGID) != 0) inode.record.gid = parent.record.gid;
+  const auto default_acl = parent.xattrs.find(kDefaultAclName);
+  if (default_acl == parent.xattrs.end() || S_ISLNK(inode.record.mode)) return;
+  inode.xattrs[kAccessAclName] = default_acl->second;
+  if (inode.is_directory()) inode.xattrs[kDefaultAclName] = default_acl->second;
 }
 
 std::uint64_t count_xattr_bytes(const StackInode& inode) {
@@ -103,12 +101,14 @@ Status LayerStack::apply_entry(const LayerTable& layer, const EntryRecord& entry
   StackInode* inode = find_child(parent, name);
   if (inode == nullptr || !inode->is_directory() || !S_ISDIR(header.mode)) {
     remove_entry(*parent, name);
+    if ((header.mode & S_IFMT) == kNoFileType) return {};
     if ((header.mode & S_IFMT) == 0) {
       RACKPOOL_ASSIGN(target,
                       find_link_target(layer.shared.get_string({header.first, header.second})));
       inode = target;
     } else {
       inode = &create_inode(header.mode);
+      inherit_from_parent(*inode, *parent);
       inode->record.size = header.size;
       inode->record.first = header.first + (S_ISREG(header.mode) ? first_page_index : 0);
       inode->record.second = header.second;
@@ -118,8 +118,50 @@ Status LayerStack::apply_entry(const LayerTable& layer, const EntryRecord& entry
     }
     RACKPOOL_TRY(link_inode(*parent, name, *inode));
   }
-  apply_attributes(*inode, layer, header);
+  RACKPOOL_TRY(apply_attributes(*inode, layer, header));
   return charge_metadata(count_xattr_bytes(*inode) + inode->link_target.size());
+}
+
+Status LayerStack::apply_attributes(StackInode& inode, const LayerTable& layer,
+                                    const InodeRecord& header) {
+  InodeRecord& record = inode.record;
+  if (header.uid != kUnchangedId) record.uid = header.uid;
+  if (header.gid != kUnchangedId) record.gid = header.gid;
+  record.modification_time_ns = header.modification_time_ns;
+  record.mode = (record.mode & S_IFMT) | (S_ISLNK(record.mode) ? 0777 : header.mode & ALLPERMS);
+  if (!inode.is_directory()) inode.xattrs.erase("security.capability");
+  for (const auto& xattr : layer.shared.xattrs.subspan(header.first_xattr, header.xattr_count)) {
+    RACKPOOL_TRY(set_xattr(inode, layer.shared.get_string(xattr.name),
+                           layer.shared.get_string(xattr.value)));
+  }
+  update_access_acl(inode);
+  return {};
+}
+
+Status LayerStack::set_xattr(StackInode& inode, std::string_view name, std::string_view value) {
+  const std::uint32_t mode = inode.record.mode;
+  if (name != kAccessAclName && name != kDefaultAclName) {
+    if (S_ISREG(mode) || S_ISDIR(mode) || !name.starts_with("user.")) inode.xattrs[name] = value;
+    return {};
+  }
+  if (S_ISLNK(mode) || (name == kDefaultAclName && !S_ISDIR(mode))) return {};
+  RACKPOOL_ASSIGN(acl, normalize_acl(value));
+  if (acl) store_acl(inode, name, *acl);
+  return {};
+}
+
+void LayerStack::update_access_acl(StackInode& inode) {
+  const auto acl = inode.xattrs.find(kAccessAclName);
+  if (acl == inode.xattrs.end()) return;
+  store_acl(inode, kAccessAclName, apply_mode_to_acl(acl->second, inode.record.mode));
+}
+
+void LayerStack::store_acl(StackInode& inode, std::string_view name, const std::string& acl) {
+  if (acl.empty()) {
+    inode.xattrs.erase(name);
+  } else {
+    inode.xattrs[name] = *acls_.insert(acl).first;
+  }
 }
 
 Status LayerStack::apply_whiteout(StackInode& parent, std::string_view name) {
@@ -221,8 +263,10 @@ Result<StackInode*> LayerStack::create_parents(const Names& names) {
     StackInode* child = find_child(directory, path.names[index]);
     if (child == nullptr) {
       child = &create_inode(kDefaultDirectoryMode);
-      if ((directory->record.mode & S_ISGID) != 0) child->record.gid = directory->record.gid;
+      inherit_from_parent(*child, *directory);
       RACKPOOL_TRY(inherit_attributes(*child, std::span(path.names).first(index + 1)));
+      update_access_acl(*child);
+      RACKPOOL_TRY(charge_metadata(count_xattr_bytes(*child)));
       RACKPOOL_TRY(link_inode(*directory, path.names[index], *child));
     } else if (!child->is_directory()) {
       return make_error(ErrorCode::corrupt,
@@ -243,8 +287,8 @@ Status LayerStack::inherit_attributes(StackInode& directory,
     if (path.inode == nullptr) continue;
     if (!path.inode->is_directory()) break;
     directory.record = path.inode->record;
-    directory.xattrs = path.inode->xattrs;
-    return charge_metadata(count_xattr_bytes(directory));
+    for (const auto& [name, value] : path.inode->xattrs) directory.xattrs[name] = value;
+    break;
   }
   return {};
 }

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory_resource>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -74,6 +75,15 @@ class LayerStack {
 
   [[nodiscard]] Status apply_entry(const LayerTable& layer, const EntryRecord& entry,
                                    std::uint32_t first_page_index);
+  // Has the effect of containerd's calls to lchown, lsetxattr, chmod and utimensat.
+  [[nodiscard]] Status apply_attributes(StackInode& inode, const LayerTable& layer,
+                                        const InodeRecord& header);
+  // Ignores an attribute that Linux does not support on this type of file.
+  [[nodiscard]] Status set_xattr(StackInode& inode, std::string_view name, std::string_view value);
+  // Makes the access ACL agree with the mode, as chmod(2) does.
+  void update_access_acl(StackInode& inode);
+  // An empty `acl` removes the attribute.
+  void store_acl(StackInode& inode, std::string_view name, const std::string& acl);
   [[nodiscard]] Status apply_whiteout(StackInode& parent, std::string_view name);
   [[nodiscard]] Result<StackInode*> find_link_target(std::string_view target);
   [[nodiscard]] Result<StackInode*> create_parents(const Names& names);
@@ -89,6 +99,8 @@ class LayerStack {
   const ImageLimits& limits_;
   std::pmr::monotonic_buffer_resource memory_;
   std::deque<StackInode> inodes_;
+  // The values of the inodes' ACL attributes.
+  std::set<std::string> acls_;
   // Bottom layer first.
   std::vector<StackInode*> roots_;
   std::uint64_t entry_count_ = 0;

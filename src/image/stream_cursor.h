@@ -1,11 +1,10 @@
-// Sequential access to a stream of blocks, with a short history to return to.
+// Sequential access to a stream of blocks.
 #pragma once
 
-#include <deque>
+#include <algorithm>
 #include <functional>
 #include <optional>
 
-#include "base/errors.h"
 #include "image/buffer_pool.h"
 
 namespace rackpool::image {
@@ -15,41 +14,29 @@ using StreamSource = std::function<std::optional<Block>()>;
 
 class StreamCursor {
  public:
-  static constexpr std::size_t kHistoryBytes = 1024;
-
   explicit StreamCursor(StreamSource source) : source_(std::move(source)) {}
 
-  // Returns the next bytes, which stay valid until the next call. Empty at the end.
-  [[nodiscard]] Bytes read_bytes() {
-    while (!blocks_.empty() && first_offset_ + blocks_.front().size + kHistoryBytes <= offset_) {
-      first_offset_ += blocks_.front().size;
-      blocks_.pop_front();
+  // Returns between 1 and `max_bytes` bytes, which stay valid until the next call, or none at the
+  // end of the stream.
+  [[nodiscard]] Bytes read_bytes(std::uint64_t max_bytes) {
+    if (unread_.empty()) {
+      block_.reset();
+      block_ = source_();
+      if (block_) unread_ = block_->get_bytes();
     }
-    for (std::uint64_t index = 0, start = first_offset_;; start += blocks_[index++].size) {
-      if (index == blocks_.size()) {
-        std::optional<Block> block = source_();
-        if (!block) return {};
-        blocks_.push_back(std::move(*block));
-      }
-      if (offset_ >= start + blocks_[index].size) continue;
-      const Bytes bytes = blocks_[index].get_bytes().subspan(offset_ - start);
-      offset_ += bytes.size();
-      return bytes;
-    }
-  }
-
-  // Returns to `offset`, which is at most kHistoryBytes before the bytes of the last read.
-  void rewind_to(std::uint64_t offset) {
-    RACKPOOL_ASSERT(first_offset_ <= offset && offset <= offset_);
-    offset_ = offset;
+    const Bytes bytes = unread_.first(std::min<std::uint64_t>(unread_.size(), max_bytes));
+    unread_ = unread_.subspan(bytes.size());
+    offset_ += bytes.size();
+    return bytes;
   }
 
   [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
 
  private:
   StreamSource source_;
-  std::deque<Block> blocks_;
-  std::uint64_t first_offset_ = 0;
+  std::optional<Block> block_;
+  // A suffix of `block_`.
+  Bytes unread_;
   std::uint64_t offset_ = 0;
 };
 
