@@ -133,7 +133,8 @@ class Daemon {
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
     snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
       return image_services_.open_services().map([this](ImageServices* services) {
-        return snapshotter::Backend{services->store.get(), services->mounts.get(),
+        return snapshotter::Backend{&services->client, services->store.get(),
+                                    services->mounts.get(),
                                     std::bind_front(get_page_capacity, location_)};
       });
     });

@@ -1,6 +1,9 @@
 #include "registry/authorization.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/join.hpp>
+#include <set>
+#include <sstream>
 
 #include "base/errors.h"
 #include "registry/base64.h"
@@ -56,6 +59,11 @@ std::string get_parameter(const Challenge& challenge, const std::string& name) {
   return parameter == challenge.parameters.end() ? "" : parameter->second;
 }
 
+// Returns "&NAME=VALUE", or an empty string for an empty value.
+std::string format_parameter(const std::string& name, std::string_view value) {
+  return value.empty() ? "" : "&" + name + "=" + encode_url_component(value);
+}
+
 }  // namespace
 
 std::optional<Challenge> select_challenge(std::span<const std::string> headers) {
@@ -75,43 +83,53 @@ std::string format_basic_header(const Credentials& credentials) {
 
 Result<std::string> format_bearer_header(std::string_view token) {
   if (token.empty() || token.size() > kMaxTokenBytes ||
-      !std::ranges::all_of(token, [](char byte) { return byte > ' ' && byte <= '~'; })) {
+      !std::ranges::all_of(token, [](char byte) { return byte >= ' ' && byte <= '~'; })) {
     return make_error(ErrorCode::access_denied,
                       "the Bearer token is empty, exceeds 64 KiB or is not printable ASCII");
   }
   return concatenate("Bearer ", token);
 }
 
-Result<HttpRequest> build_token_request(const Challenge& challenge,
-                                        const std::string& repository_path,
-                                        const Credentials& credentials) {
-  auto realm = Url::parse(get_parameter(challenge, "realm"));
+Result<std::vector<HttpRequest>> build_token_requests(const Challenge& challenge,
+                                                      const std::string& repository_path,
+                                                      const Credentials& credentials) {
+  const auto realm = Url::parse(get_parameter(challenge, "realm"));
   if (!realm) {
     return make_error(ErrorCode::io_error,
                       "the registry's Bearer challenge has no valid realm URL");
   }
-  std::string parameters =
-      "scope=" + encode_url_component("repository:" + repository_path + ":pull");
-  if (const std::string service = get_parameter(challenge, "service"); !service.empty()) {
-    parameters += "&service=" + encode_url_component(service);
-  }
-  HttpRequest request{.url = std::move(*realm)};
+  std::set<std::string> scopes{"repository:" + repository_path + ":pull"};
+  std::istringstream challenge_scopes(get_parameter(challenge, "scope"));
+  for (std::string scope; challenge_scopes >> scope;) scopes.insert(scope);
+  const std::string service = format_parameter("service", get_parameter(challenge, "service"));
+
+  std::string query;
+  for (const std::string& scope : scopes) query += format_parameter("scope", scope);
+  if (realm->target.find('?') == std::string::npos) query.front() = '?';
+  HttpRequest get_request{.url = *realm, .authorization = format_basic_header(credentials)};
+  get_request.url.target += query + service;
+  if (credentials.is_anonymous()) return std::vector{get_request};
+
+  HttpRequest post_request{
+      .url = *realm,
+      .form = "client_id=rackpool" + format_parameter("scope", boost::join(scopes, " ")) + service};
   if (credentials.identity_token.empty()) {
-    request.url.target +=
-        (request.url.target.find('?') == std::string::npos ? "?" : "&") + parameters;
-    request.authorization = format_basic_header(credentials);
-  } else {
-    request.form = parameters + "&client_id=rackpool&grant_type=refresh_token&refresh_token=" +
-                   encode_url_component(credentials.identity_token);
+    post_request.form += "&grant_type=password" +
+                         format_parameter("username", credentials.username) +
+                         format_parameter("password", credentials.password);
+    return std::vector{get_request, post_request};
   }
-  return request;
+  post_request.form +=
+      "&grant_type=refresh_token" + format_parameter("refresh_token", credentials.identity_token);
+  get_request.authorization = format_basic_header({.password = credentials.identity_token});
+  return std::vector{post_request, get_request};
 }
 
 Result<Authorization> parse_token_response(const Challenge& challenge, std::string_view body) {
   const auto response = parse_json_object(body, "the token server's response");
   if (!response) return make_error(ErrorCode::io_error, response.error().message);
-  std::string token = get_string_member(*response, "token");
-  if (token.empty()) token = get_string_member(*response, "access_token");
+  std::string token = get_string_member(*response, "access_token");
+  if (token.empty()) token = get_string_member(*response, "token");
   RACKPOOL_ASSIGN(header, format_bearer_header(token));
   // The protocol's default lifetime is 60 s. The last tenth is left unused.
   const Json& expires_in = get_member(*response, "expires_in");

@@ -36,10 +36,11 @@ struct Authorization {
 // Fails if `token` has a byte that would end or split the header.
 [[nodiscard]] Result<std::string> format_bearer_header(std::string_view token);
 
-// Asks for the pull permission on `repository_path` only, whatever scope `challenge` names.
-[[nodiscard]] Result<HttpRequest> build_token_request(const Challenge& challenge,
-                                                      const std::string& repository_path,
-                                                      const Credentials& credentials);
+// Returns the alternative ways to ask for a token, the usual one first: a GET with Basic
+// authentication, and OAuth 2's POST. Each asks for the scopes of `challenge`, and for the pull
+// permission on `repository_path`.
+[[nodiscard]] Result<std::vector<HttpRequest>> build_token_requests(
+    const Challenge& challenge, const std::string& repository_path, const Credentials& credentials);
 
 [[nodiscard]] Result<Authorization> parse_token_response(const Challenge& challenge,
                                                          std::string_view body);

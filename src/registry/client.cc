@@ -84,23 +84,30 @@ struct Client::State {
     return download.take_text();
   }
 
+  // Without `digest`, fetches the tag of `reference`.
+  Result<std::string> fetch_manifest_text(const Reference& reference,
+                                          const std::optional<Digest>& digest,
+                                          const Keychain& keychain,
+                                          const std::stop_token& stop_token) {
+    return fetch_document(reference, keychain,
+                          "manifests/" + (digest ? digest->to_string() : reference.tag),
+                          {std::string(kManifestTypes), kMaxManifestBytes, digest}, stop_token);
+  }
+
   // Follows indexes down to the platform's manifest, and stores its digest in `image`.
   Result<Manifest> fetch_manifest(ResolvedImage& image, const Keychain& keychain,
                                   const std::stop_token& stop_token) {
     std::optional<Digest> digest = image.reference.digest;
     for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
-      const std::string name = digest ? digest->to_string() : image.reference.tag;
-      RACKPOOL_ASSIGN(text, fetch_document(image.reference, keychain, "manifests/" + name,
-                                           {std::string(kManifestTypes), kMaxManifestBytes, digest},
-                                           stop_token));
+      RACKPOOL_ASSIGN(text, fetch_manifest_text(image.reference, digest, keychain, stop_token));
       auto manifest = parse_manifest(text, options.platform);
       if (!manifest) return reject_image(image, manifest.error());
       if (depth == 0) image.resolved_digest = compute_digest(to_bytes(text));
-      if (!manifest->is_index) {
+      if (manifest->candidate_digests.empty()) {
         image.manifest_digest = compute_digest(to_bytes(text));
         return manifest;
       }
-      digest = manifest->selected_manifest.digest;
+      digest = manifest->candidate_digests.front();
     }
     return reject_image(image,
                         {ErrorCode::invalid_argument,
@@ -127,12 +134,15 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
                                             const std::stop_token& stop_token) {
   ResolvedImage image{.reference = reference};
   RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token));
-  image.config_digest = manifest.config.digest;
+  image.config_digest = manifest.config_digest;
   RACKPOOL_ASSIGN(
       text, state_->fetch_document(reference, keychain, "blobs/" + image.config_digest.to_string(),
                                    {"*/*", kMaxConfigBytes, image.config_digest}, stop_token));
   auto config = parse_image_config(text);
   if (!config) return State::reject_image(image, config.error());
+  // Some tools give layers a wrong media type. Docker accepts that, although containerd does not.
+  if (config->diff_ids.size() == manifest.listed_blobs.size())
+    manifest.layers = manifest.listed_blobs;
   if (config->diff_ids.size() != manifest.layers.size()) {
     return State::reject_image(
         image, {ErrorCode::corrupt, concatenate("the manifest has ", manifest.layers.size(),
@@ -144,6 +154,23 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
   }
   image.runtime_config = std::move(config->runtime_config);
   return image;
+}
+
+Result<Digest> Client::find_manifest(const Reference& index, const Digest& config_digest,
+                                     const Keychain& keychain) {
+  constexpr std::size_t kMaxFetchCount = 16;
+  std::vector<std::optional<Digest>> digests{index.digest};
+  for (std::size_t next = 0; next < std::min(digests.size(), kMaxFetchCount); ++next) {
+    RACKPOOL_ASSIGN(text, state_->fetch_manifest_text(index, digests[next], keychain, {}));
+    RACKPOOL_ASSIGN(manifest, parse_manifest(text, state_->options.platform));
+    if (manifest.config_digest == config_digest) return compute_digest(to_bytes(text));
+    digests.insert(digests.end(), manifest.candidate_digests.begin(),
+                   manifest.candidate_digests.end());
+  }
+  return make_error(ErrorCode::not_found,
+                    concatenate("image ", index.to_string(),
+                                " has no manifest for this platform with the configuration ",
+                                config_digest.to_string()));
 }
 
 Status Client::stream_blob(const Repository& repository, const Keychain& keychain,
@@ -178,6 +205,11 @@ Status Client::check_blob_access(const Repository& repository, const Keychain& k
 
 Keychain Client::select_credentials(const std::string& registry, const Keychain& keychain) const {
   Keychain selected;
+  for (auto [host, credentials] : keychain.get_entries()) {
+    credentials.is_for_redirect |=
+        state_->endpoint_client.has_redirected(registry, host, credentials);
+    if (credentials.is_for_redirect) selected.set_credentials(host, credentials);
+  }
   selected.set_credentials(registry, keychain.get_credentials(registry));
   for (const Endpoint& endpoint :
        list_endpoints(state_->options, registry).value_or(std::vector<Endpoint>())) {

@@ -53,6 +53,11 @@ class Client {
                                                     const Keychain& keychain,
                                                     const std::stop_token& stop_token = {});
 
+  // Returns the digest of the manifest under `index` that has the configuration `config_digest`.
+  // Clients may prefer different manifests among those that suit the platform.
+  [[nodiscard]] Result<Digest> find_manifest(const Reference& index, const Digest& config_digest,
+                                             const Keychain& keychain);
+
   // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can
   // hash on another thread.
   [[nodiscard]] Status stream_blob(const Repository& repository, const Keychain& keychain,
@@ -72,7 +77,8 @@ class Client {
                                          const Descriptor& blob,
                                          const std::stop_token& stop_token = {});
 
-  // Returns the part of `keychain` that requests for the images of `registry` can use.
+  // Returns the part of `keychain` that requests for the images of `registry` can use: the entries
+  // of the registry, of its mirrors, and of the hosts that it has redirected to.
   [[nodiscard]] Keychain select_credentials(const std::string& registry,
                                             const Keychain& keychain) const;
 

@@ -1,5 +1,7 @@
 #include "registry/endpoint_client.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "registry/json_document.h"
 
@@ -68,17 +70,22 @@ Failure classify_transport_failure(const HttpOutcome& outcome, const std::string
   return failure;
 }
 
+Digest compute_redirect_key(const std::string& registry, const std::string& target,
+                            const Credentials& credentials) {
+  return AuthorizationCache::compute_key(registry + " " + normalize_registry(target), credentials);
+}
+
 }  // namespace
 
 Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const RepositoryRequest& request) {
   if (endpoint.is_scheme_unknown) endpoint.url.is_tls = has_used_tls(endpoint);
-  RACKPOOL_ASSIGN(reply, send_with_authorization(endpoint, request));
+  RACKPOOL_ASSIGN(reply, fetch_resource(endpoint, request));
   std::string other_scheme_error;
   if (endpoint.is_scheme_unknown && reply.origin == endpoint.url.get_origin() &&
       suggests_other_scheme(reply.outcome)) {
     Endpoint other_endpoint = endpoint;
     other_endpoint.url.is_tls = !endpoint.url.is_tls;
-    RACKPOOL_ASSIGN(other_reply, send_with_authorization(other_endpoint, request));
+    RACKPOOL_ASSIGN(other_reply, fetch_resource(other_endpoint, request));
     if (!suggests_other_scheme(other_reply.outcome) &&
         (other_reply.outcome.response.status != 0 ||
          other_reply.outcome.failure == TransportFailure::certificate)) {
@@ -99,35 +106,52 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
   return result;
 }
 
-Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
-    const Endpoint& endpoint, const RepositoryRequest& request) {
-  HttpRequest http_request{endpoint.url, request.download.get_request_headers()};
-  http_request.url.target += request.repository.path;
-  const Digest cache_key =
-      AuthorizationCache::compute_key(endpoint.url.get_origin() + http_request.url.target,
-                                      request.keychain.get_credentials(endpoint.credentials_host));
-  http_request.url.target += "/" + request.resource;
+Attempt<EndpointClient::Reply> EndpointClient::fetch_resource(const Endpoint& endpoint,
+                                                              const RepositoryRequest& request) {
+  HttpRequest first_request{endpoint.url, request.download.get_request_headers()};
+  first_request.url.target += request.repository.path + "/" + request.resource;
   if (endpoint.is_mirror) {
-    http_request.url.target += "?ns=" + encode_url_component(request.repository.registry);
+    first_request.url.target += "?ns=" + encode_url_component(request.repository.registry);
   }
+  return follow_redirects(std::move(first_request), [&](const HttpRequest& http_request) {
+    return send_with_authorization(endpoint, request, http_request);
+  });
+}
+
+Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
+    const Endpoint& endpoint, const RepositoryRequest& request, HttpRequest http_request) {
+  const std::string origin = http_request.url.get_origin();
+  const bool is_endpoint = origin == endpoint.url.get_origin();
+  const Credentials credentials = request.keychain.get_credentials(
+      is_endpoint ? endpoint.credentials_host : http_request.url.get_authority());
+  const Digest cache_key = AuthorizationCache::compute_key(
+      origin + endpoint.url.target + request.repository.path, credentials);
 
   std::optional<Authorization> authorization = authorizations_.find_entry(cache_key);
   std::optional<Challenge> challenge;
   if (authorization && authorization->expiry_time <= std::chrono::steady_clock::now()) {
     challenge = authorization->challenge;
   }
+  std::optional<Reply> refusal;
   for (int authentication_count = 0;;) {
     if (challenge) {
       authorizations_.erase_entry(cache_key);
-      RACKPOOL_ASSIGN(answer, answer_challenge(endpoint, *challenge, request));
-      authorization = std::move(answer);
-      ++authentication_count;
+      auto answer =
+          answer_challenge(endpoint, request, *challenge, credentials, authentication_count++ > 0);
+      // Storage may refuse an expired URL with a challenge that nobody can answer.
+      if (!answer && !is_endpoint && refusal) return std::move(*refusal);
+      RACKPOOL_TRY(answer);
+      authorization = std::move(*answer);
     }
     if (authorization) http_request.authorization = authorization->header;
-    RACKPOOL_ASSIGN(
-        reply, send_with_redirects(endpoint, http_request, request.download, request.stop_token));
-    if (!is_refusal(reply.outcome.response.status) || reply.origin != endpoint.url.get_origin()) {
+    RACKPOOL_ASSIGN(reply,
+                    send_request(endpoint, http_request, request.download, request.stop_token));
+    if (!is_refusal(reply.outcome.response.status)) {
       if (challenge) authorizations_.store_entry(cache_key, std::move(*authorization));
+      if (!is_endpoint && authorization && !credentials.is_anonymous()) {
+        redirects_.store_entry(
+            compute_redirect_key(request.repository.registry, origin, credentials), {});
+      }
       return std::move(reply);
     }
     // Repeating a wrong password could only lock the account.
@@ -139,13 +163,15 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
     // Some registries answer an expired token with 403 and no challenge.
     if (!challenge && authorization) challenge = authorization->challenge;
     if (!challenge) return std::move(reply);
+    refusal = std::move(reply);
   }
 }
 
 Attempt<Authorization> EndpointClient::answer_challenge(const Endpoint& endpoint,
+                                                        const RepositoryRequest& request,
                                                         const Challenge& challenge,
-                                                        const RepositoryRequest& request) {
-  const Credentials credentials = request.keychain.get_credentials(endpoint.credentials_host);
+                                                        const Credentials& credentials,
+                                                        bool is_repeated) {
   if (!credentials.registry_token.empty()) {
     RACKPOOL_ASSIGN(header, to_attempt(format_bearer_header(credentials.registry_token)));
     return Authorization{challenge, std::move(header)};
@@ -159,16 +185,33 @@ Attempt<Authorization> EndpointClient::answer_challenge(const Endpoint& endpoint
   }
   const std::string path =
       endpoint.url.target.substr(std::string_view("/v2/").size()) + request.repository.path;
-  RACKPOOL_ASSIGN(token_request, to_attempt(build_token_request(challenge, path, credentials)));
+  RACKPOOL_ASSIGN(requests, to_attempt(build_token_requests(challenge, path, credentials)));
+  // A server that ignores the credentials of one method answers it with an anonymous token.
+  if (is_repeated) std::ranges::reverse(requests);
+  auto first = fetch_token(endpoint, challenge, requests.front(), request.stop_token);
+  if (first || requests.size() == 1) return first;
+  auto second = fetch_token(endpoint, challenge, requests.back(), request.stop_token);
+  // An unsupported method's error says less than a refusal of the credentials does.
+  const bool is_first_unsupported =
+      first.error().scope == Scope::endpoint && first.error().error.code == ErrorCode::io_error;
+  const bool is_second_decisive =
+      second || (is_first_unsupported && second.error().error.code == ErrorCode::access_denied);
+  return is_second_decisive ? second : first;
+}
+
+Attempt<Authorization> EndpointClient::fetch_token(const Endpoint& endpoint,
+                                                   const Challenge& challenge, HttpRequest request,
+                                                   const std::stop_token& stop_token) {
   DocumentDownload download({"application/json", kMaxTokenResponseBytes});
-  token_request.headers = download.get_request_headers();
-  RACKPOOL_ASSIGN(reply,
-                  send_with_redirects(endpoint, token_request, download, request.stop_token));
+  request.headers = download.get_request_headers();
+  RACKPOOL_ASSIGN(reply, follow_redirects(request, [&](const HttpRequest& http_request) {
+                    return send_request(endpoint, http_request, download, stop_token);
+                  }));
   if (auto result = check_reply(reply, download); !result) {
     Error& error = result.error().error;
-    // OAuth 2 reports an invalid refresh token with status 400.
+    // OAuth 2 reports invalid credentials with status 400.
     const long status = reply.outcome.response.status;
-    const bool is_denied = is_refusal(status) || (status == 400 && !token_request.form.empty());
+    const bool is_denied = is_refusal(status) || (status == 400 && !request.form.empty());
     error = {is_denied ? ErrorCode::access_denied : ErrorCode::io_error,
              "cannot obtain a token: " + error.message};
     return tl::unexpected(std::move(result.error()));
@@ -176,25 +219,31 @@ Attempt<Authorization> EndpointClient::answer_challenge(const Endpoint& endpoint
   return to_attempt(parse_token_response(challenge, download.take_text()));
 }
 
-Attempt<EndpointClient::Reply> EndpointClient::send_with_redirects(
-    const Endpoint& endpoint, HttpRequest request, BodyReader& reader,
-    const std::stop_token& stop_token) {
+Attempt<EndpointClient::Reply> EndpointClient::send_request(const Endpoint& endpoint,
+                                                            const HttpRequest& request,
+                                                            BodyReader& reader,
+                                                            const std::stop_token& stop_token) {
+  RACKPOOL_TRY(to_attempt(check_url_permitted(options_, endpoint, request.url)));
+  RACKPOOL_ASSIGN(tls, to_attempt(load_tls_settings(options_, endpoint, request.url)));
+  return Reply{transport_.perform_request(request, tls, reader, stop_token),
+               request.url.get_origin()};
+}
+
+Attempt<EndpointClient::Reply> EndpointClient::follow_redirects(HttpRequest request,
+                                                                const Sender& send) {
   const std::string first_origin = request.url.get_origin();
   for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
-    RACKPOOL_TRY(to_attempt(check_url_permitted(options_, endpoint, request.url)));
-    RACKPOOL_ASSIGN(tls, to_attempt(load_tls_settings(options_, endpoint, request.url)));
-    Reply reply{transport_.perform_request(request, tls, reader, stop_token),
-                request.url.get_origin()};
+    RACKPOOL_ASSIGN(reply, send(request));
     const HttpResponse& response = reply.outcome.response;
     if (!is_redirect(response.status) || reply.outcome.failure != TransportFailure::none) {
-      return reply;
+      return std::move(reply);
     }
     auto url = Url::parse(response.redirect_url);
     if (!url) {
       return make_failure(ErrorCode::io_error,
                           reply.origin + " redirects to a location that is not an HTTP URL");
     }
-    // Never restored, so that another host cannot direct an authorised request at the registry.
+    // Never restored, so that another host cannot choose where a password goes.
     if (url->get_origin() != first_origin) {
       request.authorization.clear();
       request.form.clear();
@@ -214,6 +263,11 @@ Attempt<void> EndpointClient::check_reply(const Reply& reply, Download& download
     return tl::unexpected(classify_status(reply.outcome.response, reply.origin));
   }
   return download.finish_attempt();
+}
+
+bool EndpointClient::has_redirected(const std::string& registry, const std::string& host,
+                                    const Credentials& credentials) const {
+  return redirects_.find_entry(compute_redirect_key(registry, host, credentials)).has_value();
 }
 
 bool EndpointClient::has_used_tls(const Endpoint& endpoint) {

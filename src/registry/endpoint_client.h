@@ -2,7 +2,7 @@
 //
 // Invariants:
 // 1. An Authorization header goes only to the origin that it was made for.
-// 2. Credentials answer only a challenge from the endpoint itself, never from a redirect's target.
+// 2. Credentials answer only a challenge from the host under which the keychain holds them.
 // 3. No error message holds a credential, a URL's query or free text from a response.
 #pragma once
 
@@ -31,6 +31,10 @@ class EndpointClient {
       : options_(options), transport_(transport) {}
 
   [[nodiscard]] Attempt<void> attempt_request(Endpoint endpoint, const RepositoryRequest& request);
+  // Whether `host` has lately accepted `credentials` for a request that `registry` redirected to
+  // it.
+  [[nodiscard]] bool has_redirected(const std::string& registry, const std::string& host,
+                                    const Credentials& credentials) const;
 
  private:
   // The last response of a chain of redirects.
@@ -39,12 +43,23 @@ class EndpointClient {
     std::string origin;
   };
 
-  Attempt<Reply> send_with_authorization(const Endpoint& endpoint,
-                                         const RepositoryRequest& request);
-  Attempt<Authorization> answer_challenge(const Endpoint& endpoint, const Challenge& challenge,
-                                          const RepositoryRequest& request);
-  Attempt<Reply> send_with_redirects(const Endpoint& endpoint, HttpRequest request,
-                                     BodyReader& reader, const std::stop_token& stop_token);
+  using Sender = std::function<Attempt<Reply>(const HttpRequest&)>;
+
+  Attempt<Reply> fetch_resource(const Endpoint& endpoint, const RepositoryRequest& request);
+  // Sends `http_request`, to the endpoint or to a redirect's target, and answers that host's
+  // challenge.
+  Attempt<Reply> send_with_authorization(const Endpoint& endpoint, const RepositoryRequest& request,
+                                         HttpRequest http_request);
+  // `is_repeated`: the host has refused the previous answer.
+  Attempt<Authorization> answer_challenge(const Endpoint& endpoint,
+                                          const RepositoryRequest& request,
+                                          const Challenge& challenge,
+                                          const Credentials& credentials, bool is_repeated);
+  Attempt<Authorization> fetch_token(const Endpoint& endpoint, const Challenge& challenge,
+                                     HttpRequest request, const std::stop_token& stop_token);
+  Attempt<Reply> send_request(const Endpoint& endpoint, const HttpRequest& request,
+                              BodyReader& reader, const std::stop_token& stop_token);
+  static Attempt<Reply> follow_redirects(HttpRequest request, const Sender& send);
   static Attempt<void> check_reply(const Reply& reply, Download& download);
 
   bool has_used_tls(const Endpoint& endpoint);
@@ -53,6 +68,8 @@ class EndpointClient {
   const ClientOptions& options_;
   HttpTransport& transport_;
   AuthorizationCache authorizations_;
+  // A bounded set for `has_redirected`. The values are unused.
+  AuthorizationCache redirects_;
   std::mutex mutex_;
   // The hosts that may use either scheme and last answered over TLS. Guarded by `mutex_`.
   std::set<std::string> tls_hosts_;

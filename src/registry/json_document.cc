@@ -1,7 +1,7 @@
 #include "registry/json_document.h"
 
-#include <set>
-#include <vector>
+#include <boost/locale/utf.hpp>
+#include <charconv>
 
 #include "base/errors.h"
 #include "registry/text.h"
@@ -9,23 +9,49 @@
 namespace rackpool::registry {
 namespace {
 
-// Runs before the parser, which would allocate about 50 bytes for each opening bracket.
-bool exceeds_max_depth(std::string_view text) {
-  std::ptrdiff_t depth = 0;
-  bool is_in_string = false;
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    const char character = text[index];
-    if (character == '"') {
-      is_in_string = !is_in_string;
-    } else if (is_in_string) {
-      index += character == '\\';
-    } else if (character == '[' || character == '{') {
-      if (++depth > std::ptrdiff_t{kMaxJsonDepth}) return true;
-    } else if (character == ']' || character == '}') {
-      --depth;
+// An index's `manifests`, an entry of it, and that entry's `platform` are levels 2 to 4.
+constexpr int kUsableLevelCount = 4;
+
+// Returns the length of the character that `text` starts with, or 0 if that is not valid UTF-8.
+std::size_t measure_character(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  const char* end = text.begin();
+  const utf::code_point character = utf::utf_traits<char>::decode(end, text.end());
+  return utf::is_valid_codepoint(character) ? end - text.begin() : 0;
+}
+
+// Returns the length of the escape that `text` starts with, or 0 for an unpaired surrogate.
+std::size_t measure_escape(std::string_view text) {
+  const auto is_surrogate = [&](std::size_t offset, std::string_view second_digits) {
+    const std::string escape = to_lower(text.substr(std::min(offset, text.size()), 4));
+    return escape.starts_with("\\ud") && second_digits.find(escape[3]) != std::string::npos;
+  };
+  if (is_surrogate(0, "89ab") && is_surrogate(6, "cdef")) return 8;
+  return is_surrogate(0, "89abcdef") ? 0 : 2;
+}
+
+// Replaces what Go accepts and nlohmann's parser refuses: invalid characters in strings, and
+// numbers beyond the range of a double.
+std::string repair_text(std::string_view text) {
+  constexpr std::string_view kReplacement = "\uFFFD";
+  std::string repaired;
+  for (bool is_in_string = false; !text.empty();) {
+    const char first = text.front();
+    std::size_t length = 0;
+    if (!is_in_string && first >= '0' && first <= '9') {
+      double number = 0;
+      const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+      length = end - text.begin();
+      repaired += error == std::errc() ? text.substr(0, length) : "1e308";
+    } else {
+      is_in_string ^= first == '"';
+      length = first == '\\' ? measure_escape(text) : measure_character(text);
+      repaired += length == 0 ? kReplacement : text.substr(0, length);
+      if (length == 0) length = first == '\\' ? std::string_view("\\ud800").size() : 1;
     }
+    text.remove_prefix(std::min(length, text.size()));
   }
-  return false;
+  return repaired;
 }
 
 // Unicode folds two characters outside ASCII to ASCII letters: the long s and the Kelvin sign.
@@ -42,62 +68,79 @@ std::string fold_name(std::string_view name) {
   return to_lower(folded);
 }
 
-// Stops the parser at the first duplicate. Deeper objects, such as labels, are maps in Go, whose
-// keys may differ in letter case only.
-class DuplicateNameFinder : public nlohmann::detail::json_sax_acceptor<Json> {
+// Builds a document that keeps repeated members, in their order: each name gets its sequence number
+// as a prefix of kPrefixBytes.
+class NumberingParser : public nlohmann::detail::json_sax_dom_parser<Json> {
  public:
-  bool start_object(std::size_t /*size*/) {
-    open_objects_.emplace_back();
-    return true;
+  static constexpr std::size_t kPrefixBytes = 10;
+
+  explicit NumberingParser(Json& document) : json_sax_dom_parser(document, false) {}
+
+  bool key(const std::string& name) {
+    std::string numbered_name = std::to_string(next_number_++) + fold_name(name);
+    return json_sax_dom_parser::key(numbered_name);
+  }
+  bool start_object(std::size_t size) {
+    return enter_level() && json_sax_dom_parser::start_object(size);
+  }
+  bool start_array(std::size_t size) {
+    return enter_level() && json_sax_dom_parser::start_array(size);
   }
   bool end_object() {
-    open_objects_.pop_back();
-    return true;
+    --depth_;
+    return json_sax_dom_parser::end_object();
   }
-  bool key(const std::string& name) {
-    last_name_ = name;
-    return open_objects_.size() > 2 || open_objects_.back().insert(fold_name(name)).second;
+  bool end_array() {
+    --depth_;
+    return json_sax_dom_parser::end_array();
   }
-  [[nodiscard]] const std::string& get_last_name() const { return last_name_; }
+  [[nodiscard]] bool is_too_deep() const { return depth_ > kMaxJsonDepth; }
 
  private:
-  // The folded names of each object, outermost first.
-  std::vector<std::set<std::string>> open_objects_;
-  std::string last_name_;
+  bool enter_level() { return ++depth_ <= kMaxJsonDepth; }
+
+  std::uint64_t next_number_ = 1'000'000'000;
+  std::size_t depth_ = 0;
 };
+
+// Moves `source`, from NumberingParser, into `target`. In Go, null resets only an array.
+// NOLINTNEXTLINE(misc-no-recursion): `level_count` bounds the depth.
+void merge_value(Json& target, Json& source, int level_count) {
+  if (!source.is_structured()) {
+    if (!source.is_null() || target.is_array()) target = std::move(source);
+    return;
+  }
+  if (source.is_array() || !target.is_object()) target = Json(source.type());
+  if (level_count < 0) return;
+  for (auto item = source.begin(); item != source.end(); ++item) {
+    merge_value(source.is_array() ? target.emplace_back()
+                                  : target[item.key().substr(NumberingParser::kPrefixBytes)],
+                *item, level_count - 1);
+  }
+}
 
 }  // namespace
 
 Result<Json> parse_json_object(std::string_view text, std::string_view description) {
-  if (exceeds_max_depth(text)) {
+  Json numbered_document;
+  NumberingParser parser(numbered_document);
+  const bool is_valid = Json::sax_parse(repair_text(text), &parser);
+  if (parser.is_too_deep()) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate(description, " nests deeper than ", kMaxJsonDepth, " levels"));
   }
-  Json document = Json::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (!document.is_object()) {
-    return make_error(ErrorCode::corrupt,
-                      concatenate(description, " is not a valid JSON object in UTF-8"));
+  if (!is_valid || !numbered_document.is_object()) {
+    return make_error(ErrorCode::corrupt, concatenate(description, " is not a valid JSON object"));
   }
+  Json document;
+  merge_value(document, numbered_document, kUsableLevelCount);
   return document;
-}
-
-Status check_unique_names(std::string_view text, std::string_view description) {
-  DuplicateNameFinder finder;
-  if (Json::sax_parse(text, &finder)) return {};
-  return make_error(ErrorCode::corrupt,
-                    concatenate(description, " has the member ", quote_text(finder.get_last_name()),
-                                " twice, apart from letter case"));
 }
 
 const Json& get_member(const Json& object, std::string_view name) {
   static const Json null;
-  if (!object.is_object()) return null;
-  if (const auto member = object.find(name); member != object.end()) return *member;
-  const std::string folded_name = fold_name(name);
-  for (auto member = object.begin(); member != object.end(); ++member) {
-    if (fold_name(member.key()) == folded_name) return *member;
-  }
-  return null;
+  const auto member = object.find(to_lower(name));
+  return member == object.end() ? null : *member;
 }
 
 std::string get_string_member(const Json& object, std::string_view name) {

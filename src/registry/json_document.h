@@ -1,4 +1,5 @@
-// Reading untrusted JSON without exceptions.
+// Reading untrusted JSON without exceptions, with the results of containerd's decoder, Go's
+// encoding/json.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -11,20 +12,19 @@ namespace rackpool::registry {
 
 using Json = nlohmann::json;
 
-inline constexpr std::size_t kMaxJsonDepth = 64;
+inline constexpr std::size_t kMaxJsonDepth = 10'000;
 
-// Fails with `corrupt` unless `text` is one JSON object, and with `invalid_argument` if it nests
-// deeper than kMaxJsonDepth. Errors name `description` and never quote `text`, which may hold
-// secrets.
+// Parses one JSON object as Go decodes it into a structure:
+// - Invalid UTF-8 and unpaired surrogates become U+FFFD.
+// - Names are folded to lower case.
+// - A repeated member is merged into the earlier one if both are objects, and otherwise replaces
+// it. Only the first 4 levels of the result are usable, and it must not be copied, which recurses.
+//
+// Fails with `corrupt`, or with `invalid_argument` if `text` nests deeper than kMaxJsonDepth.
+// Errors name `description` and never quote `text`, which may hold secrets.
 [[nodiscard]] Result<Json> parse_json_object(std::string_view text, std::string_view description);
 
-// Fails with `corrupt` if the object `text`, or an object that is a member of it, has two members
-// whose names are equal under case folding. Go's decoder merges such members, so containerd would
-// read other values than `get_member` does. `text` must have passed `parse_json_object`.
-[[nodiscard]] Status check_unique_names(std::string_view text, std::string_view description);
-
-// Returns the member `name`, or null if `object` is no object or lacks it. Folds letter case where
-// there is no exact match, as Docker and containerd do.
+// Returns the member `name`, in any letter case, or null if `object` is no object or lacks it.
 [[nodiscard]] const Json& get_member(const Json& object, std::string_view name);
 
 // Returns the member `name` if it is a string, and otherwise an empty string.

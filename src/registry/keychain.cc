@@ -28,6 +28,7 @@ Result<Credentials> parse_auth_entry(const Json& entry) {
   }
   credentials.identity_token = get_string_member(entry, "identitytoken");
   credentials.registry_token = get_string_member(entry, "registrytoken");
+  credentials.is_for_redirect = get_member(entry, "isforredirect") == true;
   return credentials;
 }
 
@@ -104,6 +105,7 @@ std::string Keychain::serialize() const {
     auths[registry] = {{"auth", encode_base64(credentials.username + ":" + credentials.password)},
                        {"identitytoken", credentials.identity_token},
                        {"registrytoken", credentials.registry_token}};
+    if (credentials.is_for_redirect) auths[registry]["isforredirect"] = true;
   }
   return Json{{"auths", auths}}.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -17,6 +17,8 @@ struct Credentials {
   std::string identity_token;
   // A Bearer token that the registry accepts directly.
   std::string registry_token;
+  // Set by Client::select_credentials if the image's registry redirects to their host.
+  bool is_for_redirect = false;
 
   [[nodiscard]] bool is_anonymous() const { return *this == Credentials{}; }
 
@@ -37,6 +39,9 @@ class Keychain {
 
   void set_credentials(std::string_view registry, Credentials credentials);
   [[nodiscard]] Credentials get_credentials(std::string_view registry) const;
+  [[nodiscard]] const std::map<std::string, Credentials>& get_entries() const {
+    return credentials_by_registry_;
+  }
 
   friend bool operator==(const Keychain&, const Keychain&) = default;
 

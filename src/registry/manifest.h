@@ -59,10 +59,11 @@ struct ResolvedImage {
 };
 
 struct Manifest {
-  // Whether the document is an index. Then only `selected_manifest` is set.
-  bool is_index = false;
-  Descriptor selected_manifest;
-  Descriptor config;
+  // An index's manifests that suit the platform, best first. For an index, nothing else is set.
+  std::vector<Digest> candidate_digests;
+  Digest config_digest;
+  // Every descriptor in the `layers` member, and those among them that containerd takes for layers.
+  std::vector<Descriptor> listed_blobs;
   std::vector<Descriptor> layers;
 };
 

@@ -4,11 +4,13 @@
 
 #include "image/store.h"
 #include "mount/mount_server.h"
+#include "registry/client.h"
 
 namespace rackpool::snapshotter {
 
 // The parts of the node that the snapshotter uses. They must outlive it.
 struct Backend {
+  registry::Client* registry_client;
   image::Store* store;
   mount::MountServer* mount_server;
   // Returns the bytes of the pool that values do not occupy. Thread-safe.

@@ -36,6 +36,26 @@ Result<registry::Credentials> parse_credentials(const cri::PullImageRequest::Aut
   return registry::Credentials{.registry_token = auth.registry_token()};
 }
 
+// CRI has room for one host's credentials: the registry's, or else those of a mirror or a
+// redirect's target. Without `server_address`, containerd would send them to any host that asks.
+void set_credentials(cri::PullImageRequest& request, const Pull& pull) {
+  request.clear_auth();
+  const auto& entries = pull.keychain.get_entries();
+  if (entries.empty()) return;
+  const auto registry_entry = entries.find(pull.reference.repository.registry);
+  const auto& [host, credentials] =
+      registry_entry == entries.end() ? *entries.begin() : *registry_entry;
+  cri::PullImageRequest::AuthConfig& auth = *request.mutable_auth();
+  auth.set_server_address("https://" +
+                          (host == registry::kDockerHub ? "registry-1.docker.io" : host));
+  auth.set_identity_token(credentials.identity_token);
+  auth.set_registry_token(credentials.registry_token);
+  // containerd prefers a username to an identity token, and config.json may have both.
+  if (!credentials.identity_token.empty()) return;
+  auth.set_username(credentials.username);
+  auth.set_password(credentials.password);
+}
+
 grpc::StatusCode get_grpc_code(ErrorCode code) {
   switch (code) {
     case ErrorCode::invalid_argument:
@@ -53,10 +73,12 @@ grpc::StatusCode get_grpc_code(ErrorCode code) {
 
 }  // namespace
 
-ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, const Options& options,
+ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller,
+                       registry::Client& registry_client, const Options& options,
                        Counters& counters)
     : snapshots_(snapshots),
       puller_(puller),
+      registry_client_(registry_client),
       options_(options),
       counters_(counters),
       channel_(create_channel(options.containerd_socket)),
@@ -67,6 +89,15 @@ void ImageProxy::wait_for_containerd() {
   channel_->WaitForConnected(std::chrono::system_clock::now() + 3 * kMaxReconnectDelay);
 }
 
+template <typename T>
+RpcResult<T> ImageProxy::refuse_on_error(Result<T> result) {
+  return std::move(result).map_error([this](const Error& error) {
+    ++counters_.refused_pull_count;
+    spdlog::warn("refused a CRI pull: {}", error.describe());
+    return grpc::Status(get_grpc_code(error.code), error.describe());
+  });
+}
+
 grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest* request,
                                    cri::PullImageResponse* response) {
   ++counters_.proxied_pull_count;
@@ -75,62 +106,45 @@ grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest
   return status;
 }
 
-RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(
-    const Context& context, const cri::PullImageRequest& request) {
-  const auto pull = pull_into_pool(context, request);
-  if (!pull) return refuse_pull(grpc::INVALID_ARGUMENT, pull.error().describe());
-  const Result<image::Image>& image = (*pull)->image;
-  if (!image) return refuse_pull(get_grpc_code(image.error().code), image.error().describe());
+RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& context,
+                                                               cri::PullImageRequest request) {
+  RACKPOOL_ASSIGN(reference, refuse_on_error(registry::Reference::parse(request.image().image())));
+  RACKPOOL_ASSIGN(credentials, refuse_on_error(parse_credentials(request.auth(),
+                                                                 reference.repository.registry)));
+  const std::string& pod_namespace = request.sandbox_config().metadata().pod_namespace();
+  const std::string tenant =
+      options_.tenant_from_namespace && !pod_namespace.empty() ? pod_namespace : options_.tenant;
+  std::shared_ptr<const Pull> pull = puller_.pull_image(tenant, reference, credentials, context);
+  RACKPOOL_TRY(refuse_on_error(pull->image));
 
   // containerd's calls of Prepare find `pull` while this call waits.
-  RACKPOOL_ASSIGN(response, forward_by_digest(context, request, *image));
-  // containerd may have reused another tenant's snapshot. The pod that follows this pull should
-  // depend on its own tenant's credentials and quota.
-  RACKPOOL_TRY(snapshots_.reassign_pool_snapshots(
-      {(*pull)->tenant, image->chain_id, image->manifest_digest}));
-  return response;
-}
-
-RpcResult<cri::PullImageResponse> ImageProxy::forward_by_digest(const Context& context,
-                                                                cri::PullImageRequest request,
-                                                                const image::Image& image) {
-  const std::string digest_name =
-      registry::Reference{image.reference.repository, "", image.resolved_digest}.to_string();
-  const bool is_by_tag = !image.reference.digest;
-  if (is_by_tag) request.mutable_image()->set_image(digest_name);
+  const registry::Reference resolved{reference.repository, "", pull->image->resolved_digest};
+  request.mutable_image()->set_image(resolved.to_string());
+  set_credentials(request, *pull);
   cri::PullImageResponse response;
   grpc::Status status = forward_request(&Stub::PullImage, context, request, &response);
   if (!status.ok()) return tl::unexpected(status);
-  // containerd's image id is the configuration's digest.
-  if (response.image_ref() != image.config_digest.to_string()) {
-    return refuse_pull(grpc::ABORTED,
-                       concatenate(digest_name, " is image ", image.config_digest.to_string(),
-                                   " for RackPool but ", response.image_ref(),
-                                   " for containerd: they select different manifests"));
+
+  // containerd's image id is the configuration's digest. Its versions prefer different manifests of
+  // an index, and the one that it selected is the one to verify.
+  RACKPOOL_ASSIGN(image_id, refuse_on_error(registry::Digest::parse(response.image_ref())));
+  if (image_id != pull->image->config_digest) {
+    RACKPOOL_ASSIGN(manifest_digest, refuse_on_error(registry_client_.find_manifest(
+                                         resolved, image_id, pull->keychain)));
+    pull = puller_.pull_image(tenant, {reference.repository, "", manifest_digest}, credentials,
+                              context);
+    RACKPOOL_TRY(refuse_on_error(pull->image));
   }
-  if (is_by_tag) {
-    status = tag_image(channel_, context, digest_name, image.reference.to_string(),
+  if (!reference.digest) {
+    status = tag_image(channel_, context, resolved.to_string(), reference.to_string(),
                        response.image_ref());
+    if (!status.ok()) return tl::unexpected(status);
   }
-  if (!status.ok()) return tl::unexpected(status);
+  // containerd may have reused another tenant's snapshot. The pod that follows this pull should
+  // depend on its own tenant's credentials and quota.
+  RACKPOOL_TRY(snapshots_.reassign_pool_snapshots(
+      {tenant, pull->image->chain_id, pull->image->manifest_digest}));
   return response;
-}
-
-tl::unexpected<grpc::Status> ImageProxy::refuse_pull(grpc::StatusCode code,
-                                                     const std::string& message) {
-  ++counters_.refused_pull_count;
-  spdlog::warn("refused a CRI pull: {}", message);
-  return make_rpc_error(code, message);
-}
-
-Result<std::shared_ptr<const Pull>> ImageProxy::pull_into_pool(
-    const Context& context, const cri::PullImageRequest& request) {
-  RACKPOOL_ASSIGN(reference, registry::Reference::parse(request.image().image()));
-  RACKPOOL_ASSIGN(credentials, parse_credentials(request.auth(), reference.repository.registry));
-  const std::string& pod_namespace = request.sandbox_config().metadata().pod_namespace();
-  const bool uses_namespace = options_.tenant_from_namespace && !pod_namespace.empty();
-  return puller_.pull_image(uses_namespace ? pod_namespace : options_.tenant, reference,
-                            credentials, context);
 }
 
 }  // namespace rackpool::snapshotter

@@ -19,8 +19,8 @@ namespace cri = runtime::v1;
 
 class ImageProxy final : public cri::ImageService::Service {
  public:
-  ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, const Options& options,
-             Counters& counters);
+  ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, registry::Client& registry_client,
+             const Options& options, Counters& counters);
 
  private:
   using Context = grpc::ServerContext;
@@ -55,16 +55,14 @@ class ImageProxy final : public cri::ImageService::Service {
 
   void wait_for_containerd();
   RpcResult<cri::PullImageResponse> pull_and_forward(const Context& context,
-                                                     const cri::PullImageRequest& request);
-  RpcResult<cri::PullImageResponse> forward_by_digest(const Context& context,
-                                                      cri::PullImageRequest request,
-                                                      const image::Image& image);
-  tl::unexpected<grpc::Status> refuse_pull(grpc::StatusCode code, const std::string& message);
-  Result<std::shared_ptr<const Pull>> pull_into_pool(const Context& context,
-                                                     const cri::PullImageRequest& request);
+                                                     cri::PullImageRequest request);
+  // Logs and counts an error.
+  template <typename T>
+  RpcResult<T> refuse_on_error(Result<T> result);
 
   SnapshotStore& snapshots_;
   ImagePuller& puller_;
+  registry::Client& registry_client_;
   const Options& options_;
   Counters& counters_;
   const std::shared_ptr<grpc::Channel> channel_;

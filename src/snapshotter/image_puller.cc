@@ -14,16 +14,6 @@ using Clock = std::chrono::steady_clock;
 constexpr const char* kPinName = "containerd";
 constexpr Duration kRetentionTime = std::chrono::minutes(1);
 
-Result<registry::Keychain> build_keychain(const Options& options, const std::string& registry_name,
-                                          const registry::Credentials& credentials) {
-  if (credentials.is_anonymous() && !options.auth_file.empty()) {
-    return registry::Keychain::load(options.auth_file, registry_name);
-  }
-  registry::Keychain keychain;
-  keychain.set_credentials(registry_name, credentials);
-  return keychain;
-}
-
 // An image that does not fit would be read correctly, but from the registry again and again, so a
 // copy on the node's disk is better. A load that evicts its own pages reports none as uncached; a
 // full index does.
@@ -52,32 +42,40 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
                                                     const registry::Credentials& credentials,
                                                     const grpc::ServerContext& context) {
   std::unique_lock lock(mutex_);
-  ++running_pull_count_;
+  const auto tenant_entry = pulling_tenants_.insert(tenant);
   lock.unlock();
   const auto pull = std::make_shared<Pull>(Pull{tenant, reference});
   pull->image = pull_into_store(*pull, credentials, context);
   if (pull->image) pull->capacity_status = check_image_fits(*pull->image, backend_);
   lock.lock();
-  --running_pull_count_;
+  pulling_tenants_.erase(tenant_entry);
   finished_pulls_.push_front(pull);
   return pull;
 }
 
-Result<image::Image> ImagePuller::pull_into_store(const Pull& pull,
+Result<image::Image> ImagePuller::pull_into_store(Pull& pull,
                                                   const registry::Credentials& credentials,
                                                   const grpc::ServerContext& context) {
-  RACKPOOL_ASSIGN(keychain,
-                  build_keychain(options_, pull.reference.repository.registry, credentials));
+  const std::string& registry_name = pull.reference.repository.registry;
+  image::PullRequest request{pull.tenant, pull.reference};
+  request.keychain.set_credentials(registry_name, credentials);
+  if (credentials.is_anonymous() && !options_.auth_file.empty()) {
+    RACKPOOL_ASSIGN(keychain, registry::Keychain::load(options_.auth_file, registry_name));
+    request.keychain = std::move(keychain);
+    request.auth_file = options_.auth_file;
+  }
   std::stop_source stop_source;
   // gRPC's synchronous interface reports a cancellation only when it is polled.
   const auto poll_cancellation = [&](std::span<const image::LayerProgress>) {
     if (context.IsCancelled()) stop_source.request_stop();
   };
-  image::PullRequest request{pull.tenant, pull.reference, std::move(keychain)};
   request.on_progress = poll_cancellation;
   request.stop_token = stop_source.get_token();
   request.pin = kPinName;
-  return backend_.store->pull(request);
+  request.is_for_start = true;
+  Result<image::Image> image = backend_.store->pull(request);
+  pull.keychain = backend_.registry_client->select_credentials(registry_name, request.keychain);
+  return image;
 }
 
 std::shared_ptr<const Pull> ImagePuller::obtain_pull(
@@ -111,8 +109,6 @@ std::shared_ptr<const Pull> ImagePuller::find_pull(
 
 void ImagePuller::unpin_unused_images() {
   const std::lock_guard lock(mutex_);
-  // A running pull may have pinned an image that nothing refers to yet.
-  if (running_pull_count_ != 0) return;
   // Pulls first: a snapshot is stored before the last pointer to its pull goes.
   std::set<std::pair<std::string, registry::Digest>> used_images;
   for (const auto& pull : list_existing_pulls()) {
@@ -122,7 +118,9 @@ void ImagePuller::unpin_unused_images() {
     used_images.emplace(chain.tenant, chain.manifest_digest);
   }
   for (const auto& [tenant, manifest_digest] : backend_.store->list_pinned_images(kPinName)) {
-    if (used_images.contains({tenant, manifest_digest})) continue;
+    // A running pull may have pinned an image of its tenant that nothing refers to yet.
+    if (pulling_tenants_.contains(tenant) || used_images.contains({tenant, manifest_digest}))
+      continue;
     if (const Status status = backend_.store->unpin_image(tenant, kPinName, manifest_digest);
         !status) {
       spdlog::warn("cannot unpin {}: {}", manifest_digest.to_string(), status.error().describe());

@@ -7,6 +7,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "snapshotter/backend.h"
 #include "snapshotter/options.h"
@@ -18,6 +19,8 @@ namespace rackpool::snapshotter {
 struct Pull {
   std::string tenant;
   registry::Reference reference;
+  // The credentials that the pull could use.
+  registry::Keychain keychain;
   Result<image::Image> image;
   // Fails if the image is verified but the pool cannot hold it.
   Status capacity_status;
@@ -53,7 +56,7 @@ class ImagePuller {
     std::chrono::steady_clock::time_point expiry_time;
   };
 
-  Result<image::Image> pull_into_store(const Pull& pull, const registry::Credentials& credentials,
+  Result<image::Image> pull_into_store(Pull& pull, const registry::Credentials& credentials,
                                        const grpc::ServerContext& context);
   std::shared_ptr<const Pull> find_pull(const registry::Digest& chain_id,
                                         const std::optional<registry::Reference>& reference);
@@ -67,7 +70,8 @@ class ImagePuller {
   std::mutex mutex_;
   std::list<std::weak_ptr<const Pull>> finished_pulls_;
   std::list<RetainedPull> retained_pulls_;
-  std::size_t running_pull_count_ = 0;
+  // The tenant of each pull in progress.
+  std::multiset<std::string> pulling_tenants_;
 };
 
 }  // namespace rackpool::snapshotter

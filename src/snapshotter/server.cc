@@ -22,7 +22,7 @@ struct Services {
       : snapshots(std::move(snapshot_store)),
         puller(backend, *snapshots, options),
         snapshot_service(*snapshots, puller, counters),
-        image_proxy(*snapshots, puller, options, counters),
+        image_proxy(*snapshots, puller, *backend.registry_client, options, counters),
         server(grpc::ServerBuilder()
                    .RegisterService(&snapshot_service)
                    .RegisterService(&image_proxy)

@@ -41,12 +41,13 @@ class BearerTest : public ClientFixture {
   MockServer registry_{[this](const MockRequest& request) { return serve_registry(request); }};
 };
 
-TEST_F(BearerTest, RequestsPullScopeOnceAndReusesToken) {
+TEST_F(BearerTest, RequestsChallengeScopeAndPullScopeOnceAndReusesToken) {
   EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
   EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
   ASSERT_EQ(token_server_.list_requests().size(), 1);
   EXPECT_EQ(token_server_.list_requests()[0].target,
-            "/token?scope=repository%3Ateam%2Fapp%3Apull&service=my%20registry");
+            "/token?scope=repository%3Aother%3Apull%2Cpush&scope=repository%3Ateam%2Fapp%3Apull&"
+            "service=my%20registry");
   EXPECT_EQ(registry_.list_requests().size(), 3);
 }
 
@@ -75,7 +76,9 @@ TEST_F(BearerTest, ReplacesTokenAfterItsLifetime) {
 TEST_F(BearerTest, BoundsAuthenticationsWhenEveryTokenIsRefused) {
   serve_authorized_ = [](const MockRequest&) { return MockResponse{403}; };
   EXPECT_THAT(read_blob(registry_.get_host()), FailsWith(ErrorCode::access_denied, "403"));
-  EXPECT_EQ(token_server_.list_requests().size(), 2);
+  EXPECT_EQ(token_number_, 2);
+  // The second authentication tries POST first.
+  EXPECT_EQ(token_server_.list_requests().size(), 3);
 }
 
 TEST_F(BearerTest, ResumesWithNewTokenWhenOldOneExpiresDuringTransfer) {
@@ -120,7 +123,7 @@ TEST_F(BearerTest, SendsNoAuthorizationToRedirectTarget) {
   EXPECT_FALSE(storage.list_requests()[0].headers.contains("authorization"));
 }
 
-TEST_F(BearerTest, IgnoresChallengeOfRedirectTargetAndHidesItsQuery) {
+TEST_F(BearerTest, SendsNoRegistryCredentialsToChallengingRedirectTargetAndHidesItsQuery) {
   MockServer storage(
       [](const MockRequest&) { return MockResponse{401, "", {"WWW-Authenticate: Basic"}}; });
   serve_authorized_ = [&](const MockRequest&) {
@@ -134,6 +137,22 @@ TEST_F(BearerTest, IgnoresChallengeOfRedirectTargetAndHidesItsQuery) {
   for (const MockRequest& request : storage.list_requests()) {
     EXPECT_FALSE(request.headers.contains("authorization"));
   }
+}
+
+TEST_F(BearerTest, AnswersRedirectTargetWithItsOwnCredentialsAndSelectsThem) {
+  MockServer alias([&](const MockRequest& request) {
+    EXPECT_FALSE(request.headers.contains("authorization"));
+    return MockResponse{307, "", {"Location: http://" + registry_.get_host() + request.target}};
+  });
+  keychain_.set_credentials("unused.example", {"bob", "secret"});
+  EXPECT_EQ(get_client().select_credentials(alias.get_host(), keychain_), Keychain());
+  ASSERT_THAT(read_blob(alias.get_host()), IsOk());
+  const auto stored =
+      Keychain::parse(get_client().select_credentials(alias.get_host(), keychain_).serialize());
+  ASSERT_THAT(stored, IsOk());
+  keychain_ = Client().select_credentials(alias.get_host(), *stored);
+  EXPECT_EQ(keychain_.get_entries().size(), 1);
+  EXPECT_THAT(read_blob(alias.get_host()), IsOk());
 }
 
 TEST_F(BearerTest, SendsNoRegistryCredentialsToMirror) {

@@ -113,9 +113,21 @@ TEST_F(ResolveTest, LimitsSizeNestingAndLayerCount) {
   EXPECT_THAT(resolve_image(), IsOk());
 }
 
-TEST(ImageConfigTest, RefusesDuplicateMembersButAcceptsLabelsThatDifferInCase) {
+TEST(ImageConfigTest, MergesRepeatedMembersAndRepairsTextAsGoDoes) {
   EXPECT_THAT(parse_image_config(R"({"rootfs": {"diff_ids": ["x"]}, "rootf\u0073": {}})"),
-              FailsWith(ErrorCode::corrupt, "\"rootfs\" twice"));
+              FailsWith(ErrorCode::corrupt, "invalid digest \"x\""));
+  const auto config = parse_image_config(
+      R"({"config": {"user": "a", "User": "b", "Cmd": ["a"], "WorkingDir": "/a"}, "x": -1e999,
+          "CONFIG": {"cmd": null, "WorkingDir": null,
+                     "Env": [null, "\ud800\ud83d\ude00\udc00\\ud800)"
+      "\xff\xe2\x82"
+      R"("]}})");
+  ASSERT_THAT(config, IsOk());
+  EXPECT_EQ(config->runtime_config.user, "b");
+  EXPECT_EQ(config->runtime_config.working_directory, "/a");
+  EXPECT_TRUE(config->runtime_config.command.empty());
+  EXPECT_THAT(config->runtime_config.environment,
+              ::testing::ElementsAre("", "\uFFFD\U0001F600\uFFFD\\ud800\uFFFD\uFFFD\uFFFD"));
   EXPECT_THAT(parse_image_config(R"({"config": {"Labels": {"name": "a", "Name": "b"}},
                                      "history": [{"created": "a"}, {"created": "b"}]})"),
               IsOk());
@@ -123,7 +135,7 @@ TEST(ImageConfigTest, RefusesDuplicateMembersButAcceptsLabelsThatDifferInCase) {
 
 TEST_F(ResolveTest, NamesTheDefectOfMalformedManifest) {
   const std::vector<std::tuple<std::string, Json, ErrorCode, std::string>> cases = {
-      {"/schemaVersion", 1, ErrorCode::invalid_argument, "schemaVersion"},
+      {"/fsLayers", Json::array(), ErrorCode::invalid_argument, "schemaVersion"},
       {"/layers", "text", ErrorCode::corrupt, "not an array"},
       {"/layers", Json::array(), ErrorCode::corrupt, "0 layers"},
       {"/layers/0", 5, ErrorCode::corrupt, "invalid digest"},
@@ -133,12 +145,8 @@ TEST_F(ResolveTest, NamesTheDefectOfMalformedManifest) {
       {"/config/mediaType", "application/vnd.cncf.helm.config.v1+json", ErrorCode::invalid_argument,
        "helm"},
       {"/config", add_document({{"config", {{"Cmd", "sh"}}}}), ErrorCode::corrupt, "Cmd"},
-      {"/config", add_document({{"rootfs", {{"type", "blocks"}}}}), ErrorCode::invalid_argument,
-       "rootfs type"},
       {"/config", add_document({{"rootfs", {{"diff_id\u017F", {"x"}}}}}), ErrorCode::corrupt,
-       "invalid digest"},
-      {"/config", add_document({{"config", {{"User", "a"}, {"user", "b"}}}}), ErrorCode::corrupt,
-       "twice"}};
+       "invalid digest"}};
   for (const auto& [pointer, value, code, message] : cases) {
     Json manifest = build_manifest();
     manifest[Json::json_pointer(pointer)] = value;

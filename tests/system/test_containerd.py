@@ -225,8 +225,8 @@ def test_image_that_names_other_tenants_layers_gets_nothing(cluster):
                              "containerd.io/snapshot/cri.manifest-digest": private_image.digest}
     without_blob, _ = build_data_image(4)
     del without_blob.blobs[private_image.layers[1].digest]
-    # containerd accepts this nesting, which exceeds RackPool's limit.
-    over_limit = build_image([BASE_LAYER, own_layer], {"Unused": json.loads("[" * 99 + "]" * 99)})
+    # containerd accepts this size of a configuration, which exceeds RackPool's limit.
+    over_limit = build_image([BASE_LAYER, own_layer], {"Unused": "x" * (8 << 20)})
     for tag, image in enumerate([build_image([BASE_LAYER, own_layer]), without_blob, over_limit]):
         reference = cluster.registry.push_image(f"app:{tag}", image)
         for containerd in [first, *others]:
@@ -255,15 +255,20 @@ def test_containerd_gets_only_the_image_that_the_proxy_verified(cluster, tmp_pat
                        for request in cluster.registry.list_requests())
 
 
-def test_proxy_refuses_index_from_which_containerd_selects_other_image(cluster):
+def test_proxy_verifies_manifest_that_containerd_selects(cluster):
     cluster.start_rack()
-    index = build_index([build_data_image(17)[0], build_data_image(18)[0]])
-    # For Go's decoder, the first entry is for Windows.
-    index.manifest = index.manifest.replace(b'"linux"', b'"linux", "OS": "windows"', 1)
-    reference = cluster.registry.push_image("app", index)
-    containerd = cluster.start_containerd(0)
-    assert "different manifests" in expect_rpc_error(grpc.StatusCode.ABORTED,
-                                                     containerd.pull_image, reference, True)
+    containerd = cluster.start_containerd(0, version="1.6")
+    private_image, _ = build_data_image(17)
+    containerd.pull_image(cluster.registry.push_image("private", private_image), True, "team-a",
+                          username="alice", password=USERS["alice"])
+    own_layer = build_layer({"data": b"own"})
+    own_layer.diff_id = private_image.layers[1].diff_id
+    # This version of containerd selects the first entry, and RackPool the second.
+    first = build_image([BASE_LAYER, own_layer])
+    first.platform["os.features"] = ["feature"]
+    reference = cluster.registry.push_image("app", build_index([first, build_data_image(18)[0]]))
+    assert "diffID" in expect_rpc_error(grpc.StatusCode.DATA_LOSS, containerd.pull_image, reference,
+                                        True, "team-b")
     assert reference not in containerd.run_ctr("images", "list")
 
 
