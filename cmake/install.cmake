@@ -41,9 +41,11 @@ endif()
 
 # The programs find each other in their own directory.
 install(TARGETS rackpool_cli rackpool_pool rackpool-node rackpool-mount-keeper)
+install(PROGRAMS ${packaging}/kubernetes/rackpool-node-taint.sh TYPE BIN RENAME rackpool-node-taint)
 install(FILES ${packaging}/completion.bash
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME rackpool)
 install(FILES ${packaging}/alerts.yml ${packaging}/rackpool.toml
+              ${packaging}/kubernetes/node-taint-rbac.yml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/rackpool)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples TYPE DOC USE_SOURCE_PERMISSIONS FILES_MATCHING REGEX "\\.(cc|h|py)$")
@@ -66,7 +68,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "ca-certificates, fuse3, runc")
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "bash-completion, libexpected-dev")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "bash-completion, curl, libexpected-dev")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS containerd)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/conffiles)
 include(CPack)

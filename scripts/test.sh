@@ -7,7 +7,8 @@
 #   address  the unit stage under the address and undefined-behaviour sanitizers
 #   thread   the unit stage under the thread sanitizer
 #   fuzz     each fuzzer for 30 seconds
-# The default is every stage. Tests that mount or run containers need root.
+#   kubelet  pods under a real kubelet, with faults; it needs micromamba
+# The default is every stage but kubelet. Tests that mount or run containers need root.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -48,8 +49,9 @@ for stage in "${stages[@]}"; do
     # hundreds of busy threads.
     thread) run_with_sanitizers thread thread -E 'FourTerabytes|ThirtyTwoNodes|OverloadTest' ;;
     fuzz) tests/fuzz/run.sh ;;
+    kubelet) tests/kubernetes/run.sh ;;
     *)
-      echo "unknown stage '$stage'; the stages are unit, system, address, thread and fuzz" >&2
+      echo "unknown stage '$stage'; the stages are unit, system, address, thread, fuzz and kubelet" >&2
       exit 2
       ;;
   esac

@@ -196,6 +196,11 @@ class Containerd:
             self.runtime.call_method("StopPodSandbox", "Id", id=pod.id)
             self.runtime.call_method("RemovePodSandbox", "Id", id=pod.id)
 
+    def remove_pods_and_images(self) -> None:
+        """Does what "Emptying containerd" in docs/containerd.md does."""
+        self.remove_pods()
+        self.run_ctr("images", "remove", "--sync", *self.run_ctr("images", "list", "-q").split())
+
     def create_container(self, pod: Pod, reference: str, command: list[str], **config: Any) -> str:
         config = {"metadata": {"name": uuid.uuid4().hex}, "image": {"image": reference},
                   "command": command, **config}

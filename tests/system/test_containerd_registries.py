@@ -180,9 +180,12 @@ def create_comparison(cluster, version):
     return compare_images
 
 
-def test_unusual_manifests_and_configurations(compare_images, start_registry):
+def test_unusual_manifests_and_configurations(compare_images, start_registry, version):
     registry = start_registry()
-    compare_images([registry.add_image(name, image) for name, image in list_unusual_images()])
+    # With any snapshotter, containerd 2.1's CRI fails on an index whose best entry is linux/386.
+    refused_names = ["only-386", "no-platform-first"] if version == "2" else []
+    compare_images([registry.add_image(name, image) for name, image in list_unusual_images()
+                    if name not in refused_names])
 
 
 def test_unusual_token_servers(compare_images, start_registry):

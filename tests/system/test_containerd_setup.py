@@ -126,3 +126,27 @@ def test_down_refuses_under_running_containers(cluster, version):
     wait_until(lambda: containerd.runtime.call_method(
         "ContainerStatus", "Id", "ContainerStatusResponse", id=container_id
     ).status.state == CONTAINER_EXITED)
+
+
+@for_each_version
+@pytest.mark.parametrize("keeps_rackpool", [True, False])
+def test_emptying_containerd_repairs_it_after_purge(cluster, version, keeps_rackpool):
+    rack = cluster.start_rack(nodes=1)
+    image, expected = build_data_image(1)
+    reference = cluster.registry.push_image("app", image)
+    containerd = cluster.start_containerd(0, version=version)
+    containerd.pull_image(reference, True)
+    assert hash_data(containerd, reference) == expected
+    rack.run_command("down", "--purge", "--force", reap_timeout=0)
+    containerd.stop_process()
+    if keeps_rackpool:
+        cluster.start_rack(nodes=1)
+    else:
+        containerd.write_config(None)
+    containerd.start_process()
+    expect_rpc_error(None, containerd.run_pod)
+    containerd.remove_pods_and_images()
+    containerd.stop_process()
+    containerd.start_process()
+    containerd.pull_image(reference, keeps_rackpool)
+    assert hash_data(containerd, reference) == expected

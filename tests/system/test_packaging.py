@@ -99,7 +99,7 @@ def test_debian_package_runs_a_container(create_rack, tmp_path):
     run_program("dpkg-deb", "--extract", package, root)
     assert (root / "usr/share/bash-completion/completions/rackpool").is_file()
     units = list(root.glob("lib/systemd/system/*.service"))
-    assert len(units) == 3
+    assert len(units) == 4
     for unit in units:
         unit.write_text(unit.read_text().replace("=/usr/bin/", f"={root}/usr/bin/"))
         verification = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True)

@@ -1,0 +1,40 @@
+# Lets the user rackpool:NODE, in the group rackpool:nodes, set and remove RackPool's taint on NODE.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: rackpool-node-taint}
+rules:
+  - {apiGroups: [""], resources: [nodes], verbs: [get, patch]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: rackpool-node-taint}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: rackpool-node-taint}
+subjects:
+  - {apiGroup: rbac.authorization.k8s.io, kind: Group, name: "rackpool:nodes"}
+---
+# A role cannot limit a patch to one node or one field, so this policy does.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: rackpool-node-taint}
+spec:
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], operations: [UPDATE], resources: [nodes]}
+  matchConditions:
+    - {name: is-rackpool, expression: "'rackpool:nodes' in request.userInfo.groups"}
+  validations:
+    - expression: request.userInfo.username == 'rackpool:' + object.metadata.name
+      message: a RackPool user may change only its own node
+    - expression: >-
+        object.metadata.?labels == oldObject.metadata.?labels &&
+        object.metadata.?annotations == oldObject.metadata.?annotations &&
+        object.metadata.?ownerReferences == oldObject.metadata.?ownerReferences &&
+        object.spec.?unschedulable == oldObject.spec.?unschedulable &&
+        object.spec.?taints.orValue([]).filter(taint, taint.key != 'rackpool/unavailable') ==
+        oldObject.spec.?taints.orValue([]).filter(taint, taint.key != 'rackpool/unavailable')
+      message: a RackPool user may change only the taint rackpool/unavailable
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: rackpool-node-taint}
+spec: {policyName: rackpool-node-taint, validationActions: [Deny]}

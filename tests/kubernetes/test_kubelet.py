@@ -1,0 +1,129 @@
+"""Pods under a real kubelet, with the setup of docs/containerd.md."""
+
+import time
+
+import pytest
+
+from conftest import create_rack  # noqa: F401
+from containerd_driver import VERSIONS
+from containerd_fixtures import BASE_LAYER, SLEEP, USERS, Cluster, build_data_image
+from image_builder import build_image, build_layer
+from kubernetes_driver import NODE_NAME, TAINT_USER, Kubernetes, install_cni_plugin
+from rack_driver import wait_until
+
+HASH_DATA = ["sha256sum", "/data"]
+HEALTH_ADDRESS = "127.0.0.1:9470"
+TAINT_DEADLINE_S = 30
+
+
+class KubernetesCluster(Cluster):
+    """Node 0 of the rack is the Kubernetes node."""
+
+    def __init__(self, rack, directory):
+        super().__init__(rack, directory)
+        self.kubernetes = Kubernetes(directory / "kubernetes")
+        # The root of a user namespace must be able to reach its container's root.
+        self.directory.chmod(0o711)
+
+    def start_cluster(self, version, **rack_options):
+        self.start_rack(metrics_listen=HEALTH_ADDRESS, **rack_options)
+        install_cni_plugin(self.directory / "c0" / "cni")
+        self.containerd = self.start_containerd(0, version=version)
+        self.kubernetes.start_control_plane()
+        self.start_kubelet()
+        self.kubernetes.start_taint_agent(f"http://{HEALTH_ADDRESS}/healthz")
+        return self.kubernetes
+
+    def start_kubelet(self):
+        self.kubernetes.start_kubelet(
+            self.containerd, self.rack.run_command("containerd-config", "--kubelet").stdout)
+
+    def is_tainted(self):
+        return "rackpool/unavailable" in self.kubernetes.get_field("node", NODE_NAME, ".spec.taints")
+
+    def run_pod(self, reference, command=HASH_DATA, namespace="default", **spec):
+        pod = self.kubernetes.create_pod(reference, command, namespace, **spec)
+        return self.kubernetes.wait_for_output(pod, namespace)
+
+
+@pytest.fixture(name="cluster")
+def create_cluster(create_rack, tmp_path):  # noqa: F811
+    cluster = KubernetesCluster(create_rack(), tmp_path)
+    yield cluster
+    cluster.kubernetes.close()
+    cluster.close()
+    cluster.kubernetes.remove_cgroups()
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_pods_get_only_images_of_their_own_tenant(cluster, version):
+    kubernetes, registry = cluster.start_cluster(version), cluster.registry
+    image, expected = build_data_image(1)
+    reference = registry.push_image("private", image)
+    kubernetes.run_kubectl("create", "namespace", "team-a")
+    kubernetes.run_kubectl("create", "secret", "docker-registry", "alice", "--namespace=team-a",
+                           f"--docker-server={registry.host}", "--docker-username=alice",
+                           f"--docker-password={USERS['alice']}")
+    assert cluster.run_pod(reference, namespace="team-a",
+                           imagePullSecrets=[{"name": "alice"}]) == expected
+    assert cluster.count_layer_bytes(image, "containerd") == 0
+
+    own_layer = build_layer({"data": b"own"})
+    own_layer.diff_id = image.layers[1].diff_id
+    for other in (reference, registry.push_image("app", build_image([BASE_LAYER, own_layer]))):
+        pod = kubernetes.create_pod(other, HASH_DATA)
+        wait_until(lambda: "ImagePull" in kubernetes.get_field(
+            "pod", pod, ".status.containerStatuses[0].state.waiting.reason"), 60, 0.2)
+
+
+def test_failed_node_receives_no_pods_until_it_recovers(cluster):
+    kubernetes, rack = cluster.start_cluster("2"), cluster.rack
+    for seed, (fault, recovery) in enumerate([("kill", "restart"), ("cut", "heal"),
+                                              ("pause", "resume"), ("stall", "heal")]):
+        image, expected = build_data_image(seed)
+        reference = cluster.registry.push_image(f"app:{seed}", image)
+        running_pod = kubernetes.create_pod(reference, SLEEP)
+        kubernetes.wait_for_phase(running_pod, ["Running"])
+        fault_time = time.monotonic()
+        rack.inject_fault(fault, 0)
+        wait_until(cluster.is_tainted, TAINT_DEADLINE_S, 0.2)
+        print(f"{fault}: tainted after {time.monotonic() - fault_time:.1f} s")
+        new_pod = kubernetes.create_pod(reference, HASH_DATA)
+        wait_until(lambda: "untolerated taint" in kubernetes.get_field(
+            "pod", new_pod, ".status.conditions[0].message"), interval_s=0.2)
+        rack.inject_fault(recovery, 0)
+        assert kubernetes.wait_for_output(new_pod) == expected
+        assert kubernetes.run_kubectl("exec", running_pod, "--", *HASH_DATA).stdout == expected
+
+    kubernetes.run_kubectl("create", "--filename=-",
+                           input='{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "b"}}')
+    for arguments in (["taint", "node", "b", "rackpool/unavailable:NoSchedule"],
+                      ["taint", "node", NODE_NAME, "other:NoSchedule"],
+                      ["label", "node", NODE_NAME, "a=b"]):
+        result = kubernetes.run_kubectl(*arguments, user=TAINT_USER, check=False)
+        assert "may change only" in result.stderr
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_node_is_purged_and_then_switched_back_to_overlayfs(cluster, version):
+    kubernetes, rack = cluster.start_cluster(version), cluster.rack
+    image, expected = build_data_image(1)
+    reference = cluster.registry.push_image("app", image)
+    for keeps_rackpool in (True, False):
+        kubernetes.wait_for_phase(kubernetes.create_pod(reference, SLEEP), ["Running"])
+        assert "running containers" in rack.run_command("down", check=False).stderr
+        kubernetes.run_kubectl("drain", NODE_NAME, "--ignore-daemonsets", "--force")
+        kubernetes.stop_process("kubelet")
+        cluster.containerd.remove_pods_and_images()
+        cluster.containerd.stop_process()
+        rack.run_command("down", "--purge", reap_timeout=0)
+        if keeps_rackpool:
+            cluster.start_rack(metrics_listen=HEALTH_ADDRESS)
+            cluster.containerd.start_process()
+            cluster.start_kubelet()
+        else:
+            cluster.containerd.write_config(None)
+            cluster.containerd.start_process()
+            kubernetes.start_kubelet(cluster.containerd, None)
+        kubernetes.run_kubectl("uncordon", NODE_NAME)
+        assert cluster.run_pod(reference) == expected
