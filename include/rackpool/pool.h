@@ -50,6 +50,10 @@ struct PoolOptions {
 [[nodiscard]] Status create_pool(const std::filesystem::path& path, const PoolOptions& options);
 // Returns the size of the file that `create_pool` makes: the segments, the index and the rest.
 [[nodiscard]] Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options);
+// Converts a pool file of version 0.1.0 to the current format, and leaves any other file alone.
+// Node::join and Inspector::open call it. Fails with `conflict` while that version uses the file.
+// If it is interrupted, the next call completes the conversion.
+[[nodiscard]] Status migrate_pool(const std::filesystem::path& path);
 
 enum class NodeState { absent, live, fenced };
 

@@ -6,6 +6,7 @@
 #include "base/rack_directory.h"
 #include "node/node_core.h"
 #include "node/session_state.h"
+#include "recovery/pool_migration.h"
 
 namespace rackpool {
 
@@ -48,8 +49,8 @@ Result<Node> Node::join(const JoinOptions& options) {
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
   PoolLocation location = options.location;
   location.rack_directory = resolve_rack_directory(location.rack_directory);
-  return detail::Access::join([location] { return open_fabric(location); }, get_system_runtime(),
-                              options);
+  return detail::Access::join([location] { return open_migrated_fabric(location); },
+                              get_system_runtime(), options);
 }
 
 Node::Node(std::unique_ptr<detail::NodeCore> state) : state_(std::move(state)) {}

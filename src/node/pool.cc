@@ -10,6 +10,7 @@
 #include "membership/node_record.h"
 #include "node/access.h"
 #include "recovery/consistency_check.h"
+#include "recovery/pool_migration.h"
 #include "recovery/rollback.h"
 
 namespace rackpool {
@@ -156,7 +157,7 @@ Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric,
 }
 
 Result<Inspector> Inspector::open(const PoolLocation& location) {
-  RACKPOOL_ASSIGN(fabric, open_fabric(location));
+  RACKPOOL_ASSIGN(fabric, open_migrated_fabric(location));
   return detail::Access::open_inspector(std::move(fabric));
 }
 

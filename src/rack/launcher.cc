@@ -187,6 +187,8 @@ Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode 
     settings.transport = daemon::Transport::tcp;
     RACKPOOL_TRY(provide_pool(rack, settings));
   }
+  // The pool process would convert it too, but a large index takes longer than kStartTimeout.
+  RACKPOOL_TRY(migrate_pool(rack.directory / "pool"));
   RACKPOOL_TRY(create_pool_process_files(rack, settings));
   if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
   RACKPOOL_TRY(record_pool_process(rack, settings));

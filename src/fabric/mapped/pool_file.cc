@@ -137,15 +137,9 @@ Status clear_device(const std::filesystem::path& path, const Storage& storage,
                      [](std::uint64_t) { return std::uint64_t{0}; });
 }
 
-// The header comes last, so that no other process opens a pool that is half formatted.
-Status format_storage(const Storage& storage, const Geometry& geometry, const WordFill& fill) {
-  const PoolFileLayout layout(geometry);
-  PoolHeader header{.geometry = geometry};
+Status write_headers(const Storage& storage, PoolHeader header) {
   header.checksum = compute_checksum(header);
-  RACKPOOL_TRY(
-      write_words(storage, layout.get_position(fill.offset), fill.bytes,
-                  [&](std::uint64_t position) { return fill.get_word(fill.offset + position); }));
-  for (const std::uint64_t position : {layout.trailer, std::uint64_t{0}}) {
+  for (const std::uint64_t position : {PoolFileLayout(header.geometry).trailer, std::uint64_t{0}}) {
     if (!storage.write_bytes(position, std::as_bytes(std::span(&header, 1)))) {
       return make_system_error("cannot write the pool header");
     }
@@ -153,8 +147,17 @@ Status format_storage(const Storage& storage, const Geometry& geometry, const Wo
   return {};
 }
 
+// The header comes last, so that no other process opens a pool that is half formatted.
+Status format_storage(const Storage& storage, const Geometry& geometry, const WordFill& fill) {
+  RACKPOOL_TRY(
+      write_words(storage, PoolFileLayout(geometry).get_position(fill.offset), fill.bytes,
+                  [&](std::uint64_t position) { return fill.get_word(fill.offset + position); }));
+  return write_headers(storage, {.geometry = geometry});
+}
+
 // Returns the cause for refusing the file, or an empty string.
-std::string find_header_problem(const Storage& storage, PoolHeader& header) {
+std::string find_header_problem(const Storage& storage, std::uint64_t format_version,
+                                PoolHeader& header) {
   const std::uint64_t file_bytes = storage.size;
   header.magic = 0;
   const bool is_header_whole = storage.read_header(0, header);
@@ -164,11 +167,9 @@ std::string find_header_problem(const Storage& storage, PoolHeader& header) {
   }
   if (header.magic != PoolHeader::kMagic) return "is not a RackPool pool (wrong magic number)";
   if (!is_header_whole) return "is truncated inside its header";
-  if (header.format_version < kOldestPoolFormatVersion ||
-      header.format_version > kPoolFormatVersion) {
+  if (header.format_version != format_version) {
     return concatenate("has format version ", header.format_version,
-                       ", but this build reads versions ", kOldestPoolFormatVersion, " to ",
-                       kPoolFormatVersion);
+                       ", but this build reads version ", format_version);
   }
   if (header.checksum != compute_checksum(header) || !validate_geometry(header.geometry)) {
     return "has a damaged header (wrong checksum or geometry)";
@@ -177,9 +178,11 @@ std::string find_header_problem(const Storage& storage, PoolHeader& header) {
   if (file_bytes < layout.file_bytes) {
     return concatenate("is truncated: it has ", file_bytes, " of ", layout.file_bytes, " bytes");
   }
+  // The copy is the newer of the two if `write_header` was interrupted.
   PoolHeader trailer;
   if (!storage.read_header(layout.trailer, trailer) ||
-      std::memcmp(&header, &trailer, sizeof header) != 0) {
+      trailer.checksum != compute_checksum(trailer) ||
+      trailer.geometry.pool_id != header.geometry.pool_id) {
     return "does not end with a copy of its header: part of its memory was lost";
   }
   if (storage.device)
@@ -245,11 +248,20 @@ PoolFile::PoolFile(std::filesystem::path path, FileDescriptor descriptor,
       device_(device),
       geometry_(geometry) {}
 
-Result<PoolFile> PoolFile::open(const std::filesystem::path& path) {
+std::uint64_t PoolFile::read_format_version(const std::filesystem::path& path) {
+  PoolHeader header{.magic = 0};
+  if (std::error_code error; is_regular_file(path, error)) {
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    std::ignore = Storage{file.get()}.read_header(0, header);
+  }
+  return header.magic == PoolHeader::kMagic ? header.format_version : 0;
+}
+
+Result<PoolFile> PoolFile::open(const std::filesystem::path& path, std::uint64_t format_version) {
   FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
   PoolHeader header;
-  const std::string problem = find_header_problem(storage, header);
+  const std::string problem = find_header_problem(storage, format_version, header);
   if (!problem.empty()) {
     return make_error(ErrorCode::corrupt, concatenate("pool file ", path, " ", problem));
   }
@@ -313,10 +325,20 @@ Status PoolFile::lock_for_mapped_node() const {
   return mark_in_use();
 }
 
-Status PoolFile::lock_for_pool_process() const {
-  if (try_lock_range(get_descriptor(), F_WRLCK, kNamespaceLocks, kNamespaceLockCount)) {
-    return mark_in_use();
+bool PoolFile::try_lock_exclusively() const {
+  return try_lock_range(get_descriptor(), F_WRLCK, kNamespaceLocks, kNamespaceLockCount);
+}
+
+Status PoolFile::write_header(const PoolHeader& header) const {
+  if (fdatasync(get_descriptor()) == 0) {
+    RACKPOOL_TRY(write_headers({get_descriptor()}, header));
+    if (fdatasync(get_descriptor()) == 0) return {};
   }
+  return make_system_error(concatenate("cannot synchronise pool file ", path_));
+}
+
+Status PoolFile::lock_for_pool_process() const {
+  if (try_lock_exclusively()) return mark_in_use();
   return make_error(
       ErrorCode::conflict,
       concatenate("pool file ", path_, " is in use by nodes or another pool process"));

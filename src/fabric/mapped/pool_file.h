@@ -17,9 +17,7 @@
 
 namespace rackpool {
 
-inline constexpr std::uint64_t kPoolFormatVersion = 2;
-// Version 1 differs only in a setting that is zero there; see docs/pool-format.md.
-inline constexpr std::uint64_t kOldestPoolFormatVersion = 1;
+inline constexpr std::uint64_t kPoolFormatVersion = 3;
 
 // Where the file names the boot of the machine during which it was last written. After a restart,
 // a file on a disk holds an arbitrary mix of old and new pages, which must not be served.
@@ -70,8 +68,11 @@ struct PoolFileLayout {
 class PoolFile {
  public:
   // Fails with `not_found` if there is no file, and with `corrupt` and the cause if it is foreign,
-  // truncated, of another format version or has lost its memory.
-  [[nodiscard]] static Result<PoolFile> open(const std::filesystem::path& path);
+  // truncated, not of `format_version` or has lost its memory.
+  [[nodiscard]] static Result<PoolFile> open(const std::filesystem::path& path,
+                                             std::uint64_t format_version = kPoolFormatVersion);
+  // Returns 0 unless `path` is a regular file that starts with a pool's magic number.
+  [[nodiscard]] static std::uint64_t read_format_version(const std::filesystem::path& path);
 
   [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
@@ -88,6 +89,11 @@ class PoolFile {
   // Admits a node that maps the file. Revocation signals its threads, so all such nodes must share
   // a user and a pid namespace, and no pool process may serve the file.
   [[nodiscard]] Status lock_for_mapped_node() const;
+  // Returns false if a node or a pool process uses the file, and otherwise keeps both out.
+  [[nodiscard]] bool try_lock_exclusively() const;
+  // Replaces the header and its copy, durably and after all earlier writes. The file keeps its
+  // size.
+  [[nodiscard]] Status write_header(const PoolHeader& header) const;
   // Admits a pool process as the file's only writer.
   [[nodiscard]] Status lock_for_pool_process() const;
   // Writes the file to its file system, and records that a restart of the machine loses nothing.

@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "fabric/native/mailbox_server.h"
 #include "fabric/pool_process/pool_server.h"
+#include "rackpool/pool.h"
 
 namespace rackpool::tcp {
 namespace {
@@ -45,6 +46,7 @@ Status serve_until_signal(const PoolServerOptions& options) {
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   raise_limits();
+  RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
   if (file.get_geometry().is_native != 0) return serve_mailboxes(options.pool_file, signals);
   RACKPOOL_ASSIGN(server, PoolServer::start(options));
