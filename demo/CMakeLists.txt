@@ -1,5 +1,6 @@
 # The two readers of scripts/demo.sh.
 
+find_package(spdlog REQUIRED)
 find_library(static_crypto_library libcrypto.a REQUIRED)
 
 # It runs inside any image, so it is static, which no sanitizer supports.
@@ -9,4 +10,5 @@ target_link_options(demo-hash-files PRIVATE -static -fno-sanitize=all)
 target_link_libraries(demo-hash-files PRIVATE ${static_crypto_library})
 
 add_executable(demo-hash-image hash_image.cc)
-target_link_libraries(demo-hash-image PRIVATE rackpool_image)
+target_link_libraries(demo-hash-image PRIVATE rackpool_image spdlog::spdlog)
+target_include_directories(demo-hash-image PRIVATE ${PROJECT_SOURCE_DIR}/tests)

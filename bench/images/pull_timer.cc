@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "image/decoder.h"
+#include "image/merged_tree.h"
 #include "image/store.h"
 #include "rack/memory_pool.h"
 
@@ -73,14 +74,19 @@ Result<json> measure_roofline(const registry::Reference& reference) {
 Status verify_pages(const Chain& chain) {
   const FileTree& tree = chain.get_tree();
   std::vector<std::byte> page(kPageBytes);
-  for (InodeNumber file = 0; file < tree.get_inode_count(); ++file) {
-    const Attributes attributes = tree.get_attributes(file);
-    if (!S_ISREG(attributes.mode) || attributes.size <= kMaxPackedFileBytes) continue;
-    for (std::uint64_t offset = 0; offset < attributes.size; offset += kPageBytes) {
-      RACKPOOL_ASSIGN(size, chain.read(file, offset, page));
-      if (registry::compute_digest(std::span(page).first(size)) !=
-          tree.get_pages()[tree.locate_bytes(file, offset).page_index].digest) {
-        return make_error(ErrorCode::corrupt, concatenate("wrong bytes in inode ", file));
+  for (const std::uint32_t index : tree.list_mounted_layers()) {
+    for (const FileRecord& file : tree.layers[index].get_files()) {
+      if (file.size <= kMaxPackedFileBytes) continue;
+      const std::uint64_t start = std::uint64_t{file.first_block} * erofs::kBlockBytes;
+      for (std::uint64_t offset = 0; offset < file.size; offset += kPageBytes) {
+        const auto& record =
+            *tree.find_page(file.layer_index, file.first_page + offset / kPageBytes);
+        const MutableBytes output = std::span(page).first(record.size);
+        RACKPOOL_TRY(chain.read({index, start + offset, output}));
+        if (registry::compute_digest(output) != record.digest) {
+          return make_error(ErrorCode::corrupt,
+                            concatenate("wrong bytes in inode ", file.inode_number));
+        }
       }
     }
   }
@@ -119,8 +125,8 @@ Status time_node(std::uint32_t index, StoreOptions options, const registry::Refe
   }
   report["cold"] = times;
   report["peak_private_bytes"] = peak_bytes.load();
-  report["inode_count"] = chain.get_tree().get_inode_count();
-  report["page_count"] = chain.get_tree().get_pages().size();
+  report["inode_count"] = 1 + MergedTree(chain.get_tree()).get_files().size();
+  report["page_count"] = image.page_count;
   return {};
 }
 

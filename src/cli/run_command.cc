@@ -10,6 +10,8 @@
 namespace rackpool::cli {
 namespace {
 
+constexpr int kMaxAttachCount = 10;
+
 // Parses HOST_PATH:CONTAINER_PATH[:ro|:rw]. Only HOST_PATH may contain a colon.
 Result<mount::Volume> parse_volume(std::string_view text) {
   const bool is_read_only = text.ends_with(":ro");
@@ -62,11 +64,17 @@ class RunCommand : public Command {
     if (::geteuid() != 0) {
       return make_error(ErrorCode::access_denied, "running a container needs root");
     }
-    RACKPOOL_ASSIGN(image, request_.send_request(options, ImageAction::mount_for_container));
-    container_.image_directory = image.root_directory;
-    apply_image_config(image.runtime_config, options.trailing_arguments);
-    const auto node = daemon::RackLayout{options.rack_directory}.get_node(options.node_id);
-    return mount::run_container(node.get_containers_directory(), container_);
+    for (int attempt_count = 1;; ++attempt_count) {
+      RACKPOOL_ASSIGN(image, request_.send_request(options, ImageAction::mount_for_container));
+      container_.tree = mount::TreeLayout::parse_root(image.root_directory);
+      auto tree_lock = mount::lock_tree(container_.tree);
+      // `rackpool remove` has detached the tree since the reply.
+      if (has_error(tree_lock, ErrorCode::not_found) && attempt_count < kMaxAttachCount) continue;
+      RACKPOOL_TRY(tree_lock);
+      apply_image_config(image.runtime_config, options.trailing_arguments);
+      const auto node = daemon::RackLayout{options.rack_directory}.get_node(options.node_id);
+      return mount::run_container(node.get_containers_directory(), container_);
+    }
   }
 
  private:

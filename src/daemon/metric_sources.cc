@@ -85,6 +85,10 @@ void write_mount_counters(const mount::MountCounters& counters, MetricWriter& wr
   writer.add_counter("mount_read_bytes_total", "Bytes read through FUSE.", counters.read_bytes);
   writer.add_counter("mount_deferred_reads_total", "Reads that waited for a registry or a rejoin.",
                      counters.deferred_read_count);
+  writer.add_counter("mount_replayed_bytes_total", "Bytes that first starts read from a trace.",
+                     counters.replayed_bytes);
+  writer.add_counter("mount_stored_traces_total", "Traces that this node has recorded or updated.",
+                     counters.stored_trace_count);
   writer.add_counter("mount_read_failures_total", "Reads that failed with EIO.",
                      counters.failed_read_count);
 }

@@ -1,5 +1,4 @@
-#include <sys/stat.h>
-
+// Reading a chain's images, and storing its trace.
 #include <algorithm>
 
 #include "base/errors.h"
@@ -8,67 +7,96 @@
 namespace rackpool::image {
 namespace {
 
-// Calls `read_batch` with the lookups of the range's pages, a batch at a time, and the index of the
-// first. Returns the number of bytes.
-template <typename ReadBatch>
-Result<std::size_t> read_batches(const FileTree& tree, InodeNumber file, std::uint64_t offset,
-                                 MutableBytes output, const ReadBatch& read_batch) {
-  if (file >= tree.get_inode_count() || !S_ISREG(tree.get_attributes(file).mode)) {
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate("inode ", file, " is not a regular file"));
+// The pages of one read.
+struct ReadPlan {
+  std::vector<PageSlice> slices;
+  // One for each slice.
+  std::vector<Lookup> lookups;
+};
+
+Result<ReadPlan> plan_read(const FileTree& tree, const ImageRange& range) {
+  ReadPlan plan;
+  RACKPOOL_TRY(tree.plan_read(range, plan.slices));
+  plan.lookups.reserve(plan.slices.size());
+  for (const PageSlice& slice : plan.slices) {
+    const PageRecord& page = *tree.find_page(slice.layer_index, slice.page_index);
+    plan.lookups.push_back({make_content_key(page.digest), slice.output, slice.offset});
   }
-  const std::uint64_t file_size = tree.get_attributes(file).size;
-  const std::size_t size = std::min(output.size(), file_size - std::min(offset, file_size));
-  std::array<Lookup, page_cache::kMaxPageBatchSize> lookups;
-  for (std::size_t position = 0; position < size;) {
-    const std::uint32_t first_page_index = tree.locate_bytes(file, offset + position).page_index;
-    std::size_t count = 0;
-    for (; count < lookups.size() && position < size; ++count) {
-      const PageSlice slice = tree.locate_bytes(file, offset + position);
-      const std::size_t length = std::min<std::size_t>(slice.length, size - position);
-      lookups[count] = {make_content_key(tree.get_pages()[slice.page_index].digest),
-                        output.subspan(position, length), slice.offset};
-      position += length;
-    }
-    RACKPOOL_TRY(read_batch(std::span(lookups).first(count), first_page_index));
-  }
-  return size;
+  return plan;
+}
+
+// Returns the names of the chain's trace, and of the latest trace in its repository.
+std::array<std::string, 2> list_trace_names(const detail::ChainState& chain) {
+  return {make_name("trace", {chain.get_chain_id().to_hex()}),
+          make_name("latest-trace", {chain.get_record()->reference.repository.to_string()})};
 }
 
 }  // namespace
 
-const FileTree& Chain::get_tree() const { return state_->get_tree().tree; }
+const Digest& Chain::get_chain_id() const { return state_->get_chain_id(); }
 
-Result<std::size_t> Chain::read(InodeNumber file, std::uint64_t offset, MutableBytes output,
-                                TimePoint arrival_time) const {
+const FileTree& Chain::get_tree() const { return state_->get_tree(); }
+
+Status Chain::read(const ImageRange& range, TimePoint arrival_time,
+                   std::span<const std::string> tenants) const {
   Context& context = state_->get_context();
-  const auto read_batch = [&](std::span<Lookup> lookups, std::uint32_t page_index) -> Status {
-    RACKPOOL_TRY(context.pool.look_up_pages(lookups, page_cache::PageAccess::read, arrival_time));
-    for (const Lookup& lookup : lookups) {
-      const PageSlice slice{page_index++, static_cast<std::uint32_t>(lookup.offset)};
-      if (is_page_hit(lookup)) continue;
-      RACKPOOL_TRY(state_->read_missing_page(slice, lookup.output, arrival_time,
-                                             context.stop_source.get_token()));
+  RACKPOOL_ASSIGN(plan, plan_read(get_tree(), range));
+  RACKPOOL_TRY(
+      context.pool.look_up_pages(plan.lookups, page_cache::PageAccess::read, arrival_time));
+  for (std::size_t index = 0; index < plan.slices.size(); ++index) {
+    if (is_page_hit(plan.lookups[index])) continue;
+    const PageSlice& slice = plan.slices[index];
+    RACKPOOL_TRY(state_->get_refetcher().read_page(
+        {.tenants = tenants.empty() ? std::span(&state_->get_tenant(), 1) : tenants,
+         .diff_id = state_->get_layers()[slice.layer_index].diff_id,
+         .page_index = slice.page_index,
+         .expected = *get_tree().find_page(slice.layer_index, slice.page_index),
+         .offset = slice.offset,
+         .output = slice.output,
+         .arrival_time = arrival_time,
+         .stop_token = context.stop_source.get_token()}));
+  }
+  return {};
+}
+
+bool Chain::read_cached(const ImageRange& range) const {
+  auto plan = plan_read(get_tree(), range);
+  const auto look_up_batches = [&](Session& session) -> Status {
+    for (std::span remaining(plan->lookups); !remaining.empty();) {
+      const auto batch = remaining.first(std::min(remaining.size(), page_cache::kMaxPageBatchSize));
+      RACKPOOL_TRY(page_cache::look_up_pages(session, batch, page_cache::PageAccess::read));
+      remaining = remaining.subspan(batch.size());
     }
     return {};
   };
-  return read_batches(get_tree(), file, offset, output, read_batch);
+  // Metadata is served while the node is fenced too.
+  return plan &&
+         (plan->lookups.empty() ||
+          state_->get_context().pool.run_once(std::cref(look_up_batches))) &&
+         std::ranges::all_of(plan->lookups, is_page_hit);
 }
 
-std::optional<std::size_t> Chain::read_cached(InodeNumber file, std::uint64_t offset,
-                                              MutableBytes output) const {
-  std::optional<std::size_t> size;
-  const auto read_all = [&](Session& session) {
-    const auto read_batch = [&](std::span<Lookup> lookups, std::uint32_t /*page_index*/) -> Status {
-      RACKPOOL_TRY(page_cache::look_up_pages(session, lookups, page_cache::PageAccess::read));
-      return std::ranges::all_of(lookups, is_page_hit) ? Status{}
-                                                       : make_error(ErrorCode::not_found);
+StoredTrace Chain::load_trace() const {
+  StoredTrace trace;
+  const auto buffer = std::make_unique_for_overwrite<std::array<char, kMaxValueBytes>>();
+  for (const std::string& name : list_trace_names(*state_)) {
+    const auto read_page = [&](Session& session) {
+      return page_cache::read_page(session, {state_->get_tenant(), name}, 0,
+                                   std::as_writable_bytes(std::span(*buffer)))
+          .map([&](std::size_t size) { trace.bytes.assign(buffer->data(), size); });
     };
-    return read_batches(get_tree(), file, offset, output, read_batch).map([&](std::size_t count) {
-      size = count;
-    });
-  };
-  return state_->get_context().pool.run_once(std::cref(read_all)) ? size : std::nullopt;
+    if (state_->get_context().pool.run_once(read_page)) break;
+    trace.is_inherited = true;
+  }
+  return trace;
+}
+
+Status Chain::store_trace(std::string_view bytes) const {
+  for (const std::string& name : list_trace_names(*state_)) {
+    RACKPOOL_TRY(
+        state_->get_context().pool.replace_page({state_->get_tenant(), name}, to_bytes(bytes)));
+  }
+  return {};
 }
 
 }  // namespace rackpool::image

@@ -60,7 +60,7 @@ void Chain::set_idle(bool is_idle) const { state_->set_idle(is_idle); }
 namespace detail {
 
 ChainState::ChainState(Context& context, Refetcher& refetcher, RecordPointer record,
-                       std::span<const ImageLayer> layers, std::shared_ptr<const OpenTree> tree)
+                       std::span<const ImageLayer> layers, std::shared_ptr<const FileTree> tree)
     : context_(context),
       refetcher_(refetcher),
       record_(std::move(record)),
@@ -68,21 +68,6 @@ ChainState::ChainState(Context& context, Refetcher& refetcher, RecordPointer rec
       chain_id_(image::get_chain_id(layers)),
       table_hold_(context.tables.hold_tables(list_table_names(layers))),
       tree_(std::move(tree)) {}
-
-Status ChainState::read_missing_page(PageSlice slice, MutableBytes output, TimePoint arrival_time,
-                                     const std::stop_token& stop_token) {
-  const auto offsets = tree_->tree.get_layer_offsets();
-  const std::size_t layer_index =
-      std::ranges::upper_bound(offsets, slice.page_index) - offsets.begin() - 1;
-  return refetcher_.read_page({.tenants = {&get_tenant(), 1},
-                               .diff_id = layers_[layer_index].diff_id,
-                               .page_index = slice.page_index - offsets[layer_index],
-                               .expected = tree_->tree.get_pages()[slice.page_index],
-                               .offset = slice.offset,
-                               .output = output,
-                               .arrival_time = arrival_time,
-                               .stop_token = stop_token});
-}
 
 }  // namespace detail
 }  // namespace rackpool::image

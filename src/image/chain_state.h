@@ -11,23 +11,19 @@ class ChainState {
  public:
   // `layers` is a prefix of `record->layers`.
   ChainState(Context& context, Refetcher& refetcher, RecordPointer record,
-             std::span<const ImageLayer> layers, std::shared_ptr<const OpenTree> tree);
+             std::span<const ImageLayer> layers, std::shared_ptr<const FileTree> tree);
 
   [[nodiscard]] const std::string& get_tenant() const { return record_->tenant; }
   [[nodiscard]] const Digest& get_chain_id() const { return chain_id_; }
   // The image through which the chain was opened.
   [[nodiscard]] const RecordPointer& get_record() const { return record_; }
   [[nodiscard]] std::span<const ImageLayer> get_layers() const { return layers_; }
-  [[nodiscard]] const OpenTree& get_tree() const { return *tree_; }
+  [[nodiscard]] const FileTree& get_tree() const { return *tree_; }
   [[nodiscard]] Context& get_context() const { return context_; }
   [[nodiscard]] Refetcher& get_refetcher() const { return refetcher_; }
 
   [[nodiscard]] bool is_idle() const { return is_idle_; }
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
-
-  // Fills `output` with `slice`, whose page the pool lacks, as Refetcher::read_page does.
-  [[nodiscard]] Status read_missing_page(PageSlice slice, MutableBytes output,
-                                         TimePoint arrival_time, const std::stop_token& stop_token);
 
  private:
   Context& context_;
@@ -36,7 +32,7 @@ class ChainState {
   const std::span<const ImageLayer> layers_;
   const Digest chain_id_;
   const std::shared_ptr<const void> table_hold_;
-  const std::shared_ptr<const OpenTree> tree_;
+  const std::shared_ptr<const FileTree> tree_;
   std::atomic<bool> is_idle_{true};
 };
 

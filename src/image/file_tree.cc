@@ -1,105 +1,98 @@
 #include "image/file_tree.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
 #include "base/errors.h"
-#include "image/limits.h"
+#include "image/erofs_format.h"
 
 namespace rackpool::image {
 
-Result<FileTree> FileTree::parse(Bytes table) {
-  RACKPOOL_ASSIGN(sections, TableSections::parse(table));
-  FileTree tree;
-  sections.get_records(TreeSection::inodes, tree.inodes_);
-  sections.get_records(TreeSection::children, tree.children_);
-  sections.get_records(TreeSection::xattrs, tree.shared_.xattrs);
-  sections.get_records(TreeSection::strings, tree.shared_.strings);
-  sections.get_records(TreeSection::pages, tree.shared_.pages);
-  sections.get_records(TreeSection::layer_offsets, tree.layer_offsets_);
+using erofs::count_blocks;
+using erofs::kBlockBytes;
 
-  const auto is_child_valid = [&](const ChildRecord& child) {
-    return child.inode < tree.inodes_.size() && child.name.length > 0 &&
-           child.name.length <= kMaxNameBytes && tree.shared_.is_string_valid(child.name);
-  };
-  const auto is_inode_valid = [&](const InodeRecord& inode) { return tree.is_inode_valid(inode); };
-  const bool do_layers_cover_pages =
-      tree.layer_offsets_.empty() ? tree.shared_.pages.empty() : tree.layer_offsets_[0] == 0;
-  if (tree.inodes_.empty() || !S_ISDIR(tree.inodes_[kRootInode].mode) || !do_layers_cover_pages ||
-      !std::ranges::is_sorted(tree.layer_offsets_) || !tree.shared_.are_records_valid() ||
-      !std::ranges::all_of(tree.inodes_, is_inode_valid) ||
-      !std::ranges::all_of(tree.children_, is_child_valid)) {
-    return make_error(ErrorCode::corrupt, "a tree table has an invalid record");
+Result<LayerTree> LayerTree::parse(Bytes table) {
+  RACKPOOL_ASSIGN(sections, TableSections::parse(table));
+  LayerTree tree;
+  sections.get_records(TreeSection::metadata, tree.metadata_);
+  sections.get_records(TreeSection::files, tree.files_);
+  sections.get_records(TreeSection::pages, tree.pages_);
+  sections.get_records(TreeSection::summary, tree.summary_);
+  if (tree.summary_.size() != 1 || tree.metadata_.empty()) {
+    return make_error(ErrorCode::corrupt, "a tree table lacks its summary or its metadata");
   }
   return tree;
 }
 
-bool FileTree::is_inode_valid(const InodeRecord& inode) const {
-  if ((inode.mode & S_IFMT) == 0 || !shared_.is_inode_valid(inode)) return false;
-  return !S_ISDIR(inode.mode) || (is_range_inside(inode.first, inode.second, children_.size()) &&
-                                  inode.size < inodes_.size() && S_ISDIR(inodes_[inode.size].mode));
+Result<LayerTree> LayerTree::open(const MappedTable& table) {
+  RACKPOOL_ASSIGN(tree, parse(table.get_bytes()));
+  tree.table_ = table;
+  return tree;
 }
 
-Attributes FileTree::get_attributes(InodeNumber inode) const {
-  constexpr std::uint64_t kDirectoryBytes = 4096;
-  const InodeRecord& record = inodes_[inode];
-  const bool is_device = S_ISCHR(record.mode) || S_ISBLK(record.mode);
-  return {.mode = record.mode,
-          .uid = record.uid,
-          .gid = record.gid,
-          .link_count = record.link_count,
-          .size = S_ISDIR(record.mode) ? kDirectoryBytes : record.size,
-          .modification_time_ns = record.modification_time_ns,
-          .device_major = is_device ? record.first : 0,
-          .device_minor = is_device ? record.second : 0};
+std::uint64_t LayerTree::get_image_bytes() const {
+  if (files_.empty()) return metadata_.size();
+  return (files_.back().first_block + count_blocks(files_.back().size)) * kBlockBytes;
 }
 
-std::optional<InodeNumber> FileTree::find_child(InodeNumber directory,
-                                                std::string_view name) const {
-  if (get_child_count(directory) == 0) return std::nullopt;
-  const auto children = children_.subspan(inodes_[directory].first, inodes_[directory].second);
-  const auto get_name = [&](const ChildRecord& child) { return shared_.get_string(child.name); };
-  const auto found = std::ranges::lower_bound(children, name, {}, get_name);
-  if (found == children.end() || get_name(*found) != name) return std::nullopt;
-  return found->inode;
+const FileRecord* LayerTree::find_file(std::uint64_t block) const {
+  const auto next = std::ranges::upper_bound(files_, block, {}, &FileRecord::first_block);
+  if (next == files_.begin()) return nullptr;
+  const FileRecord& file = *std::prev(next);
+  return block - file.first_block < count_blocks(file.size) ? &file : nullptr;
 }
 
-std::uint32_t FileTree::get_child_count(InodeNumber directory) const {
-  return S_ISDIR(inodes_[directory].mode) ? inodes_[directory].second : 0;
-}
-
-DirectoryEntry FileTree::get_child(InodeNumber directory, std::uint32_t index) const {
-  const ChildRecord& child = children_[inodes_[directory].first + index];
-  return {shared_.get_string(child.name), child.inode};
-}
-
-InodeNumber FileTree::get_parent(InodeNumber directory) const {
-  return S_ISDIR(inodes_[directory].mode) ? inodes_[directory].size : kRootInode;
-}
-
-std::string_view FileTree::get_link_target(InodeNumber inode) const {
-  const InodeRecord& record = inodes_[inode];
-  return S_ISLNK(record.mode) ? shared_.get_string({record.first, record.second}) : "";
-}
-
-std::vector<ExtendedAttribute> FileTree::get_extended_attributes(InodeNumber inode) const {
-  const InodeRecord& record = inodes_[inode];
-  std::vector<ExtendedAttribute> attributes;
-  for (const XattrRecord& xattr : shared_.xattrs.subspan(record.first_xattr, record.xattr_count)) {
-    attributes.push_back({shared_.get_string(xattr.name), shared_.get_string(xattr.value)});
+std::vector<std::uint32_t> FileTree::list_mounted_layers() const {
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = layers.size(); index-- > 0;) {
+    indexes.push_back(index);
+    if (index % kMaxMountedLayerCount == 0) break;
   }
-  return attributes;
+  return indexes;
 }
 
-PageSlice FileTree::locate_bytes(InodeNumber file, std::uint64_t offset) const {
-  const InodeRecord& record = inodes_[file];
-  const std::uint64_t position = record.second + offset;
-  const std::uint32_t page_offset = position % kPageBytes;
-  return {.page_index = static_cast<std::uint32_t>(record.first + position / kPageBytes),
-          .offset = page_offset,
-          .length = static_cast<std::uint32_t>(
-              std::min<std::uint64_t>(kPageBytes - page_offset, record.size - offset))};
+const PageRecord* FileTree::find_page(std::uint32_t layer_index, std::uint64_t page_index) const {
+  if (layer_index >= layers.size()) return nullptr;
+  const auto pages = layers[layer_index].get_pages();
+  return page_index < pages.size() ? &pages[page_index] : nullptr;
+}
+
+Status FileTree::plan_read(ImageRange range, std::vector<PageSlice>& slices) const {
+  std::uint64_t& offset = range.offset;
+  MutableBytes& output = range.output;
+  const auto take_output = [&](std::uint64_t max_size) {
+    const MutableBytes part = output.first(std::min(output.size(), max_size));
+    output = output.subspan(part.size());
+    offset += part.size();
+    return part;
+  };
+  const LayerTree& layer = layers.at(range.layer_index);
+  if (offset < layer.get_metadata().size()) {
+    const Bytes source = layer.get_metadata().subspan(offset);
+    const MutableBytes part = take_output(source.size());
+    std::copy_n(source.data(), part.size(), part.data());
+  }
+  while (!output.empty()) {
+    const FileRecord* const file = layer.find_file(offset / kBlockBytes);
+    const std::uint64_t file_offset =
+        file == nullptr ? 0 : offset - std::uint64_t{file->first_block} * kBlockBytes;
+    if (file == nullptr || file_offset >= file->size) {
+      const MutableBytes padding = take_output(kBlockBytes - offset % kBlockBytes);
+      std::fill_n(padding.data(), padding.size(), std::byte{0});
+      continue;
+    }
+    const std::uint64_t position = file->page_offset + file_offset;
+    const std::uint64_t page_index = file->first_page + position / kPageBytes;
+    if (find_page(file->layer_index, page_index) == nullptr) {
+      return make_error(ErrorCode::corrupt,
+                        concatenate("a tree table refers to the missing page ", page_index,
+                                    " of layer ", file->layer_index));
+    }
+    const std::uint32_t page_offset = position % kPageBytes;
+    slices.push_back(
+        {file->layer_index, static_cast<std::uint32_t>(page_index), page_offset,
+         take_output(std::min<std::uint64_t>(kPageBytes - page_offset, file->size - file_offset))});
+  }
+  return {};
 }
 
 }  // namespace rackpool::image

@@ -1,94 +1,72 @@
-// The merged, immutable file tree of a layer chain, as overlayfs would show it.
+// The files of a layer chain: one EROFS image for each layer, which overlayfs merges.
 #pragma once
 
-#include <cstdint>
-#include <optional>
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "image/table_file.h"
-#include "rackpool/result.h"
 
 namespace rackpool::image {
 
-// Numbers are dense, from kRootInode, and depend only on the chain's diffIDs: they are equal on
-// every node and after a restart. Hard links share a number.
-using InodeNumber = std::uint32_t;
-inline constexpr InodeNumber kRootInode = 0;
-
-struct Attributes {
-  // The type and permission bits of stat's st_mode.
-  std::uint32_t mode = 0;
-  std::uint32_t uid = 0;
-  std::uint32_t gid = 0;
-  std::uint32_t link_count = 0;
-  std::uint64_t size = 0;
-  // Nanoseconds since 1970, never negative. Also stands for the access and change times.
-  std::int64_t modification_time_ns = 0;
-  std::uint32_t device_major = 0;
-  std::uint32_t device_minor = 0;
+// Bytes of the EROFS image of one layer of a chain. Those beyond the image's end are zero.
+struct ImageRange {
+  std::uint32_t layer_index = 0;
+  std::uint64_t offset = 0;
+  // Receives the bytes.
+  MutableBytes output;
 };
 
-struct DirectoryEntry {
-  // Followed by a zero byte.
-  std::string_view name;
-  InodeNumber inode = 0;
-};
-
-struct ExtendedAttribute {
-  std::string_view name;
-  std::string_view value;
-};
-
-// The part of a file's contents that lies in one page.
+// Bytes of one page of a chain.
 struct PageSlice {
-  // An index into FileTree::get_pages.
+  std::uint32_t layer_index = 0;
   std::uint32_t page_index = 0;
   std::uint32_t offset = 0;
-  std::uint32_t length = 0;
+  // Receives the bytes.
+  MutableBytes output;
 };
 
-// A view of a tree table, whose bytes must outlive it. No method blocks or touches the pool.
-// Each `inode` argument must be below get_inode_count(). Thread-safe.
-class FileTree {
+// A mapped tree table. Copies are cheap. Thread-safe.
+class LayerTree {
  public:
-  // Checks every reference inside `table`, so that no later call can leave its bounds.
-  [[nodiscard]] static Result<FileTree> parse(Bytes table);
+  // Takes constant time: a record is checked when it is used. `table` must outlive the result.
+  [[nodiscard]] static Result<LayerTree> parse(Bytes table);
+  // As `parse`, but the result keeps `table` mapped.
+  [[nodiscard]] static Result<LayerTree> open(const MappedTable& table);
 
-  [[nodiscard]] std::uint32_t get_inode_count() const { return inodes_.size(); }
-  [[nodiscard]] Attributes get_attributes(InodeNumber inode) const;
-
-  // Returns nullopt if `directory` has no such entry or is not a directory. "." and ".." are not
-  // entries.
-  [[nodiscard]] std::optional<InodeNumber> find_child(InodeNumber directory,
-                                                      std::string_view name) const;
-  // Returns 0 unless `directory` is a directory.
-  [[nodiscard]] std::uint32_t get_child_count(InodeNumber directory) const;
-  // `index` is below get_child_count(directory). Entries are sorted by name.
-  [[nodiscard]] DirectoryEntry get_child(InodeNumber directory, std::uint32_t index) const;
-  // The root is its own parent.
-  [[nodiscard]] InodeNumber get_parent(InodeNumber directory) const;
-
-  // Followed by a zero byte. Empty unless `inode` is a symbolic link.
-  [[nodiscard]] std::string_view get_link_target(InodeNumber inode) const;
-  [[nodiscard]] std::vector<ExtendedAttribute> get_extended_attributes(InodeNumber inode) const;
-
-  // Returns the bytes from `offset` to the end of their page or of the file. `offset` is below the
-  // size of the regular file `file`.
-  [[nodiscard]] PageSlice locate_bytes(InodeNumber file, std::uint64_t offset) const;
-  // The pages of all layers, bottom layer first.
-  [[nodiscard]] std::span<const PageRecord> get_pages() const { return shared_.pages; }
-  // For each layer, the index in get_pages() of its first page.
-  [[nodiscard]] std::span<const std::uint32_t> get_layer_offsets() const { return layer_offsets_; }
+  // Trees with equal identities have the same diffID and byte-for-byte equal images.
+  [[nodiscard]] const Digest& get_identity() const { return summary_.front().identity; }
+  [[nodiscard]] bool has_32_bit_program() const { return summary_.front().has_32_bit_program != 0; }
+  [[nodiscard]] std::uint64_t get_image_bytes() const;
+  // The first bytes of the image.
+  [[nodiscard]] Bytes get_metadata() const { return metadata_; }
+  [[nodiscard]] std::span<const FileRecord> get_files() const { return files_; }
+  [[nodiscard]] std::span<const PageRecord> get_pages() const { return pages_; }
+  [[nodiscard]] const MappedTable& get_table() const { return table_; }
+  // Returns the file that has `block` of the image, or null.
+  [[nodiscard]] const FileRecord* find_file(std::uint64_t block) const;
 
  private:
-  [[nodiscard]] bool is_inode_valid(const InodeRecord& inode) const;
+  MappedTable table_;
+  Bytes metadata_;
+  std::span<const FileRecord> files_;
+  std::span<const PageRecord> pages_;
+  std::span<const TreeSummary> summary_;
+};
 
-  std::span<const InodeRecord> inodes_;
-  std::span<const ChildRecord> children_;
-  SharedSections shared_;
-  std::span<const std::uint32_t> layer_offsets_;
+// No method blocks or touches the pool. Thread-safe.
+struct FileTree {
+  // Bottom layer first.
+  std::vector<LayerTree> layers;
+
+  // Returns the indexes of the layers that overlayfs must merge, top layer first: at most
+  // kMaxMountedLayerCount, with different identities.
+  [[nodiscard]] std::vector<std::uint32_t> list_mounted_layers() const;
+  // Returns null if there is no such page.
+  [[nodiscard]] const PageRecord* find_page(std::uint32_t layer_index,
+                                            std::uint64_t page_index) const;
+  // Copies the metadata and the padding of `range` to its output, and appends to `slices` the pages
+  // that hold the rest.
+  [[nodiscard]] Status plan_read(ImageRange range, std::vector<PageSlice>& slices) const;
 };
 
 }  // namespace rackpool::image

@@ -31,8 +31,6 @@ struct StackInode {
   std::pmr::map<std::string_view, StackInode*> children;
   std::pmr::map<std::string_view, std::string_view> xattrs;
   bool is_opaque = false;
-  // The inode's number in the merged tree, once it has one.
-  std::optional<std::uint32_t> number;
 };
 
 // The inodes of one path that contribute to the merged tree, top layer first. More than one only

@@ -1,5 +1,6 @@
 #include "image/page_cutter.h"
 
+#include <elf.h>
 #include <xxhash.h>
 
 #include <cstring>
@@ -20,6 +21,19 @@ constexpr std::uint64_t kPackBoundaryPeriod = 16;
 // Bounds the part of the stream that the refetch of one pack needs.
 constexpr std::uint64_t kMaxPackStreamBytes = 1 << 20;
 
+const Digest& get_zero_page_digest() {
+  static const Digest digest = registry::compute_digest(std::vector<std::byte>(kPageBytes));
+  return digest;
+}
+
+// `start` has the first sizeof(Elf32_Ehdr) bytes of a file.
+bool is_32_bit_program(std::uint32_t mode, const std::byte* start) {
+  Elf32_Ehdr header;
+  std::memcpy(&header, start, sizeof header);
+  return (mode & 0111) != 0 && std::memcmp(header.e_ident, ELFMAG, SELFMAG) == 0 &&
+         header.e_machine == EM_386;
+}
+
 }  // namespace
 
 PageCutter::PageCutter(WorkerPool& workers, PageSink sink)
@@ -39,6 +53,7 @@ std::uint32_t PageCutter::add_page_record() {
 }
 
 Status PageCutter::begin_file(InodeRecord& inode, std::uint64_t stream_offset) {
+  inode_ = &inode;
   file_size_ = inode.size;
   file_offset_ = 0;
   if (file_size_ > kMaxPackedFileBytes) {
@@ -80,12 +95,23 @@ Status PageCutter::append_bytes(const std::byte* data, std::uint64_t size,
   for (std::uint64_t offset = 0; offset < size;) {
     if (page.size == 0) page.index = add_page_record();
     const std::uint64_t length = std::min<std::uint64_t>(size - offset, kPageBytes - page.size);
+    // A hole costs one record for each page, since the page of zeros is stored only once.
+    if (data == nullptr && length == kPageBytes && std::exchange(has_zero_page_, true)) {
+      pages_.back() = {get_zero_page_digest(), kPageBytes};
+      offset += length;
+      continue;
+    }
     std::byte* const target = (is_packed ? pack_bytes_.data() : batch_.data.get() + batch_.size);
     if (data == nullptr) {
       std::memset(target + page.size, 0, length);
     } else {
       std::memcpy(target + page.size, data + offset, length);
       add_extent({stream_offset + offset, page.index, page.size, length});
+    }
+    if (const std::uint64_t position = file_offset_ + offset;
+        position < sizeof(Elf32_Ehdr) && position + length >= sizeof(Elf32_Ehdr) &&
+        is_32_bit_program(inode_->mode, target + page.size - position)) {
+      inode_->mode |= k32BitProgramFlag;
     }
     page.size += length;
     offset += length;

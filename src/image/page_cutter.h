@@ -21,13 +21,18 @@ class PageCutter {
   ~PageCutter();
 
   // Starts a file of `inode.size` bytes, at least 1, whose data starts at `stream_offset`. Sets
-  // `inode.first` and `inode.second`.
+  // `inode.first` and `inode.second`. `inode` must last until `end_file`, by when it has got
+  // k32BitProgramFlag if that applies.
   [[nodiscard]] Status begin_file(InodeRecord& inode, std::uint64_t stream_offset);
   // Adds `data` at `file_offset`. Bytes of the file that no call covers are zero.
   [[nodiscard]] Status add_data(std::uint64_t file_offset, Bytes data, std::uint64_t stream_offset);
   [[nodiscard]] Status end_file();
 
   [[nodiscard]] std::size_t get_extent_count() const { return extents_.size(); }
+  // The size of the sections that `write_sections` would append now.
+  [[nodiscard]] std::uint64_t get_table_bytes() const {
+    return pages_.size() * sizeof(PageRecord) + extents_.size() * sizeof(ExtentRecord);
+  }
 
   // Waits until every page is stored.
   [[nodiscard]] Status finish();
@@ -58,7 +63,9 @@ class PageCutter {
   // Workers write the digests through pointers, which a deque keeps valid.
   std::deque<PageRecord> pages_;
   std::vector<ExtentRecord> extents_;
+  bool has_zero_page_ = false;
 
+  InodeRecord* inode_ = nullptr;
   std::uint64_t file_size_ = 0;
   std::uint64_t file_offset_ = 0;
   // Of a large file. Its bytes follow those of `batch_` in the same buffer.

@@ -156,17 +156,17 @@ Result<ProvidedLayers> Puller::provide_layers(const PullRequest& request, const 
   return provided;
 }
 
-Result<std::shared_ptr<const OpenTree>> Puller::share_tree(const ImageRecord& record,
+Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& record,
                                                            std::span<const ImageLayer> layers,
                                                            const std::stop_token& stop_token) {
   const std::pair tree_key(get_chain_id(layers), layers.size());
-  const auto find_or_open = [&]() -> Result<std::shared_ptr<const OpenTree>> {
+  const auto find_or_open = [&]() -> Result<std::shared_ptr<const FileTree>> {
     if (const std::lock_guard lock(mutex_); auto tree = trees_[tree_key].lock()) return tree;
     const auto table_hold = context_.tables.hold_tables(list_table_names(layers));
     RACKPOOL_ASSIGN(opened, open_tree(context_, record, layers, stop_token));
-    const auto owner = std::make_shared<std::pair<OpenTree, std::shared_ptr<const void>>>(
+    const auto owner = std::make_shared<std::pair<FileTree, std::shared_ptr<const void>>>(
         std::move(opened), table_hold);
-    const std::shared_ptr<const OpenTree> tree(owner, &owner->first);
+    const std::shared_ptr<const FileTree> tree(owner, &owner->first);
     const std::lock_guard lock(mutex_);
     if (trees_.size() > 2 * live_tree_count_) {
       std::erase_if(trees_, [](const auto& entry) { return entry.second.expired(); });

@@ -17,7 +17,7 @@ class Puller {
 
   // As open_tree, but a tree that is in use on this node is not checked again. The result also
   // holds the tables of `layers`.
-  [[nodiscard]] Result<std::shared_ptr<const OpenTree>> share_tree(
+  [[nodiscard]] Result<std::shared_ptr<const FileTree>> share_tree(
       const ImageRecord& record, std::span<const ImageLayer> layers,
       const std::stop_token& stop_token);
 
@@ -36,11 +36,11 @@ class Puller {
   std::atomic<std::uint64_t> resolve_count_{0};
   SharedCalls<registry::ResolvedImage> resolve_calls_;
   SharedCalls<ProvidedLayers> layer_calls_;
-  SharedCalls<std::shared_ptr<const OpenTree>> tree_calls_;
+  SharedCalls<std::shared_ptr<const FileTree>> tree_calls_;
 
   std::mutex mutex_;
   // By chain id and layer count. Expired entries are erased whenever the size has doubled.
-  std::map<std::pair<Digest, std::size_t>, std::weak_ptr<const OpenTree>> trees_;
+  std::map<std::pair<Digest, std::size_t>, std::weak_ptr<const FileTree>> trees_;
   std::size_t live_tree_count_ = 0;
 };
 

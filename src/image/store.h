@@ -174,22 +174,34 @@ struct StoreCounters {
   std::uint64_t protected_bytes = 0;
 };
 
+struct StoredTrace {
+  // Empty if the pool has none. The tenant can have written them.
+  std::string bytes;
+  // Whether it was recorded for another image of the same repository.
+  bool is_inherited = false;
+};
+
 // A tenant's open chain of layers. While it or a copy exists, its pages are protected from eviction
 // and its tables stay on disk. Copies are cheap, and must not outlive the store. Thread-safe.
 class Chain {
  public:
+  [[nodiscard]] const Digest& get_chain_id() const;
   [[nodiscard]] const FileTree& get_tree() const;
 
-  // Fills `output` from `offset` of the regular file `file`, and returns the byte count, which is
-  // short only at the end of the file. Fetches missing pages from the registry. The retry timeout
-  // counts from `arrival_time`.
-  [[nodiscard]] Result<std::size_t> read(
-      InodeNumber file, std::uint64_t offset, MutableBytes output,
-      TimePoint arrival_time = std::chrono::steady_clock::now()) const;
-  // As `read`, but returns nullopt instead of waiting for the registry or for a rejoin, and for
-  // any error.
-  [[nodiscard]] std::optional<std::size_t> read_cached(InodeNumber file, std::uint64_t offset,
-                                                       MutableBytes output) const;
+  // Fetches missing pages from the registries of `tenants`, in this order; by default, from those
+  // of the chain's tenant. The retry timeout counts from `arrival_time`.
+  [[nodiscard]] Status read(const ImageRange& range,
+                            TimePoint arrival_time = std::chrono::steady_clock::now(),
+                            std::span<const std::string> tenants = {}) const;
+  // As `read`, but returns false instead of waiting for the registry or for a rejoin, and for any
+  // error.
+  [[nodiscard]] bool read_cached(const ImageRange& range) const;
+
+  // A trace is an evictable page of the tenant's own, of up to kMaxValueBytes. Loading never waits
+  // for a rejoin.
+  [[nodiscard]] StoredTrace load_trace() const;
+  [[nodiscard]] Status store_trace(std::string_view bytes) const;
+
   // Fetches every page that the pool lacks.
   [[nodiscard]] Status prefetch(const std::stop_token& stop_token = {}) const;
   // A chain is idle while no container runs on it. The pages of any other count as being in use,

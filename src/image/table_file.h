@@ -77,7 +77,7 @@ class MappedTable {
   return first <= size && count <= size - first;
 }
 
-// The sections that both kinds of table have, and the checks of references into them.
+// The sections of a layer table that its entries refer to, and the checks of references into them.
 struct SharedSections {
   std::span<const XattrRecord> xattrs;
   std::span<const char> strings;

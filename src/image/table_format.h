@@ -1,5 +1,6 @@
 // The two tables that the image layer keeps in the pool and on a node's disk. A layer table
-// describes one blob; a tree table describes a merged chain of layers.
+// describes one blob. A tree table holds a layer's directory tree as an EROFS image, which also
+// depends on the layers below it.
 //
 // A table is a sequence of arrays of fixed-size little-endian records, followed by a TableFooter.
 // Records refer to each other by index, so a table is used where it lies, without parsing.
@@ -21,6 +22,10 @@ inline constexpr std::uint32_t kTableFormatVersion = 1;
 inline constexpr std::uint32_t kPageBytes = 64 << 10;
 inline constexpr std::uint32_t kMaxPackedFileBytes = 4 << 10;
 
+// The tree of a layer whose index is a multiple of this includes all layers below it. overlayfs
+// takes 500 layers, and the paths of about 170 fit in the 4 KiB of a mount's options.
+inline constexpr std::uint32_t kMaxMountedLayerCount = 128;
+
 // The history that a deflate decoder needs to resume.
 inline constexpr std::uint32_t kWindowBytes = 32 << 10;
 
@@ -36,12 +41,10 @@ enum class LayerSection {
 };
 
 enum class TreeSection {
-  inodes,         // InodeRecord, in breadth-first order
-  children,       // ChildRecord
-  xattrs,         // XattrRecord
-  strings,        // char
-  pages,          // PageRecord
-  layer_offsets,  // std::uint32_t
+  metadata,  // The blocks of the EROFS image that precede the file contents
+  files,     // FileRecord, in block order
+  pages,     // PageRecord, as in the layer table
+  summary,   // One TreeSummary
 };
 
 // Sections follow each other in the order of their enumeration, each padded to 8 bytes.
@@ -70,7 +73,6 @@ struct PageRecord {
 
 // The meaning of `first` and `second` depends on the type:
 //   regular file    the first page, and the offset in it (nonzero only for a packed file)
-//   directory       the first child and the child count; `size` is the parent's number
 //   symbolic link   the StringRecord of the target
 //   device          the major and minor numbers
 struct InodeRecord {
@@ -86,10 +88,28 @@ struct InodeRecord {
   std::uint32_t mode = 0;
 };
 
-struct ChildRecord {
-  StringRecord name;
-  std::uint32_t inode = 0;
+// The contents of a regular file: where the EROFS image has them, and which pages hold them.
+struct FileRecord {
+  std::uint64_t size = 0;
+  std::uint32_t first_block = 0;
+  std::uint32_t inode_number = 0;
+  std::uint32_t path_hash = 0;
+  // The layer whose pages hold the file. It is a lower one for a hard link to a file there.
+  std::uint32_t layer_index = 0;
+  std::uint32_t first_page = 0;
+  // Nonzero only for a packed file.
+  std::uint32_t page_offset = 0;
 };
+
+struct TreeSummary {
+  // Of the layer's diffID, and of all that determines the bytes of its image.
+  Digest identity;
+  // 1 if a layer of the image has an entry with k32BitProgramFlag.
+  std::uint64_t has_32_bit_program = 0;
+};
+
+// In the mode of an entry: an executable i386 ELF file. Tables of version 0.1.0 never have it.
+inline constexpr std::uint32_t k32BitProgramFlag = 1 << 16;
 
 // One header of a layer's archive. A hard link has no type bits in `inode.mode`, and its target
 // is stored like that of a symbolic link.

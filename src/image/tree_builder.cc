@@ -1,110 +1,99 @@
 #include "image/tree_builder.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <deque>
+#include <cstring>
 
 #include "base/errors.h"
-#include "image/archive_reader.h"
-#include "image/layer_stack.h"
+#include "image/erofs_format.h"
 
 namespace rackpool::image {
 namespace {
 
-// Numbers the visible inodes of a layer stack in breadth-first order.
-class TreeFlattener {
- public:
-  explicit TreeFlattener(std::vector<StackInode*> roots) {
-    inodes_.push_back({.mode = S_IFDIR | 0755});
-    directories_.push_back({0, std::move(roots)});
-    for (; !directories_.empty(); directories_.pop_front()) add_children(directories_.front());
-  }
-
-  Status write_sections(TableWriter& writer) const {
-    RACKPOOL_TRY(writer.append_records(TreeSection::inodes, inodes_));
-    RACKPOOL_TRY(writer.append_records(TreeSection::children, children_));
-    RACKPOOL_TRY(writer.append_records(TreeSection::xattrs, xattrs_));
-    return writer.append_records(TreeSection::strings, strings_.bytes);
-  }
-
- private:
-  struct Directory {
-    std::uint32_t number;
-    std::vector<StackInode*> layers;
+// Encodes the tree that overlayfs would show for `roots`, which has the top layer first.
+Result<ErofsImage> write_merged_image(std::span<StackInode* const> roots) {
+  std::deque<StackInode> directories;
+  std::vector<std::pair<StackInode*, MergedInode>> pending;
+  const auto add_directory = [&](MergedInode sources) {
+    StackInode* const directory = &directories.emplace_back(*sources.inodes.front());
+    pending.emplace_back(directory, std::move(sources));
+    return directory;
   };
-
-  void add_children(const Directory& directory) {
-    std::vector<std::pair<std::string_view, StackInode*>> entries;
-    for (const StackInode* layer : directory.layers) {
-      entries.insert(entries.end(), layer->children.begin(), layer->children.end());
+  add_directory({{roots.begin(), roots.end()}});
+  while (!pending.empty()) {
+    const auto [directory, sources] = std::move(pending.back());
+    pending.pop_back();
+    std::map<std::string_view, MergedInode> children;
+    for (const StackInode* source : sources.inodes) {
+      for (const auto& [name, inode] : source->children) children[name].add_lower_inode(*inode);
     }
-    if (directory.layers.size() > 1) {
-      std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.first; });
-    }
-    const std::uint32_t first_child = children_.size();
-    std::uint32_t subdirectory_count = 0;
-    for (auto entry = entries.begin(); entry != entries.end();) {
-      const std::string_view name = entry->first;
-      MergedInode child;
-      for (; entry != entries.end() && entry->first == name; ++entry) {
-        child.add_lower_inode(*entry->second);
-      }
+    directory->children.clear();
+    for (auto& [name, child] : children) {
       if (child.inodes.empty()) continue;
-      StackInode& top = *child.inodes.front();
-      if (!top.number) top.number = add_inode(top);
-      children_.push_back({strings_.add_string(name), *top.number});
-      if (top.is_directory()) {
-        ++subdirectory_count;
-        inodes_[*top.number].size = directory.number;
-        directories_.push_back({*top.number, std::move(child.inodes)});
-      }
+      StackInode* const top = child.inodes.front();
+      directory->children[name] = top->is_directory() ? add_directory(std::move(child)) : top;
     }
-    InodeRecord& record = inodes_[directory.number];
-    record.first = first_child;
-    record.second = children_.size() - first_child;
-    // overlayfs reports one link for a directory that it merges from several layers.
-    record.link_count = directory.layers.size() > 1 ? 1 : 2 + subdirectory_count;
   }
+  return write_erofs_image(directories.front());
+}
 
-  std::uint32_t add_inode(const StackInode& inode) {
-    InodeRecord& record = inodes_.emplace_back(inode.record);
-    if (S_ISLNK(record.mode)) record.first = strings_.add_string(inode.link_target).offset;
-    if (S_ISREG(record.mode) && record.size == 0) record.first = 0;
-    record.first_xattr = xattrs_.size();
-    record.xattr_count = inode.xattrs.size();
-    for (const auto& [name, value] : inode.xattrs) {
-      xattrs_.push_back({strings_.add_string(name), strings_.add_string(value)});
-    }
-    return inodes_.size() - 1;
-  }
-
-  std::deque<Directory> directories_;
-  std::vector<InodeRecord> inodes_;
-  std::vector<ChildRecord> children_;
-  std::vector<XattrRecord> xattrs_;
-  StringSection strings_;
-};
+bool has_32_bit_program(const LayerTable& layer) {
+  return std::ranges::any_of(layer.entries, [](const EntryRecord& entry) {
+    return (entry.inode.mode & k32BitProgramFlag) != 0;
+  });
+}
 
 }  // namespace
 
-Status build_tree(std::span<const LayerTable> layers, const ImageLimits& limits, int descriptor) {
-  LayerStack stack(limits);
-  std::vector<std::uint32_t> layer_offsets;
-  std::uint64_t page_count = 0;
-  for (const LayerTable& layer : layers) {
-    layer_offsets.push_back(page_count);
-    page_count += layer.shared.pages.size();
-    RACKPOOL_TRY(check_limit("the image's page count", page_count, limits.max_page_count));
-    RACKPOOL_TRY(stack.add_layer(layer, layer_offsets.back()));
+Status TreeBuilder::add_layer(const LayerTable& layer) {
+  const std::uint64_t first_page = page_offsets_.back();
+  layers_.push_back(layer);
+  page_offsets_.push_back(first_page + layer.shared.pages.size());
+  RACKPOOL_TRY(check_limit("the image's page count", page_offsets_.back(), limits_.max_page_count));
+  return stack_.add_layer(layer, first_page);
+}
+
+Status TreeBuilder::write_table(std::size_t layer_index, int descriptor) const {
+  const std::vector<StackInode*> all_roots = stack_.get_roots();
+  const auto roots = std::span(all_roots).last(layer_index + 1);
+  const bool is_merged = layer_index > 0 && layer_index % kMaxMountedLayerCount == 0;
+  RACKPOOL_ASSIGN(image, is_merged ? write_merged_image(roots) : write_erofs_image(*roots.front()));
+  for (FileRecord& file : image.files) {
+    file.layer_index =
+        std::ranges::upper_bound(page_offsets_, file.first_page) - page_offsets_.begin() - 1;
+    file.first_page -= page_offsets_[file.layer_index];
   }
+  const auto own_layers = std::span(layers_).first(roots.size()).last(is_merged ? roots.size() : 1);
+  const TreeSummary summary{compute_identity(layer_index, image),
+                            std::ranges::any_of(own_layers, has_32_bit_program) ? 1U : 0U};
+  // overlayfs keeps a file's inode number across a copy-up only if its layer has a unique UUID.
+  std::memcpy(&image.metadata[erofs::kSuperblockOffset + offsetof(erofs::Superblock, uuid)],
+              summary.identity.bytes.data(), sizeof(erofs::Superblock::uuid));
+
   TableWriter writer(descriptor);
-  RACKPOOL_TRY(TreeFlattener(stack.get_roots()).write_sections(writer));
-  for (const LayerTable& layer : layers) {
-    RACKPOOL_TRY(writer.append_records(TreeSection::pages, layer.shared.pages));
-  }
-  RACKPOOL_TRY(writer.append_records(TreeSection::layer_offsets, layer_offsets));
+  RACKPOOL_TRY(writer.append_records(TreeSection::metadata, image.metadata));
+  RACKPOOL_TRY(writer.append_records(TreeSection::files, image.files));
+  RACKPOOL_TRY(writer.append_records(TreeSection::pages, layers_[layer_index].shared.pages));
+  RACKPOOL_TRY(writer.append_records(TreeSection::summary, std::array{summary}));
   return writer.finish();
+}
+
+Digest TreeBuilder::compute_identity(std::size_t layer_index, const ErofsImage& image) const {
+  registry::Hasher hasher;
+  const auto add_value = [&](const auto& value) {
+    hasher.update(std::as_bytes(std::span(&value, 1)));
+  };
+  const Digest& diff_id = layers_[layer_index].summary.diff_id;
+  add_value(diff_id);
+  // overlayfs takes no mount twice, so each repetition of a layer in a chain has its own.
+  add_value(std::ranges::count(std::span(layers_).first(layer_index), diff_id,
+                               [](const LayerTable& layer) { return layer.summary.diff_id; }));
+  add_value(image.metadata.size());
+  hasher.update(to_bytes(image.metadata));
+  for (const FileRecord& file : image.files) {
+    add_value(layers_[file.layer_index].summary.diff_id);
+    add_value(std::array{file.first_page, file.page_offset});
+  }
+  return hasher.finish();
 }
 
 }  // namespace rackpool::image

@@ -1,11 +1,15 @@
 #include "image/tree_provider.h"
 
 #include "base/errors.h"
+#include "base/parallel.h"
 #include "image/layer_provider.h"
 #include "image/tree_builder.h"
 
 namespace rackpool::image {
 namespace {
+
+// A first start waits for the copies of its tables.
+constexpr std::size_t kTableThreadCount = 8;
 
 class MergePermit {
  public:
@@ -19,61 +23,94 @@ class MergePermit {
   std::counting_semaphore<>& permits_;
 };
 
-Result<std::vector<OpenLayer>> open_layers(Context& context, const ImageRecord& record,
-                                           std::span<const ImageLayer> layers,
-                                           const std::stop_token& stop_token) {
-  LayerProvider provider(context, record, stop_token);
-  std::vector<OpenLayer> opened;
-  for (const ImageLayer& layer : layers) {
-    RACKPOOL_ASSIGN(next, provider.open_layer(layer));
-    opened.push_back(next);
+struct TreeOpener {
+  // Returns whether every table has been found.
+  Result<bool> find_tables() {
+    RACKPOOL_TRY(run_for_missing_tables([&](std::size_t index, const std::string& name) {
+      return context.tables.find_table(name).map([&](const auto& table) { tables[index] = table; });
+    }));
+    return list_missing_indexes().empty();
   }
-  return opened;
-}
+
+  Status build_tables() {
+    const std::vector<std::size_t> missing_indexes = list_missing_indexes();
+    if (missing_indexes.empty()) return {};
+    LayerProvider provider(context, record, stop_token);
+    std::vector<OpenLayer> opened_layers;
+    for (const ImageLayer& layer : layers.first(missing_indexes.back() + 1)) {
+      RACKPOOL_ASSIGN(opened, provider.open_layer(layer));
+      opened_layers.push_back(opened);
+    }
+    RACKPOOL_TRY(write_tables(opened_layers));
+    for (const std::size_t index : missing_indexes) {
+      RACKPOOL_TRY(
+          context.tables.publish_table(make_tree_table_name(layers[index]), *tables[index]));
+    }
+    return {};
+  }
+
+  Status write_tables(std::span<const OpenLayer> opened_layers) {
+    const MergePermit permit(context.merge_permits);
+    TreeBuilder builder(context.options.limits);
+    for (const OpenLayer& layer : opened_layers) RACKPOOL_TRY(builder.add_layer(layer.table));
+    return run_for_missing_tables([&](std::size_t index, const std::string& name) {
+      return context.tables
+          .create_table(name, std::bind_front(&TreeBuilder::write_table, &builder, index))
+          .map([&](const MappedTable& table) { tables[index] = table; });
+    });
+  }
+
+  std::vector<std::size_t> list_missing_indexes() const {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < tables.size(); ++index) {
+      if (!tables[index]) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  // Calls `run_step` in parallel, with the index and the name of each table not found so far.
+  Status run_for_missing_tables(
+      const std::function<Status(std::size_t, const std::string&)>& run_step) const {
+    const std::vector<std::size_t> indexes = list_missing_indexes();
+    return run_in_parallel(indexes.size(), kTableThreadCount, [&](std::size_t step) {
+      return run_step(indexes[step], make_tree_table_name(layers[indexes[step]]));
+    });
+  }
+
+  Context& context;
+  const ImageRecord& record;
+  std::span<const ImageLayer> layers;
+  const std::stop_token& stop_token;
+  std::vector<std::optional<MappedTable>> tables{layers.size()};
+};
 
 }  // namespace
 
 std::string make_tree_table_name(const ImageLayer& layer) {
-  // The count separates a chain from a single layer whose bytes are the text that its id hashes.
-  return make_name("tree", {std::to_string(layer.index + 1), layer.chain_id.to_hex()});
+  // The index separates a chain from a single layer whose bytes are the text that its id hashes.
+  return make_name("erofs", {std::to_string(layer.index), layer.chain_id.to_hex()});
 }
 
-Result<OpenTree> open_tree(Context& context, const ImageRecord& record,
+Result<FileTree> open_tree(Context& context, const ImageRecord& record,
                            std::span<const ImageLayer> layers, const std::stop_token& stop_token) {
-  const std::string name = make_tree_table_name(layers.empty() ? ImageLayer() : layers.back());
-  std::optional<MappedTable> file;
-  const auto find_table = [&]() -> Result<bool> {
-    RACKPOOL_ASSIGN(found, context.tables.find_table(name));
-    file = found;
-    return file.has_value();
-  };
-  const auto build_table = [&](const std::function<void()>& /*report_progress*/) -> Status {
-    RACKPOOL_ASSIGN(opened, open_layers(context, record, layers, stop_token));
-    std::vector<LayerTable> tables;
-    tables.reserve(opened.size());
-    for (const OpenLayer& layer : opened) tables.push_back(layer.table);
-    RACKPOOL_ASSIGN(created, context.tables.create_table(name, [&](int descriptor) {
-      const MergePermit permit(context.merge_permits);
-      return build_tree(tables, context.options.limits, descriptor);
-    }));
-    file = created;
-    return context.tables.publish_table(name, created);
-  };
-  RACKPOOL_ASSIGN(is_found, find_table());
-  if (!is_found) {
+  TreeOpener opener{context, record, layers, stop_token};
+  RACKPOOL_ASSIGN(is_complete, opener.find_tables());
+  if (!is_complete) {
     // The build may have to download a layer, so the lock is per repository, like a layer's.
     RACKPOOL_TRY(context.pool.run_single_flight(
-        {.name = make_name("merge", {record.reference.repository.to_string(), name}),
-         .is_loaded = find_table,
-         .load = build_table,
+        {.name = make_name("merge", {record.reference.repository.to_string(),
+                                     make_tree_table_name(layers.back())}),
+         .is_loaded = [&] { return opener.find_tables(); },
+         .load = [&](const auto& /*report_progress*/) { return opener.build_tables(); },
          .stall_timeout = context.options.stall_timeout,
          .stop_token = stop_token}));
   }
-  RACKPOOL_ASSIGN(tree, FileTree::parse(file->get_bytes()));
-  if (tree.get_layer_offsets().size() != layers.size()) {
-    return make_error(ErrorCode::corrupt, "a tree table has the wrong number of layers");
+  FileTree tree;
+  for (const auto& table : opener.tables) {
+    RACKPOOL_ASSIGN(layer, LayerTree::open(*table));
+    tree.layers.push_back(std::move(layer));
   }
-  return OpenTree{*file, tree};
+  return tree;
 }
 
 }  // namespace rackpool::image

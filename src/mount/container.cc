@@ -15,8 +15,7 @@
 #include "base/errors.h"
 #include "base/file_descriptor.h"
 #include "base/waiting.h"
-#include "mount/image_files.h"
-#include "mount/mount_layout.h"
+#include "mount/layer_mounts.h"
 #include "mount/process.h"
 
 namespace rackpool::mount {
@@ -27,8 +26,6 @@ namespace fs = std::filesystem;
 constexpr std::array kForwardedSignals = {SIGHUP,  SIGINT,  SIGQUIT, SIGTERM,
                                           SIGUSR1, SIGUSR2, SIGWINCH};
 constexpr auto kRemovalTimeout = std::chrono::seconds(20);
-constexpr off_t kPrefetchStepBytes = 1 << 20;
-constexpr off_t kMaxPrefetchBytes = 16 << 20;
 constexpr auto kRetryInterval = std::chrono::milliseconds(10);
 
 // A bundle is `containers_directory`/<container id>. It holds runc's state directory too.
@@ -103,26 +100,23 @@ Status enter_mount_namespace() {
   return {};
 }
 
-Status mount_overlay(const fs::path& bundle_path, const fs::path& image_directory) {
-  // The options name only relative paths, so that no character of a path needs escaping.
-  struct stat image_root{};
-  if (::chdir(bundle_path.c_str()) != 0 || ::symlink(image_directory.c_str(), "lower") != 0 ||
-      ::stat("lower", &image_root) != 0 || ::mkdir("upper", 0755) != 0 ||
-      ::chmod("upper", 0755) != 0 || ::chown("upper", image_root.st_uid, image_root.st_gid) != 0 ||
+Status mount_root_file_system(const Bundle& bundle, const TreeLayout& tree) {
+  if (::chdir(bundle.get_path().c_str()) != 0 ||
+      ::symlink(tree.get_layers_directory().c_str(), kLayersName) != 0 ||
+      ::mkdir("upper", 0755) != 0 || ::chmod("upper", 0755) != 0 || ::chown("upper", 0, 0) != 0 ||
       ::mkdir("work", 0700) != 0 || ::mkdir(kBundleRootName, 0700) != 0) {
-    return make_system_error(concatenate("prepare ", bundle_path, " for ", image_directory));
+    return make_system_error(concatenate("prepare ", bundle.get_path()));
   }
-  // Without `volatile`, the unmount would sync the whole file system under a layer that is deleted.
-  // Without `xino`, a file of the image would have another st_dev than its directory.
-  if (::mount("overlay", kBundleRootName, "overlay", 0,
-              "lowerdir=lower,upperdir=upper,workdir=work,index=off,xino=on,volatile") != 0) {
-    return make_system_error(concatenate("mount overlayfs in ", bundle_path));
-  }
-  return {};
+  // The options name only relative paths, so that no character of a path needs escaping. The id in
+  // them distinguishes this container's line of a mount table. Without `volatile`, the unmount
+  // would sync the whole file system under a layer that is deleted.
+  return mount_overlay(
+      tree, kLayersName, bundle.get_path() / kBundleRootName, 0,
+      concatenate("upperdir=../", bundle.get_id(), "/upper,workdir=work,index=off,volatile"));
 }
 
 Status write_runtime_spec(const Bundle& bundle, const ContainerOptions& options) {
-  RACKPOOL_ASSIGN(spec, build_runtime_spec(options, bundle.get_id()));
+  RACKPOOL_ASSIGN(spec, build_runtime_spec(options, bundle.get_path()));
   const fs::path path = bundle.get_path() / "config.json";
   if (!(std::ofstream(path) << spec << std::flush)) {
     return make_system_error(concatenate("write ", path));
@@ -159,36 +153,16 @@ void remove_abandoned_bundles(const fs::path& containers_directory) {
   }
 }
 
-// Starts reading the container's program into the kernel's cache while runc sets up.
-void prefetch_program(const ContainerOptions& options) {
-  const std::string& program = options.arguments.front();
-  std::istringstream directories(program.find('/') == std::string::npos
-                                     ? get_search_path(options)
-                                     : concatenate("/", options.working_directory));
-  for (std::string directory; std::getline(directories, directory, ':');) {
-    if (const FileDescriptor file =
-            open_in_root(options.image_directory, fs::path(directory) / program)) {
-      // The kernel limits each call to its read-ahead size.
-      for (off_t offset = 0; offset < kMaxPrefetchBytes; offset += kPrefetchStepBytes) {
-        ::posix_fadvise(file.get(), offset, kPrefetchStepBytes, POSIX_FADV_WILLNEED);
-      }
-      return;
-    }
-  }
-}
-
 // Forks a process that removes the bundle once this process has ended, for whatever reason. It
 // shares the bundle's lock. Without it, the next container or `remove_containers` does that.
-void start_background_process(const Bundle& bundle, const ContainerOptions& options,
-                              pid_t runc_pid) {
+void start_background_process(const Bundle& bundle, pid_t runc_pid) {
   const FileDescriptor owner = open_process(::getpid());
   const FileDescriptor runc = open_process(runc_pid);
   if (::fork() != 0) return;
   ::setsid();
   // The caller of `rackpool run` may wait for the end of any pipe that it passed in.
   close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor()});
-  // Here, neither can delay the forwarding of a signal.
-  prefetch_program(options);
+  // Here, it cannot delay the forwarding of a signal.
   remove_abandoned_bundles(bundle.get_path().parent_path());
   while (!wait_until_readable(owner, std::chrono::hours(1))) {
   }
@@ -197,26 +171,27 @@ void start_background_process(const Bundle& bundle, const ContainerOptions& opti
   ::_exit(bundle.remove() ? 0 : 1);
 }
 
-// Returns the lock that keeps the tree attached, if `image_directory` is a tree of a mount.
-FileDescriptor lock_tree(const fs::path& image_directory) {
-  FileDescriptor record(::open(get_record_path(image_directory).c_str(), O_RDONLY | O_CLOEXEC));
-  ::flock(record.get(), LOCK_SH);
-  return record;
-}
-
 Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
+  RACKPOOL_TRY(mount_root_file_system(bundle, options.tree));
   RACKPOOL_TRY(write_runtime_spec(bundle, options));
-  RACKPOOL_TRY(mount_overlay(bundle.get_path(), options.image_directory));
   const sigset_t signals = block_signals();
   RACKPOOL_ASSIGN(pid, spawn_process(bundle.get_runc_command({"run"}), {}));
-  start_background_process(bundle, options, pid);
+  start_background_process(bundle, pid);
   return wait_for_runc(pid, signals);
 }
 
 }  // namespace
 
+Result<FileDescriptor> lock_tree(const TreeLayout& tree) {
+  const fs::path path = tree.get_record();
+  FileDescriptor record(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (record && ::flock(record.get(), LOCK_SH) == 0 && ::access(path.c_str(), F_OK) == 0) {
+    return record;
+  }
+  return make_system_error(concatenate("lock ", path));
+}
+
 Result<int> run_container(const fs::path& containers_directory, const ContainerOptions& options) {
-  const FileDescriptor tree_lock = lock_tree(options.image_directory);
   RACKPOOL_TRY(enter_mount_namespace());
   RACKPOOL_ASSIGN(bundle, create_bundle(containers_directory));
   auto exit_code = run_bundle(bundle, options);

@@ -6,15 +6,19 @@
 
 #include <filesystem>
 
+#include "base/file_descriptor.h"
 #include "mount/runtime_spec.h"
 #include "rackpool/result.h"
 
 namespace rackpool::mount {
 
+// Returns a lock that keeps `tree` attached. Fails with `not_found` if it has been detached.
+[[nodiscard]] Result<FileDescriptor> lock_tree(const TreeLayout& tree);
+
 // Runs a container on this process's standard streams, forwards signals to it and returns its exit
 // code, which is 128 + N after signal N. A child process removes the container once this process
 // has ended, by SIGKILL too. Needs root and a single-threaded process, which it moves to a new
-// mount namespace and whose signals it blocks.
+// mount namespace and whose signals it blocks. The caller holds the tree's lock.
 [[nodiscard]] Result<int> run_container(const std::filesystem::path& containers_directory,
                                         const ContainerOptions& options);
 

@@ -1,6 +1,9 @@
 #include "mount/container_user.h"
 
+#include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <iomanip>
@@ -8,8 +11,8 @@
 #include <string>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "base/units.h"
-#include "mount/image_files.h"
 
 namespace rackpool::mount {
 namespace {
@@ -38,12 +41,26 @@ std::optional<std::uint32_t> parse_id(std::string_view text) {
   return id && std::in_range<std::int32_t>(*id) ? std::optional(*id) : std::nullopt;
 }
 
-// Returns an empty text if the image has no such file.
+// Returns an O_PATH descriptor of `path` as if `root_directory` were the root, so that no symbolic
+// link leads outside it. On a failure it returns none, and errno says why.
+FileDescriptor find_in_root(const std::filesystem::path& root_directory, const char* path) {
+  const FileDescriptor root(::open(root_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!root) return {};
+  const open_how how{.flags = O_PATH | O_CLOEXEC,
+                     .resolve = RESOLVE_IN_ROOT | RESOLVE_NO_MAGICLINKS};
+  FileDescriptor file;
+  do {  // EAGAIN: a mount or a rename anywhere on the host raced with the resolution of "..".
+    file = FileDescriptor(::syscall(SYS_openat2, root.get(), path, &how, sizeof how));
+  } while (!file && errno == EAGAIN);
+  return file;
+}
+
+// Returns an empty text if the image has no such file. It opens no device or FIFO.
 Result<std::string> read_image_file(const std::filesystem::path& root, const char* path) {
-  const FileDescriptor file = open_in_root(root, path);
-  if (!file && (errno == ENOENT || errno == ENOTDIR)) return std::string();
+  const FileDescriptor location = find_in_root(root, path);
+  if (!location && (errno == ENOENT || errno == ENOTDIR)) return std::string();
   struct stat status{};
-  if (!file || ::fstat(file.get(), &status) != 0) {
+  if (!location || ::fstat(location.get(), &status) != 0) {
     return make_system_error(concatenate("open ", path, " of the image"));
   }
   if (!S_ISREG(status.st_mode) || std::cmp_greater(status.st_size, kMaxAccountFileBytes)) {
@@ -51,8 +68,10 @@ Result<std::string> read_image_file(const std::filesystem::path& root, const cha
                       concatenate(path, " of the image is not a regular file of at most ",
                                   kMaxAccountFileBytes, " bytes"));
   }
+  const FileDescriptor file(
+      ::open(concatenate("/proc/self/fd/", location.get()).c_str(), O_RDONLY | O_CLOEXEC));
   std::string text(status.st_size, '\0');
-  if (::read(file.get(), text.data(), text.size()) != status.st_size) {
+  if (!file || ::read(file.get(), text.data(), text.size()) != status.st_size) {
     return make_system_error(concatenate("read ", path, " of the image"));
   }
   return text;

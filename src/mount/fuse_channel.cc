@@ -94,7 +94,7 @@ void FuseChannel::request_worker() {
   }
 }
 
-void FuseChannel::defer_request(const std::string& tenant,
+void FuseChannel::defer_request(const ReadExecutor::QueueKey& key,
                                 std::function<void(bool is_dropped)> reply) {
   const auto buffer = journal_->store_deferred_request(current_request);
   if (!buffer) {
@@ -107,7 +107,7 @@ void FuseChannel::defer_request(const std::string& tenant,
     journal_->release_deferred_request(buffer);
   };
   executor_.submit_read(
-      tenant, {static_cast<pid_t>(header.pid), header.unique, std::move(reply_and_release)});
+      key, {static_cast<pid_t>(header.pid), header.unique, std::move(reply_and_release)});
 }
 
 void FuseChannel::dispatch_request(RequestBuffer buffer) {

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "mount/keeper.h"
+#include "mount/read_executor.h"
 #include "mount/request_journal.h"
-#include "mount/tenant_executor.h"
 
 namespace rackpool::mount {
 
@@ -29,8 +29,8 @@ class FuseChannel {
 
   // For a handler that is about to take long: lets another worker take requests meanwhile.
   void request_worker();
-  // For the READ handler: runs `reply` as a DeferredRead of `tenant`.
-  void defer_request(const std::string& tenant, std::function<void(bool is_dropped)> reply);
+  // For the READ handler: runs `reply` as a DeferredRead in the queue `key`.
+  void defer_request(const ReadExecutor::QueueKey& key, std::function<void(bool is_dropped)> reply);
 
   [[nodiscard]] const MountDescriptors& get_descriptors() const { return descriptors_; }
   [[nodiscard]] RequestJournal& get_journal() { return *journal_; }
@@ -49,7 +49,7 @@ class FuseChannel {
   std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)> session_{nullptr,
                                                                           fuse_session_destroy};
   FileDescriptor stop_event_;
-  TenantExecutor executor_;
+  ReadExecutor executor_;
 
   std::mutex mutex_;
   std::condition_variable wakeup_;

@@ -1,12 +1,10 @@
 #include "mount/fuse_mount.h"
 
 #include <fcntl.h>
-#include <fuse.h>
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
-
-#include <fstream>
 
 #include "base/errors.h"
 #include "base/waiting.h"
@@ -18,38 +16,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kReadAheadKibibytes = 2048;
-
-// INIT can only lower the kernel's default of 128 KiB. Without root this has no effect.
-void set_read_ahead(const fs::path& mount_point) {
-  // With an empty mask, the kernel sends no request.
-  struct statx status{};
-  if (::statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return;
-  std::ofstream(concatenate("/sys/class/bdi/", status.stx_dev_major, ":", status.stx_dev_minor,
-                            "/read_ahead_kb"))
-      << kReadAheadKibibytes;
-}
-
 Result<FileDescriptor> mount_device(const fs::path& mount_point) {
-  // overlayfs reads with its mounter's credentials and applies its own mount flags, so containers
-  // keep setuid programs and devices. `allow_other` is for a process that changes its user inside a
-  // tree; the root directory admits the owner only.
-  const auto flags = concatenate("ro,nosuid,nodev,default_permissions,fsname=rackpool,",
-                                 "subtype=rackpool", ::geteuid() == 0 ? ",allow_other" : "");
-  if (::mkdir(mount_point.c_str(), 0700) != 0) {
-    return make_system_error(concatenate("create ", mount_point));
+  FileDescriptor device(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  // `allow_other` is for the reads that EROFS makes in any user's thread. The root directory admits
+  // root only.
+  const std::string options = concatenate(
+      "fd=", device.get(), ",rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other");
+  if (!device || ::mkdir(mount_point.c_str(), 0700) != 0 ||
+      ::mount("rackpool", mount_point.c_str(), "fuse.rackpool", MS_RDONLY | MS_NOSUID | MS_NODEV,
+              options.c_str()) != 0) {
+    return make_system_error(
+        concatenate("mount FUSE on ", mount_point, " (that needs root and /dev/fuse)"));
   }
-  FileDescriptor device(::fuse_open_channel(mount_point.c_str(), flags.c_str()));
-  if (device && ::fcntl(device.get(), F_SETFD, FD_CLOEXEC) == 0) return device;
-  return make_error(ErrorCode::io_error,
-                    concatenate("cannot mount FUSE on ", mount_point,
-                                ": that needs /dev/fuse, and root or fusermount3"));
+  return device;
 }
 
 }  // namespace
 
 Status FuseMount::ensure_serving() {
-  if (channel_ && !channel_->get_descriptors().is_aborted()) return ensure_keeper();
+  if (is_serving()) return ensure_keeper();
   if (!channel_) {
     const Status status = resume_mount();
     if (status || has_error(status, ErrorCode::timeout)) return status;
@@ -61,7 +46,7 @@ Status FuseMount::ensure_serving() {
 }
 
 Status FuseMount::ensure_keeper() {
-  if (!channel_ || channel_->get_descriptors().is_aborted()) return {};
+  if (!is_serving()) return {};
   if (keeper_.process) {
     if (!wait_until_readable(keeper_.process, {})) return {};
     ::waitpid(keeper_.pid, nullptr, WNOHANG);
@@ -85,9 +70,8 @@ Status FuseMount::create_mount() {
   keeper_ = {};
   RACKPOOL_TRY(remove_mount(options_.directory));
   RACKPOOL_ASSIGN(journal, RequestJournal::create_file());
-  RACKPOOL_ASSIGN(device, mount_device(options_.directory / kMountPointName));
+  RACKPOOL_ASSIGN(device, mount_device(options_.directory / kImagesName));
   RACKPOOL_TRY(start_channel({std::move(device), std::move(journal)}));
-  set_read_ahead(options_.directory / kMountPointName);
   return ensure_keeper();
 }
 

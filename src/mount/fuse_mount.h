@@ -13,7 +13,11 @@ class FuseMount {
   FuseMount(const MountOptions& options, FileSystem& file_system)
       : options_(options), file_system_(file_system) {}
 
-  // Makes sure that the mount exists, is served and has a keeper. Cheap if that is so.
+  [[nodiscard]] bool is_serving() const {
+    return channel_ && !channel_->get_descriptors().is_aborted();
+  }
+  // Makes sure that the mount exists, is served and has a keeper. Cheap if that is so. A new mount
+  // replaces the mounts of all layers and trees too, and the caller must make those again.
   [[nodiscard]] Status ensure_serving();
   // Replaces a keeper that has died while the mount exists.
   [[nodiscard]] Status ensure_keeper();

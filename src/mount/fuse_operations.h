@@ -1,19 +1,20 @@
-// The handlers of FUSE requests. They keep no state about open files or looked-up inodes, so any
-// server can answer any request.
+// The handlers of FUSE requests. The file system has one file for each served layer. They keep no
+// state about open files or looked-up inodes, so any server can answer any request.
 #pragma once
 
 #include <atomic>
 
-#include "mount/file_read_ahead.h"
 #include "mount/fuse_channel.h"
-#include "mount/tree_table.h"
+#include "mount/start_tracer.h"
 
 namespace rackpool::mount {
 
 // The user data of the handlers.
 struct FileSystem {
-  FileReadAhead read_ahead;
-  TreeTable trees;
+  Prefetcher prefetcher;
+  StartTracer tracer{prefetcher};
+  ServedLayers layers;
+  ContainerRootCache container_roots;
   FuseChannel* channel = nullptr;
 
   std::atomic<std::uint64_t> read_bytes = 0;

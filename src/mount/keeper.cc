@@ -1,7 +1,6 @@
 #include "mount/keeper.h"
 
 #include <fcntl.h>
-#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
@@ -14,7 +13,7 @@
 
 #include "base/errors.h"
 #include "base/waiting.h"
-#include "mount/mount_layout.h"
+#include "mount/layer_mounts.h"
 #include "mount/process.h"
 
 namespace rackpool::mount {
@@ -25,7 +24,6 @@ namespace fs = std::filesystem;
 constexpr auto kKeeperTimeout = std::chrono::seconds(10);
 // The keeper cannot sleep on the device, because each request would wake it.
 constexpr auto kAbortCheckInterval = std::chrono::seconds(1);
-constexpr off_t kReadAheadBytesPerFile = 256 << 10;
 
 // The keeper's only message: its pid, with the device and the journal as SCM_RIGHTS.
 struct KeeperMessage {
@@ -70,17 +68,10 @@ void send_descriptors(const FileDescriptor& connection, const MountDescriptors& 
   ::sendmsg(connection.get(), &message.header, MSG_NOSIGNAL);
 }
 
-Status unmount_directory(const fs::path& mount_point) {
-  if (::geteuid() != 0) {
-    // It also fails if nothing is mounted, which the caller's rmdir distinguishes.
-    std::ignore = run_process({"fusermount3", "-u", "-z", mount_point});
-  } else {
-    while (::umount2(mount_point.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) {
-    }
-  }
-  // Removing the mount point also detaches the copies in containers' mount namespaces.
-  if (::rmdir(mount_point.c_str()) == 0 || errno == ENOENT) return {};
-  return make_system_error(concatenate("unmount ", mount_point));
+Status remove_subdirectory_mounts(const fs::path& directory) {
+  std::error_code error;
+  const fs::directory_iterator entries(directory, error);
+  return remove_mount_points(std::vector<fs::path>(begin(entries), end(entries)));
 }
 
 }  // namespace
@@ -138,38 +129,6 @@ void run_keeper() {
   }
 }
 
-Status invalidate_root_entry(const fs::path& program, const MountDescriptors& descriptors,
-                             const std::string& name) {
-  return run_process({program, kInvalidateArgument, name}, {descriptors.device.get()});
-}
-
-void send_invalidation(const std::string& name) {
-  fuse_notify_inval_entry_out entry{FUSE_ROOT_ID, static_cast<std::uint32_t>(name.size())};
-  fuse_out_header header{
-      .len = static_cast<std::uint32_t>(sizeof header + sizeof entry) + entry.namelen + 1,
-      .error = FUSE_NOTIFY_INVAL_ENTRY};
-  const std::array<iovec, 3> parts{{{&header, sizeof header},
-                                    {&entry, sizeof entry},
-                                    {const_cast<char*>(name.c_str()), name.size() + 1}}};
-  // It fails if the kernel has no such entry.
-  std::ignore = ::writev(kFirstInheritedDescriptor, parts.data(), parts.size());
-}
-
-// Opening by handle would be shorter, but FUSE then expires the file's cached directory entry.
-void run_read_ahead(const char* mount_point) {
-  std::vector<char> paths(kMaxReadAheadMessageBytes + 1);
-  while (true) {
-    const ssize_t size = ::read(kFirstInheritedDescriptor, paths.data(), paths.size() - 1);
-    if (size <= 0) return;
-    // Opened each time, so that an idle process does not keep the mount busy.
-    const FileDescriptor root(::open(mount_point, O_PATH | O_DIRECTORY));
-    for (const char* path = paths.data(); path < &paths[size]; path += std::strlen(path) + 1) {
-      const FileDescriptor file(::openat(root.get(), path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK));
-      ::posix_fadvise(file.get(), 0, kReadAheadBytesPerFile, POSIX_FADV_WILLNEED);
-    }
-  }
-}
-
 Status remove_mount(const fs::path& directory) {
   if (::access(directory.c_str(), F_OK) != 0) return {};
   {
@@ -180,7 +139,11 @@ Status remove_mount(const fs::path& directory) {
       ::waitpid(mount->keeper.pid, nullptr, WNOHANG);
     }
   }  // The last descriptor closes here, which aborts the mount.
-  return unmount_directory(directory / kMountPointName);
+  RACKPOOL_TRY(remove_mount_points(std::array{directory / kImagesName}));
+  // Version 0.1.0 had its FUSE mount here.
+  ::umount2((directory / kRootsName).c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
+  RACKPOOL_TRY(remove_subdirectory_mounts(directory / kRootsName));
+  return remove_subdirectory_mounts(directory / kLayersName);
 }
 
 }  // namespace rackpool::mount

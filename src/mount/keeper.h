@@ -45,24 +45,17 @@ struct KeptMount {
 // The keeper program's main loop, on the descriptors that it inherited from `start_keeper`.
 void run_keeper();
 
-// Drops the kernel's cache of `name` in the mount's root, and of the unused inodes under it. The
-// kernel first waits, unkillably, for the replies to lookups in the root. A server that is killed
-// meanwhile must still end, so a run of the keeper's `program` does the waiting.
-[[nodiscard]] Status invalidate_root_entry(const std::filesystem::path& program,
-                                           const MountDescriptors& descriptors,
-                                           const std::string& name);
-// That run's part, after the argument kInvalidateArgument.
-void send_invalidation(const std::string& name);
-inline constexpr const char* kInvalidateArgument = "--invalidate";
+// Other modes of the keeper's program. The directory follows each of these arguments, and then the
+// mode's operands. The first two take a tree's name.
+inline constexpr const char* kMountLayersArgument = "--mount-layers";
+inline constexpr const char* kMountRootArgument = "--mount-root";
+// Takes the parameters of mount_mapped_layers.
+inline constexpr const char* kMapIdsArgument = "--map-ids";
+// Takes paths relative to the directory.
+inline constexpr const char* kUnmountArgument = "--unmount";
 
-// The keeper program's part of FileReadAhead, after the argument kReadAheadArgument. Each message
-// on its inherited socket has paths under `mount_point`, each ended by a zero byte.
-void run_read_ahead(const char* mount_point);
-inline constexpr const char* kReadAheadArgument = "--read-ahead";
-inline constexpr std::size_t kMaxReadAheadMessageBytes = 64 << 10;
-
-// Ends the keeper and unmounts, if there is either. No server may be running. Every request to the
-// mount fails from then on.
+// Ends the keeper and unmounts everything. No server may be running. Every uncached read of a
+// layer fails from then on.
 [[nodiscard]] Status remove_mount(const std::filesystem::path& directory);
 
 }  // namespace rackpool::mount

@@ -1,20 +1,53 @@
-// rackpool-mount-keeper, which only the node daemon starts.
+// rackpool-mount-keeper, which only the node daemon starts. Besides being the keeper, it makes each
+// system call that would have the daemon wait for its own mount.
 
+#include <fcntl.h>
 #include <unistd.h>
 
+#include "mount/id_mapping.h"
 #include "mount/keeper.h"
+#include "mount/layer_mounts.h"
+#include "mount/prefetcher.h"
+#include "mount/process.h"
+
+namespace rackpool::mount {
+namespace {
+
+Status unmount_paths(const std::filesystem::path& directory, std::span<char*> relative_paths) {
+  std::vector<std::filesystem::path> paths;
+  for (const char* path : relative_paths) paths.push_back(directory / path);
+  Status status = remove_mount_points(paths);
+  // The kernel caches a layer's metadata with its image.
+  for (const auto& path : paths) {
+    const FileDescriptor image(::open((directory / kImagesName / path.filename()).c_str(), 0));
+    ::posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return status;
+}
+
+// `arguments` are the mode, MountOptions::directory and the mode's operands.
+Status run_mode(std::span<char*> arguments) {
+  const std::string_view mode = arguments.size() > 1 ? arguments[0] : "";
+  if (mode == kUnmountArgument) return unmount_paths(arguments[1], arguments.subspan(2));
+  if (mode == kMountLayersArgument) return mount_layers({arguments[1], arguments.back()});
+  if (mode == kMountRootArgument) return mount_root({arguments[1], arguments.back()});
+  if (mode == kMapIdsArgument && arguments.size() >= 5) {
+    return mount_mapped_layers(arguments[2], arguments[3], arguments[4], arguments.subspan(5));
+  }
+  if (mode == kPrefetchArgument) run_prefetcher(arguments[1]);
+  run_keeper();
+  return {};
+}
+
+}  // namespace
+}  // namespace rackpool::mount
 
 int main(int argument_count, char** arguments) {
-  using namespace rackpool::mount;
   // The process must not keep the daemon's working directory busy.
   if (::chdir("/") != 0) return 1;
-  const std::string_view mode = argument_count == 3 ? arguments[1] : "";
-  if (mode == kInvalidateArgument) {
-    send_invalidation(arguments[2]);
-  } else if (mode == kReadAheadArgument) {
-    run_read_ahead(arguments[2]);
-  } else {
-    run_keeper();
+  const auto status = rackpool::mount::run_mode({arguments + 1, arguments + argument_count});
+  if (!status) {
+    ::dprintf(rackpool::mount::kFirstInheritedDescriptor, "%s", status.error().message.c_str());
   }
-  return 0;
+  return status ? 0 : 1;
 }

@@ -1,4 +1,4 @@
-// The files under MountOptions::directory.
+// The files under MountOptions::directory. Layers and trees are named by numbers from one sequence.
 #pragma once
 
 #include <filesystem>
@@ -6,14 +6,36 @@
 namespace rackpool::mount {
 
 inline constexpr const char* kKeeperSocketName = "keeper.sock";
-// The mount point. Each tree is a subdirectory, named by the number of its root inode.
-inline constexpr const char* kMountPointName = "root";
-// Has a record, which is a directory of the same name, for each tree. A shared flock on a record
-// keeps the tree attached.
+// The FUSE mount. It has one file for each layer, which is that layer's EROFS image.
+inline constexpr const char* kImagesName = "images";
+// Has the EROFS mount of each layer, and the marker of each tree.
+inline constexpr const char* kLayersName = "layers";
+// Starts the name of a tree's marker, an empty directory. Every overlay of the tree has it as the
+// bottom layer, which identifies the overlay's tree in a mount table.
+inline constexpr std::string_view kMarkerPrefix = "tree-";
+// Has a read-only overlay of each tree that has Holder::command.
+inline constexpr const char* kRootsName = "root";
+// Has a record, which is a directory, for each tree. A shared flock on a record keeps the tree
+// attached.
 inline constexpr const char* kRecordsName = "trees";
 
-[[nodiscard]] inline std::filesystem::path get_record_path(const std::filesystem::path& tree_root) {
-  return tree_root.parent_path().parent_path() / kRecordsName / tree_root.filename();
-}
+// The paths of one attached tree.
+struct TreeLayout {
+  // `root` is what MountServer::attach has returned.
+  [[nodiscard]] static TreeLayout parse_root(const std::filesystem::path& root) {
+    return {root.parent_path().parent_path(), root.filename()};
+  }
+
+  [[nodiscard]] std::filesystem::path get_root() const { return directory / kRootsName / name; }
+  [[nodiscard]] std::filesystem::path get_record() const { return directory / kRecordsName / name; }
+  [[nodiscard]] std::filesystem::path get_layers_directory() const {
+    return directory / kLayersName;
+  }
+  [[nodiscard]] std::string get_marker_name() const { return std::string(kMarkerPrefix) + name; }
+
+  // MountOptions::directory.
+  std::filesystem::path directory;
+  std::string name;
+};
 
 }  // namespace rackpool::mount

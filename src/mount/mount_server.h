@@ -1,8 +1,9 @@
-// A node's read-only FUSE mount, with one directory for each attached chain of each tenant.
+// A node's mounts of images. One FUSE mount serves each layer as an EROFS image, which the kernel
+// mounts once for all trees that have the layer. A tree is an attached chain of one tenant.
 //
-// The mount outlives this process: a keeper process holds its descriptor, and the next server on
-// the same directory answers the requests that were in flight. The process that runs the server
-// must never access the mount, because it could not be killed while it waits for its own reply.
+// The mounts outlive this process: a keeper process holds the FUSE descriptor, and the next server
+// on the same directory answers the requests that were in flight. The process that runs the server
+// must never access a mount, because it could not be killed while it waits for its own reply.
 #pragma once
 
 #include <chrono>
@@ -11,12 +12,13 @@
 #include <string_view>
 
 #include "image/store.h"
+#include "mount/id_mapping.h"
 #include "rackpool/result.h"
 
 namespace rackpool::mount {
 
 struct MountOptions {
-  // Holds the mount point and the list of attached trees. Created, accessible to its owner only,
+  // Holds the mount points and the list of attached trees. Created, accessible to its owner only,
   // by the first attach.
   std::filesystem::path directory;
   // Default: rackpool-mount-keeper, beside this program.
@@ -27,7 +29,7 @@ struct MountOptions {
 
 // Who needs a tree. A tree stays attached, across restarts too, while it has any holder.
 enum class Holder {
-  // Holds the tree for `idle_timeout`, and then for as long as `run_container` uses it.
+  // Holds the tree for `idle_timeout`, and then for as long as `lock_tree` holds it.
   container,
   // These hold the tree until they detach it.
   command,
@@ -41,6 +43,8 @@ struct MountCounters {
   // Reads that waited for the registry or for a rejoin.
   std::uint64_t deferred_read_count = 0;
   std::uint64_t failed_read_count = 0;
+  std::uint64_t replayed_bytes = 0;
+  std::uint64_t stored_trace_count = 0;
 };
 
 // Thread-safe. `store` must outlive it. Ending the process without destroying it is safe.
@@ -54,12 +58,20 @@ class MountServer {
   ~MountServer();
 
   // Returns the root of a chain that `tenant` has pulled into the store. The path stays the same
-  // for as long as the tree has a holder. Idempotent, and cheap for an attached chain.
+  // for as long as the tree has a holder. Idempotent, and cheap for an attached chain. The root is
+  // mounted only for Holder::command; other holders make overlays of their own (layer_mounts.h).
   [[nodiscard]] Result<std::filesystem::path> attach(std::string_view tenant,
                                                      const image::Digest& chain_id, Holder holder);
   // Ends `holder`'s hold on the tree, if it has one. Holds are not counted.
   [[nodiscard]] Status detach(std::string_view tenant, const image::Digest& chain_id,
                               Holder holder);
+
+  // Replaces each of `layer_paths` with an id-mapped mount of it. Idempotent for one `owner_id`.
+  // The mounts last until `unmap_ids` or the next server; an overlay of them is independent of
+  // that.
+  [[nodiscard]] Status map_ids(std::uint64_t owner_id, const IdMap& users, const IdMap& groups,
+                               std::span<std::filesystem::path> layer_paths);
+  void unmap_ids(std::uint64_t owner_id);
 
   [[nodiscard]] MountCounters get_counters() const;
 

@@ -19,14 +19,17 @@ constexpr std::size_t kReceiveBufferBytes = kMaxReadBytes + kMemoryPageBytes;
 constexpr std::size_t kResidentBufferBytes = 2 * kMemoryPageBytes;
 constexpr std::size_t kDeferredBufferBytes = 128;
 static_assert(kDeferredBufferBytes >= sizeof(fuse_in_header) + sizeof(fuse_read_in));
+// The file has this many bytes beyond its layout. Raise it when the meaning of a request changes,
+// so that a server never takes over the mount of another version.
+constexpr std::size_t kJournalVersion = 2;
 
 }  // namespace
 
-// A sparse file: only touched pages use memory. Its size identifies the layout.
+// A sparse file: only touched pages use memory.
 struct RequestJournal::Layout {
   std::array<std::byte, kReceiveBufferBytes> init_buffer;
   std::array<std::array<std::byte, kReceiveBufferBytes>, kMaxWorkerCount> worker_buffers;
-  std::uint64_t next_inode_number;
+  std::uint64_t next_number;
   // Buffers from this index on have never been used.
   std::uint64_t deferred_buffer_count;
   std::array<std::array<std::byte, kDeferredBufferBytes>, kMaxDeferredRequestCount>
@@ -61,14 +64,15 @@ void RequestBuffer::prefault() const {
 
 Result<FileDescriptor> RequestJournal::create_file() {
   FileDescriptor file(::memfd_create("rackpool-request-journal", MFD_CLOEXEC));
-  if (!file || ::ftruncate(file.get(), sizeof(Layout)) != 0) {
+  if (!file || ::ftruncate(file.get(), sizeof(Layout) + kJournalVersion) != 0) {
     return make_system_error("create the FUSE request journal");
   }
   return file;
 }
 
 Result<std::unique_ptr<RequestJournal>> RequestJournal::open(const FileDescriptor& file) {
-  if (struct stat status{}; ::fstat(file.get(), &status) != 0 || status.st_size != sizeof(Layout)) {
+  if (struct stat status{};
+      ::fstat(file.get(), &status) != 0 || status.st_size != sizeof(Layout) + kJournalVersion) {
     return make_error(ErrorCode::corrupt, "the FUSE request journal has another version's layout");
   }
   void* address =
@@ -110,11 +114,10 @@ std::vector<RequestBuffer> RequestJournal::adopt_deferred_requests() const {
   return {used.begin(), used.end()};
 }
 
-std::uint64_t RequestJournal::allocate_inode_numbers(std::uint64_t minimum, std::uint64_t count) {
+std::uint64_t RequestJournal::allocate_number(std::uint64_t minimum) {
   const std::scoped_lock lock(mutex_);
-  const std::uint64_t first = std::max(minimum, layout_->next_inode_number);
-  layout_->next_inode_number = first + count;
-  return first;
+  layout_->next_number = std::max(minimum, layout_->next_number);
+  return layout_->next_number++;
 }
 
 }  // namespace rackpool::mount

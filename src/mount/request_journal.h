@@ -69,8 +69,8 @@ class RequestJournal {
   // the other two, and release each buffer.
   [[nodiscard]] std::vector<RequestBuffer> adopt_deferred_requests() const;
 
-  // Returns the first of `count` inode numbers, at least `minimum`, that this mount has never used.
-  [[nodiscard]] std::uint64_t allocate_inode_numbers(std::uint64_t minimum, std::uint64_t count);
+  // Returns a number for a layer or a tree, at least `minimum`, that this mount has never used.
+  [[nodiscard]] std::uint64_t allocate_number(std::uint64_t minimum);
 
  private:
   struct Layout;

@@ -60,7 +60,7 @@ constexpr std::array kCapabilities = {
 
 Result<Json> build_environment(const ContainerOptions& options) {
   std::map<std::string, std::string> entries_by_name = {
-      {"PATH", "PATH=" + get_search_path(options)}};
+      {"PATH", "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"}};
   if (options.has_terminal) entries_by_name["TERM"] = "TERM=xterm";
   for (const std::string& entry : options.environment) {
     const std::size_t equals_index = entry.find('=');
@@ -96,27 +96,18 @@ void configure_network(const ContainerOptions& options, Json& spec) {
 
 }  // namespace
 
-std::string get_search_path(const ContainerOptions& options) {
-  constexpr std::string_view kPrefix = "PATH=";
-  std::string search_path = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
-  for (const std::string& entry : options.environment) {
-    if (entry.starts_with(kPrefix)) search_path = entry.substr(kPrefix.size());
-  }
-  return search_path;
-}
-
 Result<std::string> build_runtime_spec(const ContainerOptions& options,
-                                       const std::string& container_id) {
+                                       const std::filesystem::path& bundle_path) {
   if (options.arguments.empty()) {
     return make_error(ErrorCode::invalid_argument,
                       "the image has no entrypoint and no command; give a command after --");
   }
-  RACKPOOL_ASSIGN(user, resolve_container_user(options.image_directory, options.user));
+  RACKPOOL_ASSIGN(user, resolve_container_user(bundle_path / kBundleRootName, options.user));
   RACKPOOL_ASSIGN(environment, build_environment(options));
 
   Json spec = Json::parse(kDefaultSpec);
   spec["root"]["path"] = kBundleRootName;
-  spec["hostname"] = container_id;
+  spec["hostname"] = bundle_path.filename();
   Json& process = spec["process"];
   process["terminal"] = options.has_terminal;
   process["args"] = options.arguments;

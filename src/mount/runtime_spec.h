@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "mount/mount_layout.h"
 #include "rackpool/result.h"
 
 namespace rackpool::mount {
@@ -20,8 +21,8 @@ struct Volume {
 };
 
 struct ContainerOptions {
-  // The image's read-only root.
-  std::filesystem::path image_directory;
+  // The image's attached tree.
+  TreeLayout tree;
   std::vector<std::string> arguments;
   // NAME=VALUE. A later entry replaces an earlier one of the same name.
   std::vector<std::string> environment;
@@ -36,10 +37,8 @@ struct ContainerOptions {
   bool has_host_network = false;
 };
 
-// Returns the value of the container's $PATH.
-[[nodiscard]] std::string get_search_path(const ContainerOptions& options);
-
+// The container's id is the name of `bundle_path`, in which its root is mounted already.
 [[nodiscard]] Result<std::string> build_runtime_spec(const ContainerOptions& options,
-                                                     const std::string& container_id);
+                                                     const std::filesystem::path& bundle_path);
 
 }  // namespace rackpool::mount

@@ -12,16 +12,17 @@
 namespace rackpool::mount {
 namespace {
 
-// Holds "<table format version> <chain id> <tenant's byte count> <tenant>".
+// Holds "<format version> <chain id> <tenant's byte count> <tenant>".
 constexpr const char* kKeyName = "key";
+constexpr std::uint32_t kKeyFormatVersion = 1;
 
 }  // namespace
 
 Status TreeRecord::write_key(const TreeKey& key) const {
   if (::mkdir(path_.c_str(), 0700) != 0 ||
       !(std::ofstream(path_ / kKeyName)
-        << image::kTableFormatVersion << ' ' << key.chain_id.to_string() << ' ' << key.tenant.size()
-        << ' ' << key.tenant << std::flush)) {
+        << kKeyFormatVersion << ' ' << key.chain_id.to_string() << ' ' << key.tenant.size() << ' '
+        << key.tenant << std::flush)) {
     return make_system_error(concatenate("write ", path_ / kKeyName));
   }
   return {};
@@ -34,7 +35,7 @@ Result<TreeKey> TreeRecord::read_key() const {
   std::size_t tenant_bytes = 0;
   (file >> format_version >> chain_id_text >> tenant_bytes).ignore();
   std::string tenant(std::istreambuf_iterator<char>(file), {});
-  if (!file || format_version != image::kTableFormatVersion || tenant.size() != tenant_bytes) {
+  if (!file || format_version != kKeyFormatVersion || tenant.size() != tenant_bytes) {
     return make_error(
         ErrorCode::corrupt,
         concatenate(path_ / kKeyName, " is incomplete or has another format version"));
@@ -53,15 +54,16 @@ Status TreeRecord::remove_holder(Holder holder) const {
   return make_system_error(concatenate("remove ", get_holder_path(holder)));
 }
 
-bool TreeRecord::has_holder() const {
-  return ::access(get_holder_path(Holder::command).c_str(), F_OK) == 0 ||
-         ::access(get_holder_path(Holder::snapshotter).c_str(), F_OK) == 0;
+bool TreeRecord::has_holder(Holder holder) const {
+  return ::access(get_holder_path(holder).c_str(), F_OK) == 0;
 }
 
-bool TreeRecord::has_container() const {
-  const FileDescriptor directory(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory) return errno != ENOENT;
-  return ::flock(directory.get(), LOCK_EX | LOCK_NB) != 0;
+std::optional<FileDescriptor> TreeRecord::try_exclude_containers() const {
+  FileDescriptor directory(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory ? ::flock(directory.get(), LOCK_EX | LOCK_NB) != 0 : errno != ENOENT) {
+    return std::nullopt;
+  }
+  return directory;
 }
 
 void TreeRecord::remove() const {

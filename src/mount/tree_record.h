@@ -15,19 +15,21 @@ struct TreeKey {
   friend auto operator<=>(const TreeKey&, const TreeKey&) = default;
 };
 
-// A directory with the file "key", and an empty file for each holder but Holder::container.
+// A directory with the file "key", the tree's layer list (layer_mounts.h), and an empty file for
+// each holder but Holder::container.
 class TreeRecord {
  public:
   explicit TreeRecord(std::filesystem::path path) : path_(std::move(path)) {}
 
   [[nodiscard]] Status write_key(const TreeKey& key) const;
-  // Fails if the record is incomplete, or if the inode numbers of its tree could have changed.
+  // Fails if the record is incomplete.
   [[nodiscard]] Result<TreeKey> read_key() const;
 
   [[nodiscard]] Status add_holder(Holder holder) const;
   [[nodiscard]] Status remove_holder(Holder holder) const;
-  [[nodiscard]] bool has_holder() const;
-  [[nodiscard]] bool has_container() const;
+  [[nodiscard]] bool has_holder(Holder holder) const;
+  // Returns nullopt if a container uses the tree, and otherwise a lock that makes new ones wait.
+  [[nodiscard]] std::optional<FileDescriptor> try_exclude_containers() const;
 
   void remove() const;
 

@@ -84,6 +84,8 @@ void add_proxy_plugin(toml::table& config, const ProcessLayout& node, Containerd
   if (version >= ContainerdVersion{1, 7}) {
     ensure_table(plugin, {"exports"}).insert("root", node.get_snapshots_directory().native());
   }
+  // Without it, containerd copies the whole image for each pod in a user namespace.
+  if (version.major_number >= 2) plugin.insert("capabilities", toml::array{"remap-ids"});
   if (version >= ContainerdVersion{2, 1}) {
     ensure_table(plugin, {"exports"}).insert("enable_remote_snapshot_annotations", "true");
   }

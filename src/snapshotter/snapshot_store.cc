@@ -1,6 +1,7 @@
 #include "snapshotter/snapshot_store.h"
 
 #include <google/protobuf/util/time_util.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstring>
@@ -8,11 +9,15 @@
 #include <set>
 
 #include "base/errors.h"
+#include "mount/layer_mounts.h"
 
 namespace rackpool::snapshotter {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kUserMapLabel = "containerd.io/snapshot/uidmapping";
+constexpr const char* kGroupMapLabel = "containerd.io/snapshot/gidmapping";
 
 google::protobuf::Timestamp get_current_time() {
   return google::protobuf::util::TimeUtil::NanosecondsToTimestamp(
@@ -50,6 +55,28 @@ void reset_target_label(Record& record) {
   }
 }
 
+// The user namespace of the container that a snapshot is for.
+struct IdMaps {
+  mount::IdMap users;
+  mount::IdMap groups;
+};
+
+RpcResult<std::optional<IdMaps>> parse_id_maps(const api::Info& info) {
+  const auto& labels = info.labels();
+  if (!labels.contains(kUserMapLabel) || !labels.contains(kGroupMapLabel)) return std::nullopt;
+  const auto users = mount::IdMap::parse(labels.at(kUserMapLabel));
+  const auto groups = mount::IdMap::parse(labels.at(kGroupMapLabel));
+  if (users && groups) return IdMaps{*users, *groups};
+  return make_rpc_error(grpc::INVALID_ARGUMENT, (users ? groups : users).error().describe());
+}
+
+// Without the capability `remap-ids`, containerd passes the maps too, but has already changed every
+// owner in a local layer.
+bool is_owned_by_root(const fs::path& layer_path) {
+  struct stat status{};
+  return ::lstat(layer_path.c_str(), &status) == 0 && status.st_uid == 0;
+}
+
 api::MountList build_mount(const char* type, const std::string& source,
                            const std::vector<std::string>& options) {
   api::MountList mounts;
@@ -62,15 +89,15 @@ api::MountList build_mount(const char* type, const std::string& source,
 
 // `lower_paths` has the topmost layer first.
 api::MountList build_mounts(api::Kind kind, const fs::path& files_path, const fs::path& work_path,
-                            const std::vector<fs::path>& lower_paths, bool has_chain) {
+                            const std::vector<fs::path>& lower_paths,
+                            const std::string& inode_option) {
   const bool is_active = kind == api::ACTIVE;
   if (lower_paths.empty())
     return build_mount("bind", files_path, {is_active ? "rw" : "ro", "rbind"});
   if (!is_active && lower_paths.size() == 1)
     return build_mount("bind", lower_paths[0], {"ro", "rbind"});
   std::vector<std::string> options = {"index=off"};
-  // Gives files and directories one device number, as they have with all layers on one filesystem.
-  if (has_chain) options.emplace_back("xino=on");
+  if (!inode_option.empty()) options.push_back(inode_option);
   if (is_active) {
     options.push_back("workdir=" + work_path.string());
     options.push_back("upperdir=" + files_path.string());
@@ -118,10 +145,19 @@ RpcResult<api::MountList> SnapshotStore::create_snapshot(api::Kind kind,
   {
     const std::lock_guard lock(mutex_);
     RACKPOOL_ASSIGN(record, build_record(kind, request));
+    // The labels of a layer that containerd unpacks can come from the image's annotations.
+    if (request.labels().contains(kTargetLabel)) {
+      record.mutable_info()->mutable_labels()->erase(kUserMapLabel);
+    }
+    RACKPOOL_ASSIGN(maps, parse_id_maps(record.info()));
     const auto [lower_paths, chain] = find_lower_layers(record);
     if (chain != nullptr) *record.mutable_mounted_chain() = *chain;
     RACKPOOL_TRY(to_rpc_result(directory_.create_data(
         record.id(), lower_paths.empty() ? fs::path() : lower_paths.front())));
+    if (maps && ::lchown(directory_.get_files_path(record.id()).c_str(), maps->users.root_host_id,
+                         maps->groups.root_host_id) != 0) {
+      RACKPOOL_TRY(to_rpc_result(Status(make_system_error("set the owner of " + request.key()))));
+    }
     RACKPOOL_TRY(store_record(std::move(record)));
   }
   auto mounts = get_mounts(request.key());
@@ -175,7 +211,7 @@ RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request
   if (records_.contains(request.name())) {
     return make_rpc_error(grpc::ALREADY_EXISTS, "snapshot " + request.name() + " already exists");
   }
-  RACKPOOL_TRY(detach_unless_shared(*active));
+  RACKPOOL_TRY(release_mounts(*active));
   Record record = *active;
   record.clear_mounted_chain();
   api::Info& info = *record.mutable_info();
@@ -222,7 +258,7 @@ RpcResult<void> SnapshotStore::remove_snapshot(const std::string& name) {
     return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + name + " has a child");
   }
   // Before the record goes, so that a crash in between leaves no chain attached for ever.
-  RACKPOOL_TRY(detach_unless_shared(*record));
+  RACKPOOL_TRY(release_mounts(*record));
   RACKPOOL_TRY(to_rpc_result(directory_.remove_record(record->id())));
   records_.erase(name);
   return {};
@@ -251,20 +287,34 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
     return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + name + " is committed");
   }
   std::vector<fs::path> lower_paths = find_lower_layers(*record).local_paths;
+  RACKPOOL_ASSIGN(maps, parse_id_maps(record->info()));
+  const bool needs_mapping = maps && (lower_paths.empty() || is_owned_by_root(lower_paths.front()));
   std::optional<PinnedChain> chain;
   if (record->has_mounted_chain()) chain = decode_chain(record->mounted_chain());
   // An attach may wait for the pool. The record keeps other snapshots from detaching the chain.
   lock.unlock();
+  std::string inode_option;
   if (chain) {
     // The container hold keeps the kernel's cache of the tree between short-lived containers.
     RACKPOOL_TRY(to_rpc_result(
         mount_server_.attach(chain->tenant, chain->chain_id, mount::Holder::container)));
-    RACKPOOL_ASSIGN(path, to_rpc_result(mount_server_.attach(chain->tenant, chain->chain_id,
+    RACKPOOL_ASSIGN(root, to_rpc_result(mount_server_.attach(chain->tenant, chain->chain_id,
                                                              mount::Holder::snapshotter)));
-    lower_paths.push_back(std::move(path));
+    const auto tree = mount::TreeLayout::parse_root(root);
+    RACKPOOL_ASSIGN(plan, to_rpc_result(mount::plan_overlay(tree)));
+    for (const std::string& lower_name : plan.lower_names) {
+      lower_paths.push_back(tree.get_layers_directory() / lower_name);
+    }
+    inode_option = plan.inode_option;
+  }
+  if (needs_mapping) {
+    // containerd could map the layers itself, but it would map every mount under their common
+    // parent. The tree's marker, which is last, is empty and must keep its name.
+    const auto layer_paths = std::span(lower_paths).first(lower_paths.size() - (chain ? 1 : 0));
+    RACKPOOL_TRY(to_rpc_result(mount_server_.map_ids(id, maps->users, maps->groups, layer_paths)));
   }
   return build_mounts(kind, directory_.get_files_path(id), directory_.get_work_path(id),
-                      lower_paths, chain.has_value());
+                      lower_paths, inode_option);
 }
 
 RpcResult<api::Info> SnapshotStore::get_info(const std::string& name) {
@@ -356,7 +406,8 @@ SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record
   return layers;
 }
 
-RpcResult<void> SnapshotStore::detach_unless_shared(const Record& record) {
+RpcResult<void> SnapshotStore::release_mounts(const Record& record) {
+  if (record.info().labels().contains(kUserMapLabel)) mount_server_.unmap_ids(record.id());
   if (!record.has_mounted_chain()) return {};
   const PoolChain& chain = record.mounted_chain();
   for (const Record& other : std::views::values(records_)) {

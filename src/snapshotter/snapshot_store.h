@@ -73,7 +73,7 @@ class SnapshotStore {
   RpcResult<Record> build_record(api::Kind kind, const api::CreateRequest& request);
   RpcResult<void> store_record(Record record);
   LowerLayers find_lower_layers(const Record& record) const;
-  RpcResult<void> detach_unless_shared(const Record& record);
+  RpcResult<void> release_mounts(const Record& record);
 
   const StateDirectory directory_;
   mount::MountServer& mount_server_;

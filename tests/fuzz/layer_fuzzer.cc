@@ -1,6 +1,5 @@
 // Loads arbitrary bytes as a layer. If it is accepted, its tables must be valid, every file must be
 // readable from the stored pages, and every page must be recoverable from the blob.
-#include "fuzz/tree_walk.h"
 #include "image/offline_image.h"
 
 namespace rackpool::image::testing {
@@ -33,9 +32,8 @@ void load_blob(std::string blob) {
     RACKPOOL_ASSERT(status.error().message.starts_with("layer "));
     return;
   }
-  walk_tree(image.tree);
-  for (InodeNumber inode = 0; inode < image.tree.get_inode_count(); ++inode) {
-    if (S_ISREG(image.tree.get_attributes(inode).mode)) static_cast<void>(image.read_file(inode));
+  for (const auto& [location, file] : image.merged->get_files()) {
+    if (S_ISREG(file.mode)) static_cast<void>(image.read_file(&file));
   }
 }
 

@@ -1,10 +1,30 @@
 // Parses arbitrary bytes as a tree table and as a layer table, without the checksum that would
 // normally reject them first. No use of a table that parses may leave its bounds.
-#include "fuzz/tree_walk.h"
 #include "image/offline_image.h"
 
 namespace rackpool::image::testing {
 namespace {
+
+// Reads both ends of the metadata and of every file.
+void walk_tree(const FileTree& tree) {
+  std::array<std::byte, 10'000> output{};
+  for (const std::uint32_t index : tree.list_mounted_layers()) {
+    const LayerTree& layer = tree.layers[index];
+    std::vector<std::uint64_t> offsets{0, layer.get_metadata().size() - 1, layer.get_image_bytes()};
+    for (const FileRecord& file : layer.get_files()) {
+      const std::uint64_t start = std::uint64_t{file.first_block} * erofs::kBlockBytes;
+      offsets.insert(offsets.end(), {start, start + file.size - 1});
+    }
+    std::vector<PageSlice> slices;
+    for (const std::uint64_t offset : offsets) {
+      static_cast<void>(tree.plan_read({index, offset, output}, slices));
+    }
+    for (const PageSlice& slice : slices) {
+      RACKPOOL_ASSERT(tree.find_page(slice.layer_index, slice.page_index) != nullptr &&
+                      !slice.output.empty() && slice.offset + slice.output.size() <= kPageBytes);
+    }
+  }
+}
 
 void use_layer_table(const LayerTable& table, Bytes blob) {
   OfflineImage image{.layers = {table, table}};
@@ -32,7 +52,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   // The copy is aligned, and the table also serves as the blob that it describes.
   const std::vector<std::uint8_t> copy(data, data + size);
   const rackpool::Bytes bytes = std::as_bytes(std::span(copy));
-  if (const auto tree = FileTree::parse(bytes)) testing::walk_tree(*tree);
+  if (const auto tree = LayerTree::parse(bytes)) testing::walk_tree({{*tree}});
   if (const auto table = LayerTable::parse(bytes)) testing::use_layer_table(*table, bytes);
   return 0;
 }

@@ -2,7 +2,7 @@
 #include <future>
 
 #include "base/errors.h"
-#include "image/resolve_path.h"
+#include "image/merged_tree.h"
 #include "image/store_fixture.h"
 #include "rackpool/page_cache.h"
 
@@ -15,16 +15,25 @@ class ChainTest : public StoreFixture {
  protected:
   static Result<std::string> read_bytes(const Chain& chain, std::string_view path,
                                         std::uint64_t offset, std::size_t size) {
-    RACKPOOL_ASSIGN(file, resolve_path(chain.get_tree(), path));
     std::string bytes(size, '\0');
-    RACKPOOL_ASSIGN(count, chain.read(file, offset, std::as_writable_bytes(std::span(bytes))));
-    return bytes.substr(0, count);
+    const ImageRange range =
+        find_range(chain, path, std::as_writable_bytes(std::span(bytes)), offset);
+    RACKPOOL_TRY(chain.read(range));
+    return bytes.substr(0, range.output.size());
   }
 
   static bool is_cached(const Chain& chain, std::string_view path) {
     std::array<std::byte, 10> bytes{};
-    return chain.read_cached(resolve_path(chain.get_tree(), path).value(), 0, bytes) ==
-           bytes.size();
+    return chain.read_cached(find_range(chain, path, bytes));
+  }
+
+  static ImageRange find_range(const Chain& chain, std::string_view path, MutableBytes output,
+                               std::uint64_t offset = 0) {
+    return MergedTree(chain.get_tree()).find_file(path).value()->get_range(offset, output);
+  }
+
+  static Digest get_identity(const Chain& chain) {
+    return chain.get_tree().layers.back().get_identity();
   }
 
   std::uint64_t sum_protected_bytes() {
@@ -38,16 +47,16 @@ class ChainTest : public StoreFixture {
   const registry::Reference reference_ = registry_.push_image("app", {layer_});
 };
 
-TEST_F(ChainTest, ReadsAnyRangeAndIsShortOnlyAtTheEnd) {
+TEST_F(ChainTest, ReadsAnyRangeAndZerosBeyondTheImage) {
   start_rack(1);
   const Chain chain = mount_image(0, reference_).value();
   for (const std::uint64_t offset : {0, 1, 65535, 65536, (1 << 20) - 1, 1 << 20}) {
     EXPECT_TRUE(read_bytes(chain, file_.path, offset, 200'000) ==
                 file_.contents.substr(offset, 200'000));
   }
-  EXPECT_EQ(read_bytes(chain, file_.path, UINT64_MAX, 10), "");
-  EXPECT_THAT(read_bytes(chain, "d", 0, 10),
-              FailsWith(ErrorCode::invalid_argument, "regular file"));
+  std::vector<std::byte> bytes(10'000, std::byte{1});
+  ASSERT_THAT(chain.read({0, chain.get_tree().layers[0].get_image_bytes(), bytes}), IsOk());
+  EXPECT_TRUE(bytes == std::vector<std::byte>(10'000));
 }
 
 TEST_F(ChainTest, EvictedPageIsRefetchedByRangeOnceInTheRack) {
@@ -164,10 +173,9 @@ TEST_F(ChainTest, TimeoutCountsFromTheArrivalOfARead) {
   options_.retry_timeout = 1h;
   start_rack(1);
   const Chain chain = mount_image(0, reference_).value();
-  const InodeNumber file = resolve_path(chain.get_tree(), file_.path).value();
   const auto read_expired = [&] {
     std::array<std::byte, 1> output{};
-    return chain.read(file, 0, output, std::chrono::steady_clock::now() - 1h);
+    return chain.read(find_range(chain, file_.path, output), std::chrono::steady_clock::now() - 1h);
   };
   // A working registry is used however long the read has waited.
   evict_all_pages();
@@ -190,12 +198,11 @@ TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {
   start_rack(2);
   const auto keychain = registry_.set_password("app", "secret");
   ASSERT_THAT(mount_image(0, reference_, "a", keychain), IsOk());
-  const auto inode =
-      resolve_path(mount_image(1, reference_, "a", keychain)->get_tree(), file_.path);
+  const Digest identity = get_identity(mount_image(1, reference_, "a", keychain).value());
   registry_.set_available(false);
   restart_store(1);
   const Chain chain = get_store(1).open_chain("a", layer_.diff_id).value();
-  EXPECT_EQ(resolve_path(chain.get_tree(), file_.path).value(), inode.value());
+  EXPECT_EQ(get_identity(chain), identity);
   EXPECT_THAT(verify_files(chain, layer_), IsOk());
   evict_all_pages();
   registry_.set_available(true);
@@ -204,14 +211,14 @@ TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {
 
 TEST_F(ChainTest, TablesLostOnDiskAndInThePoolAreRebuiltIdentically) {
   start_rack(1);
-  const auto inode = resolve_path(mount_image(0, reference_)->get_tree(), file_.path);
+  const Digest identity = get_identity(mount_image(0, reference_).value());
   restart_store(0);
   evict_all_pages();
   for (const auto& file : std::filesystem::directory_iterator(directory_ / "0/tables")) {
     std::filesystem::resize_file(file, file.file_size() / 2);
   }
   const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
-  EXPECT_EQ(resolve_path(chain.get_tree(), file_.path).value(), inode.value());
+  EXPECT_EQ(get_identity(chain), identity);
   EXPECT_THAT(verify_files(chain, layer_), IsOk());
 }
 

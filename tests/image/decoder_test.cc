@@ -4,8 +4,8 @@
 
 #include "image/gzip_decoder.h"
 #include "image/layer_builder.h"
+#include "image/merged_tree.h"
 #include "image/offline_image.h"
-#include "image/resolve_path.h"
 #include "registry/client_fixture.h"
 
 namespace rackpool::image::testing {
@@ -92,9 +92,10 @@ TEST_P(EncodingTest, GivesTheSameTreeAndRefetchesEveryPage) {
     OfflineImage image{.inflate_in_parallel = is_parallel};
     ASSERT_THAT(image.add_layer(blob).and_then([&] { return image.merge_layers(); }), IsOk());
     EXPECT_EQ(image.layers[0].summary.diff_id, registry::compute_digest(to_bytes(tar)));
-    EXPECT_TRUE(to_text(image.tree_file.get_bytes()) == to_text(expected.tree_file.get_bytes()));
+    EXPECT_TRUE(to_text(image.tree.layers[0].get_table().get_bytes()) ==
+                to_text(expected.tree.layers[0].get_table().get_bytes()));
     for (const TarEntry& entry : entries) {
-      ASSERT_TRUE(image.read_file(*resolve_path(image.tree, entry.path)) == entry.contents);
+      ASSERT_TRUE(image.read_file(*image.merged->find_file(entry.path)) == entry.contents);
     }
     if (GetParam().has_checkpoints) {
       EXPECT_GE(image.layers[0].checkpoints.size(), 4);

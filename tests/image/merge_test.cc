@@ -4,8 +4,6 @@
 
 #include "image/layer_builder.h"
 #include "image/offline_image.h"
-#include "image/path.h"
-#include "image/resolve_path.h"
 #include "registry/client_fixture.h"
 
 namespace rackpool::image::testing {
@@ -24,31 +22,21 @@ class MergeTest : public ::testing::Test {
   }
 
   // Follows no symbolic link.
-  InodeNumber find_inode(std::string_view path) const {
-    InodeNumber inode = kRootInode;
-    for (const auto name : split_path(path)) inode = image_.tree.find_child(inode, name).value();
-    return inode;
+  const MergedFile* find_inode(std::string_view path) const {
+    return image_.merged->find_file(path).value();
   }
 
-  Attributes get_attributes(std::string_view path) const {
-    return image_.tree.get_attributes(find_inode(path));
-  }
+  const MergedFile& get_attributes(std::string_view path) const { return *find_inode(path); }
   std::string read_file(std::string_view path) const { return image_.read_file(find_inode(path)); }
 
   std::vector<std::string> list_names(std::string_view path) const {
-    std::vector<std::string> names(image_.tree.get_child_count(find_inode(path)));
-    for (std::uint32_t index = 0; index < names.size(); ++index) {
-      names[index] = image_.tree.get_child(find_inode(path), index).name;
-    }
+    std::vector<std::string> names;
+    for (const auto& child : find_inode(path)->children) names.push_back(child.first);
     return names;
   }
 
   std::map<std::string, std::string> get_xattrs(std::string_view path) const {
-    std::map<std::string, std::string> xattrs;
-    for (const auto& xattr : image_.tree.get_extended_attributes(find_inode(path))) {
-      xattrs.emplace(xattr.name, xattr.value);
-    }
-    return xattrs;
+    return find_inode(path)->xattrs;
   }
 
   OfflineImage image_;
@@ -77,7 +65,7 @@ TEST_F(MergeTest, ExplicitDirectoryReplacesTheLowerAttributesAndKeepsTheEntries)
   EXPECT_THAT(list_names("d"), ElementsAre("a", "b"));
   EXPECT_EQ(get_attributes("d").link_count, 1);
   EXPECT_EQ(get_attributes("e").link_count, 3);
-  EXPECT_EQ(image_.tree.get_parent(find_inode("e/f")), find_inode("e"));
+  EXPECT_EQ(find_inode("e/f")->parent_number, find_inode("e")->inode_number);
 }
 
 TEST_F(MergeTest, WhiteoutHidesFilesAndDirectoriesOfLowerLayers) {
@@ -171,7 +159,7 @@ TEST_F(MergeTest, NamesCannotLeaveTheRoot) {
       IsOk());
   EXPECT_THAT(list_names("/"), ElementsAre("a", "b", "c", "d", "root", "up"));
   EXPECT_EQ(get_attributes("/").mode, S_IFDIR | 0755);
-  EXPECT_THAT(resolve_path(image_.tree, "a/x"), FailsWith(ErrorCode::not_found, "a/x"));
+  EXPECT_THAT(image_.merged->find_file("a/x"), FailsWith(ErrorCode::not_found, "a/x"));
 }
 
 TEST_F(MergeTest, ParentLinksAreFollowedInsideOneLayerOnly) {
@@ -232,7 +220,7 @@ TEST_F(MergeTest, KeepsLongAndNonAsciiNamesByteForByte) {
       for (TarEntry& entry : entries) entry.is_gnu = is_gnu;
       ASSERT_THAT(merge_layers({entries}), IsOk());
       EXPECT_EQ(find_inode("h"), find_inode(path));
-      EXPECT_EQ(image_.tree.get_link_target(find_inode("s")), path);
+      EXPECT_EQ(find_inode("s")->link_target, path);
       EXPECT_EQ(read_file("short" + suffix), "");
     }
   }

@@ -8,8 +8,8 @@
 #include <mutex>
 
 #include "base/errors.h"
-#include "image/file_tree.h"
 #include "image/layer_loader.h"
+#include "image/merged_tree.h"
 #include "image/span_reader.h"
 #include "image/tree_builder.h"
 
@@ -44,26 +44,37 @@ struct OfflineImage {
     return {};
   }
 
+  // Builds `tree` and `merged`.
   Status merge_layers() {
-    const FileDescriptor file(::memfd_create("tree", MFD_CLOEXEC));
-    RACKPOOL_TRY(build_tree(layers, limits, file.get()));
-    RACKPOOL_ASSIGN(mapped, MappedTable::map(file.get()));
-    tree_file = mapped;
-    return FileTree::parse(tree_file.get_bytes()).map([&](const FileTree& parsed) {
-      tree = parsed;
-    });
+    TreeBuilder builder(limits);
+    tree = {};
+    for (const LayerTable& layer : layers) {
+      const FileDescriptor file(::memfd_create("tree", MFD_CLOEXEC));
+      RACKPOOL_TRY(builder.add_layer(layer));
+      RACKPOOL_TRY(builder.write_table(tree.layers.size(), file.get()));
+      RACKPOOL_ASSIGN(parsed, MappedTable::map(file.get()).and_then(LayerTree::open));
+      tree.layers.push_back(parsed);
+    }
+    merged.emplace(tree);
+    return {};
   }
 
-  std::string read_file(InodeNumber file, std::uint64_t offset = 0,
-                        std::uint64_t max_size = UINT32_MAX) const {
-    const std::uint64_t size = std::min(max_size, tree.get_attributes(file).size - offset);
-    std::string bytes;
-    while (bytes.size() < size) {
-      const PageSlice slice = tree.locate_bytes(file, offset + bytes.size());
-      bytes.append(pages.at(tree.get_pages()[slice.page_index].digest), slice.offset, slice.length);
+  std::string read_image(std::uint32_t layer_index, std::uint64_t offset, std::size_t size) const {
+    std::string bytes(size, '?');
+    std::vector<PageSlice> slices;
+    RACKPOOL_ASSERT(
+        tree.plan_read({layer_index, offset, std::as_writable_bytes(std::span(bytes))}, slices));
+    for (const PageSlice& slice : slices) {
+      pages.at(tree.find_page(slice.layer_index, slice.page_index)->digest)
+          .copy(reinterpret_cast<char*>(slice.output.data()), slice.output.size(), slice.offset);
     }
-    bytes.resize(size);
     return bytes;
+  }
+
+  std::string read_file(const MergedFile* file, std::uint64_t offset = 0,
+                        std::uint64_t max_size = UINT32_MAX) const {
+    return read_image(file->layer_index, file->image_offset + offset,
+                      std::min(max_size, file->size - offset));
   }
 
   // Refetches every span of the top layer from `blob`, and returns how many bytes it requested.
@@ -101,8 +112,8 @@ struct OfflineImage {
   std::map<Digest, std::string> pages;
   std::vector<MappedTable> layer_files;
   std::vector<LayerTable> layers;
-  MappedTable tree_file;
   FileTree tree;
+  std::optional<MergedTree> merged;
 };
 
 }  // namespace rackpool::image::testing

@@ -3,8 +3,8 @@
 
 #include "base/errors.h"
 #include "image/load_limiter.h"
+#include "image/merged_tree.h"
 #include "image/pool_access.h"
-#include "image/resolve_path.h"
 #include "image/store_fixture.h"
 
 namespace rackpool::image::testing {
@@ -145,14 +145,14 @@ TEST_F(PullTest, ImageWith127LayersAndRepeatedLayers) {
   }
   const Chain chain = mount_image(0, registry_.push_image("app", layers)).value();
   EXPECT_THAT(verify_files(chain, repeated), IsOk());
-  EXPECT_EQ(chain.get_tree().get_child_count(resolve_path(chain.get_tree(), "d").value()), 84);
+  EXPECT_EQ(MergedTree(chain.get_tree()).find_file("d").value()->children.size(), 84);
   EXPECT_EQ(get_store().get_counters().layer_load_count, 85);
 }
 
 TEST_F(PullTest, ImageWithoutLayersHasAnEmptyRoot) {
   start_rack(1);
   const Chain chain = mount_image(0, registry_.push_image("app", {})).value();
-  EXPECT_EQ(chain.get_tree().get_inode_count(), 1);
+  EXPECT_TRUE(MergedTree(chain.get_tree()).get_files().empty());
 }
 
 TEST_F(PullTest, MismatchedLayersAreRefusedAndPoisonNothing) {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
-#include "image/resolve_path.h"
+#include "image/merged_tree.h"
 #include "node/access.h"
 #include "node/session_state.h"
 #include "rackpool/page_cache.h"
@@ -162,11 +162,12 @@ std::size_t StoreFixture::count_files(std::size_t index, const char* name) const
 }
 
 Status StoreFixture::verify_files(const Chain& chain, const TestLayer& layer) {
+  const MergedTree tree(chain.get_tree());
   for (const TarEntry& entry : layer.entries) {
-    RACKPOOL_ASSIGN(file, resolve_path(chain.get_tree(), entry.path));
-    std::string bytes(entry.contents.size() + 1, '\0');
-    RACKPOOL_ASSIGN(size, chain.read(file, 0, std::as_writable_bytes(std::span(bytes))));
-    if (bytes.substr(0, size) != entry.contents) {
+    RACKPOOL_ASSIGN(file, tree.find_file(entry.path));
+    std::string bytes(file->size, '\0');
+    RACKPOOL_TRY(chain.read(file->get_range(0, std::as_writable_bytes(std::span(bytes)))));
+    if (bytes != entry.contents) {
       return make_error(ErrorCode::conflict, "wrong bytes in " + entry.path);
     }
   }

@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import itertools
 import os
 import random
 import re
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from image_builder import Entry, build_image, build_layer, list_program_entries, make_directory
+from rack_driver import EXIT_FULL
 from registry_fixtures import Registry
 
 requires_containers = pytest.mark.skipif(
@@ -50,6 +52,22 @@ def start_shell(rack, image, script, **options):
     process = rack.spawn_command("run", image, "--", "sh", "-c", f"echo ready; {script}", **options)
     assert process.stdout.raw.read(6) == b"ready\n", process.communicate()
     return process
+
+
+def evict_pages(rack, keeps_values=True):
+    """Values displace pages, those of mounted images too."""
+    for count in itertools.count():
+        result = rack.run_command("put", "key", input=bytes(1 << 20), check=False, node=1,
+                                  tenant=f"tenant{count}")
+        if result.returncode != 0:
+            assert result.returncode == EXIT_FULL, result.stderr
+            break
+    for index in range(0 if keeps_values else count):
+        rack.run_command("erase", "key", node=1, tenant=f"tenant{index}")
+
+
+def count_served_bytes(rack, node=0):
+    return rack.get_metrics(node)["rackpool_mount_read_bytes_total"]
 
 
 def get_memory_bytes(pid, field):

@@ -137,6 +137,11 @@ def test_container_refetches_with_credentials_of_latest_tenant(cluster):
     for user, repository in [("bob", "bob"), ("alice", "private")]:
         fill_pool(rack)
         cluster.registry.reset_counters()
+        # The containers share the node's spill file and the kernel's cache of the layer.
+        rack.inject_fault("restart", 0)
+        [path] = rack.directory.glob("nodes/0/mount/layers/*/data")
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         assert containerd.execute_script(container_ids[user], "sha256sum /data") == expected
         assert {request.path.split("/")[2] for request in cluster.registry.list_requests()} == {
             repository}

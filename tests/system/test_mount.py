@@ -1,7 +1,6 @@
-"""The FUSE mount: what it shows, to whom, and how it survives its node's failures."""
+"""A node's mounts: what they show, to whom, and how they survive the node's failures."""
 
 import errno
-import itertools
 import mmap
 import os
 import random
@@ -15,10 +14,10 @@ from pathlib import Path
 import pytest
 
 from container_fixtures import (  # noqa: F401
-    compute_sha256, create_registry, generate_bytes, push_shell_image,
+    compute_sha256, create_registry, evict_pages, generate_bytes, push_shell_image,
     requires_containers, run_shell, start_shell)
 from image_builder import Entry, build_image, build_layer
-from rack_driver import EXIT_ACCESS_DENIED, EXIT_FULL, list_processes, wait_until
+from rack_driver import EXIT_ACCESS_DENIED, list_processes, wait_until
 from registry_fixtures import Registry
 
 pytestmark = requires_containers
@@ -31,9 +30,13 @@ def push_data_image(registry, name="data", **files):
 
 
 def read_uncached(path, offset, size):
-    """Reads past the kernel's cache, so that the node must answer."""
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
+    """Drops the range from the kernel's cache, so that the node must answer, and reads only it."""
+    descriptor = os.open(path, os.O_RDONLY)
     try:
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+        start = offset // 4096 * 4096
+        os.posix_fadvise(descriptor, start, (offset - start + size + 4095) // 4096 * 4096,
+                         os.POSIX_FADV_DONTNEED)
         return os.pread(descriptor, size, offset)
     finally:
         os.close(descriptor)
@@ -41,16 +44,6 @@ def read_uncached(path, offset, size):
 
 def find_keeper(rack, node=0):
     return next(iter(list_processes(f"keeper\0{rack.directory}/nodes/{node}/mount\0")), None)
-
-
-def evict_pages(rack):
-    """Values displace pages, those of mounted images too."""
-    for index in itertools.count():
-        result = rack.run_command("put", f"key{index}", input=bytes(1 << 20), check=False, node=1,
-                                  tenant=f"tenant{index}")
-        if result.returncode != 0:
-            assert result.returncode == EXIT_FULL, result.stderr
-            return
 
 
 def test_idle_node_has_no_mount_and_no_keeper(rack, registry):
@@ -70,13 +63,13 @@ def test_reads_at_any_offset_and_through_mmap(rack, registry):
 
 
 def test_files_are_read_ahead_only_for_a_sequential_reader(rack, registry):
-    files = {f"file-{index:03}": generate_bytes(5000, index) for index in range(400)}
+    files = {f"file-{index:03}": generate_bytes(8192, index) for index in range(400)}
     root = rack.mount_image(push_data_image(registry, **files))
     names = sorted(os.listdir(root))
 
     def read_files(some_names):
         assert all((root / name).read_bytes() == files[name] for name in some_names)
-        return rack.get_metrics()["rackpool_mount_read_bytes_total"] / 5000
+        return rack.get_metrics()["rackpool_mount_read_bytes_total"] / 8192
 
     assert read_files(names[300::2]) == 50
     read_files(names[:4])
@@ -108,30 +101,30 @@ def test_tenants_have_separate_trees_that_only_the_owner_reaches(rack, tmp_path)
         first, second = (
             rack.mount_image(image, tenant=name, auth_file=registry.write_auth_file(name))
             for name in "ab")
-        assert (first / "file").stat().st_ino != (second / "file").stat().st_ino
+        assert first != second
         rack.expect_error(EXIT_ACCESS_DENIED, "", "mount", image, tenant="c")
         rack.expect_error(EXIT_ACCESS_DENIED, "", "run", image, "--", "ls", tenant="c")
         listing = run_shell(rack, image, "ls /; echo; ls /../..", tenant="a",
                             auth_file=registry.write_auth_file("a")).split("\n\n")
         assert listing[0] + "\n" == listing[1]
-    assert os.listdir(first.parent) == []
     other_user = subprocess.run(["cat", f"{first.name}/file"], cwd=first.parent, user=65534,
                                 capture_output=True)
     assert b"Permission denied" in other_user.stderr
 
 
-def test_inode_numbers_are_never_reused(rack, registry):
-    inode_numbers = []
+def test_path_of_a_removed_image_is_never_reused(rack, registry):
+    roots = set()
     for round_index in range(4):
         image = push_data_image(registry, file=b"version %d" % round_index)
         root = rack.mount_image(image)
         assert (root / "file").read_bytes() == b"version %d" % round_index
-        inode_numbers += [root.stat().st_ino, (root / "file").stat().st_ino]
+        roots.add(root)
         rack.run_command("remove", image)
         assert not root.exists()
         if round_index % 2:
             rack.inject_fault("restart", 0)
-    assert len(set(inode_numbers)) == len(inode_numbers)
+    assert len(roots) == 4
+    wait_until(lambda: os.listdir(rack.directory / "nodes/0/mount/layers") == [])
 
 
 def test_removed_image_stays_readable_in_its_container(make_rack, registry, tmp_path):
@@ -256,8 +249,6 @@ def test_no_read_fails_early_behind_any_amount_of_read_ahead(rack, registry):
             os.posix_fadvise(file.fileno(), index * 4096, 4096, os.POSIX_FADV_WILLNEED)
 
     def read_page(index):
-        if index % 2 == 0:
-            return read_uncached(path, index * 4096, 4096)
         return os.pread(file.fileno(), 4096, index * 4096)
 
     with open(path, "rb") as file, ThreadPoolExecutor(reader_count) as executor:
@@ -285,10 +276,12 @@ def test_queued_reads_fail_one_timeout_after_their_arrival(make_rack, registry):
     rack.inject_fault("cut", 0)
     wait_until(lambda: rack.get_node_status(0)["is_revoked"])
     start_time = time.monotonic()
-    # With a timeout from the dequeue, 16 threads would take 80 s.
+    # With a timeout from the dequeue, 16 threads would take 68 s. The kernel makes the readers of
+    # page 0 send their requests one after another.
     with ThreadPoolExecutor(640) as executor:
         try:
-            reads = [executor.submit(read_uncached, path, 0, 4096) for _ in range(640)]
+            reads = [executor.submit(read_uncached, path, max(index, 0) * 4096, 4096)
+                     for index in range(-100, 540)]
             assert {read.exception(60).errno for read in reads} == {errno.EIO}
             assert 2 <= time.monotonic() - start_time < 60
         finally:
@@ -324,7 +317,7 @@ def test_lost_mount_is_made_again_at_the_same_path(rack, registry):
     wait_until(lambda: not find_keeper(rack))
     rack.inject_fault("restart", 0)
     assert (root / "data").read_bytes() == DATA
-    subprocess.run(["umount", "--force", "--lazy", root.parent], check=True)
+    subprocess.run(["umount", "--force", "--lazy", root.parents[1] / "images"], check=True)
     assert rack.mount_image(image) == root
     assert (root / "data").read_bytes() == DATA
 

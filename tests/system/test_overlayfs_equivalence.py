@@ -1,6 +1,7 @@
 """For generated images, a container's root matches that of containerd's overlayfs snapshotter."""
 
 import os
+import re
 import stat
 import struct
 import subprocess
@@ -195,10 +196,14 @@ def compare_with_containerd(rack, containerd, reference, directory):
         containerd.run_command("images", "mount", "--rw", reference, expected_root)
         for name in ("upper", "work"):
             (directory / name).mkdir()
-        options = (f"lowerdir={mount.stdout.decode().strip()},upperdir={directory}/upper,"
-                   f"workdir={directory}/work,index=off,xino=on,volatile")
+        mounted_root = Path(mount.stdout.decode().strip())
+        assert_equal_trees(mounted_root, expected_root)
+        # A container's overlay has the same layers, whose paths are relative.
+        layers = re.search(f" {mounted_root} .*,(lowerdir=[^,]*)", Path("/proc/mounts").read_text())
+        options = (f"{layers[1]},upperdir={directory}/upper,workdir={directory}/work,"
+                   "index=off,xino=on,volatile")
         subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", actual_root],
-                       check=True)
+                       cwd=mounted_root.parents[1], check=True)
         names = assert_equal_trees(actual_root, expected_root)
         assert modify_tree(actual_root, names) == modify_tree(expected_root, names)
         assert_equal_trees(actual_root, expected_root)

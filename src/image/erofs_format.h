@@ -1,0 +1,92 @@
+// The part of the EROFS on-disk format that RackPool writes. It uses no optional feature, so every
+// kernel with EROFS reads it. All fields are little-endian.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace rackpool::image::erofs {
+
+inline constexpr std::uint32_t kBlockBytes = 4096;
+inline constexpr std::uint32_t kSuperblockOffset = 1024;
+// An inode's number is its offset in the image divided by this.
+inline constexpr std::uint32_t kInodeSlotBytes = 32;
+inline constexpr std::uint32_t kXattrAlignmentBytes = 4;
+// Zeros that precede the extended attributes of an inode that has any.
+inline constexpr std::uint32_t kXattrHeaderBytes = 12;
+
+// By XattrEntry::prefix_index.
+inline constexpr std::array<std::string_view, 7> kXattrPrefixes = {
+    "",        "user.",    "system.posix_acl_access", "system.posix_acl_default", "trusted.",
+    "lustre.", "security."};
+
+[[nodiscard]] constexpr std::uint64_t count_blocks(std::uint64_t size) {
+  return size / kBlockBytes + (size % kBlockBytes != 0 ? 1 : 0);
+}
+
+struct Superblock {
+  std::uint32_t magic = 0xE0F5E1E2;
+  std::uint32_t checksum = 0;
+  std::uint32_t compatible_features = 0;
+  std::uint8_t block_size_bits = 12;
+  std::uint8_t extension_slot_count = 0;
+  std::uint16_t root_inode_number = 0;
+  std::uint64_t inode_count = 0;
+  std::uint64_t build_time_s = 0;
+  std::uint32_t build_time_ns = 0;
+  std::uint32_t block_count = 0;
+  std::uint32_t first_inode_block = 0;
+  std::uint32_t first_shared_xattr_block = 0;
+  std::array<std::uint8_t, 16> uuid{};
+  std::array<std::uint8_t, 64> unused{};
+};
+static_assert(sizeof(Superblock) == 128);
+
+enum class InodeFormat : std::uint16_t {
+  // The contents are consecutive blocks.
+  plain = 1,
+  // The same, but the last, partial block follows the inode and its extended attributes. It must
+  // not cross a block boundary.
+  inline_tail = 5,
+};
+
+// The extended form of an inode.
+struct Inode {
+  InodeFormat format = InodeFormat::plain;
+  // 0, or 1 + the size of the entries in units of kXattrAlignmentBytes.
+  std::uint16_t xattr_unit_count = 0;
+  std::uint16_t mode = 0;
+  std::uint16_t reserved = 0;
+  std::uint64_t size = 0;
+  // Of a device: its number.
+  std::uint32_t first_block = 0;
+  std::uint32_t serial_number = 0;
+  std::uint32_t uid = 0;
+  std::uint32_t gid = 0;
+  std::uint64_t modification_time_s = 0;
+  std::uint32_t modification_time_ns = 0;
+  std::uint32_t link_count = 0;
+  std::array<std::uint8_t, 16> unused{};
+};
+static_assert(sizeof(Inode) == 64);
+
+// The name without its prefix, the value and padding follow.
+struct XattrEntry {
+  std::uint8_t name_size = 0;
+  std::uint8_t prefix_index = 0;
+  std::uint16_t value_size = 0;
+};
+
+// A directory block is an array of these and then their names, without terminators. The entries of
+// a directory, with "." and "..", are sorted by name across its blocks.
+struct [[gnu::packed]] DirectoryEntry {
+  std::uint64_t inode_number = 0;
+  // From the start of the block.
+  std::uint16_t name_offset = 0;
+  std::uint8_t file_type = 0;
+  std::uint8_t reserved = 0;
+};
+static_assert(sizeof(DirectoryEntry) == 12);
+
+}  // namespace rackpool::image::erofs

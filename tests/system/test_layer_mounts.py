@@ -1,0 +1,221 @@
+"""Layers as EROFS mounts: sharing them, merging them, and the system calls on their files."""
+
+import os
+import signal
+import stat
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from container_fixtures import (  # noqa: F401
+    compute_sha256, count_served_bytes, create_registry, evict_pages, generate_bytes,
+    push_shell_image, requires_containers, run_shell, start_shell)
+from image_builder import (Entry, build_image, make_directory, make_hard_link, make_opaque_marker,
+                           make_symlink, make_whiteout)
+from rack_driver import wait_until
+from registry_fixtures import Registry
+from test_snapshot_service import (  # noqa: F401
+    TARGET_LABEL, connect_snapshot_service, get_error_code)
+
+pytestmark = requires_containers
+
+DATA = generate_bytes(8 << 20)
+ID_MAP_LABELS = {"containerd.io/snapshot/uidmapping": "0:100000:65536",
+                 "containerd.io/snapshot/gidmapping": "10:200010:100,0:300000:10"}
+# Exits with the error of the 32-bit stat of itself, or else with that of getdents on the root.
+I386_SOURCE = r"""
+static int call_kernel(int number, const void* first, void* second, int third) {
+  __asm__ volatile("int $0x80" : "+a"(number) : "b"(first), "c"(second), "d"(third) : "memory");
+  return number;
+}
+void _start(void) {
+  static char buffer[4096];
+  int result = call_kernel(106, "/program", buffer, 0);
+  const void* root = (void*)call_kernel(5, "/", 0, 0);
+  if (result == 0) while ((result = call_kernel(141, root, buffer, sizeof buffer)) > 0) {}
+  call_kernel(1, (void*)-result, 0, 0);
+}
+"""
+
+
+def list_layer_mounts(rack):
+    return [line.split()[1] for line in Path("/proc/mounts").read_text().splitlines()
+            if f" {rack.directory}/nodes/0/mount/layers/" in line]
+
+
+def test_images_and_tenants_share_one_cached_copy_of_a_layer(rack, registry):
+    for name in "abcd":
+        image = push_shell_image(registry, {"data": DATA}, {name: b""}, name=name)
+        assert run_shell(rack, image, "sha256sum /data", tenant=name)[:64] == compute_sha256(DATA)
+        if name == "a":
+            served_bytes = count_served_bytes(rack)
+    assert count_served_bytes(rack) - served_bytes < len(DATA) / 10
+    assert len(list_layer_mounts(rack)) == 2 + 4
+    for path in list_layer_mounts(rack):
+        cached_bytes = subprocess.check_output(
+            ["fincore", "-nbo", "RES", path.replace("/layers/", "/images/")])
+        assert int(cached_bytes) < len(DATA) / 10
+    wait_until(lambda: os.listdir(rack.directory / "nodes/0/containers") == [])
+    for name in "abcd":
+        rack.run_command("remove", f"{registry.host}/{name}", tenant=name)
+    assert list_layer_mounts(rack) == []
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_failed_registry_of_one_tenant_blocks_no_other_on_a_shared_layer(
+        make_rack, registry, tmp_path, signal_number):
+    rack, script = make_rack(pool_size="64MiB"), "read line; sha256sum < /data"
+    with Registry(tmp_path / "failing") as failing_registry:
+        healthy, failing = (
+            start_shell(rack, push_shell_image(source, {"data": DATA}), script, tenant=tenant)
+            for tenant, source in [("healthy", registry), ("failing", failing_registry)])
+        evict_pages(rack)
+        failing_registry._process.send_signal(signal_number)
+        # The healthy container then waits in the kernel for the other's requests.
+        failing.stdin.write(b"\n")
+        failing.stdin.flush()
+        wait_until(lambda: rack.get_metrics()["rackpool_mount_deferred_reads_total"] > 0)
+        assert healthy.communicate(b"\n", timeout=60)[0].decode()[:64] == compute_sha256(DATA)
+        failing.communicate(timeout=60)
+
+
+def test_healthy_registry_of_the_reader_is_the_only_one_asked(make_rack, registry, tmp_path):
+    rack = make_rack(pool_size="64MiB")
+    with Registry(tmp_path / "other") as other_registry:
+        other_image = push_shell_image(other_registry, {"data": DATA})
+        rack.mount_image(other_image, tenant="earlier")
+        container = start_shell(rack, push_shell_image(registry, {"data": DATA}),
+                                "read line; read line < /data")
+        rack.mount_image(other_image, tenant="later")
+        evict_pages(rack)
+        for source in (registry, other_registry):
+            source.reset_counters()
+        container.communicate(b"\n")
+        assert registry.count_blob_bytes() > 0 and other_registry.list_requests() == []
+
+
+def test_image_with_more_layers_than_overlayfs_takes(rack, registry):
+    layers = [[make_directory("d", mode=0o750), Entry("d/old"), Entry("first", b"1")],
+              [make_opaque_marker("d")]]
+    layers += [[Entry(f"d/{index}", b"%d" % index), make_whiteout(f"d/{index - 200}")]
+               for index in range(636)]
+    image = push_shell_image(registry, *layers, [make_hard_link("link", "first")])
+    expected = "".join(map(str, range(436, 636))) + "1750\n"
+    assert run_shell(rack, image, "cat /d/* /link; stat -c %a /d") == expected
+    assert len(os.listdir(rack.mount_image(image) / "d")) == 200
+
+
+def test_repeated_and_empty_layers_and_no_layers(rack, registry):
+    layers = [{"file": b"1"}, {}, {"file": b"2", "other": b"3"}, {}, {"file": b"1"}]
+    assert run_shell(rack, push_shell_image(registry, *layers), "cat /file /other") == "13"
+    assert os.listdir(rack.mount_image(registry.push_image("none", build_image([])))) == []
+
+
+def test_metadata_of_every_size_around_a_block_boundary(rack, registry):
+    entries = [make_symlink(f"link{size}", "t" * size) for size in range(3990, 4096)]
+    entries += [Entry(f"directory{size}/{index:02}" + "n" * (size if index == 0 else 250))
+                for size in range(1, 150) for index in range(16)]
+    entries += [make_directory(f"xattr{size}", xattrs={"user.a": b"v" * size})
+                for size in [*range(3960, 4100, 3), 65535]]
+    entries += [Entry(name) for name in ["!", "-", ".-", "..a", "\u00e9"]]
+    root = rack.mount_image(registry.push_image("app", build_image([entries])))
+    for entry in entries:
+        path = root / entry.name
+        assert path.name in os.listdir(path.parent) and os.path.lexists(path)
+        assert not entry.link_target or os.readlink(path) == entry.link_target
+        assert not entry.xattrs or os.getxattr(path, "user.a") == entry.xattrs["user.a"]
+        assert not entry.xattrs or os.listdir(path) == []
+
+
+def test_32_bit_program_can_stat_and_list_the_image(rack, registry, tmp_path):
+    subprocess.run(["gcc", "-m32", "-static", "-nostdlib", "-xc", "-", "-o", tmp_path / "program"],
+                   input=I386_SOURCE.encode(), check=True)
+    program = Entry("program", (tmp_path / "program").read_bytes(), mode=0o755)
+    rack.run_command("run", push_shell_image(registry, [program], {"top": b""}), "--", "/program")
+
+
+def test_inode_number_survives_a_copy_up_and_the_loss_of_the_cached_inode(snapshots, registry,
+                                                                          tmp_path):
+    mount = snapshots.get_mount("Prepare", "container",
+                                unpack_image(snapshots, registry, [Entry("file", b"text")]))
+    with mount_snapshot(mount, tmp_path / "root") as root:
+        inode_number = (root / "file").stat().st_ino
+        (root / "file").chmod(0o600)
+    with mount_snapshot(mount, tmp_path / "root") as root:
+        assert (root / "file").stat().st_ino == inode_number
+
+
+def test_mounted_image_has_a_size(rack, registry):
+    status = os.statvfs(rack.mount_image(push_shell_image(registry, {"data": DATA})))
+    assert status.f_blocks * status.f_frsize >= len(DATA)
+
+
+def unpack_image(snapshots, registry, entries):
+    """Returns the name of the pool snapshot of a one-layer image."""
+    image = build_image([entries])
+    labels = {TARGET_LABEL: image.layers[0].diff_id,
+              "containerd.io/snapshot/cri.image-ref": registry.push_image("app", image),
+              "containerd.io/snapshot/cri.manifest-digest": image.digest}
+    key = "k8s.io/1/extract-1 x"
+    assert get_error_code(snapshots.get_mount, "Prepare", key, **labels) == "ALREADY_EXISTS"
+    return key
+
+
+@contextmanager
+def mount_snapshot(mount, path):
+    path.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", mount.type, "-o", ",".join(mount.options), mount.source, path],
+                   check=True)
+    try:
+        yield path
+    finally:
+        subprocess.run(["umount", path], check=True)
+
+
+def get_owner(path):
+    return path.stat().st_uid, path.stat().st_gid
+
+
+def test_user_namespace_gets_id_mapped_layers_without_a_copy(snapshots, registry, tmp_path):
+    parent = unpack_image(snapshots, registry, [Entry("file", DATA, uid=7, gid=50, mode=0o4755)])
+    with mount_snapshot(snapshots.get_mount("Prepare", "a", parent), tmp_path / "root") as root:
+        (root / "local").touch()
+    snapshots.commit_snapshot("local", "a")
+    mount = snapshots.get_mount("Prepare", "container", "local", **ID_MAP_LABELS)
+    snapshots.restart_node()
+    assert snapshots.get_mount("Mounts", "container") == mount
+    with mount_snapshot(mount, tmp_path / "root") as root:
+        assert get_owner(root) == get_owner(root / "local") == (100000, 300000)
+        assert get_owner(root / "file") == (100007, 200050)
+        assert stat.S_IMODE((root / "file").stat().st_mode) == 0o4755
+        assert (root / "file").read_bytes() == DATA
+    assert list(snapshots.directory.glob("data/*/fs/file")) == []
+    snapshots.remove_snapshot("container")
+    wait_until(lambda: len(list_layer_mounts(snapshots.rack)) <= 1)
+
+
+def test_ids_are_not_mapped_twice_or_by_an_images_annotations(snapshots, tmp_path):
+    layer = snapshots.get_mount("Prepare", "a", **ID_MAP_LABELS, **{TARGET_LABEL: "x"})
+    assert get_owner(Path(layer.source)) == (0, 0)
+    # Without the capability remap-ids, containerd changes the owners itself.
+    Path(layer.source, "file").touch()
+    subprocess.run(["chown", "-R", "100000:300000", layer.source], check=True)
+    snapshots.commit_snapshot("remapped", "a")
+    mount = snapshots.get_mount("Prepare", "container", "remapped", **ID_MAP_LABELS)
+    with mount_snapshot(mount, tmp_path / "root") as root:
+        assert get_owner(root / "file") == (100000, 300000)
+    for text in ("", "1:2:3", "0:1", "0:x:1", "0:1:1\n1:0:1"):
+        labels = dict.fromkeys(ID_MAP_LABELS, text)
+        assert get_error_code(snapshots.get_mount, "Prepare", "b", **labels) == "INVALID_ARGUMENT"
+
+
+def test_starts_succeed_while_their_image_is_being_removed(rack, registry):
+    image = push_shell_image(registry)
+    with ThreadPoolExecutor(1) as executor:
+        outputs = executor.submit(lambda: {run_shell(rack, image, "echo") for _ in range(15)})
+        while not outputs.done():
+            rack.run_command("remove", image, check=False)
+    assert outputs.result() == {"\n"}

@@ -1,0 +1,83 @@
+"""A first start on a node reads ahead what earlier starts of the tenant's image have read."""
+
+import pytest
+
+from container_fixtures import (  # noqa: F401
+    compute_sha256, count_served_bytes, create_registry, evict_pages, generate_bytes,
+    push_shell_image, requires_containers, run_shell, start_shell)
+from rack_driver import wait_until
+
+pytestmark = requires_containers
+
+FILE_BYTES = 12 << 20
+FILES = {"used": generate_bytes(FILE_BYTES, 1), "unused": generate_bytes(FILE_BYTES, 2)}
+# The shell reads less than this.
+SHELL_BYTES = FILE_BYTES / 2
+
+
+@pytest.fixture(name="image")
+def push_image(registry):
+    return push_shell_image(registry, FILES)
+
+
+def count_replayed_bytes(rack, image, **options):
+    """Starts an idle container on node 1, as if that were new to the image."""
+    name = "rackpool_mount_replayed_bytes_total"
+    initial_bytes = rack.get_metrics(1)[name]
+    run_shell(rack, image, "", node=1, **options)
+    rack.run_command("remove", image, node=1, **options)
+    return rack.get_metrics(1)[name] - initial_bytes
+
+
+def record_trace(rack, image):
+    assert run_shell(rack, image, "sha256sum /used")[:64] == compute_sha256(FILES["used"])
+    wait_until(lambda: count_replayed_bytes(rack, image) >= FILE_BYTES)
+
+
+def test_next_node_caches_what_the_first_start_read_and_no_more(rack, image):
+    record_trace(rack, image)
+    container = start_shell(rack, image, "read line; sha256sum /used", node=2)
+    wait_until(lambda: count_served_bytes(rack, 2) >= FILE_BYTES)
+    assert container.communicate(b"\n")[0].decode()[:64] == compute_sha256(FILES["used"])
+    assert count_served_bytes(rack, 2) < FILE_BYTES + SHELL_BYTES
+
+
+@pytest.mark.parametrize("files", [{"moved": FILES["used"]}, {"used": generate_bytes(FILE_BYTES)}],
+                         ids=["moved", "changed"])
+def test_new_version_inherits_the_trace(rack, registry, image, files):
+    record_trace(rack, image)
+    new_image = push_shell_image(registry, {"new": b"x"}, {**files, "unused": FILES["unused"]})
+    container = start_shell(rack, new_image, "read line", node=2)
+    wait_until(lambda: count_served_bytes(rack, 2) >= FILE_BYTES)
+    container.communicate(b"\n")
+    assert count_served_bytes(rack, 2) < FILE_BYTES + SHELL_BYTES
+
+
+def test_trace_holds_no_read_of_another_tenant_or_of_the_host(rack, image):
+    observer = start_shell(rack, image, "read line", tenant="observer")
+    assert (rack.mount_image(image) / "unused").read_bytes() == FILES["unused"]
+    record_trace(rack, image)
+    observer.communicate(b"\n")
+    assert count_replayed_bytes(rack, image) < FILE_BYTES + SHELL_BYTES
+    wait_until(lambda: count_replayed_bytes(rack, image, tenant="observer") > 0)
+    assert count_replayed_bytes(rack, image, tenant="observer") < SHELL_BYTES
+
+
+def test_replay_fetches_nothing_from_the_registry(make_rack, registry, image):
+    rack = make_rack(pool_size="96MiB")
+    # Node 2 caches the shell, and node 0 stores its trace again after the eviction.
+    run_shell(rack, image, "", node=2, tenant="other")
+    rack.run_command("pull", image, node=2)
+    container = start_shell(rack, image, "cat /used > /dev/null; echo; read line; id")
+    container.stdout.readline()
+    evict_pages(rack, keeps_values=False)
+    name = "rackpool_mount_stored_traces_total"
+    stored_count = rack.get_metrics()[name]
+    container.communicate(b"\n")
+    wait_until(lambda: rack.get_metrics()[name] > stored_count)
+
+    registry.reset_counters()
+    container = start_shell(rack, image, "read line; sha256sum /used", node=2)
+    wait_until(lambda: rack.get_metrics(2)["rackpool_node_page_misses_total"] >= FILE_BYTES >> 17)
+    assert registry.count_blob_bytes() < SHELL_BYTES
+    assert container.communicate(b"\n")[0].decode()[:64] == compute_sha256(FILES["used"])
