@@ -73,6 +73,36 @@ TEST_F(PageProtectionTest, SealedSegmentsLeaveNoAreas) {
   EXPECT_EQ(list_mapped_areas(pool_.get_path()).size(), initial_count);
 }
 
+std::uint64_t get_page_table_bytes() {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != "VmPTE:";) {
+  }
+  std::uint64_t kibibyte_count = 0;
+  status >> kibibyte_count;
+  return kibibyte_count << 10;
+}
+
+TEST(PageTables, DoNotGrowWithTheSegmentsThatANodeHasWritten) {
+  const Geometry geometry{
+      .pool_id = 1, .port_count = 1, .segment_count = 6144, .segment_shift = 21};
+  // A file system on a disk would read ahead at each fault.
+  const TemporaryPool pool(geometry, "/dev/shm");
+  TestPort port(*pool.open_pool().value(), get_system_runtime(), 0);
+  const auto write_segments = [&](std::uint32_t begin, std::uint32_t end) {
+    for (std::uint32_t segment = begin; segment < end; ++segment) {
+      port.write_through(port.claim_segment(segment), make_pattern(segment, 64));
+      ASSERT_TRUE(port.change_permission(segment, {port.get_incarnation(), true}, {}));
+    }
+  };
+  const std::size_t area_count = list_mapped_areas(pool.get_path()).size();
+  write_segments(0, 2048);
+  const std::uint64_t initial_bytes = get_page_table_bytes();
+  write_segments(2048, 6144);
+  write_segments(6000, 6144);
+  EXPECT_LT(get_page_table_bytes(), initial_bytes + (4 << 20));
+  EXPECT_EQ(list_mapped_areas(pool.get_path()).size(), area_count);
+}
+
 TEST(PermissionWord, HoldsTheLargestFields) {
   const Permission permission{Incarnation{kIncarnationMask}, true, 0xff, std::uint64_t{1} << 30};
   EXPECT_EQ(Permission::decode(permission.encode()), permission);

@@ -12,7 +12,9 @@ namespace rackpool {
 // A rack directory with a pool file, removed on destruction.
 class TemporaryPool {
  public:
-  explicit TemporaryPool(const Geometry& geometry) {
+  explicit TemporaryPool(const Geometry& geometry, const std::filesystem::path& parent =
+                                                       std::filesystem::temp_directory_path())
+      : directory_(parent) {
     const Status status = create_pool_file(get_path(), geometry);
     EXPECT_TRUE(status) << status.error().describe();
   }

@@ -1,5 +1,6 @@
 #include "fabric/mapped/pool_mapping.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -127,14 +128,28 @@ namespace {
 
 Result<MutableBytes> map_file(const PoolFile& file, std::uint64_t size, int protection) {
   if (size == 0) return {};
-  void* const address =
-      mmap(nullptr, size, protection, MAP_SHARED | MAP_NORESERVE, file.get_descriptor(), 0);
-  if (address == MAP_FAILED) {
+  // A segment has page tables of its own only if the address is aligned.
+  constexpr std::uint64_t kAlignmentBytes = 2 << 20;
+  const auto fail = [&] {
     return make_system_error(concatenate("cannot map the pool's ", size, " bytes"));
+  };
+  const std::uint64_t mapped_bytes = round_up(size, file.get_page_bytes());
+  auto* const reserved =
+      static_cast<std::byte*>(mmap(nullptr, mapped_bytes + kAlignmentBytes, PROT_NONE,
+                                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  if (reserved == MAP_FAILED) return fail();
+  const std::uint64_t skipped_bytes = -reinterpret_cast<std::uintptr_t>(reserved) % kAlignmentBytes;
+  std::byte* const address = reserved + skipped_bytes;
+  if (skipped_bytes != 0) munmap(reserved, skipped_bytes);
+  munmap(address + mapped_bytes, kAlignmentBytes - skipped_bytes);
+  if (mmap(address, size, protection, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, file.get_descriptor(),
+           0) != address) {
+    munmap(address, size);
+    return fail();
   }
   // A core dump would hold every tenant's bytes.
   madvise(address, size, MADV_DONTDUMP);
-  return MutableBytes(static_cast<std::byte*>(address), size);
+  return MutableBytes(address, size);
 }
 
 }  // namespace
@@ -143,6 +158,7 @@ PoolMapping::PoolMapping(std::byte* address, MutableBytes store_mapping, int pro
                          const PoolFile& file)
     : address_(address),
       store_mapping_(store_mapping),
+      descriptor_(fcntl(file.get_descriptor(), F_DUPFD_CLOEXEC, 0)),
       protection_key_(protection_key),
       page_bytes_(file.get_page_bytes()),
       layout_(file.get_geometry()),
@@ -214,7 +230,7 @@ bool PoolMapping::is_intact() const {
   return has_pool_id(0) && has_pool_id(layout_.trailer);
 }
 
-void PoolMapping::change_permission(WordOperation& operation) const {
+void PoolMapping::change_permission(WordOperation& operation) {
   const Incarnation issuer = incarnation_.load();
   const AccessChange change(device_.get_geometry(), issuer, operation);
   // No other node changes a word that names an attached owner, so a match here predicts success.
@@ -229,12 +245,33 @@ void PoolMapping::change_permission(WordOperation& operation) const {
   }
 }
 
-bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool is_writable) const {
+bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool is_writable) {
+  // A seal splits a huge page for good. Page tables for all of 4 TB would take 8 GB, and those for
+  // this much take 8 MiB.
+  constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{4} << 30;
+  const std::uint64_t segment_bytes = device_.get_geometry().get_segment_bytes();
+  if (!is_writable && size != 0 && (position + size - layout_.address_space) % segment_bytes == 0) {
+    if (retained_segments_.size() * segment_bytes < kMaxRetainedBytes) {
+      retained_segments_.insert(position + size);
+    } else if (!retained_segments_.contains(position + size)) {
+      return remap_range(position + size - segment_bytes, segment_bytes);
+    }
+  }
   const std::uint64_t begin = position / page_bytes_ * page_bytes_;
   const std::uint64_t end = is_writable ? round_up(position + size, page_bytes_)
                                         : (position + size) / page_bytes_ * page_bytes_;
   return size == 0 || mprotect(store_mapping_.data() + begin, end - begin,
                                is_writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0;
+}
+
+// The range gets the attributes of its neighbours, so that their areas merge.
+bool PoolMapping::remap_range(std::uint64_t position, std::uint64_t size) const {
+  void* const address = store_mapping_.data() + position;
+  const int key = device_.get_geometry().is_native != 0 ? protection_key_ : kNoProtectionKey;
+  return mmap(address, size, PROT_READ, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, descriptor_.get(),
+              static_cast<off_t>(position)) == address &&
+         madvise(address, size, MADV_DONTFORK) == 0 && madvise(address, size, MADV_DONTDUMP) == 0 &&
+         pkey_mprotect(address, size, PROT_READ, key) == 0;
 }
 
 std::array<MutableBytes, 2> PoolMapping::list_ranges() const {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "fabric/device.h"
 #include "fabric/mapped/pool_file.h"
@@ -54,13 +55,13 @@ class PoolMapping {
   void bind_to(Incarnation incarnation) { incarnation_.store(incarnation); }
   // Executes a compare-exchange of a permission word as the bound incarnation, and makes the page
   // tables follow it. Calls must not overlap.
-  void change_permission(WordOperation& operation) const;
+  void change_permission(WordOperation& operation);
   // The addresses of the file's first byte.
   [[nodiscard]] DeviceMemory get_file_memory() const { return get_memory(0); }
   // Changes the page tables of `for_line_stores` for a range of the file. A page that holds the end
-  // of the range stays or becomes writable. Returns false if the kernel refuses.
-  [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size,
-                                  bool is_writable) const;
+  // of the range stays or becomes writable. Returns false if the kernel refuses. Calls must not
+  // overlap.
+  [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size, bool is_writable);
   // Replaces the mapping with anonymous zero pages. Async-signal-safe.
   void replace();
 
@@ -70,6 +71,8 @@ class PoolMapping {
               const PoolFile& file);
 
   [[nodiscard]] DeviceMemory get_memory(std::uint64_t position) const;
+  // Maps a range of `store_mapping_` afresh and read-only, which frees its page tables.
+  [[nodiscard]] bool remap_range(std::uint64_t position, std::uint64_t size) const;
   // Async-signal-safe.
   [[nodiscard]] std::array<MutableBytes, 2> list_ranges() const;
 
@@ -77,6 +80,9 @@ class PoolMapping {
   // A second mapping, from the start of the file; see fabric/page_protection.h. Empty with
   // Access::all.
   MutableBytes store_mapping_;
+  FileDescriptor descriptor_;
+  // The ends of the segments whose page tables `store_mapping_` keeps for their next use.
+  std::set<std::uint64_t> retained_segments_;
   int protection_key_;
   std::uint64_t page_bytes_;
   PoolFileLayout layout_;
