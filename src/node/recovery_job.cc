@@ -63,7 +63,7 @@ void RecoveryJob::recover_incarnations() {
   RACKPOOL_EVENT(rollback_started, open_segments.size());
   clear_tentative_slots(member_.port, member_.layout, open_segments);
 
-  quarantine_time_.reset();
+  const bool was_quarantined = std::exchange(quarantine_time_, std::nullopt).has_value();
   for (const Segment& segment : orphans) {
     const Incarnation owner = segment.permission.owner;
     if (segment.is_malformed(member_.layout.geometry)) {
@@ -73,6 +73,8 @@ void RecoveryJob::recover_incarnations() {
     if (!state.is_latest(owner) || RACKPOOL_MUTANT(recover_before_revocation_ends) ||
         state.get_ports()[to_integer(get_node_id(owner))].allows_takeover(segment.permission)) {
       take_over_segment(segment);
+      // The audit that followed the revocation has skipped the segment.
+      needs_audit_ = needs_audit_ || was_quarantined;
     } else {
       quarantine_time_ = member_.runtime.get_time() + member_.layout.parameters.renew_deadline;
     }
