@@ -65,11 +65,14 @@ std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t
                  to_integer(heap_.port_.get_incarnation()));
   if (is_value) recent_bytes_ += bytes;
 
-  std::vector<SegmentId>& uncommitted = report_.uncommitted;
+  std::vector<PoolOffset>& uncommitted = report_.uncommitted;
   if (!is_committing_.load(std::memory_order_relaxed)) uncommitted.clear();
   is_committing_.store(true, std::memory_order_relaxed);
-  const SegmentId segment = heap_.layout_.get_segment_id(block.offset);
-  if (uncommitted.empty() || uncommitted.back() != segment) uncommitted.push_back(segment);
+  const Layout& layout = heap_.layout_;
+  if (uncommitted.empty() || block.offset < uncommitted.back() ||
+      layout.get_segment_id(block.offset) != layout.get_segment_id(uncommitted.back())) {
+    uncommitted.push_back(block.offset);
+  }
   return block.offset;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "heap/commit_window.h"
+
 namespace rackpool {
 namespace {
 
@@ -32,7 +34,27 @@ PoolRange Heap::reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uin
       layout_.get_segment_offset(segment->id) + segment->cursor,
       std::min(max_bytes, layout_.geometry.get_segment_bytes() - segment->cursor)};
   segment->cursor += range.size;
+  if (segment->cursor > segment->window_end) extend_window(*segment);
   return range;
+}
+
+void Heap::extend_window(OpenSegment& segment) {
+  const std::uint64_t step_bytes = CommitWindow::get_step_bytes();
+  const bool is_first = std::exchange(segment.window_end, segment.cursor + step_bytes) == 0;
+  if (!CommitWindow::is_used(layout_.geometry)) return;
+  const CommitWindow window(layout_.geometry, segment);
+  std::array stores{window.make_store(CommitWindow::Bound::end, segment.window_end),
+                    window.make_store(CommitWindow::Bound::begin, segment.permission.sealed_bytes)};
+  port_.execute(std::span(stores).first(is_first ? 2 : 1));
+}
+
+std::optional<std::uint64_t> Heap::find_uncommitted(SegmentId segment) const {
+  std::optional<std::uint64_t> first;
+  for (const PoolOffset block : report_.uncommitted) {
+    if (layout_.get_segment_id(block) == segment)
+      first = std::min(first.value_or(kAllOnes), block - layout_.get_segment_offset(segment));
+  }
+  return first;
 }
 
 void Heap::add_segment(const Segment& segment) {
@@ -136,13 +158,17 @@ void Heap::change_permissions(std::span<const OpenSegment> segments, std::vector
     RACKPOOL_EVENT(segment_sealed, to_integer(segments[index].id), segments[index].cursor);
     sealed[index].permission.sealed_bytes = segments[index].cursor;
     changes.push_back(table_.make_change(segments[index], sealed[index].permission));
+    if (!CommitWindow::is_used(layout_.geometry)) continue;
+    const std::uint64_t begin =
+        std::min(segments[index].cursor, find_uncommitted(segments[index].id).value_or(kAllOnes));
+    changes.push_back(CommitWindow(layout_.geometry, segments[index])
+                          .make_store(CommitWindow::Bound::begin, begin));
   }
   table_.execute_owned(changes);
 
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const Segment& segment = sealed[index];
-    const bool is_closing =
-        !segments[index].is_current && std::ranges::count(report_.uncommitted, segment.id) == 0;
+    const bool is_closing = !segments[index].is_current && !find_uncommitted(segment.id);
     const bool is_marked = !is_closing && segment.get_kind() == ObjectKind::page &&
                            table_.load_state(segment.id).is_marked();
     {

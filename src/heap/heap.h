@@ -4,7 +4,7 @@
 // Invariants:
 // 1. A block is reserved, stored and flushed under its appender's mutex. `seal` takes every such
 //    mutex after it has fixed the new prefixes, so no store is outstanding below them.
-// 2. A segment stays open while an appender lists it as uncommitted.
+// 2. A segment stays open while an appender lists a block of it as uncommitted.
 //
 // Lock order: the list of appenders, an appender, the segments.
 #pragma once
@@ -24,7 +24,8 @@ struct AppendReport {
   // Reserved ranges that got no object.
   std::vector<PoolRange> gaps;
   std::vector<Garbage> garbage;
-  std::vector<SegmentId> uncommitted;
+  // Blocks that may still be linked: at least the first such block of each segment.
+  std::vector<PoolOffset> uncommitted;
   std::uint64_t discarded_count = 0;
 
   void add_gap(const Layout& layout, ObjectKind kind, PoolRange gap);
@@ -108,6 +109,8 @@ class Heap {
   struct OpenSegment : Segment {
     // The end of the reserved bytes.
     std::uint64_t cursor;
+    // The end of the CommitWindow, or 0 before the first block.
+    std::uint64_t window_end = 0;
     // The number of consecutive sealings that found nothing appended.
     int idle_count = 0;
     // Cleared for good once the segment takes no more blocks.
@@ -117,6 +120,9 @@ class Heap {
   OpenSegment* find_room(ObjectKind kind, std::uint64_t bytes);
   // Reserves from `min_bytes` to `max_bytes`, or returns an empty range.
   PoolRange reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes);
+  void extend_window(OpenSegment& segment);
+  // Returns the position of the first block of `segment` that `report_` lists as uncommitted.
+  [[nodiscard]] std::optional<std::uint64_t> find_uncommitted(SegmentId segment) const;
   void record_activity();
   // Rounds each cursor up to the next sealed prefix, and returns copies of the segments.
   std::vector<OpenSegment> fix_prefixes(bool closes_all);

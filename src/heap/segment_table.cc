@@ -129,7 +129,7 @@ void SegmentTable::visit_all(const std::function<void(const SegmentState&)>& vis
   }
 }
 
-std::optional<Segment> SegmentTable::open_segment(std::span<const SegmentState> sample,
+std::optional<Segment> SegmentTable::open_segment(std::span<SegmentState> sample,
                                                   std::uint8_t label, std::uint64_t min_bytes,
                                                   bool may_claim_free) {
   const std::uint64_t long_tail_bytes = layout_.geometry.get_segment_bytes() / 8;
@@ -140,12 +140,12 @@ std::optional<Segment> SegmentTable::open_segment(std::span<const SegmentState> 
 
 // Each node first searches its own part of the table, so that it reuses the segments whose memory
 // is already mapped. After a lost race it chooses at random, since other nodes then choose alike.
-std::optional<Segment> SegmentTable::claim_free(std::span<const SegmentState> sample,
+std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample,
                                                 std::uint8_t label) {
   constexpr std::uint64_t kMaxSearchCount = 4096;
-  std::vector<SegmentId> candidates;
-  for (const SegmentState& state : sample) {
-    if (state.is_free()) candidates.push_back(state.id);
+  std::vector<SegmentState*> candidates;
+  for (SegmentState& state : sample) {
+    if (state.is_free()) candidates.push_back(&state);
   }
   const std::uint64_t segment_count = layout_.geometry.segment_count;
   std::uint64_t first = to_integer(get_node_id(port_.get_incarnation())) * segment_count /
@@ -166,7 +166,8 @@ std::optional<Segment> SegmentTable::claim_free(std::span<const SegmentState> sa
   }
   for (; !candidates.empty(); candidates.pop_back()) {
     std::swap(candidates.back(), candidates[runtime_.get_random() % candidates.size()]);
-    if (auto segment = try_claim(candidates.back(), label)) return segment;
+    candidates.back()->permission = {port_.get_incarnation(), true, label};
+    if (auto segment = try_claim(candidates.back()->id, label)) return segment;
   }
   return std::nullopt;
 }
@@ -195,14 +196,15 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label)
   return segment;
 }
 
-std::optional<Segment> SegmentTable::reopen_any(std::span<const SegmentState> sample,
-                                                std::uint8_t label, std::uint64_t min_tail_bytes) {
+std::optional<Segment> SegmentTable::reopen_any(std::span<SegmentState> sample, std::uint8_t label,
+                                                std::uint64_t min_tail_bytes) {
   const std::size_t first = runtime_.get_random() % sample.size();
   for (std::size_t index = first; index < first + sample.size(); ++index) {
-    const SegmentState& state = sample[index < sample.size() ? index : index - sample.size()];
+    SegmentState& state = sample[index < sample.size() ? index : index - sample.size()];
     if ((state.permission.label & label) == 0 ||
         state.get_tail_bytes(layout_.geometry.get_segment_bytes()) < min_tail_bytes)
       continue;
+    state.permission.is_writable = true;
     if (auto segment = reopen_segment(state.id, label, min_tail_bytes)) return segment;
   }
   return std::nullopt;

@@ -43,7 +43,8 @@ class SegmentTable {
 
   // Opens a segment that has room for `min_bytes`, with `label`: a closed one with a long tail,
   // else a free one if `may_claim_free`, else any closed one. Returns nullopt if `sample` has none.
-  [[nodiscard]] std::optional<Segment> open_segment(std::span<const SegmentState> sample,
+  // It marks the segments that it tries as open in `sample`, which can thus serve again.
+  [[nodiscard]] std::optional<Segment> open_segment(std::span<SegmentState> sample,
                                                     std::uint8_t label, std::uint64_t min_bytes,
                                                     bool may_claim_free);
   // The same for one segment, which must be closed.
@@ -90,8 +91,8 @@ class SegmentTable {
  private:
   // Returns the segments of each of `groups`. A group is one line of permission words.
   std::vector<SegmentState> load_groups(std::span<const std::uint64_t> groups);
-  std::optional<Segment> claim_free(std::span<const SegmentState> sample, std::uint8_t label);
-  std::optional<Segment> reopen_any(std::span<const SegmentState> sample, std::uint8_t label,
+  std::optional<Segment> claim_free(std::span<SegmentState> sample, std::uint8_t label);
+  std::optional<Segment> reopen_any(std::span<SegmentState> sample, std::uint8_t label,
                                     std::uint64_t min_tail_bytes);
   std::optional<Segment> try_claim(SegmentId id, std::uint8_t label);
   // Returns the index of the first sampled position that is at least `distance` past `offset`.

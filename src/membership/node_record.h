@@ -53,7 +53,8 @@ struct NodeRecord {
   // For display only.
   std::uint64_t page_hit_count;
   std::uint64_t page_miss_count;
-  std::array<std::uint64_t, 22> padding;
+  // See heap/commit_window.h.
+  std::array<std::uint64_t, 22> commit_windows;
 };
 static_assert(sizeof(NodeRecord) == kRecordBytes);
 

@@ -6,6 +6,9 @@ namespace rackpool {
 
 // For how many leases a value waits at most.
 constexpr int kMaxLeaseCount = 5;
+// All nodes together claim at most 1 / kSurveyErrorDivisor of the pool on outdated surveys.
+constexpr std::uint64_t kSurveyErrorDivisor = 256;
+constexpr std::uint64_t kMaxSurveyReuseCount = 15;
 
 // The timeout covers the closing of other nodes' idle segments, their cleaning and a grace period.
 Allocator::Allocator(Member& member)
@@ -13,7 +16,12 @@ Allocator::Allocator(Member& member)
       table_(member.segments),
       quiet_timeout_(6 * get_sealing_interval(member.layout) +
                      (member.layout.parameters.incoherence_bound + 16) *
-                         member.layout.parameters.tick_interval) {}
+                         member.layout.parameters.tick_interval),
+      max_survey_reuse_count_(
+          std::min(member.layout.geometry.segment_count /
+                       (kSurveyErrorDivisor * member.layout.parameters.node_count +
+                        SegmentTable::kSampleSize + 1),
+                   kMaxSurveyReuseCount)) {}
 
 Status Allocator::add_draft(const AllocationRequest& request) {
   RACKPOOL_TRY(ensure_room(request));
@@ -98,20 +106,42 @@ Duration Allocator::back_off(Duration attempt_duration) {
 }
 
 Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
-  const std::uint8_t label = get_label(request.kind);
-  const bool is_value = request.kind == ObjectKind::value;
-  std::optional<SegmentId>& last_segment = last_segments_[to_integer(request.kind)];
-  const auto add_segment = [&](const Segment& segment) {
-    last_segment = segment.id;
-    member_.heap.add_segment(segment);
-    return Shortage::none;
-  };
-  if (const std::optional<SegmentId> id = std::exchange(last_segment, std::nullopt)) {
-    if (const auto segment = table_.reopen_segment(*id, label, request.bytes))
+  if (const auto id = std::exchange(last_segments_[to_integer(request.kind)], std::nullopt)) {
+    if (const auto segment = table_.reopen_segment(*id, get_label(request.kind), request.bytes))
       return add_segment(*segment);
   }
+  const TimePoint now = member_.runtime.get_time();
+  if (survey_ && survey_reuse_count_++ < max_survey_reuse_count_ &&
+      now - survey_time_ < member_.layout.parameters.renew_deadline &&
+      open_surveyed_segment(request, *survey_) == Shortage::none) {
+    return Shortage::none;
+  }
+  survey_.emplace(member_.survey_space());
+  survey_time_ = now;
+  survey_reuse_count_ = 0;
+  const Shortage shortage = open_surveyed_segment(request, *survey_);
+  if (shortage == Shortage::none) return shortage;
+  const bool is_within_quota =
+      shortage != Shortage::tenant_quota || get_quota_headroom(request, *survey_) >= 0;
+  survey_.reset();
+  if (is_within_quota) {
+    member_.cleaning.request_space({.is_for_values = request.kind == ObjectKind::value,
+                                    .is_waiting = true,
+                                    .needs_tail = shortage == Shortage::tenant_quota});
+  }
+  return shortage;
+}
 
-  const SpaceSurvey survey = member_.survey_space();
+Allocator::Shortage Allocator::add_segment(const Segment& segment) {
+  last_segments_[to_integer(segment.get_kind())] = segment.id;
+  member_.heap.add_segment(segment);
+  return Shortage::none;
+}
+
+Allocator::Shortage Allocator::open_surveyed_segment(const AllocationRequest& request,
+                                                     SpaceSurvey& survey) {
+  const std::uint8_t label = get_label(request.kind);
+  const bool is_value = request.kind == ObjectKind::value;
   // A tail is already charged to the quota, so it needs no headroom.
   const double headroom = get_quota_headroom(request, survey);
   Shortage shortage = headroom < 1 ? Shortage::tenant_quota : check_limits(request, survey, 1);
@@ -119,7 +149,8 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
   std::optional<Segment> segment =
       table_.open_segment(survey.get_sample(), label, request.bytes, shortage == Shortage::none);
   const bool is_new = segment && segment->permission.sealed_bytes == 0;
-  if (is_new && is_value && (survey.is_near_quota() || survey.is_near_value_limit())) {
+  if (is_new && is_value && max_survey_reuse_count_ == 0 &&
+      (survey.is_near_quota() || survey.is_near_value_limit())) {
     // Other nodes may have passed the first check at the same time.
     table_.record_tenant(member_.layout.get_segment_offset(segment->id), 1, request.tenant);
     const SpaceSurvey later = member_.survey_space(survey.get_seed());
@@ -130,13 +161,9 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
     member_.page_usage.initialize_segment(segment->id, survey.estimate_page_segment_count());
     last_refusal_.reset();
   }
-  if (!segment || survey.is_low()) {
-    member_.cleaning.request_space({.is_for_values = is_value,
-                                    .is_waiting = !segment,
-                                    .needs_tail = !segment && shortage == Shortage::tenant_quota});
-  }
-  if (segment) return add_segment(*segment);
-  return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
+  if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
+  if (survey.is_low()) member_.cleaning.request_space({.is_for_values = is_value});
+  return add_segment(*segment);
 }
 
 Allocator::Shortage Allocator::check_limits(const AllocationRequest& request,

@@ -71,6 +71,8 @@ class Allocator {
   // Sleeps until the next attempt is due, and returns how long it asked to sleep.
   Duration back_off(Duration attempt_duration);
   Shortage open_segment(const AllocationRequest& request);
+  Shortage open_surveyed_segment(const AllocationRequest& request, SpaceSurvey& survey);
+  Shortage add_segment(const Segment& segment);
   // Returns why the request may not take a free segment, or `none`. `needed_count` is 0 if `survey`
   // already shows that segment as taken, and otherwise 1.
   Shortage check_limits(const AllocationRequest& request, const SpaceSurvey& survey,
@@ -88,6 +90,11 @@ class Allocator {
   Mutex claim_mutex_;
   // By kind: the segment that the heap got last, and may have closed for idleness.
   std::array<std::optional<SegmentId>, 2> last_segments_;
+  // In a large pool, a few claims change too little to need a new survey for each.
+  const std::uint64_t max_survey_reuse_count_;
+  std::optional<SpaceSurvey> survey_;
+  TimePoint survey_time_{};
+  std::uint64_t survey_reuse_count_ = 0;
   std::optional<Refusal> last_refusal_;
 };
 

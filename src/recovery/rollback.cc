@@ -1,5 +1,6 @@
 #include "recovery/rollback.h"
 
+#include "heap/commit_window.h"
 #include "index/index_scan.h"
 #include "recovery/segment_walker.h"
 
@@ -17,6 +18,25 @@ Incarnation get_last_revoked(const PortWord& port) {
       port.state == PortState::unused || port.state == PortState::revoked ||
       (RACKPOOL_MUTANT(recover_before_revocation_ends) && port.state == PortState::revoking);
   return Incarnation{to_integer(port.incarnation) - (is_current_revoked ? 0 : kMaxNodeCount)};
+}
+
+std::vector<PoolRange> load_commit_windows(Port& port, const Layout& layout,
+                                           std::span<const Segment> segments) {
+  using Bound = CommitWindow::Bound;
+  std::vector<WordOperation> loads;
+  for (const Segment& segment : segments) {
+    for (const Bound bound : {Bound::begin, Bound::end})
+      loads.push_back({.offset = CommitWindow(layout.geometry, segment).get_offset(bound)});
+  }
+  port.execute(loads);
+  std::vector<PoolRange> ranges;
+  for (const Segment& segment : segments) {
+    const CommitWindow window(layout.geometry, segment);
+    const std::uint64_t begin = window.decode_bound(Bound::begin, loads[2 * ranges.size()].result);
+    const std::uint64_t end = window.decode_bound(Bound::end, loads[2 * ranges.size() + 1].result);
+    ranges.push_back({layout.get_segment_offset(segment.id) + begin, end - std::min(begin, end)});
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -94,17 +114,21 @@ void clear_tentative_slots(Port& port, const Layout& layout, std::span<const Seg
     RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
     clears.push_back(make_slot_clear(offset, word, layout.get_empty_word(offset)));
   };
-  const std::uint64_t segment_bytes = layout.geometry.get_segment_bytes();
-  if (segments.size() * segment_bytes < layout.index.bucket_count * kLineBytes ||
+  const std::vector<PoolRange> windows = load_commit_windows(port, layout, segments);
+  std::uint64_t total_bytes = 0;
+  for (const PoolRange& window : windows) total_bytes += window.size;
+  if (total_bytes < layout.index.bucket_count * kLineBytes ||
       RACKPOOL_RARE_PATH(always_walk_open_segments)) {
     SegmentWalker walker(port, layout);
-    for (const Segment& segment : segments) {
-      walker.walk_segment(segment, segment_bytes, false, [&](std::span<const SlotReference> found) {
-        for (const auto& [offset, slot] : found) {
-          if (slot.is_tentative() && slot.is_in_bounds(layout)) clear_slot(offset, slot.get_word());
-        }
-        return true;
-      });
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      walker.walk_range(windows[index], segments[index].get_kind(), false,
+                        [&](std::span<const SlotReference> found) {
+                          for (const auto& [offset, slot] : found) {
+                            if (slot.is_tentative() && slot.is_in_bounds(layout))
+                              clear_slot(offset, slot.get_word());
+                          }
+                          return true;
+                        });
     }
   } else {
     std::vector<bool> is_listed(layout.geometry.segment_count);

@@ -52,8 +52,8 @@ class RecoveryState {
 };
 
 // Clears the tentative slots that reference `segments`, the open segments of revoked incarnations.
-// It reads either the segments or the index, whichever is smaller. The former misses an object
-// whose header is damaged, which the index audit then finds.
+// It reads either their commit windows or the index, whichever is smaller. The former misses an
+// object whose header is damaged, which the index audit then finds.
 void clear_tentative_slots(Port& port, const Layout& layout, std::span<const Segment> segments);
 
 }  // namespace rackpool

@@ -33,8 +33,9 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
   const std::uint64_t length = victim.permission.sealed_bytes;
   std::uint64_t pending_bytes = 0;
   bool can_continue = true;
-  const std::uint64_t walked_bytes = walker_.walk_segment(
-      victim_, length, has_label(victim.permission, 0), [&](std::span<const SlotReference> found) {
+  const std::uint64_t walked_bytes = walker_.walk_range(
+      {layout_.get_segment_offset(victim.id), length}, victim.get_kind(),
+      has_label(victim.permission, 0), [&](std::span<const SlotReference> found) {
         for (const SlotReference& object : found) {
           // A damaged slot reads as corrupt wherever it points.
           if (!object.slot.is_committed() || !object.slot.is_in_bounds(layout_)) continue;
@@ -215,7 +216,7 @@ bool SegmentCleaner::open_destination(std::uint64_t min_bytes) {
     destination_ = table_.reopen_segment(*last_destination_, kDestinationLabel, min_bytes);
     if (destination_) return true;
   }
-  const std::vector<SegmentState> sample = table_.load_sample(runtime_.get_random());
+  std::vector<SegmentState> sample = table_.load_sample(runtime_.get_random());
   destination_ = table_.open_segment(sample, kDestinationLabel, min_bytes, true);
   outcome_.needs_destination = !destination_;
   return has_destination();

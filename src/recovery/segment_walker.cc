@@ -33,10 +33,10 @@ std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind, PoolOffset
   return probe;
 }
 
-std::uint64_t SegmentWalker::walk_segment(const Segment& segment, std::uint64_t length,
-                                          bool is_tiled, const Visitor& visit) {
-  const PoolOffset begin = layout_.get_segment_offset(segment.id);
-  Walk walk{begin, begin + length, segment.get_kind(), is_tiled};
+std::uint64_t SegmentWalker::walk_range(PoolRange range, ObjectKind kind, bool is_tiled,
+                                        const Visitor& visit) {
+  const PoolOffset begin = range.offset;
+  Walk walk{begin, begin + range.size, kind, is_tiled};
   const std::uint64_t max_window_bytes =
       std::clamp(port_.get_round_trip_bytes(), kCachedWindowBytes, kMaxWindowBytes);
   std::uint64_t window_bytes = kMinWindowBytes;

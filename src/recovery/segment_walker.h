@@ -31,12 +31,11 @@ class SegmentWalker {
 
   SegmentWalker(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
-  // Passes the slots of the objects in the segment's first `length` bytes to `visit`, in batches
-  // and in order of position. Returns the position at which the walk ended, which is less than
-  // `length` only if `visit` ended it or a tiled segment has a damaged header there. Unless
-  // `is_tiled`, it tries every line as a header.
-  std::uint64_t walk_segment(const Segment& segment, std::uint64_t length, bool is_tiled,
-                             const Visitor& visit);
+  // Passes the slots of the objects in `range`, which lies in one segment, to `visit`, in batches
+  // and in order of position. Returns how many bytes it has walked. That is less than the range
+  // only if `visit` ended the walk, or a tiled range has a damaged header there. Unless `is_tiled`,
+  // it tries every line as a header.
+  std::uint64_t walk_range(PoolRange range, ObjectKind kind, bool is_tiled, const Visitor& visit);
 
  private:
   struct Walk {

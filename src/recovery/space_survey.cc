@@ -138,12 +138,17 @@ SpaceSurvey::Victim SpaceSurvey::choose_victim(
       (free_count_ > 0 ||
        sparsest->get_live_bytes() <= std::max(destination_bytes, max_value_tail_bytes_));
   const double share = has_destination ? get_garbage_share(sparsest) : 0;
-  if (available_count < target_count_ && share >= kCheapGarbageShare) return {sparsest};
+  // Values cannot be served from elsewhere. If they use the free segments up faster than grace
+  // periods end, as beside a slow node, more segments must be on their way.
+  const bool is_outrun = demand.is_for_values && free_count_ <= retired_count_ / 8;
+  const double target_count =
+      std::max(target_count_, is_outrun ? std::min(retired_count_ * 2, sample_.size() / 4.0) : 0);
+  if (available_count < target_count && share >= kCheapGarbageShare) return {sparsest};
 
   // Where values leave little space, keeping the target free would evict every page.
   const double cache_count = available_count + static_cast<double>(pages.size());
   const double limit = std::floor(demand.is_waiting ? cache_count / 2 + 1 : cache_count / 3);
-  if (!pages.empty() && available_count < std::min(target_count_, limit))
+  if (!pages.empty() && available_count < std::min(target_count, limit))
     return {usage.choose_coldest(pages)};
 
   if (!demand.is_for_values || !has_destination) return {};

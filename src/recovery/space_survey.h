@@ -35,6 +35,7 @@ class SpaceSurvey {
     return sample_.size() == layout_.geometry.segment_count;
   }
   [[nodiscard]] std::span<const SegmentState> get_sample() const { return sample_; }
+  [[nodiscard]] std::span<SegmentState> get_sample() { return sample_; }
   // Whether so few segments are free that a cleaner should look for a victim.
   [[nodiscard]] bool is_low() const { return free_count_ <= reserved_count_ + target_count_; }
   // Whether values may take `count` more segments, and still leave the reserve to pages and
