@@ -179,7 +179,7 @@ void Heap::change_permissions(std::span<const OpenSegment> segments, std::vector
       if (!is_closing) continue;
       segments_.erase(open);
     }
-    table_.close_segment(segment, get_label(segment.get_kind()), segment.permission.sealed_bytes);
+    table_.close_segments({&segment, 1});
     if (table_.load_state(segment.id).is_due(layout_.geometry.get_segment_bytes()))
       due.push_back(segment.id);
   }

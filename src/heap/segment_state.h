@@ -139,7 +139,7 @@ struct SegmentState : Segment {
   }
 };
 
-// `ports` is the result of SegmentTable::load_ports.
+// `ports` has the port words of all nodes, by node id.
 [[nodiscard]] inline bool is_revoked(Incarnation incarnation, std::span<const PortWord> ports) {
   const std::size_t id = to_integer(get_node_id(incarnation));
   return id < ports.size() &&

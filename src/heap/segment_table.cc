@@ -41,16 +41,6 @@ static_assert(sizeof(UsageWords) == kUsageWordCount * kWordBytes);
 
 }  // namespace
 
-std::vector<PortWord> SegmentTable::load_ports() {
-  std::vector<std::uint64_t> words(layout_.geometry.port_count * kWordsPerLine);
-  port_.load_words(Geometry::get_port_offset(NodeId{0}), words);
-  std::vector<PortWord> ports(layout_.geometry.port_count);
-  for (std::size_t id = 0; id < ports.size(); ++id) {
-    ports[id] = PortWord::decode(words[id * kWordsPerLine]);
-  }
-  return ports;
-}
-
 std::vector<Segment> SegmentTable::load_owned() {
   std::vector<std::uint64_t> words(layout_.geometry.segment_count);
   port_.load_words(layout_.geometry.get_permission_offset(SegmentId{0}), words);
@@ -178,7 +168,7 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label)
   std::array<std::uint64_t, kSegmentWordCount> previous{};
   port_.load_words(get_word_offset(id, 0), previous);
   if (std::bit_cast<SegmentWords>(previous).summary != 0) {
-    request_audit(segment);
+    request_audit({&segment, 1});
     return std::nullopt;
   }
   const SegmentSummary summary{label, 0, to_integer(get_node_id(port_.get_incarnation())),
@@ -186,7 +176,6 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label)
   // The zero in `cleaner` ends every claim on what the segment held before.
   const auto desired = std::bit_cast<decltype(previous)>(
       SegmentWords{.garbage = kNoGarbageWord, .summary = std::bit_cast<std::uint64_t>(summary)});
-  // Control words accept only atomics, and an addition cannot fail.
   std::array<WordOperation, kSegmentWordCount> resets;
   for (std::size_t index = 0; index < resets.size(); ++index) {
     resets[index] = {Kind::fetch_add, get_word_offset(id, index * kWordBytes),
@@ -242,31 +231,71 @@ bool SegmentTable::change_permission(Segment& segment, Permission desired) {
 }
 
 void SegmentTable::execute_owned(std::span<WordOperation> operations) {
-  if (!operations.empty()) port_.execute(operations);
+  port_.execute(operations);
   for (const WordOperation& operation : operations) {
     if (operation.kind == Kind::compare_exchange && operation.result != operation.expected)
       port_.detach();
   }
 }
 
-void SegmentTable::close_segment(const Segment& segment, std::uint8_t label,
-                                 std::uint64_t sealed_bytes) {
-  const PoolOffset offset = get_word_offset(segment.id, kSummaryField);
-  const std::uint64_t previous = port_.load_word(offset);
-  const SegmentSummary summary{label, sealed_bytes / kSealBytes,
-                               to_integer(get_node_id(port_.get_incarnation())),
-                               std::bit_cast<SegmentSummary>(previous).generation};
-  std::array<WordOperation, 2> changes{
-      {{Kind::fetch_add, offset, std::bit_cast<std::uint64_t>(summary) - previous},
-       make_change(segment, {Incarnation::none, false, label, sealed_bytes})}};
+std::vector<WordOperation> SegmentTable::make_stores(
+    std::span<const Segment> segments, std::size_t field_position,
+    const std::function<std::uint64_t(const Segment&, std::uint64_t)>& get_word) {
+  std::vector<WordOperation> operations;
+  operations.reserve(2 * segments.size());
+  for (const Segment& segment : segments)
+    operations.push_back({.offset = get_word_offset(segment.id, field_position)});
+  port_.execute(operations);
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const std::uint64_t word = operations[index].result;
+    operations[index] = {Kind::fetch_add, operations[index].offset,
+                         get_word(segments[index], word) - word};
+  }
+  return operations;
+}
+
+std::vector<Segment> SegmentTable::take_ownership(
+    std::span<const Segment> segments, const std::function<Permission(Permission)>& change) {
+  std::vector<WordOperation> changes;
+  changes.reserve(segments.size());
+  for (const Segment& segment : segments) {
+    const Permission next = change(segment.permission);
+    changes.push_back(
+        make_change(segment, {port_.get_incarnation(), false, next.label, next.sealed_bytes}));
+  }
+  port_.execute(changes);
+  std::vector<Segment> taken;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    if (changes[index].result == changes[index].expected)
+      taken.push_back({segments[index].id, Permission::decode(changes[index].operand)});
+  }
+  return taken;
+}
+
+void SegmentTable::close_segments(std::span<const Segment> segments) {
+  const auto get_closed_label = [](const Segment& segment) {
+    return get_label(segment.get_kind(),
+                     has_label(segment.permission, kUnscannedLabel) ? kUntiledLabel : 0);
+  };
+  auto changes =
+      make_stores(segments, kSummaryField, [&](const Segment& segment, std::uint64_t word) {
+        return std::bit_cast<std::uint64_t>(
+            SegmentSummary{get_closed_label(segment), segment.permission.sealed_bytes / kSealBytes,
+                           to_integer(get_node_id(port_.get_incarnation())),
+                           std::bit_cast<SegmentSummary>(word).generation});
+      });
+  for (const Segment& segment : segments) {
+    changes.push_back(make_change(segment, {Incarnation::none, false, get_closed_label(segment),
+                                            segment.permission.sealed_bytes}));
+  }
   execute_owned(changes);
 }
 
 void SegmentTable::free_segment(const Segment& segment) {
   RACKPOOL_EVENT(segment_freed, to_integer(segment.id));
-  const PoolOffset offset = get_word_offset(segment.id, kSummaryField);
-  std::array<WordOperation, 2> changes{
-      {{Kind::fetch_add, offset, -port_.load_word(offset)}, make_change(segment, {})}};
+  auto changes =
+      make_stores({&segment, 1}, kSummaryField, [](const Segment&, std::uint64_t) { return 0; });
+  changes.push_back(make_change(segment, {}));
   execute_owned(changes);
 }
 
@@ -278,19 +307,19 @@ bool SegmentTable::confirm_summary(const SegmentState& state) {
     return true;
   }
   // If the summary is merely newer, the permission has changed too, and this does nothing.
-  request_audit({state.id, state.permission});
+  request_audit({{Segment{state}}});
   return false;
 }
 
-void SegmentTable::request_audit(Segment segment) {
-  if (!change_permission(
-          segment, {port_.get_incarnation(), false, get_label(segment.get_kind(), kUnscannedLabel),
-                    layout_.geometry.get_segment_bytes()})) {
-    return;
-  }
-  RACKPOOL_EVENT(audit_requested, to_integer(segment.id));
+void SegmentTable::request_audit(std::span<const Segment> segments) {
+  const std::vector<Segment> taken = take_ownership(segments, [this](Permission permission) {
+    return Permission{.label = get_label(get_kind(permission), kUnscannedLabel),
+                      .sealed_bytes = layout_.geometry.get_segment_bytes()};
+  });
+  if (taken.empty()) return;
+  RACKPOOL_EVENT(audit_requested, to_integer(taken[0].id), taken.size());
   const std::lock_guard lock(unscanned_mutex_);
-  unscanned_.push_back(segment);
+  unscanned_.insert(unscanned_.end(), taken.begin(), taken.end());
   has_unscanned_.store(true);
 }
 
@@ -311,7 +340,7 @@ std::vector<SegmentId> SegmentTable::add_garbage(std::span<const Garbage> garbag
                           count * kGarbageMultiplier});
     operations.push_back({.offset = layout_.geometry.get_permission_offset(entry.segment)});
   }
-  if (!operations.empty()) port_.execute(operations);
+  port_.execute(operations);
 
   const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
   std::vector<SegmentId> due;
@@ -329,9 +358,10 @@ std::vector<SegmentId> SegmentTable::add_garbage(std::span<const Garbage> garbag
   return due;
 }
 
-void SegmentTable::reset_garbage(SegmentId id) {
-  const PoolOffset offset = get_word_offset(id, kGarbageField);
-  port_.fetch_add(offset, kNoGarbageWord - port_.load_word(offset));
+void SegmentTable::reset_garbage(std::span<const Segment> segments) {
+  auto resets = make_stores(segments, kGarbageField,
+                            [](const Segment&, std::uint64_t) { return kNoGarbageWord; });
+  port_.execute(resets);
 }
 
 void SegmentTable::record_tenant(PoolOffset offset, std::uint64_t size, std::string_view tenant) {

@@ -31,8 +31,6 @@ class SegmentTable {
   SegmentTable(Port& port, const Layout& layout, Runtime& runtime)
       : port_(port), layout_(layout), runtime_(runtime) {}
 
-  // Returns the port words of all nodes, by node id.
-  [[nodiscard]] std::vector<PortWord> load_ports();
   // Returns the segments that are neither free nor closed, in one round trip.
   [[nodiscard]] std::vector<Segment> load_owned();
   [[nodiscard]] SegmentState load_state(SegmentId id);
@@ -58,24 +56,28 @@ class SegmentTable {
   // only after a stray store, and then detaches the port, so that another node recovers the
   // segment.
   void execute_owned(std::span<WordOperation> operations);
-  // Gives up an owned segment, whose first `sealed_bytes` are final.
-  void close_segment(const Segment& segment, std::uint8_t label, std::uint64_t sealed_bytes);
+  // Makes each of `segments` this node's and read-only, with the label and the prefix of
+  // `change(permission)`, unless its permission has changed. Returns those that it has taken.
+  [[nodiscard]] std::vector<Segment> take_ownership(
+      std::span<const Segment> segments, const std::function<Permission(Permission)>& change);
+  // Gives up owned segments, whose sealed prefixes are final. An unscanned one becomes untiled.
+  void close_segments(std::span<const Segment> segments);
   // Frees an owned segment that neither a slot nor a read section references.
   void free_segment(const Segment& segment);
 
   // Returns whether the summary confirms `state`, a closed segment's. Otherwise it also calls
   // `request_audit`. The summary must have been loaded after the permission word.
   [[nodiscard]] bool confirm_summary(const SegmentState& state);
-  // Takes ownership of the segment as unscanned, unless its permission has changed.
-  void request_audit(Segment segment);
+  // Takes ownership of `segments` as unscanned.
+  void request_audit(std::span<const Segment> segments);
   [[nodiscard]] bool has_unscanned() const { return has_unscanned_.load(); }
   // Removes and returns the segments that `request_audit` has taken.
   [[nodiscard]] std::vector<Segment> take_unscanned();
 
   // Adds to the garbage counts in one round trip, and returns the segments that this made due.
   std::vector<SegmentId> add_garbage(std::span<const Garbage> garbage);
-  // Sets an owned segment's garbage count to zero.
-  void reset_garbage(SegmentId id);
+  // Sets the garbage counts of owned segments to zero.
+  void reset_garbage(std::span<const Segment> segments);
   // Whether the `size` bytes at `offset` include a position whose tenant is sampled.
   [[nodiscard]] bool has_tenant_sample(PoolOffset offset, std::uint64_t size) const {
     return get_next_tenant_sample(offset, 0) != get_next_tenant_sample(offset, size);
@@ -94,6 +96,11 @@ class SegmentTable {
   std::optional<Segment> claim_free(std::span<SegmentState> sample, std::uint8_t label);
   std::optional<Segment> reopen_any(std::span<SegmentState> sample, std::uint8_t label,
                                     std::uint64_t min_tail_bytes);
+  // Control words accept only atomics. Returns, for each of `segments`, the addition that changes
+  // its word at `field_position` to `get_word(segment, current_word)`.
+  std::vector<WordOperation> make_stores(
+      std::span<const Segment> segments, std::size_t field_position,
+      const std::function<std::uint64_t(const Segment&, std::uint64_t)>& get_word);
   std::optional<Segment> try_claim(SegmentId id, std::uint8_t label);
   // Returns the index of the first sampled position that is at least `distance` past `offset`.
   [[nodiscard]] std::uint64_t get_next_tenant_sample(PoolOffset offset,

@@ -101,7 +101,7 @@ Duration Allocator::back_off(Duration attempt_duration) {
       parameters.tick_interval / 2, parameters.renew_deadline * 2 / 3);
   const Duration delay = limit / 2 + member_.runtime.get_random_duration(limit);
   member_.runtime.sleep_for(delay);
-  member_.membership.get_pacer().yield_to_leases();
+  member_.port.wait_for_admission();
   return delay;
 }
 

@@ -143,6 +143,7 @@ bool CleaningJob::clean_due_segment() {
     id = due_.back();
     due_.pop_back();
   }
+  member_.port.wait_for_admission(member_.layout.parameters.renew_deadline);
   const SegmentState state = member_.segments.load_state(id);
   if (!state.is_due(member_.layout.geometry.get_segment_bytes())) return true;
   const SegmentCleaner::Outcome outcome =
@@ -161,11 +162,12 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
     demand = std::exchange(demand_, {.is_for_values = demand_.is_for_values});
     initial_credit_bytes = credit_bytes_;
   }
+  member_.port.wait_for_admission(member_.layout.parameters.renew_deadline);
   const SpaceSurvey survey = member_.survey_space();
   if (std::ranges::any_of(survey.get_sample(), [this](const Segment& segment) {
         return segment.is_malformed(member_.layout.geometry);
       })) {
-    member_.recovery.request_repair();
+    member_.audit.request_work(Leftovers::segments);
   }
   const SpaceSurvey::Victim victim = survey.choose_victim(
       demand, member_.page_usage,

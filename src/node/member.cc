@@ -42,6 +42,7 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       allocator(*this),
       cleaning(*this),
       sealing(*this),
+      audit(*this),
       recovery(*this) {}
 
 void Member::start(std::function<void(const char* reason)> on_detached) {
@@ -62,6 +63,7 @@ void Member::start(std::function<void(const char* reason)> on_detached) {
   });
   cleaning.start();
   sealing.start();
+  audit.start();
   recovery.start();
 }
 
@@ -77,20 +79,21 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
   }
   signals.poll(renewal_operations_);
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
-  if (segments.has_unscanned()) recovery.wake();
+  if (segments.has_unscanned()) audit.wake();
 }
 
 void Member::leave() {
   port.register_thread();
   recovery.stop();
+  audit.stop();
   sealing.stop();
   cleaning.stop();
   {
     const std::unique_lock claim_lock = allocator.block_claims();
     sealing.seal_heap(true);
-    const Leftovers leftovers = std::max(recovery.get_leftovers(), cleaning.finish_cleaning());
+    const Leftovers leftovers = std::max(audit.get_leftovers(), cleaning.finish_cleaning());
     heap.run_exclusively([&](bool is_settled) {
-      if (is_settled) RecoveryState(port, layout, segments).record_departure(leftovers);
+      if (is_settled) RecoveryState(port, layout).record_departure(leftovers);
       membership.stop();
       const Incarnation incarnation = port.get_incarnation();
       port.store_word(membership.get_record_offset() + offsetof(NodeRecord, departed_incarnation),
@@ -106,6 +109,7 @@ void Member::stop() {
   port.detach();
   membership.stop();
   recovery.stop();
+  audit.stop();
   sealing.stop();
   cleaning.stop();
 }

@@ -11,6 +11,7 @@
 #include "membership/membership.h"
 #include "membership/signal_board.h"
 #include "node/allocator.h"
+#include "node/audit_job.h"
 #include "node/cleaning_job.h"
 #include "node/recovery_job.h"
 #include "node/sealing_job.h"
@@ -82,6 +83,7 @@ struct Member {
   Allocator allocator;
   CleaningJob cleaning;
   SealingJob sealing;
+  AuditJob audit;
   RecoveryJob recovery;
   // The first version sequence number that no session has reserved.
   std::atomic<std::uint64_t> next_sequence{1};

@@ -101,7 +101,7 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
                     .capacity_bytes = layout.data_end - layout.data_begin};
   status.safe_epoch = port.load_word(layout.safe_epoch);
   status.epoch = port.load_word(layout.epoch);
-  const RecoveryState recovery(port, layout, table);
+  const RecoveryState recovery(port, layout);
   std::vector<std::uint64_t> words(geometry.port_count * kRecordBytes / kWordBytes);
   port.load_words(geometry.get_record_offset(NodeId{0}), words);
 

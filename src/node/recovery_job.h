@@ -1,9 +1,8 @@
-// The thread that rolls revoked incarnations back, and audits the index in the time between.
+// The thread that rolls revoked incarnations back. That has a deadline, so it takes few round trips
+// for any number of them, and leaves all other work to the AuditJob.
 #pragma once
 
 #include "base/worker.h"
-#include "recovery/index_audit.h"
-#include "recovery/rollback.h"
 
 namespace rackpool {
 
@@ -15,32 +14,15 @@ class RecoveryJob {
 
   void start();
   void stop() { worker_.stop(); }
-  // After `stop`: the work that this job had taken on and has not finished.
-  [[nodiscard]] Leftovers get_leftovers() const;
 
-  // Thread-safe. Some incarnation may have been revoked without being recovered.
+  // Thread-safe. Some incarnation may have been revoked without being rolled back.
   void request_recovery();
-  // Thread-safe. Some permission word is malformed.
-  void request_repair();
-  // Thread-safe. The segment table has unscanned segments.
-  void wake() { worker_.wake(); }
 
  private:
-  Duration run_step();
-  void recover_incarnations();
-  void take_over_segment(Segment segment);
-  Duration continue_audit();
+  void roll_back_incarnations();
 
   Member& member_;
   std::atomic<bool> is_requested_{false};
-  std::atomic<bool> is_repair_requested_{false};
-  // When to look again at segments that are quarantined, if there are any.
-  std::optional<TimePoint> quarantine_time_;
-  bool needs_audit_ = false;
-  std::optional<IndexAudit> audit_;
-  // Until when the audit waits for other nodes to seal, while it still does.
-  std::optional<TimePoint> sealing_deadline_;
-  TimePoint next_audit_time_{};
   Worker worker_;
 };
 

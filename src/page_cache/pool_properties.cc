@@ -14,7 +14,8 @@ Result<std::vector<AttachedNode>> list_attached_nodes(Session& session) {
   Member& member = detail::Access::get_state(session).get_member();
   member.port.register_thread();
   std::vector<AttachedNode> nodes;
-  for (const PortWord& port : member.segments.load_ports()) {
+  const RecoveryState recovery(member.port, member.layout);
+  for (const PortWord& port : recovery.get_ports()) {
     if (port.state == PortState::attached) {
       nodes.push_back({get_node_id(port.incarnation), port.incarnation});
     }

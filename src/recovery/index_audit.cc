@@ -21,9 +21,9 @@ IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
       unscanned_(table.take_unscanned()),
       tallies_(layout.geometry.segment_count) {
   for (const Segment& segment : unscanned_) {
-    table.reset_garbage(segment.id);
     tallies_[to_integer(segment.id)].is_unscanned = true;
   }
+  table.reset_garbage(unscanned_);
   table.visit_all([&](const SegmentState& state) {
     Tally& tally = tallies_[to_integer(state.id)];
     tally.kind = state.get_kind();
@@ -43,7 +43,7 @@ bool IndexAudit::poll_open_segments() {
   loads.reserve(awaited_.size());
   for (const AwaitedSegment& segment : awaited_)
     loads.push_back({.offset = layout_.geometry.get_permission_offset(segment.id)});
-  if (!loads.empty()) port_.execute(loads);
+  port_.execute(loads);
   for (std::size_t index = 0; index < loads.size(); ++index) {
     AwaitedSegment& segment = awaited_[index];
     const Permission permission = Permission::decode(loads[index].result);
@@ -65,7 +65,7 @@ bool IndexAudit::scan_next_part() {
       port_, part, [](std::uint64_t word) { return !Slot(word).is_empty(); },
       [this](PoolOffset offset, std::uint64_t word) { count_slot(offset, Slot(word)); });
   verify_headers();
-  if (!repairs_.empty()) port_.execute(repairs_);
+  port_.execute(repairs_);
   repairs_.clear();
   next_bucket_ += part.bucket_count;
   return next_bucket_ == layout_.index.bucket_count;
@@ -136,10 +136,12 @@ std::uint64_t IndexAudit::compute_correction(const SegmentState& state) const {
 }
 
 std::vector<SegmentId> IndexAudit::finish_audit() {
-  for (const Segment& segment : unscanned_) {
-    table_.close_segment(segment, get_label(tallies_[to_integer(segment.id)].kind, kUntiledLabel),
-                         segment.permission.sealed_bytes);
+  for (Segment& segment : unscanned_) {
+    Permission permission = segment.permission;
+    permission.label = get_label(tallies_[to_integer(segment.id)].kind, kUnscannedLabel);
+    if (permission != segment.permission) table_.change_permission(segment, permission);
   }
+  table_.close_segments(unscanned_);
   std::vector<SegmentId> due;
   std::vector<Garbage> corrections;
   table_.visit_all([&](const SegmentState& state) {

@@ -20,32 +20,40 @@ Incarnation get_last_revoked(const PortWord& port) {
   return Incarnation{to_integer(port.incarnation) - (is_current_revoked ? 0 : kMaxNodeCount)};
 }
 
-std::vector<PoolRange> load_commit_windows(Port& port, const Layout& layout,
-                                           std::span<const Segment> segments) {
+std::vector<SegmentRange> load_commit_windows(Port& port, const Layout& layout,
+                                              std::span<const Segment> segments) {
   using Bound = CommitWindow::Bound;
   std::vector<WordOperation> loads;
   for (const Segment& segment : segments) {
     for (const Bound bound : {Bound::begin, Bound::end})
       loads.push_back({.offset = CommitWindow(layout.geometry, segment).get_offset(bound)});
   }
-  port.execute(loads);
-  std::vector<PoolRange> ranges;
+  if (CommitWindow::is_used(layout.geometry)) port.execute(loads);
+  std::vector<SegmentRange> ranges;
   for (const Segment& segment : segments) {
     const CommitWindow window(layout.geometry, segment);
     const std::uint64_t begin = window.decode_bound(Bound::begin, loads[2 * ranges.size()].result);
     const std::uint64_t end = window.decode_bound(Bound::end, loads[2 * ranges.size() + 1].result);
-    ranges.push_back({layout.get_segment_offset(segment.id) + begin, end - std::min(begin, end)});
+    ranges.push_back({layout.get_segment_offset(segment.id) + begin, end - std::min(begin, end),
+                      segment.get_kind()});
   }
   return ranges;
 }
 
 }  // namespace
 
-// The words are loaded first, so that none names a later incarnation than its port word.
-RecoveryState::RecoveryState(Port& port, const Layout& layout, SegmentTable& table)
-    : port_(port), layout_(layout), words_(layout.geometry.port_count) {
-  port.load_words(layout.recovery_words, words_);
-  ports_ = table.load_ports();
+// Each word is loaded first, so that it cannot name a later incarnation than its port word.
+RecoveryState::RecoveryState(Port& port, const Layout& layout) : port_(port), layout_(layout) {
+  std::vector<WordOperation> loads;
+  for (std::uint32_t id = 0; id < layout.geometry.port_count; ++id) {
+    loads.push_back({.offset = layout.recovery_words + id * kWordBytes});
+    loads.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
+  }
+  port.execute(loads);
+  for (std::size_t index = 0; index < loads.size(); index += 2) {
+    words_.push_back(loads[index].result);
+    ports_.push_back(PortWord::decode(loads[index + 1].result));
+  }
 }
 
 Leftovers RecoveryState::get_leftovers(NodeId node_id) const {
@@ -71,21 +79,15 @@ bool RecoveryState::is_unrecovered(const Permission& permission) const {
          get_leftovers(get_node_id(permission.owner)) == Leftovers::unknown;
 }
 
-Leftovers RecoveryState::record_recovery() {
+bool RecoveryState::record_progress(Leftovers finished, Leftovers remaining) {
   std::vector<WordOperation> changes;
-  std::vector<Leftovers> previous;
   for (std::uint32_t id = 0; id < ports_.size(); ++id) {
-    if (get_leftovers(NodeId{id}) == Leftovers::none) continue;
-    changes.push_back(make_change(NodeId{id}, get_last_revoked(ports_[id]), Leftovers::none));
-    previous.push_back(get_leftovers(NodeId{id}));
+    if (get_leftovers(NodeId{id}) == finished)
+      changes.push_back(make_change(NodeId{id}, get_last_revoked(ports_[id]), remaining));
   }
   port_.execute(changes);
-  Leftovers leftovers = Leftovers::none;
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    if (changes[index].result != changes[index].operand)
-      leftovers = std::max(leftovers, previous[index]);
-  }
-  return leftovers;
+  return std::ranges::any_of(
+      changes, [](const WordOperation& change) { return change.result != change.operand; });
 }
 
 void RecoveryState::record_departure(Leftovers leftovers) {
@@ -114,22 +116,17 @@ void clear_tentative_slots(Port& port, const Layout& layout, std::span<const Seg
     RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
     clears.push_back(make_slot_clear(offset, word, layout.get_empty_word(offset)));
   };
-  const std::vector<PoolRange> windows = load_commit_windows(port, layout, segments);
+  const std::vector<SegmentRange> windows = load_commit_windows(port, layout, segments);
   std::uint64_t total_bytes = 0;
-  for (const PoolRange& window : windows) total_bytes += window.size;
+  for (const SegmentRange& window : windows) total_bytes += window.size;
   if (total_bytes < layout.index.bucket_count * kLineBytes ||
       RACKPOOL_RARE_PATH(always_walk_open_segments)) {
-    SegmentWalker walker(port, layout);
-    for (std::size_t index = 0; index < segments.size(); ++index) {
-      walker.walk_range(windows[index], segments[index].get_kind(), false,
-                        [&](std::span<const SlotReference> found) {
-                          for (const auto& [offset, slot] : found) {
-                            if (slot.is_tentative() && slot.is_in_bounds(layout))
-                              clear_slot(offset, slot.get_word());
-                          }
-                          return true;
-                        });
-    }
+    SegmentWalker(port, layout).search_ranges(windows, [&](std::span<const SlotReference> found) {
+      for (const auto& [offset, slot] : found) {
+        if (slot.is_tentative() && slot.is_in_bounds(layout)) clear_slot(offset, slot.get_word());
+      }
+      return true;
+    });
   } else {
     std::vector<bool> is_listed(layout.geometry.segment_count);
     for (const Segment& segment : segments) is_listed[to_integer(segment.id)] = true;

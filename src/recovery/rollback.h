@@ -9,9 +9,9 @@ namespace rackpool {
 // What the revoked incarnations of one node id have left for other nodes to do.
 enum class Leftovers : std::uint64_t {
   none,
-  // Segments that wait for a cleaning or for the end of a grace period.
+  // Segments that are still theirs, or wait for a cleaning.
   segments,
-  // Possibly also open segments, tentative slots and unreported garbage.
+  // Possibly also tentative slots and unreported garbage.
   unknown,
 };
 
@@ -19,7 +19,7 @@ enum class Leftovers : std::uint64_t {
 // and of the leftovers of all incarnations up to it, so a stray store only causes another recovery.
 class RecoveryState {
  public:
-  RecoveryState(Port& port, const Layout& layout, SegmentTable& table);
+  RecoveryState(Port& port, const Layout& layout);
 
   // By node id.
   [[nodiscard]] std::span<const PortWord> get_ports() const { return ports_; }
@@ -35,9 +35,9 @@ class RecoveryState {
   // Whether the owner of the segment is revoked and not rolled back yet.
   [[nodiscard]] bool is_unrecovered(const Permission& permission) const;
 
-  // Records that nothing is left of the incarnations which the snapshot shows as revoked. Returns
-  // the maximum of the leftovers that no other node had recorded as done before.
-  Leftovers record_recovery();
+  // Lowers the leftovers to `remaining` for each node id that has `finished` in the snapshot.
+  // Returns whether that included any which no other node had lowered before.
+  bool record_progress(Leftovers finished, Leftovers remaining);
   // Records the `leftovers` of this incarnation, which must revoke itself without a further write.
   void record_departure(Leftovers leftovers);
 

@@ -27,26 +27,33 @@ SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtim
 
 SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim,
                                                       const std::function<bool()>& on_progress) {
+  // A pause inside the attempt would only get this cleaner overtaken.
+  const SectionStack::PacedCall call(sections_, Duration::zero());
   outcome_ = {};
   pending_.clear();
   if (!claim_victim(victim)) return outcome_;
   const std::uint64_t length = victim.permission.sealed_bytes;
   std::uint64_t pending_bytes = 0;
   bool can_continue = true;
-  const std::uint64_t walked_bytes = walker_.walk_range(
-      {layout_.get_segment_offset(victim.id), length}, victim.get_kind(),
-      has_label(victim.permission, 0), [&](std::span<const SlotReference> found) {
-        for (const SlotReference& object : found) {
-          // A damaged slot reads as corrupt wherever it points.
-          if (!object.slot.is_committed() || !object.slot.is_in_bounds(layout_)) continue;
-          pending_.push_back(object);
-          pending_bytes += object.slot.get_block_bytes();
-          if (pending_bytes < kBatchBytes || victim_.get_kind() == ObjectKind::page) continue;
-          pending_bytes = 0;
-          if (!remove_pending()) return can_continue = false;
-        }
-        return can_continue = on_progress();
-      });
+  const auto visit = [&](std::span<const SlotReference> found) {
+    for (const SlotReference& object : found) {
+      // A damaged slot reads as corrupt wherever it points.
+      if (!object.slot.is_committed() || !object.slot.is_in_bounds(layout_)) continue;
+      pending_.push_back(object);
+      pending_bytes += object.slot.get_block_bytes();
+      if (pending_bytes < kBatchBytes || victim_.get_kind() == ObjectKind::page) continue;
+      pending_bytes = 0;
+      if (!remove_pending()) return can_continue = false;
+    }
+    return can_continue = on_progress();
+  };
+  const SegmentRange range{layout_.get_segment_offset(victim.id), length, victim.get_kind()};
+  std::uint64_t walked_bytes = length;
+  if (has_label(victim.permission, kUntiledLabel)) {
+    walker_.search_ranges({&range, 1}, visit);
+  } else {
+    walked_bytes = walker_.walk_range(range, visit);
+  }
 
   if (can_continue && remove_pending()) {
     const SectionGuard section(sections_);
@@ -55,7 +62,7 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
       RACKPOOL_EVENT(damaged_segment_found, to_integer(victim.id));
       damage_.report(layout_.get_segment_offset(victim.id) + walked_bytes,
                      std::min(kMaxPrefixBytes, length - walked_bytes), "object header");
-      table_.request_audit(victim_);
+      table_.request_audit({&victim_, 1});
     } else if (is_claimed &&
                table_.change_permission(victim_, {port_.get_incarnation(), false,
                                                   get_label(victim.get_kind(), kRetiredLabel)})) {
@@ -230,7 +237,7 @@ std::uint64_t SegmentCleaner::get_destination_bytes() const {
 void SegmentCleaner::close_destination() {
   if (!destination_) return;
   const Segment segment = *std::exchange(destination_, std::nullopt);
-  table_.close_segment(segment, kValueLabel, segment.permission.sealed_bytes);
+  table_.close_segments({&segment, 1});
   last_destination_ = segment.id;
   if (table_.load_state(segment.id).is_due(layout_.geometry.get_segment_bytes()))
     due_.push_back(segment.id);

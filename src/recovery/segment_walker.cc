@@ -33,25 +33,46 @@ std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind, PoolOffset
   return probe;
 }
 
-std::uint64_t SegmentWalker::walk_range(PoolRange range, ObjectKind kind, bool is_tiled,
-                                        const Visitor& visit) {
+std::uint64_t SegmentWalker::walk_range(SegmentRange range, const Visitor& visit) {
   const PoolOffset begin = range.offset;
-  Walk walk{begin, begin + range.size, kind, is_tiled};
+  Walk walk{begin, begin + range.size, range.kind, true};
   const std::uint64_t max_window_bytes =
       std::clamp(port_.get_round_trip_bytes(), kCachedWindowBytes, kMaxWindowBytes);
   std::uint64_t window_bytes = kMinWindowBytes;
   while (walk.position < walk.end && !walk.is_damaged) {
     const std::uint64_t visited_bytes = walk.position - begin;
     load_windows(walk, window_bytes);
-    objects_.clear();
-    buckets_.clear();
     for (const CachedLoad& window : windows_) parse_window(walk, window);
-    find_slots();
-    if (!visit(references_)) return visited_bytes;
+    if (!visit(find_slots())) return visited_bytes;
     window_bytes = walk.stride >= kMinSkippedBytes ? kMinWindowBytes
                                                    : std::min(4 * window_bytes, max_window_bytes);
   }
   return walk.position - begin;
+}
+
+void SegmentWalker::search_ranges(std::span<const SegmentRange> ranges, const Visitor& visit) {
+  std::vector<Walk> walks;
+  walks.reserve(ranges.size());
+  for (const SegmentRange& range : ranges)
+    walks.push_back({range.offset, range.offset + range.size, range.kind, false});
+  buffer_.resize(
+      std::clamp(4 * port_.get_round_trip_bytes(), kCachedWindowBytes, 8 * kMaxWindowBytes));
+  while (true) {
+    std::erase_if(walks, [](const Walk& walk) { return walk.position == walk.end; });
+    if (walks.empty()) return;
+    windows_.clear();
+    for (MutableBytes space = buffer_;
+         windows_.size() < walks.size() && space.size() >= kMinWindowBytes;) {
+      const Walk& walk = walks[windows_.size()];
+      windows_.push_back(
+          {walk.position, space.first(std::min(space.size(), walk.end - walk.position)), true});
+      space = space.subspan(windows_.back().output.size());
+    }
+    port_.load_batch(windows_);
+    for (std::size_t index = 0; index < windows_.size(); ++index)
+      parse_window(walks[index], windows_[index]);
+    if (!visit(find_slots())) return;
+  }
 }
 
 // Large objects usually come in runs of one size, so their headers are loaded on speculation.
@@ -82,7 +103,7 @@ void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
       for (const PoolOffset line : probe->buckets.lines) buckets_.push_back(line);
       size =
           get_block_bytes(get_size_class(ObjectHeader::decode(object.data()).get_object_bytes()));
-      if (walk.is_tiled) walk.stride = size;
+      walk.stride = size;
     } else {
       size = parse_filler_size(walk.position, object.data());
     }
@@ -92,9 +113,9 @@ void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
   }
 }
 
-void SegmentWalker::find_slots() {
+std::span<const SlotReference> SegmentWalker::find_slots() {
   references_.clear();
-  if (objects_.empty()) return;
+  if (objects_.empty()) return {};
   bucket_words_.resize(buckets_.size() * kWordsPerLine);
   port_.load_word_lines(buckets_, bucket_words_);
   for (std::size_t index = 0; index < objects_.size(); ++index) {
@@ -110,6 +131,9 @@ void SegmentWalker::find_slots() {
       if (!slot.is_empty()) references_.push_back({buckets.get_slot_offset(position), slot});
     }
   }
+  objects_.clear();
+  buckets_.clear();
+  return references_;
 }
 
 }  // namespace rackpool

@@ -17,6 +17,12 @@ struct SlotReference {
   Slot slot;
 };
 
+struct SegmentRange {
+  PoolOffset offset;
+  std::uint64_t size;
+  ObjectKind kind;
+};
+
 // Returns the probe for the key of the object at `offset`, or nullopt if its header or key is
 // damaged. `object` has at least one line, and the key in the probe points into it.
 [[nodiscard]] std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind,
@@ -31,11 +37,12 @@ class SegmentWalker {
 
   SegmentWalker(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
-  // Passes the slots of the objects in `range`, which lies in one segment, to `visit`, in batches
-  // and in order of position. Returns how many bytes it has walked. That is less than the range
-  // only if `visit` ended the walk, or a tiled range has a damaged header there. Unless `is_tiled`,
-  // it tries every line as a header.
-  std::uint64_t walk_range(PoolRange range, ObjectKind kind, bool is_tiled, const Visitor& visit);
+  // Passes the slots of the objects that tile `range` to `visit`, in batches and in order of
+  // position. Returns how many bytes it has walked, which is less than the range only if `visit`
+  // ended the walk or the next header is damaged.
+  std::uint64_t walk_range(SegmentRange range, const Visitor& visit);
+  // The same for ranges that are not tiled, by trying every line as a header.
+  void search_ranges(std::span<const SegmentRange> ranges, const Visitor& visit);
 
  private:
   struct Walk {
@@ -51,7 +58,8 @@ class SegmentWalker {
   void load_windows(const Walk& walk, std::uint64_t window_bytes);
   // Advances `walk` through the headers that `window` holds, and notes their buckets.
   void parse_window(Walk& walk, const CachedLoad& window);
-  void find_slots();
+  // Returns the slots of the objects that were noted since the last call.
+  std::span<const SlotReference> find_slots();
 
   Port& port_;
   const Layout& layout_;

@@ -147,7 +147,7 @@ const std::vector<Scenario>& get_scenarios() {
          stage.sleep_ticks(8);
        }},
       {"recovery",
-       {"pool-fencer", "pool-recovery"},
+       {"pool-fencer", "pool-recovery", "pool-auditor"},
        "orphaned_tentative_slot_cleared",
        crash_peer_during_insert,
        wait_for_rollback},

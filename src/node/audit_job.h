@@ -1,0 +1,48 @@
+// The thread that returns the segments of revoked incarnations, and damaged ones, to normal use.
+// Nothing waits for it, and it sleeps unless a node has failed or something is damaged.
+#pragma once
+
+#include "base/worker.h"
+#include "recovery/index_audit.h"
+#include "recovery/rollback.h"
+
+namespace rackpool {
+
+struct Member;
+
+class AuditJob {
+ public:
+  explicit AuditJob(Member& member);
+
+  void start();
+  void stop() { worker_.stop(); }
+  // After `stop`: the work that this job had taken on and has not finished.
+  [[nodiscard]] Leftovers get_leftovers() const;
+
+  // Thread-safe. `segments` also repairs malformed permission words.
+  void request_work(Leftovers leftovers);
+  // Thread-safe. The segment table has unscanned segments.
+  void wake() { worker_.wake(); }
+
+ private:
+  Duration run_step();
+  // Returns the segments that have no valid owner and that this node may take over.
+  std::vector<Segment> list_orphans(const RecoveryState& state);
+  void take_over_segments();
+  Duration continue_audit();
+
+  Member& member_;
+  std::atomic<bool> needs_takeover_{false};
+  std::atomic<bool> needs_audit_{false};
+
+  // The job's thread only.
+  // When to look again at segments that are quarantined, if there are any.
+  std::optional<TimePoint> quarantine_time_;
+  std::optional<IndexAudit> audit_;
+  // Until when the audit waits for other nodes to seal, while it still does.
+  std::optional<TimePoint> sealing_deadline_;
+  TimePoint next_audit_time_{};
+  Worker worker_;
+};
+
+}  // namespace rackpool
