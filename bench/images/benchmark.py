@@ -16,6 +16,7 @@ sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
 
 import real_image  # noqa: E402
 from built_programs import PROGRAM_DIRECTORY  # noqa: E402
+from cold_starts import measure_cold_starts  # noqa: E402
 from loopback_registry import start_registry  # noqa: E402
 
 TIMER = PROGRAM_DIRECTORY / "images_pull_timer"
@@ -93,11 +94,15 @@ def main() -> None:
           start_registry(Path(directory) / "registry") as registry):
         results = [measure_image(name, image, registry.host, repeat_count)
                    for name, image in images.items()]
+    cold_start_targets = measure_cold_starts(
+        images["layered"] if options.quick else real_image.build_real_image(6_000_000_000),
+        repeat_count, burst_count=0 if options.quick else 1000)
     warm_ms = results[-1]["warm_ms"]
     options.output.write_text(json.dumps({
         "targets": [{"name": f"A new node is ready to serve {results[-1]['warm_row'][0]}",
                      "target": f"{WARM_TARGET_MS} ms", "measured": f"{warm_ms:.1f} ms",
-                     "is_met": warm_ms <= WARM_TARGET_MS, "value": warm_ms, "unit": "ms"}],
+                     "is_met": warm_ms <= WARM_TARGET_MS, "value": warm_ms, "unit": "ms"},
+                    *cold_start_targets],
         "tables": [
             {"title": "Cold pull from a loopback registry into an empty pool",
              "columns": ["Image", "Inflate, s", "SHA-256, s", "Pull with serial inflate, s",

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -47,7 +47,8 @@ def time_download(registry: DistantRegistry) -> float:
     prefix = f"http://{registry.host}/v2/app"
     manifest = json.loads((registry.blob_directory / registry.manifest_digest[7:]).read_text())
     curl: Command = ["curl", "--no-progress-meter", "--fail", "--noproxy", "*"]
-    urls = [f"{prefix}/blobs/{blob['digest']}" for blob in (manifest["config"], *manifest["layers"])]
+    urls = [f"{prefix}/blobs/{blob['digest']}"
+            for blob in (manifest["config"], *manifest["layers"])]
     return (time_command([*curl, f"{prefix}/manifests/latest"])
             + time_command([*curl, "--parallel", "--parallel-immediate", *urls]))
 
@@ -74,7 +75,7 @@ def time_starts(image: real_image.RealImage, registry: DistantRegistry,
     return duration_s, median(get_times_s)
 
 
-def make_target(name: str, times_s: list[float], peer: str, peer_times_s: list[float],
+def make_target(name: str, times_s: Sequence[float], peer: str, peer_times_s: Sequence[float],
                 max_ratio: float) -> Target:
     ratio = median(times_s) / median(peer_times_s)
     ranges = [f"{median(values):.3g} s ({min(values):.3g} to {max(values):.3g})"
@@ -90,14 +91,14 @@ def measure_cold_starts(image: real_image.RealImage, repeat_count: int,
     registry = DistantRegistry(image.layout, bytes_per_s=150e6, round_trip_s=0.03)
     runs = [(time_download(registry), time_starts(image, registry, 1)[0])
             for _ in range(repeat_count)]
-    download_s, start_s = map(list, zip(*runs))
+    download_s, start_s = zip(*runs)
     targets = [make_target(
         f"Cold start of {image.uncompressed_bytes / 1e9:.1f} GB from a registry of 150 MB/s and "
         "30 ms", start_s, "the download", download_s, 1.1)]
     if burst_count > 0:
         bursts = [(*time_starts(image, registry, 30), *time_starts(image, registry, burst_count))
                   for _ in range(repeat_count)]
-        few_s, few_get_s, many_s, many_get_s = map(list, zip(*bursts))
+        few_s, few_get_s, many_s, many_get_s = zip(*bursts)
         targets += [
             make_target(f"{burst_count:,} such starts at once on one node", many_s, "30", few_s, 2),
             make_target("`get` during those starts", many_get_s, "during 30", few_get_s, 2)]

@@ -63,7 +63,7 @@ Result<registry::Keychain> load_keychain(const std::string& path, std::string_vi
 std::string get_persistent_path(const std::string& path) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(path, error)) return "";
-  const std::string absolute_path = std::filesystem::absolute(path, error);
+  std::string absolute_path = std::filesystem::absolute(path, error);
   for (const char* prefix : {"/proc/", "/dev/fd/", "/dev/stdin"}) {
     if (absolute_path.starts_with(prefix)) return "";
   }

@@ -92,7 +92,7 @@ Result<Message> handle_mount(ImageServices& services, const Message& request,
   // No further container starts from an earlier version of the tag, so it need not stay cached.
   for (const image::ImageVersion& version : services.store->find_images(tenant, image.reference)) {
     if (!version.pin.empty() || version.chain_id == image.chain_id) continue;
-    RACKPOOL_TRY(services.mounts->detach(tenant, version.chain_id, mount::Holder::container));
+    services.mounts->cancel_idle_timeout(tenant, version.chain_id);
   }
   Message result = describe_image(image);
   result["root"] = root.native();

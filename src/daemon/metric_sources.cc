@@ -68,6 +68,8 @@ void write_store_counters(const image::StoreCounters& counters, MetricWriter& wr
                      counters.uncached_page_count);
   writer.add_counter("image_damaged_tables_total", "Image tables that failed their checksum.",
                      counters.damaged_table_count);
+  writer.add_histogram("image_pull_duration_seconds", "Durations of successful pulls.",
+                       counters.pull_durations);
   writer.add_gauge("image_protected_bytes", "Bytes that this node's mounts protect from eviction.",
                    counters.protected_bytes);
 }
@@ -83,6 +85,9 @@ void write_registry_counters(const registry::ClientCounters& counters, MetricWri
 void write_mount_counters(const mount::MountCounters& counters, MetricWriter& writer) {
   writer.add_gauge("mount_trees", "Attached image trees.", counters.tree_count);
   writer.add_counter("mount_read_bytes_total", "Bytes read through FUSE.", counters.read_bytes);
+  writer.add_histogram("mount_first_read_duration_seconds",
+                       "Durations of reads that missed this node's kernel cache.",
+                       counters.read_durations);
   writer.add_counter("mount_deferred_reads_total", "Reads that waited for a registry or a rejoin.",
                      counters.deferred_read_count);
   writer.add_counter("mount_replayed_bytes_total", "Bytes that first starts read from a trace.",

@@ -80,7 +80,8 @@ Result<std::vector<std::optional<ImageLayer>>> LayerProofs::find_proofs(
   RACKPOOL_TRY(pool_.look_up_pages(lookups, page_cache::PageAccess::probe));
   std::vector<std::optional<ImageLayer>> proven_layers(layers.size());
   for (std::size_t index = 0; index < names.size(); ++index) {
-    if (!is_page_hit(lookups[index]) || proven_layers[index / 2]) continue;
+    // A page of version 0.1.0 ends before the sizes, which stay zero.
+    if (!lookups[index].result || proven_layers[index / 2]) continue;
     RACKPOOL_ASSIGN(layer, apply_proof(layers[index / 2], proofs[index], index % 2 == 0));
     proven_layers[index / 2] = layer;
   }

@@ -251,7 +251,9 @@ Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
                                             const std::function<void()>& on_download) {
   std::optional<OpenLayer> opened;
   const auto find_table = [&] {
-    return find_layer_table(context_, layer).map([&](auto found) { return !!(opened = found); });
+    return find_layer_table(context_, layer).map([&](const auto& found) {
+      return !!(opened = found);
+    });
   };
   const auto load = [&](const LoadPermits& permits) {
     Job job{&layer};

@@ -13,7 +13,9 @@ LoadLimiter::Permit::~Permit() {
     limiter_.reserving_tenants_.erase(tenant_);
   }
   for (Waiter& waiter : limiter_.waiters_) {
-    if (waiter.permit || !(waiter.permit = limiter_.take_permit(waiter.tenant))) continue;
+    if (waiter.permit) continue;
+    waiter.permit = limiter_.take_permit(waiter.tenant);
+    if (!waiter.permit) continue;
     waiter.granted.notify_one();
     break;
   }

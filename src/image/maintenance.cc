@@ -56,6 +56,16 @@ std::vector<Maintenance::ChainPointer> Maintenance::list_chains() {
   return chains;
 }
 
+void Maintenance::update_protector() {
+  const std::uint64_t change_count = change_count_;
+  const std::vector<ChainPointer> chains = list_chains();
+  std::vector<bool> idle_flags(chains.size());
+  std::transform(chains.begin(), chains.end(), idle_flags.begin(),
+                 std::mem_fn(&detail::ChainState::is_idle));
+  const std::pair state(change_count, std::move(idle_flags));
+  if (std::exchange(protector_state_, state) != state) protector_.set_chains(chains);
+}
+
 void Maintenance::run_steps(const std::stop_token& stop_token) {
   std::uint64_t load_count = 0;
   while (true) {
@@ -64,7 +74,7 @@ void Maintenance::run_steps(const std::stop_token& stop_token) {
     delete_unused_files();
     context_.catalog.sync_records();
     refetcher_.close_idle_sources();
-    protector_.set_chains(list_chains());
+    update_protector();
     // The next step repeats whatever fails. A fenced node does not wait for its rejoin here.
     if (context_.pool.run_once(&Session::check_attached)) {
       std::ignore = protector_.run_step();

@@ -36,6 +36,7 @@ class Maintenance {
   }
 
  private:
+  void update_protector();
   void run_steps(const std::stop_token& stop_token);
   [[nodiscard]] bool is_chain_open(std::string_view tenant, const Digest& chain_id) const;
   // Also forgets the closed chains.
@@ -44,6 +45,8 @@ class Maintenance {
   Context& context_;
   Refetcher& refetcher_;
   Protector protector_{context_};
+  // `change_count_`, and whether each chain was idle, when the protector last received the chains.
+  std::pair<std::uint64_t, std::vector<bool>> protector_state_;
   // The chains that were open before a restart have until then to reopen.
   const TimePoint reopen_deadline_;
   std::mutex deletion_mutex_;

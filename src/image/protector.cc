@@ -14,7 +14,7 @@ constexpr int kProtectedIntervalCount = 3;
 // A running container counts as having used its pages this many steps ago. That ranks them above
 // the images of finished containers, and below an image that is being loaded or read.
 constexpr int kRunningUseAgeSteps = 2;
-// A node with more open layers checks the metadata of each once in an interval, not in every step.
+// A step checks the metadata of about this many layers at most.
 constexpr std::size_t kMaxLayersPerStep = 256;
 
 std::uint64_t hash_parts(std::initializer_list<std::string_view> parts) {
@@ -29,21 +29,30 @@ Protector::Protector(Context& context)
             kProtectedIntervalCount * context.options.protection_interval) {}
 
 Status Protector::run_step() {
+  if (is_assignment_due_) {
+    std::vector<std::string> entries;
+    entries.reserve(layers_.size());
+    for (const auto& [id, opened] : layers_) {
+      entries.emplace_back(reinterpret_cast<const char*>(&opened.use), sizeof(LayerUse));
+    }
+    uses_.set_entries(entries);
+  }
   // On a full pool the other nodes do not see this one, and repeat its work.
   std::ignore = uses_.publish_entries();
   if (++step_count_ % kStepsPerInterval == 0 || is_assignment_due_) RACKPOOL_TRY(assign_layers());
   // Tenants with the same layer share its pages.
   std::set<std::array<std::uint64_t, 3>> protected_layers;
   std::uint64_t protected_bytes = 0;
+  const std::size_t metadata_period = layers_.size() / kMaxLayersPerStep + 1;
   for (auto& [id, opened] : layers_) {
     const bool is_new = std::exchange(opened.is_new, false);
-    if (is_new || layers_.size() <= kMaxLayersPerStep ||
-        (id + step_count_) % kStepsPerInterval == 0) {
+    if (is_new || (id + step_count_) % metadata_period == 0) {
       // This also copies the table to the node's disk, for refetches after its eviction.
       if (!opened.table)
         opened.table = find_layer_table(context_, *opened.layer).value_or(std::nullopt);
       if (opened.table && opened.restores_metadata) std::ignore = restore_metadata(opened);
     }
+    is_assignment_due_ |= std::exchange(opened.use.lacks_table, !opened.table) != !opened.table;
     if (!opened.table) continue;
     protected_bytes += opened.protected_bytes;
     if (protected_layers.insert({opened.use.blob, opened.protected_bytes, opened.use.is_idle})
@@ -73,17 +82,8 @@ void Protector::set_chains(std::span<const std::shared_ptr<detail::ChainState>> 
         opened = {record, &layer, {hash_parts({record->tenant}), blob, id, size_bytes}};
       }
       opened.use.is_idle = chain->is_idle() && (!is_repeated || opened.use.is_idle != 0);
-      opened.use.lacks_table = !opened.table && !opened.is_new;
     }
   }
-  std::vector<std::string> entries;
-  entries.reserve(layers_.size());
-  for (const auto& [id, opened] : layers_) {
-    entries.emplace_back(reinterpret_cast<const char*>(&opened.use), sizeof(LayerUse));
-  }
-  if (entries == entries_) return;
-  entries_ = std::move(entries);
-  uses_.set_entries(entries_);
   is_assignment_due_ = true;
 }
 

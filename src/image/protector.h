@@ -64,7 +64,6 @@ class Protector {
   RackList uses_;
   // By LayerUse::id.
   std::map<std::uint64_t, OpenedLayer> layers_;
-  std::vector<std::string> entries_;
   bool is_assignment_due_ = false;
   std::uint64_t step_count_ = 0;
   std::atomic<std::uint64_t> protected_bytes_{0};

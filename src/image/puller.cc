@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "image/document_cache.h"
 
 namespace rackpool::image {
 namespace {
@@ -125,7 +126,8 @@ Result<registry::ResolvedImage> Puller::resolve_image(const PullRequest& request
       "resolve", {request.tenant, request.reference.to_string(), request.keychain.serialize(),
                   std::to_string(resolve_count_++ % kMaxConcurrentResolveCount)});
   return resolve_calls_.run_call(key, {stop_token, Clock::now()}, [&] {
-    return context_.client.resolve_image(request.reference, request.keychain, stop_token);
+    const auto cache = make_document_cache(context_.pool, request.reference.repository);
+    return context_.client.resolve_image(request.reference, request.keychain, stop_token, &cache);
   });
 }
 
@@ -166,7 +168,7 @@ Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& re
     RACKPOOL_ASSIGN(opened, open_tree(context_, record, layers, stop_token));
     const auto owner = std::make_shared<std::pair<FileTree, std::shared_ptr<const void>>>(
         std::move(opened), table_hold);
-    const std::shared_ptr<const FileTree> tree(owner, &owner->first);
+    std::shared_ptr<const FileTree> tree(owner, &owner->first);
     const std::lock_guard lock(mutex_);
     if (trees_.size() > 2 * live_tree_count_) {
       std::erase_if(trees_, [](const auto& entry) { return entry.second.expired(); });

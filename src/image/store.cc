@@ -15,6 +15,7 @@ struct detail::StoreState {
   Context context;
   std::atomic<std::uint64_t> pull_count{0};
   std::atomic<std::uint64_t> failed_pull_count{0};
+  DurationHistogram pull_durations;
   Puller puller{context};
   Refetcher refetcher{context};
   Maintenance maintenance{context, refetcher};
@@ -75,9 +76,14 @@ Store::Store(std::unique_ptr<StoreState> state) : state_(std::move(state)) {}
 Store::~Store() = default;
 
 Result<Image> Store::pull(const PullRequest& request) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
   Result<Image> image = state_->puller.pull_image(request);
   ++(image ? state_->pull_count : state_->failed_pull_count);
-  if (!image) state_->maintenance.report_failed_pull();
+  if (image) {
+    state_->pull_durations.record_duration(std::chrono::steady_clock::now() - start_time);
+  } else {
+    state_->maintenance.report_failed_pull();
+  }
   return image;
 }
 
@@ -161,6 +167,7 @@ StoreCounters Store::get_counters() const {
           .refetch_count = context.refetch_count,
           .uncached_page_count = context.uncached_page_count,
           .damaged_table_count = context.tables.get_damaged_table_count(),
+          .pull_durations = state_->pull_durations.get_counts(),
           .protected_bytes = state_->maintenance.get_protected_bytes()};
 }
 

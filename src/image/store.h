@@ -14,6 +14,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/duration_histogram.h"
 #include "base/runtime.h"
 #include "image/file_tree.h"
 #include "image/limits.h"
@@ -170,6 +171,8 @@ struct StoreCounters {
   std::uint64_t uncached_page_count = 0;
   // Copies of tables, on disk or in the pool, that did not match their checksum.
   std::uint64_t damaged_table_count = 0;
+  // Of the pulls that succeeded.
+  DurationCounts pull_durations;
   // The current value.
   std::uint64_t protected_bytes = 0;
 };

@@ -51,7 +51,8 @@ struct TreeOpener {
 
   Status write_tables(std::span<const OpenLayer> opened_layers) {
     const MergePermit permit(context.merge_permits);
-    TreeBuilder builder(context.options.limits);
+    const ImageLimits limits = context.options.limits.scale_to_image(record.sum_compressed_bytes());
+    TreeBuilder builder(limits);
     for (const OpenLayer& layer : opened_layers) RACKPOOL_TRY(builder.add_layer(layer.table));
     return run_for_missing_tables([&](std::size_t index, const std::string& name) {
       return context.tables

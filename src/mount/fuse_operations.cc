@@ -94,6 +94,7 @@ struct LayerRead {
   std::uint64_t offset = 0;
   std::size_t size = 0;
   pid_t thread_id = 0;
+  TimePoint arrival_time = std::chrono::steady_clock::now();
 
   // The bytes are valid until the thread's next call.
   [[nodiscard]] MutableBytes get_buffer() const {
@@ -108,6 +109,8 @@ struct LayerRead {
     if (offset >= layer->get_tree().get_metadata().size()) {
       get_file_system(request).read_bytes.fetch_add(size, std::memory_order_relaxed);
     }
+    get_file_system(request).read_durations.record_duration(std::chrono::steady_clock::now() -
+                                                            arrival_time);
     ::fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
   }
 };
@@ -124,12 +127,12 @@ std::vector<std::string> list_tenants(const ServedLayer& layer, const std::strin
 
 // Another tenant's container that needs the same page waits for this request, and sends none of
 // its own. So the registry of any tenant that uses the layer may answer it.
-void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUser& user,
-                   TimePoint arrival_time) {
+void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUser& user) {
   const auto current_layer = file_system.layers.find_layer(read.layer->number);
   const MutableBytes buffer = read.get_buffer();
-  if (current_layer && user.tree->chain.read({user.layer_index, read.offset, buffer}, arrival_time,
-                                             list_tenants(*current_layer, user.tree->tenant))) {
+  if (current_layer &&
+      user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time,
+                            list_tenants(*current_layer, user.tree->tenant))) {
     return read.reply_with_data(buffer);
   }
   ++file_system.failed_read_count;
@@ -138,15 +141,15 @@ void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUs
 
 void defer_read(FileSystem& file_system, const LayerRead& read) {
   ++file_system.deferred_read_count;
-  const TimePoint arrival_time = std::chrono::steady_clock::now();
   const LayerUser* user =
       read.layer->find_user(file_system.container_roots.find_root(read.thread_id).tree_number);
   if (user == nullptr) user = &read.layer->users.back();
-  file_system.channel->defer_request(
-      {user->tree->tenant, read.layer->number}, [=, &file_system](bool is_dropped) {
-        if (!is_dropped) return read_blocking(file_system, read, *user, arrival_time);
-        ::fuse_reply_err(read.request, EIO);
-      });
+  file_system.channel->defer_request({user->tree->tenant, read.layer->number},
+                                     [=, &file_system](bool is_dropped) {
+                                       if (!is_dropped)
+                                         return read_blocking(file_system, read, *user);
+                                       ::fuse_reply_err(read.request, EIO);
+                                     });
 }
 
 // Reads ahead of a program's miss, and records both for the trace of its container.

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/duration_histogram.h"
 #include "mount/fuse_channel.h"
 #include "mount/start_tracer.h"
 
@@ -20,6 +21,7 @@ struct FileSystem {
   std::atomic<std::uint64_t> read_bytes = 0;
   std::atomic<std::uint64_t> deferred_read_count = 0;
   std::atomic<std::uint64_t> failed_read_count = 0;
+  DurationHistogram read_durations;
 };
 
 [[nodiscard]] const fuse_lowlevel_ops& get_fuse_operations();

@@ -117,6 +117,13 @@ class MountServer::State {
     return {};
   }
 
+  void cancel_idle_timeout(const TreeKey& key) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto entry = attachments_.find(key); entry != attachments_.end()) {
+      entry->second.expiry_time = entry->second.container_attach_time + kContainerStartTimeout;
+    }
+  }
+
   Status map_ids(std::uint64_t owner_id, const IdMap& users, const IdMap& groups,
                  std::span<fs::path> layer_paths) {
     const fs::path prefix = options_.directory / kLayersName / get_mapped_prefix(owner_id);
@@ -143,7 +150,8 @@ class MountServer::State {
             .deferred_read_count = file_system_.deferred_read_count,
             .failed_read_count = file_system_.failed_read_count,
             .replayed_bytes = file_system_.tracer.get_replayed_bytes(),
-            .stored_trace_count = file_system_.tracer.get_stored_trace_count()};
+            .stored_trace_count = file_system_.tracer.get_stored_trace_count(),
+            .read_durations = file_system_.read_durations.get_counts()};
   }
 
  private:
@@ -358,6 +366,10 @@ Result<fs::path> MountServer::attach(std::string_view tenant, const image::Diges
 
 Status MountServer::detach(std::string_view tenant, const image::Digest& chain_id, Holder holder) {
   return state_->detach({std::string(tenant), chain_id}, holder);
+}
+
+void MountServer::cancel_idle_timeout(std::string_view tenant, const image::Digest& chain_id) {
+  state_->cancel_idle_timeout({std::string(tenant), chain_id});
 }
 
 Status MountServer::map_ids(std::uint64_t owner_id, const IdMap& users, const IdMap& groups,

@@ -45,6 +45,8 @@ struct MountCounters {
   std::uint64_t failed_read_count = 0;
   std::uint64_t replayed_bytes = 0;
   std::uint64_t stored_trace_count = 0;
+  // Of the reads that the kernel's cache could not serve, from their arrival to their reply.
+  DurationCounts read_durations;
 };
 
 // Thread-safe. `store` must outlive it. Ending the process without destroying it is safe.
@@ -65,6 +67,8 @@ class MountServer {
   // Ends `holder`'s hold on the tree, if it has one. Holds are not counted.
   [[nodiscard]] Status detach(std::string_view tenant, const image::Digest& chain_id,
                               Holder holder);
+  // Ends the hold of Holder::container as soon as no container can be starting. It does not wait.
+  void cancel_idle_timeout(std::string_view tenant, const image::Digest& chain_id);
 
   // Replaces each of `layer_paths` with an id-mapped mount of it. Idempotent for one `owner_id`.
   // The mounts last until `unmap_ids` or the next server; an overlay of them is independent of

@@ -74,32 +74,42 @@ struct Client::State {
 
   Result<std::string> fetch_document(const Reference& reference, const Keychain& keychain,
                                      const std::string& resource, DocumentDownload::Options limits,
-                                     const std::stop_token& stop_token) {
+                                     const std::stop_token& stop_token,
+                                     const DocumentCache* cache) {
+    const std::optional<Digest> cache_key = cache ? limits.expected_digest : std::nullopt;
+    if (cache_key) {
+      std::string text = cache->find_document(*cache_key);
+      if (compute_digest(to_bytes(text)) == cache_key) return text;
+    }
     DocumentDownload download(std::move(limits));
     Status status =
         fetch_from_endpoints({reference.repository, keychain, resource, download, stop_token},
                              "image " + reference.to_string());
     metadata_bytes += download.get_received_bytes();
     RACKPOOL_TRY(status);
-    return download.take_text();
+    std::string text = download.take_text();
+    if (cache_key) cache->store_document(*cache_key, text);
+    return text;
   }
 
   // Without `digest`, fetches the tag of `reference`.
   Result<std::string> fetch_manifest_text(const Reference& reference,
                                           const std::optional<Digest>& digest,
                                           const Keychain& keychain,
-                                          const std::stop_token& stop_token) {
-    return fetch_document(reference, keychain,
-                          "manifests/" + (digest ? digest->to_string() : reference.tag),
-                          {std::string(kManifestTypes), kMaxManifestBytes, digest}, stop_token);
+                                          const std::stop_token& stop_token,
+                                          const DocumentCache* cache = nullptr) {
+    return fetch_document(
+        reference, keychain, "manifests/" + (digest ? digest->to_string() : reference.tag),
+        {std::string(kManifestTypes), kMaxManifestBytes, digest}, stop_token, cache);
   }
 
   // Follows indexes down to the platform's manifest, and stores its digest in `image`.
   Result<Manifest> fetch_manifest(ResolvedImage& image, const Keychain& keychain,
-                                  const std::stop_token& stop_token) {
+                                  const std::stop_token& stop_token, const DocumentCache* cache) {
     std::optional<Digest> digest = image.reference.digest;
     for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
-      RACKPOOL_ASSIGN(text, fetch_manifest_text(image.reference, digest, keychain, stop_token));
+      RACKPOOL_ASSIGN(text, fetch_manifest_text(image.reference, digest, keychain, stop_token,
+                                                depth > 0 ? cache : nullptr));
       auto manifest = parse_manifest(text, options.platform);
       if (!manifest) return reject_image(image, manifest.error());
       if (depth == 0) image.resolved_digest = compute_digest(to_bytes(text));
@@ -131,13 +141,14 @@ Client::Client(ClientOptions options) : state_(std::make_unique<State>(std::move
 Client::~Client() = default;
 
 Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Keychain& keychain,
-                                            const std::stop_token& stop_token) {
+                                            const std::stop_token& stop_token,
+                                            const DocumentCache* cache) {
   ResolvedImage image{.reference = reference};
-  RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token));
+  RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token, cache));
   image.config_digest = manifest.config_digest;
-  RACKPOOL_ASSIGN(
-      text, state_->fetch_document(reference, keychain, "blobs/" + image.config_digest.to_string(),
-                                   {"*/*", kMaxConfigBytes, image.config_digest}, stop_token));
+  RACKPOOL_ASSIGN(text, state_->fetch_document(
+                            reference, keychain, "blobs/" + image.config_digest.to_string(),
+                            {"*/*", kMaxConfigBytes, image.config_digest}, stop_token, cache));
   auto config = parse_image_config(text);
   if (!config) return State::reject_image(image, config.error());
   // Some tools give layers a wrong media type. Docker accepts that, although containerd does not.

@@ -29,6 +29,13 @@ struct ByteRange {
   std::uint64_t length = 0;
 };
 
+// Keeps the manifests and configurations that one repository has served.
+struct DocumentCache {
+  // The client verifies the result, so any other text means that the document is absent.
+  std::function<std::string(const Digest&)> find_document;
+  std::function<void(const Digest&, std::string_view text)> store_document;
+};
+
 // Totals since the client was constructed.
 struct ClientCounters {
   // Response body bytes of blob requests, discarded ones included.
@@ -48,10 +55,12 @@ class Client {
   explicit Client(ClientOptions options = {});
   ~Client();
 
-  // Asks the registry for the manifest on every call, which also proves access to it.
+  // Asks the registry for the manifest on every call, which also proves access to it. The documents
+  // that this one names may come from `cache`.
   [[nodiscard]] Result<ResolvedImage> resolve_image(const Reference& reference,
                                                     const Keychain& keychain,
-                                                    const std::stop_token& stop_token = {});
+                                                    const std::stop_token& stop_token = {},
+                                                    const DocumentCache* cache = nullptr);
 
   // Returns the digest of the manifest under `index` that has the configuration `config_digest`.
   // Clients may prefer different manifests among those that suit the platform.

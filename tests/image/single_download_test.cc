@@ -132,5 +132,15 @@ TEST_F(SingleDownloadTest, StartOfAnEvictedImageDownloadsNothingOnAnyNode) {
   EXPECT_EQ(registry_.take_layer_bytes(), 0);
 }
 
+TEST_F(SingleDownloadTest, ConfigurationIsFetchedOnceForEachRepository) {
+  start_rack(2);
+  ASSERT_THAT(start_image(0, registry_.push_image("first", {})), IsOk());
+  EXPECT_EQ(registry_.count_requests(), 2);
+  ASSERT_THAT(start_image(1, registry_.push_image("first", {}), "b"), IsOk());
+  EXPECT_EQ(registry_.count_requests(), 3);
+  ASSERT_THAT(start_image(1, registry_.push_image("second", {}), "b"), IsOk());
+  EXPECT_EQ(registry_.count_requests(), 5);
+}
+
 }  // namespace
 }  // namespace rackpool::image::testing

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
@@ -52,6 +53,19 @@ def test_pull_shows_progress_and_fetches_once_per_rack(rack, registry):
     assert rack.run_command("pull", reference, "--quiet", node=2).stderr == ""
     assert registry.count_blob_bytes() < 1.05 * image.layer_bytes
     assert rack.get_metrics(1)["rackpool_image_layer_hits_total"] == 2
+
+
+@needs_root
+def test_pulls_and_first_reads_report_their_durations(rack, registry):
+    reference = registry.push_image("app", build_image([{"file": make_contents(1)}]))
+    (rack.mount_image(reference) / "file").read_bytes()
+    [line] = [line for line in rack.read_log(0).splitlines() if reference in line]
+    assert re.search(r"took .+ \(manifest .+, layers .+, tree .+, record .+\), loaded 1 of 1", line)
+    metrics = rack.get_metrics()
+    assert metrics["rackpool_image_pull_duration_seconds_count"] == 1
+    for name in ("rackpool_image_pull_duration", "rackpool_mount_first_read_duration"):
+        assert metrics[f'{name}_seconds_bucket{{le="+Inf"}}'] == metrics[f"{name}_seconds_count"]
+        assert metrics[f"{name}_seconds_sum"] > 0
 
 
 def test_images_reports_sizes_sharing_and_nodes(rack, registry):
