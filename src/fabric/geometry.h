@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/simulation.h"
 #include "rackpool/types.h"
 
 namespace rackpool {
@@ -124,7 +125,8 @@ struct PortWord {
     return state == PortState::unused || (state == PortState::revoked && !is_quarantined);
   }
   // Whether other nodes may change `permission`, whose owner is an incarnation of this port.
-  [[nodiscard]] constexpr bool allows_takeover(const Permission& permission) const {
+  [[nodiscard]] bool allows_takeover(const Permission& permission) const {
+    if (RACKPOOL_MUTANT(ignore_quarantine)) return has_revoked(permission.owner);
     return has_revoked(permission.owner) &&
            !(permission.is_writable && is_quarantined && permission.owner == incarnation);
   }

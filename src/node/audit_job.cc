@@ -49,9 +49,13 @@ std::vector<Segment> AuditJob::list_orphans(const RecoveryState& state) {
                             "permission word");
       return false;
     }
-    // The rollback finds a segment by its owner, so it comes first.
-    if (!is_revoked(owner, state.get_ports()) || state.is_unrecovered(segment.permission))
+    if (!is_revoked(owner, state.get_ports())) return true;
+    // The rollback finds a segment by its owner, so it comes first. None is pending if a stray
+    // store has hit the recovery word during a quarantine.
+    if (state.is_unrecovered(segment.permission)) {
+      member_.recovery.request_recovery();
       return true;
+    }
     if (state.get_ports()[to_integer(get_node_id(owner))].allows_takeover(segment.permission) ||
         RACKPOOL_MUTANT(recover_before_revocation_ends))
       return false;

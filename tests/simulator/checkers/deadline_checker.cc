@@ -50,7 +50,9 @@ bool DeadlineChecker::check_fenced(Incarnation incarnation, Duration failure_tim
   for (std::uint32_t segment = 0; segment < geometry.segment_count; ++segment) {
     const auto word =
         pool_.get_device().get_word(geometry.get_permission_offset(SegmentId{segment}));
-    if (Permission::decode(word.load()).owner != incarnation) continue;
+    const auto permission = Permission::decode(word.load());
+    // A quarantine has no deadline.
+    if (permission.owner != incarnation || (permission.is_writable && pool_.is_native())) continue;
     recorder_.report_violation("deadlines", format_incarnation(incarnation), " failed at ",
                                format_duration(failure_time), " and still owns segment ", segment);
   }

@@ -90,17 +90,20 @@ void FenceChecker::handle_word_change(Incarnation issuer, const WordOperation& o
 }
 
 void FenceChecker::handle_line_change(Incarnation issuer, PoolOffset offset, Bytes) {
-  check_issuer(issuer, offset);
+  const PortWord port = pool_.get_device().load_port(get_node_id(issuer));
+  if (port.incarnation != issuer || !port.is_quarantined) check_issuer(issuer, offset);
   const Geometry& geometry = pool_.get_geometry();
   const std::uint64_t index =
       (offset - geometry.get_segment_offset({})) / geometry.get_segment_bytes();
   if (index < geometry.segment_count) {
     const PoolOffset word = geometry.get_permission_offset(SegmentId(index));
     const auto permission = Permission::decode(pool_.get_device().get_word(word).load());
-    if (permission.owner == issuer && permission.is_writable) return;
+    const std::uint64_t segment_bytes = geometry.get_segment_bytes();
+    if (to_integer(offset) % segment_bytes >= permission.get_read_only_bytes(issuer, segment_bytes))
+      return;
   }
   recorder_.report_violation("fault_box", format_incarnation(issuer), " changed the line at ",
-                             format_hex(to_integer(offset)), ", outside its writable segments");
+                             format_hex(to_integer(offset)), ", outside its unsealed tails");
 }
 
 }  // namespace rackpool::simulation

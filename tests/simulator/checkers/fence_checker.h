@@ -33,10 +33,8 @@ class FenceChecker final : public PoolObserver {
   }
 
   // Every store of the current task is a wild store.
-  void mark_task_wild() { wild_tasks_.push_back(&scheduler_.get_current_task()); }
-  [[nodiscard]] bool is_task_wild() const {
-    return std::ranges::count(wild_tasks_, &scheduler_.get_current_task()) != 0;
-  }
+  void mark_task_wild() { pool_.mark_task_wild(); }
+  [[nodiscard]] bool is_task_wild() const { return pool_.is_store_wild(); }
 
   [[nodiscard]] Call begin_call(const char* name, Incarnation incarnation) {
     scheduler_.get_current_task().progress_time = scheduler_.get_time();
@@ -70,7 +68,6 @@ class FenceChecker final : public PoolObserver {
   SimulatedPool& pool_;
   Recorder& recorder_;
   std::unordered_map<Incarnation, Lifetime> lifetimes_;
-  std::vector<const Task*> wild_tasks_;
   LogicalTime time_ = 0;
 };
 

@@ -73,7 +73,10 @@ void SimulatedLink::execute(std::span<WordOperation> operations) {
       take_step(site | kInsideBatchSite);
     }
     if (is_issued) pool_.apply_word_operation(incarnation_, operation);
-    if (!is_attached()) operation.result = kAllOnes;
+    if (is_attached()) continue;
+    if (pool_.options_.is_native && operation.kind != WordOperation::Kind::load) detach();
+    const bool is_loaded = can_load() && pool_.device_.is_word(operation.offset);
+    operation.result = is_loaded ? pool_.device_.get_word(operation.offset).load() : kAllOnes;
   }
   finish_round_trip(site);
 }
@@ -94,7 +97,12 @@ void SimulatedLink::read_lines(std::span<const LineRead> reads) {
     } else {
       pool_.device_.read_lines(incarnation_, read);
     }
-    if (!is_attached()) std::ranges::fill(read.bytes, std::byte{0xff});
+    if (!can_load()) {
+      std::ranges::fill(read.bytes, std::byte{0xff});
+    } else if (!is_attached()) {
+      RACKPOOL_COUNT_CASE("fabric.line_loaded_after_detachment");
+      pool_.device_.read_lines(Incarnation::none, read);
+    }
   }
   finish_round_trip(site);
 }
@@ -128,14 +136,14 @@ void SimulatedLink::read_words(PoolOffset offset, std::byte* line, std::uint64_t
 void SimulatedLink::write_lines(std::span<const LineWrite> writes) {
   if (writes.empty()) return;
   const std::uint32_t site = get_site(kWriteKind, writes[0].offset);
-  bool is_issued = begin_round_trip(site);
+  bool is_issued = begin_round_trip(site) || can_load();
   for (const LineWrite& write : writes) {
     const std::size_t line_count = (write.bytes.size() + kLineBytes - 1) / kLineBytes;
     for (std::size_t index = 0; index < line_count && is_issued; ++index) {
       const Bytes rest = write.bytes.subspan(index * kLineBytes);
       pool_.apply_line_write(incarnation_, write.offset + index * kLineBytes,
                              rest.first(std::min<std::size_t>(kLineBytes, rest.size())));
-      is_issued = is_attached();
+      is_issued = can_load();
       if (pool_.random_.draw_below(line_count * writes.size() + 1) == 0) {
         take_step(site | kInsideBatchSite);
       }
@@ -167,9 +175,12 @@ void SimulatedLink::detach() {
 }
 
 void SimulatedLink::write_back_random_lines() {
-  if (!list_dirty_lines_ || !is_attached()) return;
-  for (const LineWrite& write : list_dirty_lines_()) {
-    if (pool_.random_.draw_percent(50)) continue;
+  if (!is_attached()) return;
+  for (const LineWrite& write : list_dirty_lines()) {
+    if (pool_.random_.draw_percent(50)) {
+      pool_.add_late_line(incarnation_, write);
+      continue;
+    }
     RACKPOOL_COUNT_CASE("fabric.write_back_at_crash");
     pool_.apply_line_write(incarnation_, write.offset, write.bytes);
   }

@@ -30,6 +30,12 @@ class SimulatedLink final : public Link {
   [[nodiscard]] bool is_attached() const {
     return !is_latched_ && pool_.device_.is_attached(incarnation_);
   }
+  [[nodiscard]] bool can_load() const {
+    return pool_.options_.is_native ? !is_latched_ : is_attached();
+  }
+  [[nodiscard]] std::vector<LineWrite> list_dirty_lines() const {
+    return list_dirty_lines_ ? list_dirty_lines_() : std::vector<LineWrite>{};
+  }
   [[nodiscard]] const Process& get_process() const { return process_; }
   void write_back_random_lines();
 

@@ -57,11 +57,13 @@ Result<std::unique_ptr<Link>> SimulatedPool::attach(const AttachOptions& options
     begin_revocation(previous, Incarnation::none);
     scheduler_.take_step(kAttachSite);
     finish_revocation(previous, Incarnation::none);
+    end_quarantine(previous);
   }
   if (is_unreachable()) return make_error(ErrorCode::unavailable, "the link is cut or stalled");
   RACKPOOL_ASSIGN(incarnation, device_.attach(options.node_id, first_record_word));
   auto link = std::make_unique<SimulatedLink>(*this, incarnation, options.link_timeout);
   conditions.link = link.get();
+  if (options_.is_native) hosts_[to_integer(options.node_id)].incarnation = incarnation;
   notify_port_change(incarnation, PortState::attached, Incarnation::none);
   scheduler_.take_step(kAttachSite + 1);
   return link;
@@ -80,6 +82,7 @@ void SimulatedPool::finish_revocation(Incarnation incarnation, Incarnation actor
   const PortState previous = device_.load_port(get_node_id(incarnation)).state;
   device_.finish_revocation(incarnation);
   if (device_.load_port(get_node_id(incarnation)).state != previous) {
+    if (options_.is_native) begin_quarantine(incarnation);
     notify_port_change(incarnation, PortState::revoked, actor);
   }
 }
@@ -130,7 +133,13 @@ void SimulatedPool::apply_word_operation(Incarnation issuer, WordOperation& oper
     for (PoolObserver* observer : observers_) observer->handle_compare_exchange(issuer, operation);
   }
   const std::uint64_t previous = load_word();
-  apply_in_flight(issuer, operation.offset, [&] { device_.execute(issuer, operation); });
+  apply_in_flight(issuer, operation.offset, [&] {
+    if (options_.is_native && device_.is_permission_change(operation) &&
+        previous == operation.expected && device_.is_allowed(issuer, operation)) {
+      change_page_tables(issuer, operation);
+    }
+    device_.execute(issuer, operation);
+  });
   const std::uint64_t current = load_word();
   RACKPOOL_TRACE(recorder_, "  ", kKindNames[to_integer(operation.kind)], " ",
                  describe_offset(operation.offset), ": ", format_hex(operation.result),
@@ -149,13 +158,17 @@ void SimulatedPool::apply_word_operation(Incarnation issuer, WordOperation& oper
 }
 
 void SimulatedPool::apply_line_write(Incarnation issuer, PoolOffset offset, Bytes line) {
+  if (is_mapped_writable(issuer, offset)) return store_native_line(issuer, offset, line);
   const auto is_stored = [&] {
     return device_.is_line_range(offset, line.size()) &&
            std::memcmp(device_.get_address(offset), line.data(), line.size()) == 0;
   };
   const bool was_stored = is_stored();
   apply_in_flight(issuer, offset, [&] { device_.write_lines(issuer, {offset, line}); });
-  if (was_stored || !is_stored()) return;
+  if (!was_stored && is_stored()) notify_line_change(issuer, offset, line);
+}
+
+void SimulatedPool::notify_line_change(Incarnation issuer, PoolOffset offset, Bytes line) {
   RACKPOOL_TRACE(recorder_, "  write_line ", describe_offset(offset));
   history_hash_ = mix_bits(history_hash_ ^ device_.get_word(offset).load());
   for (PoolObserver* observer : observers_) observer->handle_line_change(issuer, offset, line);

@@ -2,6 +2,7 @@
 // link faults and timeouts around them.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "fabric/link.h"
@@ -41,6 +42,11 @@ struct LinkOptions {
   Duration queueing_delay{};
   // For how long a port may stay in the state `revoking` while its revoker runs.
   Duration max_revocation_time{};
+  // As on a native pool: only a node's own page tables limit its line stores, a revoked node loads
+  // and stores until it detaches itself, and dirty lines outlive their process.
+  bool is_native = false;
+  // How late such a line lands, and a host confirms that a node is gone.
+  Duration max_host_delay{};
 };
 
 class SimulatedLink;
@@ -56,6 +62,7 @@ class SimulatedPool {
   void add_observer(PoolObserver& observer) { observers_.push_back(&observer); }
 
   [[nodiscard]] const Geometry& get_geometry() const { return device_.get_geometry(); }
+  [[nodiscard]] bool is_native() const { return options_.is_native; }
   // Unchecked access that takes no step.
   [[nodiscard]] const Device& get_device() const { return device_; }
   // A hash of every change of the memory so far, with its time.
@@ -64,6 +71,13 @@ class SimulatedPool {
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount);
   // Writes back a random subset of the dirty lines of the crashed `process`.
   void release_links(const Process& process);
+  // Every store of the current task is a wild store.
+  void mark_task_wild() { wild_tasks_.push_back(&scheduler_.get_current_task()); }
+  // Whether the store that is being applied is one.
+  [[nodiscard]] bool is_store_wild() const {
+    return is_landing_line_wild_.value_or(
+        std::ranges::count(wild_tasks_, &scheduler_.get_current_task()) != 0);
+  }
 
  private:
   friend class SimulatedFabric;
@@ -75,6 +89,18 @@ class SimulatedPool {
     Duration delay{};
     // The link of the port's latest incarnation, until it is destroyed or its process crashes.
     SimulatedLink* link = nullptr;
+  };
+
+  struct LateLine {
+    std::vector<std::byte> bytes;
+    bool is_wild = false;
+  };
+  // What a host of a native pool keeps for a port's latest incarnation, until its quarantine ends.
+  struct HostState {
+    Incarnation incarnation = Incarnation::none;
+    // By offset divided by the segment size: the first offset that its page tables let it write.
+    std::map<std::uint64_t, PoolOffset> writable_tails;
+    std::map<PoolOffset, LateLine> late_lines;
   };
 
   Result<std::unique_ptr<Link>> attach(const AttachOptions& options);
@@ -89,6 +115,20 @@ class SimulatedPool {
   template <typename Operation>
   void apply_in_flight(Incarnation issuer, PoolOffset offset, const Operation& operation);
   [[nodiscard]] std::string describe_offset(PoolOffset offset) const;
+  void notify_line_change(Incarnation issuer, PoolOffset offset, Bytes line);
+
+  // For a native pool; see late_lines.cc.
+  [[nodiscard]] bool is_mapped_writable(Incarnation issuer, PoolOffset offset) const;
+  // `operation` is a change of a permission that is about to succeed.
+  void change_page_tables(Incarnation issuer, const WordOperation& operation);
+  void store_native_line(Incarnation issuer, PoolOffset offset, Bytes line);
+  void land_line(Incarnation issuer, PoolOffset offset, Bytes line);
+  void add_late_line(Incarnation issuer, const LineWrite& write);
+  void flush_late_lines(HostState& host, PoolRange range);
+  void run_on_host_later(std::function<void()> action);
+  void begin_quarantine(Incarnation incarnation);
+  void confirm_when_unmapped(Incarnation incarnation);
+  void end_quarantine(Incarnation incarnation);
 
   Scheduler& scheduler_;
   Recorder& recorder_;
@@ -97,6 +137,10 @@ class SimulatedPool {
   Device device_;
   LinkOptions options_;
   std::vector<PortConditions> ports_;
+  std::vector<HostState> hosts_{ports_.size()};
+  Process& host_process_ = scheduler_.create_process("hosts");
+  std::vector<const Task*> wild_tasks_;
+  std::optional<bool> is_landing_line_wild_;
   std::vector<PoolObserver*> observers_;
   std::uint64_t history_hash_ = 0;
 };

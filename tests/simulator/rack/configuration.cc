@@ -48,6 +48,8 @@ void draw_pool(Random& random, Configuration& configuration) {
   configuration.links.is_remote = random.draw_percent(40);
   if (configuration.links.is_remote && configuration.seed % 3 == 0)
     configuration.links.queueing_delay = 15ms;
+  configuration.links.is_native = !configuration.links.is_remote && configuration.seed % 3 == 1;
+  configuration.links.max_host_delay = 2 * pool.lease_duration;
   configuration.links.max_revocation_time = pool.tick_interval * random.draw_below(3);
 }
 
@@ -166,6 +168,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
                                                                        : "no_deadlines"};
   features.emplace_back(configuration.has_damage() ? "damage" : "no_damage");
   if (configuration.links.is_remote) features.emplace_back("remote");
+  if (configuration.links.is_native) features.emplace_back("native");
   if (configuration.pool.node_count == 1) features.emplace_back("one_node");
   append_frequent_kinds(configuration.workload.operations, kOperationNames, features);
   if (configuration.fault_count != 0)
@@ -184,7 +187,8 @@ std::string describe_configuration(const Configuration& configuration) {
       ", fingerprint_bits ", configuration.format.fingerprint_bits,                         //
       ", rare_path_mask ", configuration.rare_path_mask,                                    //
       ", tenant_quota_percent ", pool.tenant_quota_percent,                                 //
-      configuration.links.is_remote ? ", remote" : ", mapped", ", checksums ",
+      configuration.links.is_remote ? ", remote" : ", mapped",
+      configuration.links.is_native ? " natively" : "", ", checksums ",
       configuration.has_checksums ? "on" : "off",                                              //
       "\n  time: renew_deadline ", format_duration(pool.renew_deadline),                       //
       ", tick_interval ", format_duration(pool.tick_interval),                                 //
