@@ -29,7 +29,7 @@ the Zipf case, because one reload promotes an unpopular image. An entry needs it
 one, 13% of the entries would survive a scan of four pools, and with 16 samples in a segment nearly
 every segment of a repeated scan would be promoted.
 
-`Tuning::eviction_policy` keeps the other two.
+Commit `6974bd1` has the other two, behind `Tuning::eviction_policy`.
 
 ## What counts as reuse
 
@@ -107,3 +107,18 @@ than before and the others have as many.
 | Zipf hit ratio (%), three runs | 67.3, 68.6, 66.8 | 67.8, 67.2, 67.8 |
 
 The test has its five passes again, and also runs with the four seeds.
+
+## Protection against use
+
+Protection used to outrank everything. Three images that had run once and were still mounted kept a
+1 GiB pool, and a fourth evicted itself while it loaded: each of six nodes fetched 804 MB of a 400 MB
+image. Protection now counts exactly as much as the reused flag. A protected segment still outlasts a
+scan, but among protected and reused segments only the last use decides. A rank of its own between the
+two was considered and dropped: it would let any image that was reused an hour ago push out one that is
+mounted now.
+
+## Ranking a sample
+
+Each claim in a full pool used to rank every segment, which took 50 ms at 262,144 segments. The same
+rank is now applied to 512 sampled segments, and yields one victim. Pools of up to 512 segments are
+still ranked whole. [segments.md](segments.md) has the hit ratios of both.

@@ -1,5 +1,7 @@
 # The heap: slabs, evacuation and waiting
 
+This was the heap up to commit `6974bd1`. [segments.md](segments.md) says why a log replaced it.
+
 ## Slabs or a log
 
 A log (append, then clean) would expose only one open segment to wild stores and needs no size

@@ -79,6 +79,8 @@ touched. With another process taking that memory before each run, alternating, o
 average near 80: 7.7, 7.2, 5.9 s without and 5.4, 4.9, 4.2 s with it. A pool with 2 MiB segments gains
 nothing.
 
+Since `up` and `pool` populate the pool after all, the prefaulter is deleted. Commit `6974bd1` has it.
+
 ## 6 GB
 
 With that change, on a quiet machine, 5.82 GB in 17 layers (1.90 GB compressed) took 4.85 s as the first

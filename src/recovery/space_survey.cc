@@ -66,6 +66,7 @@ bool SpaceSurvey::is_worth_cleaning(const SegmentState& state) const {
 bool SpaceSurvey::can_compact() const {
   return std::ranges::any_of(sample_, [this](const SegmentState& state) {
     return has_label(state.permission, kCopyLabel) ||
+           has_label(state.permission, kUnscannedLabel) ||
            (is_worth_cleaning(state) &&
             (get_spare_count() > 0 || state.get_live_bytes() <= max_value_tail_bytes_));
   });

@@ -48,7 +48,7 @@ class SpaceSurvey {
   }
   // Whether cleaners need the free segments more than writers do.
   [[nodiscard]] bool are_cleaners_starved() const;
-  // Whether cleaning could make any room for values.
+  // Whether cleaning, perhaps after an audit, could make any room for values.
   [[nodiscard]] bool can_compact() const;
   // By how many segments `tenant` is below its quota. Garbage is not charged, but unused tails are,
   // so that a tenant whose values pack badly cannot crowd out the others.

@@ -32,7 +32,7 @@ void draw_pool(Random& random, Configuration& configuration) {
   pool.cache_mode = random.draw_percent(80) ? CacheMode::adversarial : CacheMode::fast;
   configuration.rare_path_mask = random.draw_below(1 << kRarePathNames.size());
   configuration.format.fingerprint_bits = random.draw_from({1, 2, 4, 16});
-  if (configuration.seed % 8 == 7) configuration.format.empty_slot_word = 0;  // Format version 1.
+  if (configuration.seed % 8 == 7) configuration.format.empty_slot_word = 0;  // A sparse pool.
   configuration.yields_to_tentative_rivals = is_large || random.draw_percent(40);
   configuration.tuning.uses_stamps = random.draw_percent(90);
   configuration.tuning.absorbs_writes = random.draw_percent(85);
