@@ -37,6 +37,7 @@ Result<daemon::Settings> SettingsOptions::load_settings() const {
   for (const daemon::SettingField& field : daemon::list_setting_fields(settings)) {
     const auto text = text_by_key_.find(field.key);
     if (text == text_by_key_.end()) continue;
+    settings.explicit_keys.insert(field.key);
     if (const Status status = field.assign_text(text->second, std::filesystem::current_path());
         !status) {
       return make_error(status.error().code, concatenate(field.flag, ": ", status.error().message));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -38,6 +39,9 @@ struct Settings {
   Duration mount_idle_timeout = std::chrono::minutes(5);
   registry::ClientOptions registry;
   snapshotter::Options snapshotter;
+
+  // The keys that the file or a flag has set.
+  std::set<std::string> explicit_keys;
 };
 
 // Which commands have a flag for a field.

@@ -74,6 +74,7 @@ class SettingsReader {
       const auto field = std::ranges::find(fields, key, &SettingField::key);
       if (field != fields.end()) {
         RACKPOOL_TRY(read_field(node, *field));
+        settings_.explicit_keys.insert(key);
       } else if (node.is_table() && key == kHostsKey) {
         RACKPOOL_TRY(read_hosts(*node.as_table()));
       } else if (node.is_table() && prefix.empty()) {

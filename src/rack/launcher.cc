@@ -1,6 +1,7 @@
 #include "rack/launcher.h"
 
 #include <fstream>
+#include <iostream>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
@@ -9,6 +10,7 @@
 #include "daemon/pool_status.h"
 #include "fabric/tcp/credentials.h"
 #include "fabric/tcp/endpoint.h"
+#include "rack/existing_pool.h"
 #include "rack/memory_pool.h"
 #include "rack/process.h"
 #include "rack/rack_files.h"
@@ -159,6 +161,7 @@ Status start_all_processes(const RackLayout& rack, Settings settings) {
   RACKPOOL_TRY(provide_pool(rack, settings));
   // An existing pool file determines the node count, and is refused here if it is damaged.
   RACKPOOL_ASSIGN(status, daemon::load_pool_status({.rack_directory = rack.directory}));
+  RACKPOOL_TRY(check_pool_matches(settings, status.options));
   if (settings.transport == daemon::Transport::tcp) {
     if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
     RACKPOOL_TRY(check_listen_settings(settings));
@@ -189,6 +192,12 @@ Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode 
   }
   // The pool process would convert it too, but a large index takes longer than kStartTimeout.
   RACKPOOL_TRY(migrate_pool(rack.directory / "pool"));
+  RACKPOOL_ASSIGN(options, load_pool_options(rack.directory / "pool"));
+  if (const Status status = check_pool_matches(settings, options); !status) {
+    // An edited settings file must not keep a running rack's pool process from restarting.
+    if (!fs::exists(layout.get_settings_file())) return status;
+    std::cerr << "rackpool: warning: " << status.error().message << '\n';
+  }
   RACKPOOL_TRY(create_pool_process_files(rack, settings));
   if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
   RACKPOOL_TRY(record_pool_process(rack, settings));

@@ -85,8 +85,14 @@ class Rack:
         assert (result.returncode, result.stdout) == (exit_code, b""), result.stderr
         assert message in result.stderr
 
-    def start_nodes(self, nodes=3, pool_size="256MiB", cache_mode="adversarial", **options):
-        self.run_command("up", nodes=nodes, pool_size=pool_size, cache_mode=cache_mode, **options)
+    def start_nodes(self, nodes=..., pool_size=..., cache_mode=..., **options):
+        """An existing `pool_file` determines the first three arguments, unless they are given."""
+        is_new_pool = not os.path.isfile(options.get("pool_file") or "")
+        for name, value, default in [("nodes", nodes, 3), ("pool_size", pool_size, "256MiB"),
+                                     ("cache_mode", cache_mode, "adversarial")]:
+            if value is not ... or is_new_pool:
+                options[name] = default if value is ... else value
+        self.run_command("up", **options)
         return self
 
     def put_value(self, key, value, **options):

@@ -182,6 +182,25 @@ def test_bad_up_leaves_nothing(create_rack, exit_code, message, options):
     rack.assert_removed()
 
 
+def test_settings_that_contradict_an_existing_pool_are_refused(create_rack, tmp_path):
+    pool_file, config = tmp_path / "pool", tmp_path / "rackpool.toml"
+    rack = create_rack().start_nodes(pool_size="33MiB", pool_file=pool_file)
+    rack.put_value("key", b"value")
+    rack.run_command("down")
+    config.write_text('pool.size = "1GiB"')
+    for message, options in [
+        ("pool.size", {"pool_size": "64MiB"}), ("pool.size", {"pool_size": "16MiB"}),
+        ("pool.size", {"config": config}), ("is 1, but the existing pool has 3", {"nodes": 1}),
+        ("--index-capacity", {"index_capacity": 7}), ("--renew-deadline", {"renew_deadline": "3s"})
+    ]:
+        rack.expect_error(EXIT_USAGE, message, "up", pool_file=pool_file, **options)
+        rack.expect_error(EXIT_USAGE, message, "pool", "--detach", listen="127.0.0.1:0",
+                          pool_file=pool_file, **options)
+        rack.assert_removed()
+    rack.start_nodes(nodes=3, pool_size="33MiB", index_capacity=0, pool_file=pool_file)
+    assert rack.get_value("key") == b"value"
+
+
 def test_pool_file_outlives_its_rack_and_damage_is_refused(create_rack, tmp_path):
     pool_file = tmp_path / "pool"
     rack = create_rack().start_nodes(pool_size="32MiB", pool_file=pool_file)
