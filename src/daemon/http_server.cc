@@ -28,8 +28,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::start_server(const std::string& 
   RACKPOOL_ASSIGN(endpoint, parse_address(address));
   std::unique_ptr<HttpServer> server(new HttpServer(std::move(routes)));
   const mg_callbacks callbacks{.begin_request = handle_request};
-  // Two threads, so that a slow scrape does not delay a health check.
-  auto options = std::to_array<const char*>({"listening_ports", address.c_str(), "num_threads", "2",
+  auto options = std::to_array<const char*>({"listening_ports", address.c_str(), "num_threads", "1",
                                              "request_timeout_ms", "2000", nullptr});
   server->context_ = ::mg_start(&callbacks, server.get(), options.data());
   mg_server_port port{};

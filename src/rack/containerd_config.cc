@@ -130,12 +130,6 @@ std::string format_header(const ProcessLayout& node, ContainerdVersion version) 
       "The kubelet's configuration ('rackpool containerd-config --kubelet' prints it):\n\n",
       format_kubelet_config(node),
       "\nThe API server's flag:\n\n--enable-admission-plugins=AlwaysPullImages");
-  if (version < ContainerdVersion{1, 7}) {
-    text += concatenate(
-        "\n\nThe kubelet measures disk use at io.containerd.snapshotter.v1.rackpool in\n"
-        "containerd's root directory. Make that a symbolic link to\n",
-        quote_string(node.get_snapshots_directory()), ".");
-  }
   boost::replace_all(text, "\n", "\n# ");
   return "# " + boost::replace_all_copy(text, "# \n", "#\n");
 }

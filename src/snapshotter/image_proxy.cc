@@ -2,6 +2,7 @@
 
 #include <grpcpp/create_channel.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/errors.h"
 #include "snapshotter/image_tagger.h"
@@ -56,6 +57,14 @@ void set_credentials(cri::PullImageRequest& request, const Pull& pull) {
   auth.set_password(credentials.password);
 }
 
+// The image and the runtime handler, which may select the snapshotter, determine a pull's effect.
+std::string compute_pull_key(const cri::PullImageRequest& request) {
+  const auto& annotations = request.sandbox_config().annotations();
+  const auto handler = annotations.find("io.containerd.cri.runtime-handler");
+  return concatenate(request.image().image(), " ", request.image().runtime_handler(), " ",
+                     handler == annotations.end() ? "" : handler->second);
+}
+
 grpc::StatusCode get_grpc_code(ErrorCode code) {
   switch (code) {
     case ErrorCode::invalid_argument:
@@ -75,11 +84,12 @@ grpc::StatusCode get_grpc_code(ErrorCode code) {
 
 ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller,
                        registry::Client& registry_client, const Options& options,
-                       Counters& counters)
+                       std::filesystem::path state_directory, Counters& counters)
     : snapshots_(snapshots),
       puller_(puller),
       registry_client_(registry_client),
       options_(options),
+      state_directory_(std::move(state_directory)),
       counters_(counters),
       channel_(create_channel(options.containerd_socket)),
       containerd_(cri::ImageService::NewStub(channel_)) {}
@@ -87,6 +97,21 @@ ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller,
 // Between two connection attempts gRPC fails calls at once, even if containerd is back by then.
 void ImageProxy::wait_for_containerd() {
   channel_->WaitForConnected(std::chrono::system_clock::now() + 3 * kMaxReconnectDelay);
+}
+
+// containerd 1.6 reports a directory for a proxy plugin that it never creates. The kubelet then has
+// no statistics, and evicts nothing from a full disk.
+grpc::Status ImageProxy::ImageFsInfo(Context* context, const Message* request,
+                                     cri::ImageFsInfoResponse* response) {
+  grpc::Status status = forward_request(&Stub::ImageFsInfo, *context, *request, response);
+  for (const auto& usage : response->image_filesystems()) {
+    const std::filesystem::path directory = usage.fs_id().mountpoint();
+    if (directory.filename() != "io.containerd.snapshotter.v1.rackpool") continue;
+    if (::symlink(state_directory_.c_str(), directory.c_str()) != 0 && errno != EEXIST) {
+      spdlog::warn(make_system_error("cannot create " + directory.string()).value().describe());
+    }
+  }
+  return status;
 }
 
 template <typename T>
@@ -121,9 +146,7 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   const registry::Reference resolved{reference.repository, "", pull->image->resolved_digest};
   request.mutable_image()->set_image(resolved.to_string());
   set_credentials(request, *pull);
-  cri::PullImageResponse response;
-  grpc::Status status = forward_request(&Stub::PullImage, context, request, &response);
-  if (!status.ok()) return tl::unexpected(status);
+  RACKPOOL_ASSIGN(response, forward_pull(context, request));
 
   // containerd's image id is the configuration's digest. Its versions prefer different manifests of
   // an index, and the one that it selected is the one to verify.
@@ -136,8 +159,8 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
     RACKPOOL_TRY(refuse_on_error(pull->image));
   }
   if (!reference.digest) {
-    status = tag_image(channel_, context, resolved.to_string(), reference.to_string(),
-                       response.image_ref());
+    const grpc::Status status = tag_image(channel_, context, resolved.to_string(),
+                                          reference.to_string(), response.image_ref());
     if (!status.ok()) return tl::unexpected(status);
   }
   // containerd may have reused another tenant's snapshot. The pod that follows this pull should
@@ -145,6 +168,28 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   RACKPOOL_TRY(snapshots_.reassign_pool_snapshots(
       {tenant, pull->image->chain_id, pull->image->manifest_digest}));
   return response;
+}
+
+// containerd commits several transactions for each pull, one at a time, so simultaneous pulls of
+// one image share one request. A failure is not shared: it may come from that caller's
+// cancellation.
+RpcResult<cri::PullImageResponse> ImageProxy::forward_pull(const Context& context,
+                                                           const cri::PullImageRequest& request) {
+  const std::string key = compute_pull_key(request);
+  std::promise<RpcResult<cri::PullImageResponse>> promise;
+  std::unique_lock lock(mutex_);
+  const auto [entry, is_first] = forwarded_pulls_.try_emplace(key, promise.get_future());
+  const auto first_result = entry->second;
+  lock.unlock();
+  if (!is_first && first_result.get()) return first_result.get();
+
+  RpcResult<cri::PullImageResponse> result;
+  const grpc::Status status = forward_request(&Stub::PullImage, context, request, &*result);
+  if (!status.ok()) result = tl::unexpected(status);
+  lock.lock();
+  if (is_first) forwarded_pulls_.erase(entry);
+  promise.set_value(result);
+  return result;
 }
 
 }  // namespace rackpool::snapshotter

@@ -9,6 +9,8 @@
 
 #include <grpcpp/channel.h>
 
+#include <future>
+
 #include "snapshotter/counters.h"
 #include "snapshotter/cri_images.grpc.pb.h"
 #include "snapshotter/image_puller.h"
@@ -20,7 +22,7 @@ namespace cri = runtime::v1;
 class ImageProxy final : public cri::ImageService::Service {
  public:
   ImageProxy(SnapshotStore& snapshots, ImagePuller& puller, registry::Client& registry_client,
-             const Options& options, Counters& counters);
+             const Options& options, std::filesystem::path state_directory, Counters& counters);
 
  private:
   using Context = grpc::ServerContext;
@@ -39,9 +41,8 @@ class ImageProxy final : public cri::ImageService::Service {
   grpc::Status RemoveImage(Context* context, const Message* request, Message* response) override {
     return forward_request(&Stub::RemoveImage, *context, *request, response);
   }
-  grpc::Status ImageFsInfo(Context* context, const Message* request, Message* response) override {
-    return forward_request(&Stub::ImageFsInfo, *context, *request, response);
-  }
+  grpc::Status ImageFsInfo(Context* context, const Message* request,
+                           cri::ImageFsInfoResponse* response) override;
 
   // The forwarded call inherits the deadline and the cancellation of `context`.
   template <typename Request, typename Response>
@@ -56,6 +57,8 @@ class ImageProxy final : public cri::ImageService::Service {
   void wait_for_containerd();
   RpcResult<cri::PullImageResponse> pull_and_forward(const Context& context,
                                                      cri::PullImageRequest request);
+  RpcResult<cri::PullImageResponse> forward_pull(const Context& context,
+                                                 const cri::PullImageRequest& request);
   // Logs and counts an error.
   template <typename T>
   RpcResult<T> refuse_on_error(Result<T> result);
@@ -64,9 +67,13 @@ class ImageProxy final : public cri::ImageService::Service {
   ImagePuller& puller_;
   registry::Client& registry_client_;
   const Options& options_;
+  const std::filesystem::path state_directory_;
   Counters& counters_;
   const std::shared_ptr<grpc::Channel> channel_;
   const std::unique_ptr<Stub> containerd_;
+  std::mutex mutex_;
+  // The pulls that containerd is performing. Guarded by `mutex_`.
+  std::map<std::string, std::shared_future<RpcResult<cri::PullImageResponse>>> forwarded_pulls_;
 };
 
 }  // namespace rackpool::snapshotter

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -13,6 +14,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr const char* kPinName = "containerd";
 constexpr Duration kRetentionTime = std::chrono::minutes(1);
+constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(100);
 
 // An image that does not fit would be read correctly, but from the registry again and again, so a
 // copy on the node's disk is better. A load that evicts its own pages reports none as uncached; a
@@ -42,20 +44,34 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
                                                     const registry::Credentials& credentials,
                                                     const grpc::ServerContext& context) {
   std::unique_lock lock(mutex_);
-  const auto tenant_entry = pulling_tenants_.insert(tenant);
+  const auto entry = running_pulls_.emplace(tenant, RunningPull{context});
+  pull_started_.notify_one();
   lock.unlock();
   const auto pull = std::make_shared<Pull>(Pull{tenant, reference});
-  pull->image = pull_into_store(*pull, credentials, context);
+  pull->image = pull_into_store(*pull, credentials, entry->second.stop_source.get_token());
   if (pull->image) pull->capacity_status = check_image_fits(*pull->image, backend_);
   lock.lock();
-  pulling_tenants_.erase(tenant_entry);
+  running_pulls_.erase(entry);
   finished_pulls_.push_front(pull);
   return pull;
 }
 
+// gRPC's synchronous interface reports a cancellation only when it is polled.
+void ImagePuller::stop_cancelled_pulls(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    pull_started_.wait(lock, stop_token, [this] { return !running_pulls_.empty(); });
+    for (auto& entry : running_pulls_) {
+      if (entry.second.context.IsCancelled()) entry.second.stop_source.request_stop();
+    }
+    lock.unlock();
+    sleep_unless_stopped(kCancellationPollInterval, stop_token);
+  }
+}
+
 Result<image::Image> ImagePuller::pull_into_store(Pull& pull,
                                                   const registry::Credentials& credentials,
-                                                  const grpc::ServerContext& context) {
+                                                  const std::stop_token& stop_token) {
   const std::string& registry_name = pull.reference.repository.registry;
   image::PullRequest request{pull.tenant, pull.reference};
   request.keychain.set_credentials(registry_name, credentials);
@@ -64,13 +80,7 @@ Result<image::Image> ImagePuller::pull_into_store(Pull& pull,
     request.keychain = std::move(keychain);
     request.auth_file = options_.auth_file;
   }
-  std::stop_source stop_source;
-  // gRPC's synchronous interface reports a cancellation only when it is polled.
-  const auto poll_cancellation = [&](std::span<const image::LayerProgress>) {
-    if (context.IsCancelled()) stop_source.request_stop();
-  };
-  request.on_progress = poll_cancellation;
-  request.stop_token = stop_source.get_token();
+  request.stop_token = stop_token;
   request.pin = kPinName;
   request.is_for_start = true;
   Result<image::Image> image = backend_.store->pull(request);
@@ -119,7 +129,7 @@ void ImagePuller::unpin_unused_images() {
   }
   for (const auto& [tenant, manifest_digest] : backend_.store->list_pinned_images(kPinName)) {
     // A running pull may have pinned an image of its tenant that nothing refers to yet.
-    if (pulling_tenants_.contains(tenant) || used_images.contains({tenant, manifest_digest}))
+    if (running_pulls_.contains(tenant) || used_images.contains({tenant, manifest_digest}))
       continue;
     if (const Status status = backend_.store->unpin_image(tenant, kPinName, manifest_digest);
         !status) {

@@ -4,10 +4,12 @@
 
 #include <grpcpp/server_context.h>
 
+#include <condition_variable>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
-#include <set>
+#include <thread>
 
 #include "snapshotter/backend.h"
 #include "snapshotter/options.h"
@@ -51,13 +53,18 @@ class ImagePuller {
   void unpin_unused_images();
 
  private:
+  struct RunningPull {
+    const grpc::ServerContext& context;
+    std::stop_source stop_source;
+  };
   struct RetainedPull {
     std::shared_ptr<const Pull> pull;
     std::chrono::steady_clock::time_point expiry_time;
   };
 
   Result<image::Image> pull_into_store(Pull& pull, const registry::Credentials& credentials,
-                                       const grpc::ServerContext& context);
+                                       const std::stop_token& stop_token);
+  void stop_cancelled_pulls(const std::stop_token& stop_token);
   std::shared_ptr<const Pull> find_pull(const registry::Digest& chain_id,
                                         const std::optional<registry::Reference>& reference);
   // Newest first. The caller holds `mutex_`.
@@ -70,8 +77,10 @@ class ImagePuller {
   std::mutex mutex_;
   std::list<std::weak_ptr<const Pull>> finished_pulls_;
   std::list<RetainedPull> retained_pulls_;
-  // The tenant of each pull in progress.
-  std::multiset<std::string> pulling_tenants_;
+  // By tenant.
+  std::multimap<std::string, RunningPull> running_pulls_;
+  std::condition_variable_any pull_started_;
+  std::jthread cancellation_thread_{std::bind_front(&ImagePuller::stop_cancelled_pulls, this)};
 };
 
 }  // namespace rackpool::snapshotter

@@ -12,7 +12,7 @@ namespace images = containerd::services::images::v1;
 namespace cri = runtime::v1;
 
 constexpr std::chrono::seconds kEventTimeout{5};
-constexpr std::chrono::milliseconds kPollInterval{1};
+constexpr std::chrono::milliseconds kMaxPollInterval{100};
 
 std::unique_ptr<grpc::ClientContext> create_call_context(const grpc::ServerContext& context) {
   auto call_context = grpc::ClientContext::FromServerContext(context);
@@ -30,6 +30,10 @@ grpc::Status copy_image_record(images::Images::Stub& stub, const grpc::ServerCon
   record.mutable_image()->set_name(target_name);
 
   images::ImageMessage response;
+  // A read costs containerd no transaction, and the tag is usually right already.
+  name.set_name(target_name);
+  status = stub.Get(create_call_context(context).get(), name, &response);
+  if (status.ok() && response.image().target() == record.image().target()) return status;
   status = stub.Create(create_call_context(context).get(), record, &response);
   if (status.error_code() != grpc::ALREADY_EXISTS) return status;
   images::UpdateImageRequest update;
@@ -45,14 +49,14 @@ grpc::Status wait_for_tag(cri::ImageService::Stub& stub, const grpc::ServerConte
   cri::ImageStatusRequest request;
   request.mutable_image()->set_image(tag_name);
   const auto deadline = std::chrono::steady_clock::now() + kEventTimeout;
-  while (true) {
+  for (std::chrono::milliseconds delay{1};; delay = std::min(2 * delay, kMaxPollInterval)) {
     cri::ImageStatusResponse response;
     grpc::Status status = stub.ImageStatus(create_call_context(context).get(), request, &response);
     if (!status.ok() || response.image().id() == image_id ||
         std::chrono::steady_clock::now() >= deadline) {
       return status;
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(delay);
   }
 }
 

@@ -18,11 +18,12 @@ namespace {
 // The destructor stops `server` before the services that it calls.
 struct Services {
   Services(std::unique_ptr<SnapshotStore> snapshot_store, const Options& options,
-           const Backend& backend, Counters& counters)
+           const std::filesystem::path& state_directory, const Backend& backend, Counters& counters)
       : snapshots(std::move(snapshot_store)),
         puller(backend, *snapshots, options),
         snapshot_service(*snapshots, puller, counters),
-        image_proxy(*snapshots, puller, *backend.registry_client, options, counters),
+        image_proxy(*snapshots, puller, *backend.registry_client, options, state_directory,
+                    counters),
         server(grpc::ServerBuilder()
                    .RegisterService(&snapshot_service)
                    .RegisterService(&image_proxy)
@@ -76,7 +77,7 @@ class Server::State {
     if (services_) return {};
     RACKPOOL_ASSIGN(backend, open_backend_());
     RACKPOOL_ASSIGN(snapshots, SnapshotStore::open_store(state_directory_, *backend.mount_server));
-    services_.emplace(std::move(snapshots), options_, backend, counters_);
+    services_.emplace(std::move(snapshots), options_, state_directory_, backend, counters_);
     return {};
   }
 

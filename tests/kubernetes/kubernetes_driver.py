@@ -11,7 +11,7 @@ from registry_fixtures import create_certificate
 NODE_NAME, NODE_ADDRESS = "node", "192.0.2.1"
 TAINT_USER = f"rackpool:{NODE_NAME}"
 PACKAGING_DIRECTORY = SOURCE_DIRECTORY / "packaging" / "kubernetes"
-START_TIMEOUT_S = 180
+START_TIMEOUT_S = 90
 CNI_PLUGIN = """#!/bin/sh
 cat >/dev/null
 echo '{"cniVersion": "0.3.1", "supportedVersions": ["0.3.1"],
@@ -55,6 +55,7 @@ class Kubernetes:
             f"--service-account-key-file={certificate}", "--service-account-issuer=test",
             f"--service-account-signing-key-file={key}",
             "--enable-admission-plugins=AlwaysPullImages",
+            "--kubelet-preferred-address-types=InternalIP",
             # These two depend on the controller manager, which does not run.
             "--disable-admission-plugins=ServiceAccount,TaintNodesByCondition")
         wait_until(lambda: self.run_kubectl("get", "--raw=/readyz", check=False).stdout == "ok",

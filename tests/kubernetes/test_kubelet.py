@@ -1,5 +1,6 @@
 """Pods under a real kubelet, with the setup of docs/containerd.md."""
 
+import json
 import time
 
 import pytest
@@ -67,6 +68,8 @@ def test_pods_get_only_images_of_their_own_tenant(cluster, version):
     assert cluster.run_pod(reference, namespace="team-a",
                            imagePullSecrets=[{"name": "alice"}]) == expected
     assert cluster.count_layer_bytes(image, "containerd") == 0
+    summary = kubernetes.run_kubectl("get", f"--raw=/api/v1/nodes/{NODE_NAME}/proxy/stats/summary")
+    assert json.loads(summary.stdout)["node"]["runtime"]["imageFs"]["capacityBytes"] > 0
 
     own_layer = build_layer({"data": b"own"})
     own_layer.diff_id = image.layers[1].diff_id

@@ -38,6 +38,9 @@ def test_printed_setup_serves_layers_from_pool_and_separates_tenants(cluster, ve
     # The third layer is that of the sandbox image, which containerd pulls without the proxy.
     assert rack.get_metrics(1)[POOL_LAYERS] == 3
     assert cluster.count_layer_bytes(image, "containerd") == 0
+    [usage] = containerd.proxy.call_method("ImageFsInfo", "Empty",
+                                           "ImageFsInfoResponse").image_filesystems
+    assert (rack.directory / "nodes/1/snapshots").samefile(usage.fs_id.id)
 
     own_layer = build_layer({"data": b"own"})
     own_layer.diff_id = image.layers[1].diff_id
