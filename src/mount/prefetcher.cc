@@ -47,12 +47,16 @@ void read_batch(const std::filesystem::path& directory, std::span<const Prefetch
   FileDescriptor file;
   off_t end = 0;
   for (PrefetchRange previous; const PrefetchRange& range : ranges) {
+    const std::string name = std::to_string(range.layer_number);
     if (range.layer_number != previous.layer_number) {
-      const auto path = directory / kLayersName / std::to_string(range.layer_number);
-      layer = FileDescriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY));
+      layer = FileDescriptor(::open((directory / kLayersName / name).c_str(), O_RDONLY));
       previous = {};
     }
-    if (range.inode_number != previous.inode_number) file = open_inode(layer, range.inode_number);
+    if (range.inode_number == 0) {
+      file = FileDescriptor(::open((directory / kImagesName / name).c_str(), O_RDONLY));
+    } else if (range.inode_number != previous.inode_number) {
+      file = open_inode(layer, range.inode_number);
+    }
     previous = range;
     off_t offset = off_t{range.first_block} * kBlockBytes;
     for (end = offset + off_t{range.block_count} * kBlockBytes; offset < end;

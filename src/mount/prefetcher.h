@@ -16,6 +16,7 @@ namespace rackpool::mount {
 // Blocks of one file, counted from its start.
 struct PrefetchRange {
   std::uint64_t layer_number = 0;
+  // 0 stands for the layer's image, in whose cache the kernel keeps the metadata.
   std::uint64_t inode_number = 0;
   std::uint32_t first_block = 0;
   std::uint32_t block_count = 0;

@@ -16,6 +16,9 @@ using image::FileTree;
 // An update withholds one replayed range in this many. It is prime, so that updates at regular
 // intervals reach every range.
 constexpr std::size_t kWithholdingPeriod = 61;
+// The kernel's read-ahead window. A page fault also reads half a window before its page, and a
+// sequential reader is a whole window behind its requests.
+constexpr std::uint32_t kWindowBlockCount = 32;
 
 // The replayed entries follow, and then the candidates.
 struct TraceHeader {
@@ -120,8 +123,29 @@ std::uint64_t count_blocks(std::span<const BlockRange> ranges) {
   return count;
 }
 
+std::vector<BlockRange> find_speculative_ranges(std::span<const BlockRange> missed_ranges,
+                                                const FileTree& tree) {
+  std::vector<BlockRange> runs;
+  append_blocks(to_set(missed_ranges), runs);
+  std::vector<BlockRange> ranges;
+  for (const BlockRange& run : runs) {
+    if (run.block_count < 2 * kWindowBlockCount) continue;
+    const auto is_inside_file = [&](std::uint32_t block) {
+      const FileRecord* const file = tree.layers[run.layer_index].find_file(block);
+      return file != nullptr && block > file->first_block;
+    };
+    if (is_inside_file(run.first_block)) {
+      ranges.push_back({run.layer_index, run.first_block, kWindowBlockCount / 2});
+    }
+    if (const std::uint32_t end = run.first_block + run.block_count; is_inside_file(end)) {
+      ranges.push_back({run.layer_index, end - kWindowBlockCount, kWindowBlockCount});
+    }
+  }
+  return ranges;
+}
+
 ReadTrace update_trace(const ReadTrace& trace, const StartObservation& start) {
-  ReadTrace updated{.update_time_s = start.time_s};
+  ReadTrace updated;
   for (std::size_t index = start.time_s; const BlockRange& range : trace.replayed_ranges) {
     const bool is_withheld =
         index++ % kWithholdingPeriod == 0 && start.was_layer_cold[range.layer_index];
@@ -129,9 +153,11 @@ ReadTrace update_trace(const ReadTrace& trace, const StartObservation& start) {
   }
   BlockSet known_blocks = to_set(trace.replayed_ranges);
   const BlockSet missed_blocks = to_set(start.missed_ranges) - known_blocks;
-  // A trace that lacks most of a start takes all of it at once.
+  // A trace that lacks most of a start takes that at once.
+  const bool is_new = missed_blocks.size() > known_blocks.size();
+  updated.update_time_s = is_new ? 0 : start.time_s;
   const BlockSet accepted_blocks =
-      missed_blocks.size() > known_blocks.size() ? missed_blocks : to_set(trace.candidate_ranges);
+      is_new ? missed_blocks - to_set(start.speculative_ranges) : to_set(trace.candidate_ranges);
   const auto take_unknown_blocks = [&](const BlockRange& range) {
     BlockSet blocks = BlockSet(to_interval(range)) - intersect_blocks(known_blocks, range);
     known_blocks += blocks;

@@ -29,7 +29,7 @@ struct ReadTrace {
   std::vector<BlockRange> replayed_ranges;
   // Replayed once another start misses them.
   std::vector<BlockRange> candidate_ranges;
-  // Seconds since 1970.
+  // Seconds since 1970. Zero for a trace that no second start has corrected yet.
   std::uint64_t update_time_s = 0;
 };
 
@@ -38,11 +38,17 @@ struct ReadTrace {
 // What one start has revealed.
 struct StartObservation {
   std::vector<BlockRange> missed_ranges;
+  // The parts of `missed_ranges` that the container probably did not read.
+  std::vector<BlockRange> speculative_ranges;
   // For each layer, whether the node's cache had none of it before the start. Only then does the
   // absence of a miss show that a range was not read.
   std::vector<bool> was_layer_cold;
   std::uint64_t time_s = 0;
 };
+
+// Returns the ends of the long runs of `missed_ranges`, which the kernel adds to what is read.
+[[nodiscard]] std::vector<BlockRange> find_speculative_ranges(
+    std::span<const BlockRange> missed_ranges, const image::FileTree& tree);
 
 [[nodiscard]] ReadTrace update_trace(const ReadTrace& trace, const StartObservation& start);
 

@@ -20,6 +20,22 @@ constexpr std::uint64_t kMinUpdateIntervalSeconds = 10;
 constexpr std::uint64_t kReplayedBlocksPerMiss = 4;
 // Bounds the memory of a recording.
 constexpr std::size_t kMaxMissCount = 4 * kMaxTraceRangeCount;
+// Of an image of about 600,000 files.
+constexpr std::uint64_t kMaxPrefetchedMetadataBytes = 64 << 20;
+
+// EROFS reads its metadata one block at a time, and waits for each.
+void prefetch_metadata(Prefetcher& prefetcher, const Tree& tree) {
+  const image::FileTree& files = tree.chain.get_tree();
+  std::vector<PrefetchRange> ranges;
+  std::uint64_t remaining_bytes = kMaxPrefetchedMetadataBytes;
+  for (const std::uint32_t index : files.list_mounted_layers()) {
+    const std::uint64_t size = std::min(files.layers[index].get_metadata().size(), remaining_bytes);
+    remaining_bytes -= size;
+    ranges.push_back({.layer_number = tree.layer_numbers[index],
+                      .block_count = static_cast<std::uint32_t>(image::erofs::count_blocks(size))});
+  }
+  prefetcher.prefetch_ranges(ranges);
+}
 
 }  // namespace
 
@@ -74,6 +90,7 @@ void StartTracer::record_misses(const ContainerRoot& root, std::span<const Block
 }
 
 void StartTracer::replay_trace(const Tree& tree) {
+  prefetch_metadata(prefetcher_, tree);
   const image::StoredTrace stored = tree.chain.load_trace();
   ReadTrace trace = decode_trace(stored.bytes, tree.chain.get_tree());
   if (stored.is_inherited) trace.update_time_s = 0;
@@ -90,9 +107,9 @@ void StartTracer::store_traces(const std::stop_token& stop_token) {
     sleep_unless_stopped(kPollInterval, stop_token);
     std::unique_lock lock(mutex_);
     recording_added_.wait(lock, stop_token, [&] { return !recordings_.empty(); });
-    const std::vector<Recording> recordings = take_due_recordings();
+    std::vector<Recording> recordings = take_due_recordings();
     lock.unlock();
-    for (const Recording& recording : recordings) store_trace(recording);
+    for (Recording& recording : recordings) store_trace(recording);
   }
 }
 
@@ -113,7 +130,7 @@ std::vector<StartTracer::Recording> StartTracer::take_due_recordings() {
   return due_recordings;
 }
 
-void StartTracer::store_trace(const Recording& recording) {
+void StartTracer::store_trace(Recording& recording) {
   const ReadTrace& trace = *recording.trace;
   if (recording.start.time_s - trace.update_time_s < kMinUpdateIntervalSeconds &&
       count_blocks(recording.start.missed_ranges) * kReplayedBlocksPerMiss <
@@ -121,6 +138,8 @@ void StartTracer::store_trace(const Recording& recording) {
     return;
   }
   const image::Chain& chain = recording.tree->chain;
+  recording.start.speculative_ranges =
+      find_speculative_ranges(recording.start.missed_ranges, chain.get_tree());
   // After a failure, the next first start records the same misses again.
   if (chain.store_trace(encode_trace(update_trace(trace, recording.start), chain.get_tree()))) {
     ++stored_trace_count_;

@@ -56,7 +56,7 @@ class StartTracer {
   // Removes the recordings that have ended, and returns copies of those to store now. The caller
   // holds `mutex_`.
   [[nodiscard]] std::vector<Recording> take_due_recordings();
-  void store_trace(const Recording& recording);
+  void store_trace(Recording& recording);
 
   Prefetcher& prefetcher_;
   std::atomic<std::uint64_t> replayed_bytes_ = 0;
