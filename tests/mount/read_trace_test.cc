@@ -82,6 +82,18 @@ TEST_F(TraceEncodingTest, JoinsSequentialRangesWithinOneFile) {
   EXPECT_THAT(trace.candidate_ranges, IsEmpty());
 }
 
+TEST_F(TraceEncodingTest, NewTraceOmitsTheKernelsReadAheadUntilAStartMissesIt) {
+  StartObservation start{.missed_ranges = {{0, large_block_ + 100, 200}, {0, large_block_, 70}},
+                         .was_layer_cold = {false}};
+  start.speculative_ranges = find_speculative_ranges(start.missed_ranges, image_.tree);
+  const ReadTrace trace = update_trace({}, start);
+  EXPECT_THAT(trace.replayed_ranges,
+              ElementsAre(BlockRange{0, large_block_ + 116, 152}, BlockRange{0, large_block_, 38}));
+  start.missed_ranges = {{0, large_block_ + 268, 48}};
+  EXPECT_EQ(update_trace(trace, start).replayed_ranges.back(),
+            (BlockRange{0, large_block_ + 268, 32}));
+}
+
 TEST_F(TraceEncodingTest, BoundsTheSizeOfATraceAndOfItsReplay) {
   const std::vector<BlockRange> ranges(100'000, {0, large_block_, 200'000});
   EXPECT_LE(encode_trace({ranges, ranges}, image_.tree).size(), kMaxValueBytes);

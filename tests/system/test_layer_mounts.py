@@ -39,6 +39,17 @@ void _start(void) {
   call_kernel(1, (void*)-result, 0, 0);
 }
 """
+LOOP_MAJOR = 7
+# Refuses the mount option as Linux 6.11 does.
+OLD_KERNEL_SOURCE = r"""
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int mount(char* source, char* target, char* type, long flags, char* options) {
+  if (options && strcmp(options, "directio") == 0) options = "unknown";
+  return syscall(SYS_mount, source, target, type, flags, options);
+}
+"""
 
 
 def list_layer_mounts(rack):
@@ -175,6 +186,10 @@ def mount_snapshot(mount, path):
         subprocess.run(["umount", path], check=True)
 
 
+def read_files(directory):
+    return {path.name: path.read_text() for path in directory.iterdir()}
+
+
 def get_owner(path):
     return path.stat().st_uid, path.stat().st_gid
 
@@ -219,3 +234,32 @@ def test_starts_succeed_while_their_image_is_being_removed(rack, registry):
         while not outputs.done():
             rack.run_command("remove", image, check=False)
     assert outputs.result() == {"\n"}
+
+
+def test_mount_and_snapshot_of_version_0_1_0_open(snapshots, registry, tmp_path):
+    """The archive has the files of a 0.1.0 node with these two images, and no file contents."""
+    rack, archive = snapshots.rack, Path(__file__).parent / "data/node-0.1.0.tar.gz"
+    for layers in ([{"d/lower": b"1"}, {"d/upper": b"2"}], [[Entry("file", b"image")]]):
+        # The extra layer keeps the pool from having the tree tables of the stored chains.
+        image = registry.push_image("contents", build_image([{"extra": b""}, *layers]))
+        rack.run_command("pull", image, tenant="other")
+    rack.inject_fault("kill", 0)
+    subprocess.run(["tar", "-xzf", archive, "-C", rack.directory / "nodes/0"], check=True)
+    snapshots.restart_node()
+    assert read_files(rack.directory / "nodes/0/mount/root/2/d") == {"lower": "1", "upper": "2"}
+    with mount_snapshot(snapshots.get_mount("Mounts", "container"), tmp_path / "root") as root:
+        assert read_files(root) == {"file": "image", "written": "container"}
+
+
+def test_kernel_without_file_backed_mounts_uses_loop_devices(make_rack, registry, tmp_path,
+                                                             monkeypatch):
+    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "old_kernel.so"],
+                   input=OLD_KERNEL_SOURCE.encode(), check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "old_kernel.so"))
+    rack = make_rack(pool_size="64MiB")
+    container = start_shell(rack, push_shell_image(registry, {"data": DATA}),
+                            "read line; sha256sum < /data")
+    assert [os.major(os.stat(path).st_dev) for path in list_layer_mounts(rack)] == [LOOP_MAJOR] * 2
+    evict_pages(rack)
+    rack.inject_fault("restart", 0)
+    assert container.communicate(b"\n")[0].decode()[:64] == compute_sha256(DATA)
