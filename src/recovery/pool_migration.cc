@@ -136,10 +136,11 @@ class Converter {
   Status convert_pool(std::uint64_t max_fencing_token) {
     const Geometry& geometry = layout_.geometry;
     const PoolOffset permissions = geometry.get_permission_offset(SegmentId{0});
-    RACKPOOL_TRY(convert_range(PoolOffset{0}, permissions, 0, [](PoolOffset, Words line) {
+    RACKPOOL_TRY(convert_range(PoolOffset{0}, permissions, 0, [this](PoolOffset, Words line) {
       const PortWord port = PortWord::decode(line[0]);
-      if (port.state != PortState::unused)
-        line[0] = PortWord{port.incarnation, PortState::revoked}.encode();
+      if (port.state == PortState::unused) return;
+      line[0] = PortWord{port.incarnation, PortState::revoked}.encode();
+      owner_ = port.incarnation;
     }));
     RACKPOOL_TRY(convert_range(layout_.index.offset, layout_.index.get_end_offset(),
                                geometry.control_bytes - source_.get_geometry().control_bytes,
@@ -183,7 +184,8 @@ class Converter {
       } else if (is_valid) {
         words[position] = slot.get_word();
         permissions_[to_integer(layout_.get_segment_id(slot.get_offset()))] =
-            Permission{.label = get_label(slot.get_kind(), kUnscannedLabel),
+            Permission{.owner = owner_,
+                       .label = get_label(slot.get_kind(), kUnscannedLabel),
                        .sealed_bytes = layout_.geometry.get_segment_bytes()}
                 .encode();
       }
@@ -247,6 +249,8 @@ class Converter {
   const Layout& layout_;
   // By how much the segments move.
   const std::uint64_t shift_bytes_;
+  // Any revoked incarnation, so that the first node's recovery takes the segments over.
+  Incarnation owner_ = Incarnation::none;
   std::vector<std::uint64_t> permissions_;
 };
 
