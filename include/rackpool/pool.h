@@ -43,6 +43,9 @@ struct PoolOptions {
   CacheMode cache_mode = CacheMode::fast;
   // The latency profile: the cost of each round trip to the pool. Zero turns it off.
   Duration round_trip_latency{};
+  // Whether nodes access the memory itself, with no simulated cache, while a pool process executes
+  // their atomics. The pool's path may then be a DAX device.
+  bool is_native = false;
 };
 
 // Creates the pool file at `path`, accessible to its owner only. Fails if the file exists. Nodes
@@ -77,6 +80,10 @@ struct NodeStatus {
   std::uint64_t pending_reclaim_bytes = 0;
   std::uint64_t page_hit_count = 0;
   std::uint64_t page_miss_count = 0;
+  // Whether the node is fenced, but its host may still write to a native pool.
+  bool is_quarantined = false;
+  // Bytes of the segments that cannot be reused meanwhile.
+  std::uint64_t quarantined_bytes = 0;
 };
 
 struct PoolStatus {
@@ -138,6 +145,9 @@ class Inspector {
   // Verifies the index, every object and segment ownership. Safe while nodes write.
   [[nodiscard]] Result<CheckReport> check();
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount = {});
+  // States that the host of a quarantined node, or without `node_id` that of the pool process, can
+  // no longer reach a native pool. If that is false, the host can destroy other nodes' data.
+  [[nodiscard]] Status confirm_fence(std::optional<NodeId> node_id);
 
  private:
   friend struct detail::Access;

@@ -55,6 +55,8 @@ class ReplayCommand final : public Command {
     parser.add_option("--report", report_path_, "Where to write the JSON report")
         ->type_name("FILE")
         ->required();
+    parser.add_option("--transport", transport_, "How nodes reach the pool (default: file)")
+        ->check(CLI::IsMember({"file", "native"}));
     parser.add_option("--cache-mode", cache_mode_, "The simulated cache's mode (default: fast)")
         ->check(CLI::IsMember({"fast", "adversarial"}));
     add_size_option(parser, "--cache-size", options_.cache_bytes,
@@ -72,6 +74,7 @@ class ReplayCommand final : public Command {
     RACKPOOL_ASSIGN(workload, read_workload());
     RACKPOOL_TRY(check_report_path());
     if (cache_mode_ == "adversarial") options_.cache_mode = CacheMode::adversarial;
+    options_.is_native = transport_ == "native";
     options_.parent_directory = std::filesystem::temp_directory_path();
     RACKPOOL_ASSIGN(report, replay::replay_workload(workload, options_));
     std::ofstream output(report_path_);
@@ -115,6 +118,7 @@ class ReplayCommand final : public Command {
 
   std::string workload_path_;
   std::string report_path_;
+  std::string transport_;
   std::string cache_mode_;
   replay::ReplayOptions options_;
 };

@@ -31,6 +31,8 @@ Json make_node_json(const daemon::RackLayout& rack, const NodeStatus& node) {
           {"snapshotter_socket", is_local ? Json(layout.get_snapshotter_socket()) : Json()},
           {"metrics_address", metrics_address ? Json(*metrics_address) : Json()},
           {"is_revoked", node.is_revoked},
+          {"is_quarantined", node.is_quarantined},
+          {"quarantined_bytes", node.quarantined_bytes},
           {"lag_epochs", node.lag_epochs},
           {"owned_bytes", node.owned_bytes},
           {"exposed_bytes", node.exposed_bytes},
@@ -50,6 +52,8 @@ Json make_pool_json(const daemon::RackLayout& rack, const PoolStatus& status) {
           {"pending_reclaim_bytes", status.pending_reclaim_bytes},
           {"free_segment_bytes", status.free_segment_bytes},
           {"unrecovered_segment_count", status.unrecovered_segment_count},
+          {"quarantined_bytes", daemon::PoolTotals(status).quarantined_bytes},
+          {"is_native", options.is_native},
           {"epoch", status.epoch},
           {"safe_epoch", status.safe_epoch},
           {"pid", get_process_id_json(rack.get_pool_process())},
@@ -64,7 +68,8 @@ Json make_pool_json(const daemon::RackLayout& rack, const PoolStatus& status) {
 
 TableRow make_node_row(const daemon::RackLayout& rack, const NodeStatus& node) {
   const std::optional<pid_t> pid = rack::find_process_id(rack.get_node(node.id));
-  TableRow row{fmt::to_string(fmt::underlying(node.id)), daemon::get_state_name(node.state),
+  TableRow row{fmt::to_string(fmt::underlying(node.id)),
+               node.is_quarantined ? "quarantined" : daemon::get_state_name(node.state),
                pid ? fmt::to_string(*pid) : "-", fmt::to_string(fmt::underlying(node.incarnation))};
   if (node.state != NodeState::live) return row;
   row.insert(row.end(),
@@ -90,15 +95,19 @@ std::string format_pool_summary(const PoolStatus& status) {
   const daemon::PoolTotals totals(status);
   const std::uint64_t used_bytes =
       status.capacity_bytes - std::min(status.free_bytes, status.capacity_bytes);
+  const std::string quarantine =
+      status.options.is_native
+          ? fmt::format(", {} quarantined", format_size(totals.quarantined_bytes))
+          : "";
   return format_table(
       {{"Nodes:",
         fmt::format("{} live, {} fenced, {} absent", totals.get_node_count(NodeState::live),
                     totals.get_node_count(NodeState::fenced),
                     totals.get_node_count(NodeState::absent))},
-       {"Pool:", fmt::format("{} of {} used ({}), {} awaiting reclamation", format_size(used_bytes),
-                             format_size(status.capacity_bytes),
+       {"Pool:", fmt::format("{} of {} used ({}), {} awaiting reclamation{}",
+                             format_size(used_bytes), format_size(status.capacity_bytes),
                              format_percentage(used_bytes, status.capacity_bytes),
-                             format_size(status.pending_reclaim_bytes))},
+                             format_size(status.pending_reclaim_bytes), quarantine)},
        {"Contents:",
         fmt::format("{} of values, {} of pages, page hit ratio {}", format_size(totals.value_bytes),
                     format_size(totals.page_bytes),

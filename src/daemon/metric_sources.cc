@@ -51,6 +51,10 @@ void write_pool_status(const PoolStatus& status, MetricWriter& writer) {
                    status.pending_reclaim_bytes);
   writer.add_gauge("pool_unrecovered_segments", "Segments of fenced nodes that await recovery.",
                    status.unrecovered_segment_count);
+  writer.add_gauge("pool_quarantined_bytes", "Bytes that fenced hosts may still write to.",
+                   totals.quarantined_bytes);
+  writer.add_gauge("pool_quarantined_nodes", "Fenced nodes whose hosts may still write.",
+                   totals.quarantined_node_count);
   writer.add_counter("pool_epochs_total", "The pool's epoch.", status.epoch);
 }
 

@@ -24,6 +24,8 @@ struct PoolTotals {
   explicit PoolTotals(const PoolStatus& status) {
     for (const NodeStatus& node : status.nodes) {
       ++node_count_by_state.at(static_cast<std::size_t>(node.state));
+      quarantined_node_count += node.is_quarantined ? 1 : 0;
+      quarantined_bytes += node.quarantined_bytes;
       if (node.state != NodeState::live) continue;
       value_bytes += node.value_bytes;
       page_bytes += node.page_bytes;
@@ -38,6 +40,8 @@ struct PoolTotals {
   }
 
   std::array<std::uint32_t, kNodeStates.size()> node_count_by_state{};
+  std::uint32_t quarantined_node_count = 0;
+  std::uint64_t quarantined_bytes = 0;
   // The remaining members cover the live nodes.
   std::uint64_t value_bytes = 0;
   std::uint64_t page_bytes = 0;

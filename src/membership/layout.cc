@@ -157,6 +157,12 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
   RACKPOOL_TRY(
       check_range("the pool size", options.pool_bytes, 2 * segment_bytes, kMaxPoolBytes, " bytes"));
   RACKPOOL_TRY(check_range("round_trip_latency", options.round_trip_latency, 0s, 1s));
+  if (options.is_native &&
+      (options.cache_mode != CacheMode::fast || options.round_trip_latency != Duration{})) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "a native pool simulates nothing, so it has no cache_mode or round_trip_latency");
+  }
   const PoolParameters parameters = choose_parameters(options, hash_seed, tuning);
   Geometry geometry{
       .pool_id = pool_id,
@@ -165,6 +171,7 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
       .segment_shift = static_cast<std::uint64_t>(std::countr_zero(segment_bytes)),
       .round_trip_latency_ns =
           static_cast<std::uint64_t>(std::max(options.round_trip_latency, Duration{}).count()),
+      .is_native = options.is_native ? 1U : 0U,
   };
   RACKPOOL_TRY(check_parameters(geometry, parameters));
   geometry.control_bytes = compute_control_bytes(compute_layout(geometry, parameters));
@@ -201,6 +208,7 @@ PoolOptions Layout::get_options() const {
       .incoherence_bound = static_cast<std::uint32_t>(parameters.incoherence_bound),
       .cache_mode = parameters.is_adversarial != 0 ? CacheMode::adversarial : CacheMode::fast,
       .round_trip_latency = Duration(geometry.round_trip_latency_ns),
+      .is_native = geometry.is_native != 0,
   };
 }
 

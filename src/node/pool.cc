@@ -51,7 +51,8 @@ NodeStatus describe_node(NodeId id, const PortWord& port, const NodeRecord& reco
   NodeStatus node{.id = id,
                   .state = NodeState::fenced,
                   .incarnation = port.incarnation,
-                  .is_revoked = port.state == PortState::revoked};
+                  .is_revoked = port.state == PortState::revoked,
+                  .is_quarantined = port.is_quarantined};
   if (port.state == PortState::unused ||
       (port.state != PortState::attached &&
        record.departed_incarnation == to_integer(port.incarnation))) {
@@ -73,14 +74,17 @@ void count_segment(const SegmentState& segment, const RecoveryState& recovery,
   const Permission& permission = segment.permission;
   if (segment.is_free()) status.free_segment_bytes += segment_bytes;
   if (recovery.is_unrecovered(permission)) ++status.unrecovered_segment_count;
+  NodeStatus& owner = nodes[to_integer(get_node_id(permission.owner))];
+  const bool is_quarantined =
+      owner.is_quarantined && owner.incarnation == permission.owner && permission.is_writable;
+  if (is_quarantined) owner.quarantined_bytes += segment_bytes;
   const std::uint64_t sealed_bytes = std::min(permission.sealed_bytes, segment_bytes);
   const std::uint64_t pending_bytes = segment.is_retired() ? segment_bytes : 0;
   const std::uint64_t live_bytes =
       std::min(segment.get_live_bytes(), segment_bytes - pending_bytes);
   status.pending_reclaim_bytes += pending_bytes;
-  status.free_bytes += segment_bytes - pending_bytes - live_bytes;
+  if (!is_quarantined) status.free_bytes += segment_bytes - pending_bytes - live_bytes;
 
-  NodeStatus& owner = nodes[to_integer(get_node_id(permission.owner))];
   const bool is_owned = owner.state == NodeState::live && owner.incarnation == permission.owner;
   if (is_owned) {
     owner.owned_bytes += segment_bytes;
@@ -121,7 +125,7 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   table.visit_all(
       [&](const SegmentState& segment) { count_segment(segment, recovery, nodes, heir, status); });
   for (const NodeStatus& node : std::span(nodes).first(geometry.port_count)) {
-    if (to_integer(node.id) < layout.parameters.node_count ||
+    if (to_integer(node.id) < layout.parameters.node_count || node.is_quarantined ||
         (!node.is_revoked && node.state != NodeState::absent))
       status.nodes.push_back(node);
   }
@@ -138,7 +142,7 @@ Status create_pool(const std::filesystem::path& path, const PoolOptions& options
   // A pool that exceeds its file system works only while it is sparse, so its index stays zero.
   std::error_code error;
   const auto space = std::filesystem::space(std::filesystem::absolute(path).parent_path(), error);
-  if (to_integer(geometry.get_end_offset()) > space.available) {
+  if (to_integer(geometry.get_end_offset()) > space.available && !is_character_file(path, error)) {
     geometry = *plan_pool(options, pool_id, hash_seed, {.empty_slot_word = 0});
   }
   RACKPOOL_ASSIGN(layout, Layout::parse(geometry));
@@ -203,6 +207,10 @@ Result<CheckReport> Inspector::check() {
     }
     return report;
   });
+}
+
+Status Inspector::confirm_fence(std::optional<NodeId> node_id) {
+  return state_->fabric->confirm_fence(node_id);
 }
 
 Status Inspector::inject_fault(NodeId node_id, LinkFault fault, Duration amount) {

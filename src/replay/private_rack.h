@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
+#include "rack/process.h"
 #include "rackpool/pool.h"
 
 namespace rackpool::replay {
@@ -27,9 +28,12 @@ class PrivateRack {
 
  private:
   [[nodiscard]] Result<FileDescriptor> create_unnamed_pool(const PoolOptions& options) const;
+  [[nodiscard]] Status start_pool_process();
 
   std::filesystem::path directory_;
   FileDescriptor pool_file_;
+  // That of a native pool. It dies with this process.
+  std::optional<rack::Process> pool_process_;
 };
 
 }  // namespace rackpool::replay

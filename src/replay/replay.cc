@@ -272,14 +272,15 @@ Result<nlohmann::ordered_json> replay_workload(const Workload& workload,
                                                const ReplayOptions& options) {
   const SignalGuard signal_guard;
   PrivateRack rack;
-  RACKPOOL_TRY(rack.create_rack(options.parent_directory,
-                                {.pool_bytes = workload.pool_bytes,
-                                 .node_count = workload.node_count,
-                                 .application_count = 1,
-                                 .index_capacity = get_index_capacity(workload),
-                                 .renew_deadline = options.renew_deadline,
-                                 .cache_mode = options.cache_mode,
-                                 .round_trip_latency = options.round_trip_latency}));
+  RACKPOOL_TRY(
+      rack.create_rack(options.parent_directory, {.pool_bytes = workload.pool_bytes,
+                                                  .node_count = workload.node_count,
+                                                  .application_count = 1,
+                                                  .index_capacity = get_index_capacity(workload),
+                                                  .renew_deadline = options.renew_deadline,
+                                                  .cache_mode = options.cache_mode,
+                                                  .round_trip_latency = options.round_trip_latency,
+                                                  .is_native = options.is_native}));
   RACKPOOL_ASSIGN(inspector, Inspector::open(rack.get_location()));
   Context context(workload, options, rack.get_location());
   if (options.has_memcpy_peer) {

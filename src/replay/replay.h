@@ -18,6 +18,7 @@ struct ReplayOptions {
   // Repeats each start by memcpy from coherent memory, for comparison. Off by default because it
   // doubles the load of the starts and holds a second copy of their bytes (journal/replay.md).
   bool has_memcpy_peer = false;
+  bool is_native = false;
 };
 
 // Returns the report that docs/replay.md describes. It forks, so the calling process must have one
