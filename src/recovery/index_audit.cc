@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::uint64_t kPartBucketCount = (std::uint64_t{1} << 20) / kLineBytes;
 constexpr std::size_t kHeaderBatchSize = 512;
-// An index of up to this size is scanned within a fraction of a second.
-constexpr std::uint64_t kMaxQuickScanBytes = std::uint64_t{32} << 20;
 
 }  // namespace
 
@@ -122,14 +120,13 @@ void IndexAudit::verify_headers() {
 
 // A block that is unlinked after the scan has seen it counts both as linked and as garbage. Against
 // the count from the start of the scan, the correction is thus never too small, and against the
-// current one never too large. Too much garbage only causes an early cleaning, so the first is
-// better, unless the scan is so long that its error would distort every count in the pool.
+// current one never too large. Too little garbage would leak a value segment, whereas too much only
+// causes an early cleaning. For pages it would cause an eviction, and no page segment can leak.
 std::uint64_t IndexAudit::compute_correction(const SegmentState& state) const {
   const Tally& tally = tallies_[to_integer(state.id)];
   const bool is_reused = state.is_free() || state.get_summary().generation != tally.generation;
   if (!tally.is_unscanned && (is_reused || RACKPOOL_MUTANT(skip_garbage_correction))) return 0;
-  const bool rounds_up = tally.kind == ObjectKind::value &&
-                         layout_.index.bucket_count * kLineBytes <= kMaxQuickScanBytes;
+  const bool rounds_up = tally.kind == ObjectKind::value;
   const std::uint64_t known_bytes =
       tally.linked_bytes + (rounds_up ? tally.garbage_bytes : state.garbage_bytes);
   return tally.sealed_bytes - std::min<std::uint64_t>(known_bytes, tally.sealed_bytes);
