@@ -26,6 +26,7 @@ constexpr std::size_t kTargetBatchSize = 16;
 
 struct Options {
   std::filesystem::path output;
+  std::filesystem::path samples_file;
   bool is_quick = false;
   std::vector<std::string> parts{"lookups", "reads"};
   std::vector<std::size_t> batch_sizes{1, 4, 16, 64, 256};
@@ -84,9 +85,13 @@ struct Comparison {
     return round_to_hundredths(plain.get_median() / peer.get_median());
   }
   [[nodiscard]] Json make_row(std::size_t first_column) const {
-    return {first_column,         peer.format_range(),
-            plain.format_range(), get_ratio(),
-            tls.format_range(),   round_to_hundredths(tls.get_median() / plain.get_median())};
+    return {first_column,
+            peer.values.size(),
+            peer.format_range(),
+            plain.format_range(),
+            get_ratio(),
+            tls.format_range(),
+            round_to_hundredths(tls.get_median() / plain.get_median())};
   }
   [[nodiscard]] Json make_target(const std::string& name, const char* target, double minimum_ratio,
                                  const char* unit) const {
@@ -100,9 +105,10 @@ struct Comparison {
   }
 };
 
-// Times the peer, RackPool and RackPool with TLS alternately. Rates are divided by `unit`.
+// Times the peer, RackPool and RackPool with TLS alternately. Rates are divided by `unit`, and
+// appended to the three arrays of `samples`. The result covers all of those.
 Comparison compare_systems(const Settings& settings, std::size_t client_count, double unit,
-                           const std::array<StepFactory, 3>& factories) {
+                           const std::array<StepFactory, 3>& factories, Json& samples) {
   const bool is_one_thread = client_count == 1;
   const std::size_t repeat_count = is_one_thread ? kOneThreadRepeatCount : kRepeatCount;
   const Duration duration = settings.run_duration / (is_one_thread ? 3 : 1);
@@ -114,16 +120,19 @@ Comparison compare_systems(const Settings& settings, std::size_t client_count, d
         steps[index] = factories[system](index);
       // Untimed, because slow start would take a larger share of a peer's short run.
       if (is_one_thread) measure_rate(settings, steps, duration / 10);
-      rates[system].values.push_back(measure_rate(settings, steps, duration) / unit);
+      samples[system].push_back(measure_rate(settings, steps, duration) / unit);
     }
   }
-  for (Rates& system_rates : rates) std::ranges::sort(system_rates.values);
+  for (std::size_t system = 0; system < rates.size(); ++system) {
+    std::ranges::sort(samples[system].get_to(rates[system].values));
+  }
   return {rates[0], rates[1], rates[2]};
 }
 
 class Benchmark {
  public:
-  explicit Benchmark(const Options& options) : settings_(make_settings(options)) {}
+  Benchmark(const Options& options, Json& samples)
+      : samples_(samples), settings_(make_settings(options)) {}
 
   void compare_lookups(Json& report, std::span<const std::size_t> batch_sizes) {
     const Memcached memcached(settings_);
@@ -133,7 +142,8 @@ class Benchmark {
           settings_, client_count_, 1e6,
           {[&](std::size_t) { return memcached.make_lookup_step(batch_size); },
            [&](std::size_t index) { return plain_.make_lookup_step(index, batch_size); },
-           [&](std::size_t index) { return tls_.make_lookup_step(index, batch_size); }});
+           [&](std::size_t index) { return tls_.make_lookup_step(index, batch_size); }},
+          samples_[concatenate("lookups of ", batch_size, " x ", settings_.value_bytes)]);
       rows.push_back(comparison.make_row(batch_size));
       std::cout << "lookups " << rows.back() << '\n';
       if (batch_size < kTargetBatchSize) continue;
@@ -149,11 +159,12 @@ class Benchmark {
     PlainStream stream(settings_);
     Json rows;
     for (const std::size_t client_count : {std::size_t{1}, client_count_}) {
-      const Comparison comparison =
-          compare_systems(settings_, client_count, 1e9,
-                          {[&](std::size_t) { return stream.make_read_step(); },
-                           [&](std::size_t index) { return plain_.make_read_step(index); },
-                           [&](std::size_t index) { return tls_.make_read_step(index); }});
+      const Comparison comparison = compare_systems(
+          settings_, client_count, 1e9,
+          {[&](std::size_t) { return stream.make_read_step(); },
+           [&](std::size_t index) { return plain_.make_read_step(index); },
+           [&](std::size_t index) { return tls_.make_read_step(index); }},
+          samples_[concatenate("reads of ", client_count, " x ", settings_.read_bytes)]);
       rows.push_back(comparison.make_row(client_count));
       std::cout << "reads " << rows.back() << '\n';
       report["targets"].push_back(
@@ -171,14 +182,14 @@ class Benchmark {
                  const Json& rows, const std::string& note) const {
     report["tables"].push_back(
         {{"title", title},
-         {"note",
-          concatenate(note, " Loopback, ", settings_.cores_per_side,
-                      " cores on each side, every byte checked. Median and range of ", kRepeatCount,
-                      " alternating runs, or of ", kOneThreadRepeatCount, " with one thread.")},
-         {"columns", {first_column, peer, "RackPool", "Ratio", "With TLS", "TLS ratio"}},
+         {"note", concatenate(note, " Loopback, ", settings_.cores_per_side,
+                              " cores on each side, every byte checked. Median and range of all "
+                              "runs, which alternate.")},
+         {"columns", {first_column, "Runs", peer, "RackPool", "Ratio", "With TLS", "TLS ratio"}},
          {"rows", rows}});
   }
 
+  Json& samples_;
   const Settings settings_;
   // Enough to keep the cores of both sides busy.
   const std::size_t client_count_ = 3 * static_cast<std::size_t>(settings_.cores_per_side);
@@ -194,6 +205,8 @@ int main(int argc, char** argv) {
   Options options;
   CLI::App parser("Compares the TCP back end with memcached and a plain TCP stream.");
   parser.add_option("--output", options.output, "The JSON file to write")->required();
+  parser.add_option("--samples", options.samples_file,
+                    "Add every run to this JSON file, and report the medians of all runs in it");
   parser.add_flag("--quick", options.is_quick, "Use less data and shorter runs");
   parser.add_option("--parts", options.parts, "The comparisons to run")
       ->check(CLI::IsMember({"lookups", "reads"}));
@@ -207,12 +220,15 @@ int main(int argc, char** argv) {
   // With a private mount namespace, the pools' tmpfs mounts end with this process however it ends.
   if (unshare(CLONE_NEWNS) == 0) mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr);
   try {
-    Benchmark benchmark(options);
+    Json samples;
+    if (std::ifstream file(options.samples_file); file) file >> samples;
+    Benchmark benchmark(options, samples);
     Json report;
     if (options.has_part("lookups")) benchmark.compare_lookups(report, options.batch_sizes);
     std::ofstream(options.output) << report.dump(2) << '\n';
     if (options.has_part("reads")) benchmark.compare_reads(report);
     std::ofstream(options.output) << report.dump(2) << '\n';
+    if (!options.samples_file.empty()) std::ofstream(options.samples_file) << samples << '\n';
   } catch (const std::exception& error) {
     std::cerr << "tcp_benchmark: " << error.what() << '\n';
     return 1;
