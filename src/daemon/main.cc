@@ -11,6 +11,7 @@
 
 #include <csignal>
 #include <iostream>
+#include <thread>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
@@ -78,6 +79,23 @@ FileDescriptor block_stop_signals() {
   return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
 }
 
+// Whether the incarnation that holds the port of `options` acknowledges a new epoch. That of a
+// process that has died or hangs does not, and is fenced instead.
+bool is_port_holder_alive(const JoinOptions& options) {
+  Result<Inspector> inspector = Inspector::open(options.location);
+  const Result<PoolStatus> first = inspector.and_then(&Inspector::get_status);
+  if (!first) return false;
+  const std::size_t index = fmt::underlying(*options.node_id);
+  const auto deadline = std::chrono::steady_clock::now() + first->options.renew_deadline;
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(first->options.tick_interval);
+    const Result<PoolStatus> status = inspector->get_status();
+    if (!status || status->nodes[index].state != NodeState::live) return false;
+    if (status->epoch - status->nodes[index].lag_epochs > first->epoch) return true;
+  }
+  return false;
+}
+
 // Waits for an unreachable pool, and for the fence of an incarnation that still holds the port.
 Result<Node> join_rack(const JoinOptions& options, const FileDescriptor& stop_signal) {
   std::string logged_reason;
@@ -85,6 +103,11 @@ Result<Node> join_rack(const JoinOptions& options, const FileDescriptor& stop_si
     Result<Node> node = Node::join(options);
     if (!has_error(node, ErrorCode::unavailable) && !has_error(node, ErrorCode::conflict)) {
       return node;
+    }
+    if (has_error(node, ErrorCode::conflict) && is_port_holder_alive(options)) {
+      return make_error(ErrorCode::conflict,
+                        concatenate("node id ", fmt::underlying(*options.node_id),
+                                    " is in use by a live node; each node needs its own --node"));
     }
     if (const std::string reason = node.error().describe(); reason != logged_reason) {
       spdlog::warn("cannot join yet: {}", reason);
