@@ -56,7 +56,11 @@ Status LockLease::exchange_messages() {
 
 Status LockLease::release() {
   set_timer({});
-  if (!status_) return status_;
+  if (!status_) {
+    // A node that is leaving waits for this.
+    std::ignore = client_.start_request({{"operation", "unlock"}});
+    return status_;
+  }
   while (pending_request_time_) RACKPOOL_TRY(receive_frame());
   RACKPOOL_TRY(client_.send_request({{"operation", "unlock"}}));
   return {};

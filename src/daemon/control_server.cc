@@ -83,6 +83,18 @@ void accept_connection(int listener, std::vector<std::weak_ptr<Connection>>& con
   }
 }
 
+void drain_connections(std::vector<std::weak_ptr<Connection>>& connections) {
+  std::erase_if(connections, [](const auto& entry) {
+    const auto connection = entry.lock();
+    return !connection || !connection->announce_shutdown();
+  });
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(500);
+  for (const auto& connection : connections) {
+    while (!connection.expired() && std::chrono::steady_clock::now() < deadline)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
 }  // namespace
 
 bool Connection::is_disconnected() const { return wait_for_events(socket_.get(), POLLRDHUP, {}); }
@@ -122,6 +134,13 @@ void Connection::check_client() {
   if (lock) send_heartbeat(socket_.get());
 }
 
+bool Connection::announce_shutdown() {
+  if (!delays_shutdown_.load()) return false;
+  std::ignore = send_reply(make_error(ErrorCode::unavailable, "the node is leaving the rack"));
+  stop_source_.request_stop();
+  return true;
+}
+
 void serve_control_socket(int listener, int stop_descriptor, const HandlerTable& handlers) {
   using Clock = std::chrono::steady_clock;
   constexpr int kPollTimeoutMs = kHeartbeatInterval / std::chrono::milliseconds(1);
@@ -132,7 +151,7 @@ void serve_control_socket(int listener, int stop_descriptor, const HandlerTable&
   while (true) {
     std::array<pollfd, 2> sources{{{stop_descriptor, POLLIN}, {listener, POLLIN}}};
     ::poll(sources.data(), sources.size(), connections.empty() ? -1 : kPollTimeoutMs);
-    if (sources[0].revents != 0) return;
+    if (sources[0].revents != 0) return drain_connections(connections);
     std::erase_if(connections, [](const auto& connection) { return connection.expired(); });
     if (Clock::now() >= next_heartbeat_time) {
       next_heartbeat_time = Clock::now() + kHeartbeatInterval;

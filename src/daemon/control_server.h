@@ -1,6 +1,7 @@
 // The daemon's side of the control socket. daemon/client.h describes the protocol.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -30,11 +31,16 @@ class Connection {
   [[nodiscard]] Result<Message> receive_request();
   // Sends a heartbeat, and requests the stop token if the client has disconnected.
   void check_client();
+  // Makes a daemon that is stopping notify the client, and wait briefly for the handler.
+  void delay_shutdown() { delays_shutdown_.store(true); }
+  // After `delay_shutdown`, sends an error, requests the stop token and returns true.
+  bool announce_shutdown();
 
  private:
   FileDescriptor socket_;
   std::mutex send_mutex_;
   std::stop_source stop_source_;
+  std::atomic<bool> delays_shutdown_{false};
 };
 
 // Runs on a thread of its own. A missing or mistyped request field may throw.

@@ -91,6 +91,7 @@ Status extend_until_unlock(Lock& lock, Connection& connection, TimePoint& expiry
 // released or lost. The command of a client that dies or falls silent may run until its last
 // extension ends.
 Result<Message> hold_lock(Node& node, const Message& request, Connection& connection) {
+  connection.delay_shutdown();
   RACKPOOL_ASSIGN(lock, wait_for_lock(node, request, connection));
   RACKPOOL_TRY(connection.send_reply(Message{{"fencing_token", lock.get_fencing_token()}}));
   const ScopedPriorityBoost boost;

@@ -6,6 +6,9 @@
 namespace rackpool {
 namespace {
 
+// A waiter for a lock may exceed its timeout by this much.
+constexpr Duration kMaxLockExtension = std::chrono::seconds(6);
+
 // The time between a missed deadline and the promised fence.
 Duration compute_slack(const PoolParameters& parameters) {
   return std::min(parameters.lease_duration - parameters.renew_deadline, parameters.renew_deadline);
@@ -22,7 +25,8 @@ LeaseTiming::LeaseTiming(const PoolParameters& parameters, Duration renewal_cost
       max_counted_gap(parameters.renew_deadline / 4),
       boost_age(parameters.renew_deadline / 5),
       // It outlasts every pause that does not get the node fenced, and ends within the lease.
-      lock_extension(parameters.renew_deadline + compute_slack(parameters) / 2) {
+      lock_extension(
+          std::min(parameters.renew_deadline + compute_slack(parameters) / 2, kMaxLockExtension)) {
   // A deferred record is up to two intervals older than the node's oldest section. The slack pays
   // for that, except for 60% of it, which a takeover, the revocation and the rollback need.
   if (defers_renewal()) {
