@@ -2,12 +2,14 @@
 #include <sched.h>
 
 #include <csignal>
+#include <latch>
 #include <list>
 #include <thread>
 
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
 #include "fabric/mapped/pool_mapping.h"
+#include "fabric/sanitizers.h"
 #include "fabric/temporary_pool.h"
 
 namespace rackpool {
@@ -33,6 +35,19 @@ class RevocationTest : public testing::Test {
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     TestPort port(*pool_.open_pool().value(), runtime_, 1);
     const PoolOffset segment = port.claim_segment(0);
+    // These fill the table, and leave the revocation's signal to the storing threads.
+    std::latch registered(static_cast<std::ptrdiff_t>(idle_thread_count_));
+    std::latch finished(1);
+    std::list<std::jthread> idle_threads;
+    while (idle_threads.size() < idle_thread_count_) {
+      idle_threads.emplace_back([&] {
+        port.register_thread();
+        pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+        registered.count_down();
+        finished.wait();
+      });
+    }
+    registered.wait();
     std::list<std::jthread> threads;
     for (int index = 0; index < kThreadCount; ++index) {
       threads.emplace_back([&, index] {
@@ -44,6 +59,7 @@ class RevocationTest : public testing::Test {
       });
     }
     threads.clear();
+    finished.count_down();
     return port.is_attached() ? 1 : 0;
   }
 
@@ -80,6 +96,7 @@ class RevocationTest : public testing::Test {
     return late_count;
   }
 
+  std::size_t idle_thread_count_ = 0;
   const Geometry geometry_ = make_large_rack_geometry();
   const PoolOffset control_ = geometry_.get_control_offset();
   const TemporaryPool pool_{geometry_};
@@ -95,6 +112,15 @@ TEST_F(RevocationTest, StoppedNodeStoresNothingLate) {
 
 TEST_F(RevocationTest, RunningNodeStoresNothingLate) {
   EXPECT_EQ(count_late_stores(300, false, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
+            0);
+}
+
+TEST_F(RevocationTest, ThreadBeyondAFullThreadTableIsStopped) {
+#ifdef RACKPOOL_THREAD_SANITIZER
+  GTEST_SKIP() << "4,095 sanitized threads need too much memory";
+#endif
+  idle_thread_count_ = ThreadTable::kSlotCount;
+  EXPECT_EQ(count_late_stores(3, true, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
             0);
 }
 

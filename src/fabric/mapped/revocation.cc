@@ -24,18 +24,31 @@ pid_t get_thread_id(std::uint64_t slot) {
   return static_cast<pid_t>(slot & ((std::uint64_t{1} << kThreadIdBits) - 1));
 }
 
+// A listing can skip a thread while another one exits, so there are two.
+void append_all_threads(pid_t process_id, std::vector<pid_t>& thread_ids) {
+  for (int pass = 0; pass < 2; ++pass) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(concatenate("/proc/", process_id, "/task"),
+                                                   error);
+         entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      thread_ids.push_back(std::stoi(entry->path().filename()));
+    }
+  }
+}
+
 // Returns false if the kernel refused to signal a thread.
 bool signal_threads(const ThreadTable& table, Incarnation incarnation) {
   const auto process_id = static_cast<pid_t>(table.process_id.load());
-  bool is_complete = true;
+  std::vector<pid_t> thread_ids;
   for (const auto& slot : table.slots) {
     const std::uint64_t value = slot.load();
     if (get_incarnation(value) != incarnation) break;
-    if (tgkill(process_id, get_thread_id(value), SIGURG) != 0 && errno != ESRCH) {
-      is_complete = false;
-    }
+    thread_ids.push_back(get_thread_id(value));
   }
-  return is_complete;
+  if (thread_ids.size() == table.slots.size()) append_all_threads(process_id, thread_ids);
+  return std::ranges::count_if(thread_ids, [&](pid_t thread_id) {
+           return tgkill(process_id, thread_id, SIGURG) != 0 && errno != ESRCH;
+         }) == 0;
 }
 
 }  // namespace
@@ -71,7 +84,8 @@ bool register_for_revocation(ThreadTable& table, Incarnation incarnation) {
       return true;
     }
   }
-  return false;
+  // A full table makes the revoker signal every thread of the process.
+  return true;
 }
 
 bool has_process_exited(const ThreadTable& table) {
