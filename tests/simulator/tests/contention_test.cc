@@ -55,7 +55,7 @@ RunResult run_contenders(std::uint64_t seed, Attempt attempt, bool yields) {
 
 std::vector<FailedCase> list_failures(Attempt attempt, bool yields) {
   return run_campaign(
-             {8},
+             {32},
              [&](std::uint64_t seed) { return run_contenders(seed, attempt, yields).violation; })
       .failures;
 }
