@@ -57,6 +57,9 @@ struct PoolOptions {
 // Node::join and Inspector::open call it. Fails with `conflict` while that version uses the file.
 // If it is interrupted, the next call completes the conversion.
 [[nodiscard]] Status migrate_pool(const std::filesystem::path& path);
+// Accepts a pool file that is refused because it is an older copy or has lost writes. It becomes a
+// new pool, with a new id and higher fencing tokens. Fails with `conflict` while it is in use.
+[[nodiscard]] Status restore_pool(const std::filesystem::path& path);
 
 enum class NodeState { absent, live, fenced };
 

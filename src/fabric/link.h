@@ -65,8 +65,10 @@ class Link {
   // From now on, threads with ThreadPriority::lease never wait for other threads' round trips.
   // Called at most once, before any of them starts.
   virtual void reserve_lease_channel() {}
-  // By how much queues in the network currently lengthen a round trip.
-  [[nodiscard]] virtual Duration get_queueing_delay() const { return {}; }
+  // The fabric can afford one lease renewal in the whole rack per this duration.
+  [[nodiscard]] virtual Duration get_renewal_cost() const { return {}; }
+  // Called on each tick, so that the fabric can later recognise an older copy of the pool.
+  virtual void record_progress() {}
   // Prepares the calling thread for its first access. Repeating it is harmless.
   virtual void register_thread() {}
   // Port passes a function that lists its cache's dirty lines, without locking or switching
@@ -85,6 +87,8 @@ struct AttachOptions {
   Duration link_timeout{};
   // This node's previous incarnation, if any. Attach revokes it first.
   Incarnation predecessor = Incarnation::none;
+  // How many nodes may load the fabric as this one does.
+  std::uint64_t node_count = 1;
 };
 
 // A pool, whose header has been validated. Thread-safe. Its links may outlive it.

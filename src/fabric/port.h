@@ -43,12 +43,13 @@ class Port {
   // To be removed with their last uses.
   [[nodiscard]] bool is_remote() const { return link_->get_loss_flag() != nullptr; }
   [[nodiscard]] bool has_direct_loads() const { return get_round_trip_bytes() == 0; }
-  [[nodiscard]] Duration get_queueing_delay() const { return link_->get_queueing_delay(); }
   void prefetch_line(PoolOffset offset) const { prefetch_lines({&offset, 1}); }
   virtual void prefetch_cached(PoolOffset /*offset*/, std::uint64_t /*size*/) const {}
 
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
+  [[nodiscard]] Duration get_renewal_cost() const { return link_->get_renewal_cost(); }
+  void record_progress() { link_->record_progress(); }
   void reserve_lease_channel() { link_->reserve_lease_channel(); }
   // Blocks while the fabric is overloaded, for at most `timeout`. It is called outside any read
   // section: once for each call of the library, and between the attempts of a polling loop.

@@ -9,15 +9,12 @@ namespace {
 
 constexpr Duration kReportDuration = std::chrono::hours(1);
 
-// It follows `backup_scan_count`.
-PoolOffset get_log_offset(const Layout& layout) { return layout.backup_scan_count + kWordBytes; }
-
 std::uint64_t encode_log_entry(ControlWord word, Epoch epoch) {
   return encode_checked_epoch(kMaxNodeCount + 1 + to_integer(word), epoch);
 }
 
 void check_log(Port& port, const Layout& layout, Epoch epoch, std::vector<std::string>& problems) {
-  const std::uint64_t entry = port.load_word(get_log_offset(layout));
+  const std::uint64_t entry = port.load_word(get_damage_log_offset(layout));
   const Epoch damage_epoch{entry & kEpochMask};
   const auto max_lag =
       static_cast<std::uint64_t>(kReportDuration / layout.parameters.tick_interval);
@@ -38,7 +35,7 @@ std::string_view to_string(ControlWord word) {
 }
 
 void record_control_damage(Port& port, const Layout& layout, ControlWord word, Epoch epoch) {
-  const PoolOffset offset = get_log_offset(layout);
+  const PoolOffset offset = get_damage_log_offset(layout);
   // If it fails, another node has just recorded damage.
   std::ignore =
       port.compare_exchange(offset, port.load_word(offset), encode_log_entry(word, epoch));

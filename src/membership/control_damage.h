@@ -15,6 +15,10 @@ enum class ControlWord : std::uint32_t { epoch, safe_epoch, token_counter, lock_
 
 [[nodiscard]] std::string_view to_string(ControlWord word);
 
+[[nodiscard]] inline PoolOffset get_damage_log_offset(const Layout& layout) {
+  return layout.backup_scan_count + kWordBytes;
+}
+
 // Makes `find_control_damage` report `word` during the hour of ticks that follows `epoch`.
 void record_control_damage(Port& port, const Layout& layout, ControlWord word, Epoch epoch);
 

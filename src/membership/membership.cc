@@ -22,7 +22,8 @@ Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& ru
   RACKPOOL_ASSIGN(link, fabric.attach({.node_id = node_id,
                                        .make_first_record_word = make_first_lease,
                                        .link_timeout = layout.parameters.lease_duration,
-                                       .predecessor = predecessor}));
+                                       .predecessor = predecessor,
+                                       .node_count = layout.parameters.node_count}));
   return Attachment{std::move(link), time};
 }
 
@@ -41,11 +42,10 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       layout_(layout),
       runtime_(runtime),
       record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
-      timing_(layout.parameters, port.is_remote() ? std::chrono::microseconds(250) : Duration{}),
+      timing_(layout.parameters, port.get_renewal_cost()),
       epoch_counter_(layout, layout.epoch),
       safe_epoch_counter_(layout, layout.safe_epoch),
-      pacer_(port, layout.parameters, runtime),
-      sections_(load_first_epoch(), pacer_),
+      sections_(load_first_epoch(), port),
       history_(timing_.max_record_age, timing_.max_counted_gap),
       boost_history_(timing_.boost_age, timing_.max_counted_gap),
       extension_history_(timing_.lock_extension, timing_.lock_extension),
@@ -230,6 +230,7 @@ Epoch Membership::advance_epoch(Epoch epoch, TimePoint now) {
     return epoch;
   }
   ticked_epoch_ = epoch + 1;
+  port_.record_progress();
   if (!was_ticker) {
     RACKPOOL_EVENT(ticker_taken_over);
     port_.store_word(record_offset_ + offsetof(NodeRecord, takeover_epoch), to_integer(epoch + 1));

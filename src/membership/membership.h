@@ -57,7 +57,6 @@ class Membership {
 
   // The following are thread-safe.
   [[nodiscard]] SectionTable& get_sections() { return sections_; }
-  [[nodiscard]] const Pacer& get_pacer() const { return pacer_; }
   [[nodiscard]] PoolOffset get_record_offset() const { return record_offset_; }
   [[nodiscard]] bool is_ticker() const { return is_ticker_.load(); }
   // Whether some node lags by more than healthy nodes do, so that no grace period can end.
@@ -113,7 +112,6 @@ class Membership {
   const LeaseTiming timing_;
   const ReplicatedCounter epoch_counter_;
   const ReplicatedCounter safe_epoch_counter_;
-  Pacer pacer_;
   SectionTable sections_;
   // Written by the agent, read by any thread.
   std::atomic<Epoch> safe_epoch_{};

@@ -12,8 +12,8 @@
 
 #include "base/priority_boost.h"
 #include "base/runtime.h"
+#include "fabric/port.h"
 #include "membership/node_record.h"
-#include "membership/pacer.h"
 
 namespace rackpool {
 
@@ -31,14 +31,14 @@ class SectionTable {
     Slot* previous = nullptr;
   };
 
-  SectionTable(Epoch epoch, Pacer& pacer)
-      : node_epoch_(epoch), pacer_(pacer), quiescent_epoch_(epoch) {}
+  SectionTable(Epoch epoch, Port& port)
+      : node_epoch_(epoch), port_(port), quiescent_epoch_(epoch) {}
 
   // Both are thread-safe. The table grows to the largest number of slots claimed at a time.
   [[nodiscard]] Slot* claim_slot();
   void release_slot(Slot& slot);
 
-  [[nodiscard]] Pacer& get_pacer() const { return pacer_; }
+  [[nodiscard]] Port& get_port() const { return port_; }
 
   // Opens a section in `slot` and returns its epoch.
   [[nodiscard]] Epoch enter(Slot& slot) {
@@ -81,7 +81,7 @@ class SectionTable {
 
   // Written by the agent, read by every section.
   alignas(kLineBytes) std::atomic<Epoch> node_epoch_;
-  Pacer& pacer_;
+  Port& port_;
   Epoch quiescent_epoch_;
   // Agent thread only.
   std::vector<Boost> boosts_;
@@ -95,18 +95,13 @@ class SectionTable {
 // One thread's nested read sections. Inner sections share the epoch of the outermost.
 class SectionStack {
  public:
-  SectionStack(SectionTable& table, SectionTable::Slot& slot) : table_(table), slot_(slot) {
-    table_.get_pacer().add_session();
-  }
+  SectionStack(SectionTable& table, SectionTable::Slot& slot) : table_(table), slot_(slot) {}
   SectionStack(const SectionStack&) = delete;
-  ~SectionStack() {
-    table_.get_pacer().remove_session();
-    table_.release_slot(slot_);
-  }
+  ~SectionStack() { table_.release_slot(slot_); }
 
   void enter() {
     if (depth_++ == 0 || RACKPOOL_MUTANT(reenter_nested_section)) {
-      if (!is_in_paced_call_) table_.get_pacer().yield_to_leases();
+      if (!is_in_paced_call_) table_.get_port().wait_for_admission();
       epoch_ = table_.enter(slot_);
       RACKPOOL_EVENT(section_opened, to_integer(epoch_));
     }
@@ -125,7 +120,7 @@ class SectionStack {
    public:
     explicit PacedCall(SectionStack& stack, Duration max_pause = Duration::max())
         : stack_(stack), is_nested_(std::exchange(stack.is_in_paced_call_, true)) {
-      if (!is_nested_ && !stack.is_open()) stack.table_.get_pacer().yield_to_leases(max_pause);
+      if (!is_nested_ && !stack.is_open()) stack.table_.get_port().wait_for_admission(max_pause);
     }
     PacedCall(const PacedCall&) = delete;
     ~PacedCall() { stack_.is_in_paced_call_ = is_nested_; }

@@ -113,7 +113,7 @@ class Acquisition {
         return make_error(ErrorCode::timeout, "the lock is held by another thread");
       } else if (is_first) {
         poller.sleep(ticket, remaining);
-        member_.membership.get_pacer().yield_to_leases(remaining);
+        member_.port.wait_for_admission(remaining);
       } else {
         waiter.get_event().wait(ticket, remaining);
       }

@@ -135,7 +135,7 @@ Commit SessionState::commit_with_retries(Attempt attempt) {
     if (retry_count < kImmediateRetryCount) continue;
     backoff.sleep();
     // A full pause before each attempt would starve a writer of a contended key.
-    if (!sections_.is_open()) member_->membership.get_pacer().yield_to_leases(kMaxRetryPause);
+    if (!sections_.is_open()) member_->port.wait_for_admission(kMaxRetryPause);
   }
 }
 

@@ -112,7 +112,7 @@ Result<std::optional<LoadLock>> page_cache::acquire_load_lock(Session& session, 
                         "another thread holds the load lock, or the load lock table is full");
     }
     backoff.sleep();
-    member.membership.get_pacer().yield_to_leases(max_pause);
+    member.port.wait_for_admission(max_pause);
   }
 }
 

@@ -126,14 +126,12 @@ class TcpTest : public testing::Test {
 TEST_F(TcpTest, QueueingDelayPostponesReadSections) {
   start_server();
   const auto fabric = connect_fabric().value();
-  TestPort port(*fabric, runtime_, 0);
-  const PoolParameters parameters{.node_count = 1000, .renew_deadline = 1s, .tick_interval = 50ms};
-  Pacer pacer(port, parameters, runtime_);
-  SectionTable sections(Epoch{1}, pacer);
+  const std::unique_ptr<Port> port = create_port(fabric->attach({.node_count = 2000}).value(),
+                                                 geometry_, runtime_, CacheMode::fast, 16384);
+  SectionTable sections(Epoch{1}, *port);
   SectionStack stack(sections, *sections.claim_slot());
-  const SectionStack other_stack(sections, *sections.claim_slot());
   ASSERT_TRUE(fabric->inject_fault(NodeId{0}, LinkFault::delay, 70ms));
-  for (int count = 0; count < 12; ++count) EXPECT_EQ(port.load_word(control_), 0);
+  for (int count = 0; count < 12; ++count) EXPECT_EQ(port->load_word(control_), 0);
 
   const TimePoint start = runtime_.get_time();
   const SectionGuard section(stack);

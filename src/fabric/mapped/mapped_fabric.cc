@@ -30,7 +30,9 @@ class MappedLink final : public Link {
         timeout_(timeout) {}
 
   ~MappedLink() override {
-    if (mapping_->is_in_this_process()) MappedLink::detach();
+    if (!mapping_->is_in_this_process()) return;
+    mapping_->record_progress();
+    MappedLink::detach();
   }
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
@@ -71,6 +73,7 @@ class MappedLink final : public Link {
   }
 
   void detach() override { device_.detach(incarnation_); }
+  void record_progress() override { mapping_->record_progress(); }
 
   [[nodiscard]] DirectAccess get_direct_access() override { return {&device_, &faults_.word}; }
 

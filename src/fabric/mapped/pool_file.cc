@@ -35,6 +35,8 @@ bool is_range_locked(int descriptor, off_t start, off_t length) {
 // The kernel's UUID as text. All zeros in a file that holds no unsynchronised write.
 using BootId = std::array<char, 36>;
 
+constexpr BootId kRestoringBootId{"restoring"};
+
 BootId get_current_boot_id() {
   BootId id{};
   std::ifstream("/proc/sys/kernel/random/boot_id").read(id.data(), id.size());
@@ -178,6 +180,12 @@ std::string find_header_problem(const Storage& storage, std::uint64_t format_ver
   if (file_bytes < layout.file_bytes) {
     return concatenate("is truncated: it has ", file_bytes, " of ", layout.file_bytes, " bytes");
   }
+  return {};
+}
+
+// The same for a file whose `header` is valid.
+std::string find_memory_problem(const Storage& storage, const PoolHeader& header) {
+  const PoolFileLayout layout(header.geometry);
   // The copy is the newer of the two if `write_header` was interrupted.
   PoolHeader trailer;
   if (!storage.read_header(layout.trailer, trailer) ||
@@ -187,11 +195,22 @@ std::string find_header_problem(const Storage& storage, std::uint64_t format_ver
   }
   if (storage.device)
     return header.geometry.is_native != 0 ? "" : "is a DAX device with a pool that is not native";
-  if (const BootId id = read_boot_id(storage.descriptor);
-      id != BootId{} && id != get_current_boot_id()) {
+  const BootId id = read_boot_id(storage.descriptor);
+  if (id == kRestoringBootId) return "is partly restored; run 'rackpool restore' again";
+  if (id != BootId{} && id != get_current_boot_id()) {
     return "was in use when the machine restarted: part of its memory was lost";
   }
   return {};
+}
+
+tl::unexpected<Error> make_in_use_error(const std::filesystem::path& path) {
+  return make_error(ErrorCode::conflict,
+                    concatenate("pool file ", path, " is in use by nodes or another pool process"));
+}
+
+Status check_no_problem(const std::filesystem::path& path, const std::string& problem) {
+  if (problem.empty()) return {};
+  return make_error(ErrorCode::corrupt, concatenate("pool file ", path, " ", problem));
 }
 
 }  // namespace
@@ -261,11 +280,26 @@ Result<PoolFile> PoolFile::open(const std::filesystem::path& path, std::uint64_t
   FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
   PoolHeader header;
-  const std::string problem = find_header_problem(storage, format_version, header);
-  if (!problem.empty()) {
-    return make_error(ErrorCode::corrupt, concatenate("pool file ", path, " ", problem));
-  }
+  RACKPOOL_TRY(check_no_problem(path, find_header_problem(storage, format_version, header)));
+  RACKPOOL_TRY(check_no_problem(path, find_memory_problem(storage, header)));
   return PoolFile(path, std::move(descriptor), storage.device, header.geometry);
+}
+
+Result<PoolFile> PoolFile::begin_restore(const std::filesystem::path& path, std::uint64_t pool_id) {
+  FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
+  if (storage.device)
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate(path, " is a DAX device, which other hosts may be using"));
+  PoolHeader header;
+  RACKPOOL_TRY(check_no_problem(path, find_header_problem(storage, kPoolFormatVersion, header)));
+  header.geometry.pool_id = pool_id;
+  PoolFile file(path, std::move(descriptor), std::nullopt, header.geometry);
+  if (!file.try_lock_exclusively()) return make_in_use_error(path);
+  if (!write_boot_id(file.get_descriptor(), kRestoringBootId))
+    return make_system_error(concatenate("cannot write to pool file ", path));
+  RACKPOOL_TRY(file.write_header(header));
+  return file;
 }
 
 bool PoolFile::is_same_file(const PoolFile& other) const {
@@ -339,9 +373,7 @@ Status PoolFile::write_header(const PoolHeader& header) const {
 
 Status PoolFile::lock_for_pool_process() const {
   if (try_lock_exclusively()) return mark_in_use();
-  return make_error(
-      ErrorCode::conflict,
-      concatenate("pool file ", path_, " is in use by nodes or another pool process"));
+  return make_in_use_error(path_);
 }
 
 }  // namespace rackpool

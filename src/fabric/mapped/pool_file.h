@@ -71,6 +71,10 @@ class PoolFile {
   // truncated, not of `format_version` or has lost its memory.
   [[nodiscard]] static Result<PoolFile> open(const std::filesystem::path& path,
                                              std::uint64_t format_version = kPoolFormatVersion);
+  // Gives a pool that may have lost writes a new `pool_id`, and locks it exclusively. `open`
+  // refuses it until `mark_synchronised`. Fails with `conflict` if the pool is in use.
+  [[nodiscard]] static Result<PoolFile> begin_restore(const std::filesystem::path& path,
+                                                      std::uint64_t pool_id);
   // Returns 0 unless `path` is a regular file that starts with a pool's magic number.
   [[nodiscard]] static std::uint64_t read_format_version(const std::filesystem::path& path);
 

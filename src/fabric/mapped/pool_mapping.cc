@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <cerrno>
@@ -211,7 +212,35 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
                       concatenate("this process already has ", MappingRegistry::entries.size(),
                                   " pool mappings"));
   }
+  RACKPOOL_TRY(mapping->open_witness(file, access));
   return mapping;
+}
+
+PoolProgress& PoolMapping::get_progress(std::byte* address_space) const {
+  const std::uint64_t end = to_integer(device_.get_geometry().get_permission_offset(SegmentId{0}));
+  return *reinterpret_cast<PoolProgress*>(address_space + end - sizeof(PoolProgress));
+}
+
+Status PoolMapping::open_witness(const PoolFile& file, Access access) {
+  if (struct stat status = {};
+      fstat(file.get_descriptor(), &status) == 0 && S_ISCHR(status.st_mode))
+    return {};
+  const DeviceMemory memory = get_memory(layout_.address_space);
+  RACKPOOL_TRY(ProgressWitness::verify_progress(file, get_progress(memory.for_loads)));
+  if (access != Access::all && access != Access::node) return {};
+  const ProtectionKeyScope scope(protection_key_);
+  PoolProgress& progress = get_progress(memory.for_word_stores);
+  RACKPOOL_ASSIGN(witness, ProgressWitness::open(file, progress));
+  witness_ = std::move(witness);
+  std::ignore = witness_->record_change(progress);
+  return access == Access::all ? ProgressWitness::persist_progress(file, progress) : Status{};
+}
+
+void PoolMapping::record_progress() {
+  if (!witness_ || is_replaced_.load()) return;
+  const ProtectionKeyScope scope(protection_key_);
+  if (!witness_->record_change(get_progress(get_memory(layout_.address_space).for_word_stores)))
+    replace();
 }
 
 PoolMapping::~PoolMapping() {

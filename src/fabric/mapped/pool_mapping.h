@@ -10,6 +10,7 @@
 
 #include "fabric/device.h"
 #include "fabric/mapped/pool_file.h"
+#include "fabric/mapped/progress_witness.h"
 
 namespace rackpool {
 
@@ -51,6 +52,10 @@ class PoolMapping {
   // False in a child process of the one that created the mapping.
   [[nodiscard]] bool is_in_this_process() const;
 
+  // Makes every earlier copy of the file recognisable as older. If the file has gone back in time,
+  // it replaces the mapping instead. It needs Access::all or Access::node.
+  void record_progress();
+
   // From now on, SIGURG replaces the mapping unless `incarnation` is attached.
   void bind_to(Incarnation incarnation) { incarnation_.store(incarnation); }
   // Executes a compare-exchange of a permission word as the bound incarnation, and makes the page
@@ -70,6 +75,8 @@ class PoolMapping {
   PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
               const PoolFile& file);
 
+  [[nodiscard]] PoolProgress& get_progress(std::byte* address_space) const;
+  [[nodiscard]] Status open_witness(const PoolFile& file, Access access);
   [[nodiscard]] DeviceMemory get_memory(std::uint64_t position) const;
   // Maps a range of `store_mapping_` afresh and read-only, which frees its page tables.
   [[nodiscard]] bool remap_range(std::uint64_t position, std::uint64_t size) const;
@@ -88,6 +95,7 @@ class PoolMapping {
   PoolFileLayout layout_;
   Device device_;
   pid_t process_id_;
+  std::unique_ptr<ProgressWitness> witness_;
   std::atomic<Incarnation> incarnation_{Incarnation::none};
   // Set only after the replacement is complete, so a handler that sees it has nothing to wait for.
   std::atomic<bool> is_replaced_{false};

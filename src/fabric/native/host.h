@@ -21,6 +21,8 @@ class Mapping {
   // Afterwards no store through this mapping reaches the pool, loads return zeros, and the
   // mapping's file lock is free.
   virtual void close() = 0;
+  // For the pool process: makes every earlier copy of a pool file recognisable as older.
+  virtual void record_progress() {}
   // For the pool process, after its last store: lets a pool in a file survive a restart of the
   // host.
   [[nodiscard]] virtual Status persist() { return {}; }

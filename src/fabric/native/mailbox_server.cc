@@ -142,6 +142,7 @@ Duration MailboxServer::serve_round() {
   }
   if (has_request) {
     log_.commit_round(round_.finish_round(), responses_);
+    mapping_->record_progress();
     idle_start_.reset();
     return Duration::zero();
   }

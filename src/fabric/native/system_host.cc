@@ -33,6 +33,8 @@ class SystemMapping final : public Mapping {
     locked_file_.reset();
   }
 
+  void record_progress() override { mapping_->record_progress(); }
+
   [[nodiscard]] Status persist() override {
     return locked_file_ ? locked_file_->mark_synchronised() : Status{};
   }

@@ -85,6 +85,8 @@ void PoolService::execute(Incarnation issuer, std::span<WordOperation> operation
       });
   may_change_permission ? exclusive.lock() : shared.lock();
   for (WordOperation& operation : operations) device.execute(issuer, operation);
+  // Before the response, so that a file that lacks any acknowledged commit is refused.
+  if (std::ranges::any_of(operations, &WordOperation::is_atomic)) mapping_->record_progress();
 }
 
 void PoolService::write_lines(Incarnation issuer, const LineWrite& write) {

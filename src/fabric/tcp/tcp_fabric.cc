@@ -48,14 +48,15 @@ class TcpFabric final : public Fabric {
                                    .pool_id = geometry_.pool_id,
                                    .incarnation = opened.response.incarnation};
     return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), join_request,
-                                     opened.response, options.link_timeout);
+                                     opened.response, options);
   }
 
   [[nodiscard]] Result<std::unique_ptr<Link>> open_inspection_link() override {
     const OpenRequest request{.pool_id = geometry_.pool_id};
     RACKPOOL_ASSIGN(opened, open_connection(dialer_, *spare_, request, kInspectionTimeout));
     return std::make_unique<TcpLink>(dialer_, std::move(opened.connection), request,
-                                     opened.response, kInspectionTimeout, spare_);
+                                     opened.response,
+                                     AttachOptions{.link_timeout = kInspectionTimeout}, spare_);
   }
 
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {

@@ -18,15 +18,16 @@ constexpr std::size_t kMaxEagerConnectionCount = 8;
 }  // namespace
 
 TcpLink::TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
-                 const OpenRequest& join_request, const OpenResponse& response, Duration timeout,
-                 std::weak_ptr<SpareConnection> spare)
+                 const OpenRequest& join_request, const OpenResponse& response,
+                 const AttachOptions& options, std::weak_ptr<SpareConnection> spare)
     : dialer_(std::move(dialer)),
       join_request_(join_request),
       segments_begin_(response.geometry.get_segment_offset(SegmentId{0})),
       max_connection_count_(
           std::clamp(response.max_connection_count, kMinConnectionCount, kMaxConnectionCount)),
-      timeout_(timeout > Duration::zero() ? timeout : Duration::max()),
+      timeout_(options.link_timeout > Duration::zero() ? options.link_timeout : Duration::max()),
       spare_(std::move(spare)),
+      pacer_(get_system_runtime(), options.node_count),
       idle_connections_{connection.get()} {
   connections_.push_back(std::move(connection));
 }
@@ -95,17 +96,7 @@ void TcpLink::record_lease_round_trip(TimePoint start) {
   const TimePoint now = get_system_runtime().get_time();
   silence_deadline_.store(add_saturating(now, timeout_));
   baseline_round_trip_.store(std::min(baseline_round_trip_.load(), now - start));
-  record_round_trip(now - start);
-}
-
-// One retransmission or preemption raises the average by a few milliseconds only. It falls more
-// slowly than it rises, so that paused threads do not all resume when the queue first empties.
-// Concurrent updates may overwrite each other.
-void TcpLink::record_round_trip(Duration duration) {
-  const Duration average = queueing_delay_.load();
-  const Duration sample =
-      std::clamp(duration - baseline_round_trip_.load(), Duration{}, 2 * average + 20ms);
-  queueing_delay_.store(average + (sample - average) / (sample > average ? 4 : 16));
+  pacer_.record_delay(now - start - baseline_round_trip_.load());
 }
 
 void TcpLink::reserve_lease_channel() {
@@ -140,7 +131,8 @@ bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
     const TimePoint start = is_timed ? get_system_runtime().get_time() : TimePoint{};
     has_succeeded =
         connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_, observer);
-    if (is_timed) record_round_trip(get_system_runtime().get_time() - start);
+    if (is_timed)
+      pacer_.record_delay(get_system_runtime().get_time() - start - baseline_round_trip_.load());
     has_succeeded ? release_connection(connection) : detach();
   }
   return has_succeeded;
@@ -180,6 +172,7 @@ void TcpLink::detach() {
   const std::scoped_lock lock(mutex_);
   if (is_detached_.exchange(true)) return;
   for (const auto& connection : connections_) connection->shut_down();
+  pacer_.stop_pacing();
   for (Waiter* waiter : std::exchange(waiters_, {})) waiter->event.notify_all();
 }
 

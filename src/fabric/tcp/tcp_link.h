@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "fabric/link.h"
+#include "fabric/pacer.h"
 #include "fabric/tcp/connection.h"
 
 namespace rackpool::tcp {
@@ -32,11 +33,11 @@ class SpareConnection {
 
 class TcpLink final : public Link {
  public:
-  // `connection` is open. `join_request` opens further ones. A zero `timeout` means none. An
+  // `connection` is open. `join_request` opens further ones. An
   // inspection link leaves a connection in `spare` when it is destroyed.
   TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
-          const OpenRequest& join_request, const OpenResponse& response, Duration timeout,
-          std::weak_ptr<SpareConnection> spare = {});
+          const OpenRequest& join_request, const OpenResponse& response,
+          const AttachOptions& options, std::weak_ptr<SpareConnection> spare = {});
   ~TcpLink() override;
 
   [[nodiscard]] Incarnation get_incarnation() const override { return join_request_.incarnation; }
@@ -48,9 +49,8 @@ class TcpLink final : public Link {
   void detach() override;
   void reserve_lease_channel() override;
   void register_thread() override;
-  [[nodiscard]] Duration get_queueing_delay() const override {
-    return is_detached_.load() ? Duration{} : queueing_delay_.load();
-  }
+  void wait_for_admission(Duration timeout) override { pacer_.wait_for_admission(timeout); }
+  [[nodiscard]] Duration get_renewal_cost() const override { return kNetworkRenewalCost; }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
 
  private:
@@ -62,7 +62,6 @@ class TcpLink final : public Link {
   [[nodiscard]] TimePoint compute_deadline() const;
   // The caller holds `lease_mutex_`.
   void record_lease_round_trip(TimePoint start);
-  void record_round_trip(Duration duration);
   // Returns null if the link is or becomes detached.
   [[nodiscard]] Connection* acquire_connection();
   // Waits until `release_connection` hands one over, in order of arrival: a thread that was
@@ -89,8 +88,7 @@ class TcpLink final : public Link {
   Connection* lease_connection_ = nullptr;
   // Its shortest round trip. A node that joins a congested rack sees no short one, hence the limit.
   std::atomic<Duration> baseline_round_trip_{std::chrono::milliseconds(10)};
-  // A moving average of how far small round trips exceed the baseline.
-  std::atomic<Duration> queueing_delay_;
+  Pacer pacer_;
   // `timeout_` after the latest answer on the lease connection. Until then the link is not silent.
   std::atomic<TimePoint> silence_deadline_;
 

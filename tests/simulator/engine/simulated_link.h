@@ -2,7 +2,9 @@
 // between the operations of a batch, and between the words of an uncached line.
 #pragma once
 
+#include "fabric/pacer.h"
 #include "simulator/engine/simulated_pool.h"
+#include "simulator/engine/simulated_runtime.h"
 
 namespace rackpool::simulation {
 
@@ -20,8 +22,12 @@ class SimulatedLink final : public Link {
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
     return pool_.options_.is_remote ? &has_lost_round_trip_ : nullptr;
   }
-  [[nodiscard]] Duration get_queueing_delay() const override {
-    return pool_.options_.queueing_delay;
+  void wait_for_admission(Duration timeout) override {
+    pacer_.record_delay(pool_.options_.queueing_delay);
+    pacer_.wait_for_admission(timeout);
+  }
+  [[nodiscard]] Duration get_renewal_cost() const override {
+    return pool_.options_.is_remote ? kNetworkRenewalCost : Duration{};
   }
   void set_dirty_line_source(const std::function<std::vector<LineWrite>()>& source) override {
     list_dirty_lines_ = source;
@@ -52,6 +58,9 @@ class SimulatedLink final : public Link {
   const Process& process_;
   Incarnation incarnation_;
   Duration timeout_;
+  SimulatedRuntime pacer_runtime_{pool_.scheduler_, *pool_.scheduler_.get_current_task().process,
+                                  to_integer(incarnation_)};
+  Pacer pacer_{pacer_runtime_, pool_.get_geometry().port_count};
   bool is_latched_ = false;
   std::atomic<bool> has_lost_round_trip_{false};
   std::function<std::vector<LineWrite>()> list_dirty_lines_;

@@ -1,4 +1,4 @@
-#include "membership/pacer.h"
+#include "fabric/pacer.h"
 
 #include <algorithm>
 #include <cmath>
@@ -15,20 +15,27 @@ constexpr Duration kSaturatedDelay = 25ms;
 constexpr Duration kMaxPause = 4s;
 constexpr std::uint64_t kLargeRackThreadCount = 2048;
 
-// Returns 0 at kToleratedDelay and 1 at kSaturatedDelay, up to `limit`.
-double compute_congestion(Duration delay, double limit) {
-  return std::clamp(1.0 * (delay - kToleratedDelay) / (kSaturatedDelay - kToleratedDelay), 0.0,
-                    limit);
-}
-
 }  // namespace
+
+// One retransmission or preemption raises the average by a few milliseconds only. It falls more
+// slowly than it rises, so that paused threads do not all resume when the queue first empties.
+// Concurrent updates may overwrite each other.
+void Pacer::record_delay(Duration delay) {
+  const Duration average = queueing_delay_.load();
+  const Duration sample = std::clamp(delay, Duration{}, 2 * average + 20ms);
+  queueing_delay_.store(average + (sample - average) / (sample > average ? 4 : 16));
+}
 
 // The pause grows with the cube of the excess delay, and with the number of threads that can cause
 // one. A slow link in a small rack is thus hardly throttled.
 Duration Pacer::compute_pause() const {
-  const double congestion = compute_congestion(port_.get_queueing_delay(), 2);
+  if (is_stopped_.load()) return {};
+  const double congestion = std::clamp(
+      1.0 * (queueing_delay_.load() - kToleratedDelay) / (kSaturatedDelay - kToleratedDelay), 0.0,
+      2.0);
+  // The other nodes presumably have as many waiting threads, and one that is running.
   const std::uint64_t thread_count =
-      std::min(parameters_.node_count * (session_count_.load() + 1), kLargeRackThreadCount);
+      std::min(node_count_ * (waiter_count_.load() + 1), kLargeRackThreadCount);
   const double share =
       std::pow(congestion, 3) * static_cast<double>(thread_count) / kLargeRackThreadCount;
   return std::chrono::duration_cast<Duration>(kMaxPause * std::min(share, 1.0));
@@ -36,16 +43,18 @@ Duration Pacer::compute_pause() const {
 
 // It sleeps in growing steps, so that a short delay causes no long pause. The random share keeps
 // threads that began to pause together from resuming together.
-void Pacer::sleep_while_congested(Duration timeout) const {
-  if (port_.get_queueing_delay() <= kToleratedDelay) return;
+void Pacer::wait_for_admission(Duration timeout) {
+  if (queueing_delay_.load() <= kToleratedDelay) return;
+  ++waiter_count_;
   const auto percent = static_cast<std::int64_t>(50 + runtime_.get_random() % 50);
   for (Duration elapsed{};;) {
     const Duration remaining = std::min(compute_pause() * percent / 100, timeout) - elapsed;
-    if (remaining <= Duration{}) return;
+    if (remaining <= Duration{}) break;
     const Duration step = std::min(remaining, std::max(elapsed, kToleratedDelay) * percent / 100);
     runtime_.sleep_for(step);
     elapsed += step;
   }
+  --waiter_count_;
 }
 
 }  // namespace rackpool

@@ -1,0 +1,107 @@
+"""A pool file that went back in time is refused until `rackpool restore` makes it a new pool."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from rack_driver import EXIT_CORRUPT, EXIT_OTHER, is_running, wait_until
+
+REFUSAL = "went back in time"
+
+
+def take_token(rack):
+    return int(rack.run_command("lock", "name", "--", "printenv", "RACKPOOL_FENCING_TOKEN").stdout)
+
+
+def start_rack(rack, pool_file, transport):
+    return rack.start_nodes(2, pool_size="16MiB", pool_file=pool_file, transport=transport)
+
+
+def stop_process(pid, signal_number):
+    os.kill(pid, signal_number)
+    wait_until(lambda: not is_running(pid))
+
+
+@pytest.mark.parametrize("is_copy_live", [False, True], ids=["stopped", "live"])
+@pytest.mark.parametrize("transport", ["file", "tcp"])
+def test_older_copy_is_refused_until_it_is_restored(create_rack, tmp_path, transport, is_copy_live):
+    pool_file, copy = tmp_path / "pool", tmp_path / "copy"
+    rack = start_rack(create_rack(), pool_file, transport)
+    rack.put_value("key", b"old")
+    if not is_copy_live:
+        rack.run_command("down")
+    shutil.copy(pool_file, copy)
+    if not is_copy_live:
+        start_rack(rack, pool_file, transport)
+    rack.expect_error(EXIT_OTHER, "is in use", "restore", pool_file)
+
+    pool_ids, tokens = [], []
+    for _ in range(2):
+        rack.put_value("key", b"new")
+        pool_ids.append(rack.get_status()["pool"]["id"])
+        tokens += [take_token(rack), take_token(rack)]
+        rack.run_command("down")
+        shutil.copy(copy, pool_file)
+        rack.expect_error(EXIT_CORRUPT, REFUSAL, "up", pool_file=pool_file, transport=transport)
+        rack.run_command("restore", pool_file)
+        start_rack(rack, pool_file, transport)
+        assert rack.get_value("key") == b"old"
+        assert take_token(rack) > max(tokens)
+        assert rack.get_status()["pool"]["id"] not in pool_ids
+        rack.run_command("check")
+
+
+def test_killed_pool_process_refuses_a_directory_that_lost_its_writes(create_rack, tmp_path):
+    (tmp_path / "disk").mkdir()
+    rack = start_rack(create_rack(), tmp_path / "disk/pool", "tcp")
+    rack.put_value("key", b"old")
+    shutil.copytree(tmp_path / "disk", tmp_path / "synchronised")
+    rack.put_value("key", b"new")
+    stop_process(rack.get_status()["pool"]["pid"], signal.SIGKILL)
+    shutil.copytree(tmp_path / "synchronised", tmp_path / "disk", dirs_exist_ok=True)
+    rack.expect_error(EXIT_OTHER, REFUSAL, "fault", "restart", "--pool")
+
+    # The nodes have kept running, and join the new pool.
+    rack.run_command("restore", tmp_path / "disk/pool")
+    rack.run_command("fault", "restart", "--pool")
+    assert rack.get_value("key") == b"old"
+
+
+def remove_volatile_witness(pool_file):
+    """Does what a restart of the machine does."""
+    directory = Path(f"/dev/shm/.rackpool-progress-{os.geteuid()}")
+    newest_first = sorted(directory.iterdir(), key=os.path.getmtime, reverse=True)
+    next(path for path in newest_first if bytes(pool_file) in path.read_bytes()).unlink()
+
+
+def test_older_copy_is_refused_after_a_restart_of_the_machine(create_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    rack = create_rack()
+    for copy in ("older", "newest"):
+        start_rack(rack, pool_file, "tcp").run_command("down")
+        shutil.copy(pool_file, tmp_path / copy)
+    remove_volatile_witness(pool_file)
+    (tmp_path / "older").rename(pool_file)
+    rack.expect_error(EXIT_CORRUPT, REFUSAL, "up", pool_file=pool_file, transport="tcp")
+    (tmp_path / "newest").rename(pool_file)
+    start_rack(rack, pool_file, "tcp")
+
+
+def test_running_nodes_refuse_an_older_pool_that_has_no_witness(create_rack, tmp_path):
+    pool_file = tmp_path / "pool"
+    rack = start_rack(create_rack(), pool_file, "tcp")
+    rack.put_value("key", b"old")
+    shutil.copy(pool_file, tmp_path / "copy")
+    epoch = rack.get_status()["pool"]["safe_epoch"]
+    wait_until(lambda: rack.get_status()["pool"]["safe_epoch"] > epoch + 10)
+    stop_process(rack.get_status()["pool"]["pid"], signal.SIGKILL)
+    remove_volatile_witness(pool_file)
+    (tmp_path / "pool.progress").unlink()
+    (tmp_path / "copy").rename(pool_file)
+    rack.run_command("fault", "restart", "--pool")
+    for node in (0, 1):
+        rack.expect_error(EXIT_CORRUPT, REFUSAL, "get", "key", node=node)
+    assert REFUSAL in rack.run_command("check", check=False).stdout.decode()
