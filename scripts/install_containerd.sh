@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
 # Unpacks Debian's containerd 1.7 (trixie) and 2.x (sid) into build/tools, for the tests. It changes
 # neither the machine's packages nor its package lists.
+#
+# With --with-runc it also unpacks sid's runc, which pods in a user namespace need.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 tools=$PWD/build/tools
-[[ -d $tools/containerd-1.7 && -d $tools/containerd-2 ]] && exit 0
+[[ -d $tools/containerd-1.7 && -d $tools/containerd-2 && ($# == 0 || -d $tools/runc/bin) ]] && exit 0
 mkdir -p "$tools"
 apt_directory=$(mktemp --directory "$tools/apt.XXXXXX")
 trap 'rm -rf "$apt_directory"' EXIT
@@ -27,3 +29,13 @@ for entry in 1.7:trixie 2:sid; do
   rm -rf containerd_*.deb "$tools/containerd-${entry%:*}"
   mv package/usr/bin "$tools/containerd-${entry%:*}"
 done
+
+if [[ ${1:-} == --with-runc ]]; then
+  apt-get "${options[@]}" download {runc,libc6,libseccomp2}/sid
+  for package in ./*.deb; do dpkg --extract "$package" "$tools/runc"; done
+  libraries=$tools/runc/usr/lib/x86_64-linux-gnu
+  # runc executes itself again, so a wrapper that starts it with sid's loader would not do.
+  patchelf --set-interpreter "$libraries/ld-linux-x86-64.so.2" "$tools/runc/usr/sbin/runc"
+  patchelf --force-rpath --set-rpath "$libraries" "$tools/runc/usr/sbin/runc"
+  ln -s usr/sbin "$tools/runc/bin"
+fi

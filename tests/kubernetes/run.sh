@@ -6,7 +6,7 @@ cd "$(dirname "$0")/../.."
 
 kubernetes=$PWD/build/tools/kubernetes
 if [[ ${1:-} != --in-namespaces ]]; then
-  scripts/install_containerd.sh
+  scripts/install_containerd.sh --with-runc
   if [[ ! -x $kubernetes/bin/kubelet ]]; then
     micromamba create --yes --quiet --prefix "$kubernetes" --override-channels \
       --channel conda-forge kubernetes-{node,server,client}=1.34 etcd
@@ -32,5 +32,5 @@ done
 mkdir /run/proc
 mount -t proc proc /run/proc
 
-export PATH=$PATH:$kubernetes/bin PYTHONPATH=tests/system
+export PATH=$PWD/build/tools/runc/bin:$PATH:$kubernetes/bin PYTHONPATH=tests/system
 /usr/bin/python3 -m pytest tests/kubernetes "$@"

@@ -8,7 +8,7 @@ import pytest
 from conftest import create_rack  # noqa: F401
 from containerd_driver import VERSIONS
 from containerd_fixtures import BASE_LAYER, SLEEP, USERS, Cluster, build_data_image
-from image_builder import build_image, build_layer
+from image_builder import Entry, build_image, build_layer
 from kubernetes_driver import NODE_NAME, TAINT_USER, Kubernetes, install_cni_plugin
 from rack_driver import wait_until
 
@@ -130,3 +130,33 @@ def test_node_is_purged_and_then_switched_back_to_overlayfs(cluster, version):
             kubernetes.start_kubelet(cluster.containerd, None)
         kubernetes.run_kubectl("uncordon", NODE_NAME)
         assert cluster.run_pod(reference) == expected
+
+
+def test_pod_in_user_namespace_copies_no_file(cluster):
+    kubernetes = cluster.start_cluster("2")
+    image, expected = build_data_image(1, 50_000_000)
+    reference = cluster.registry.push_image(
+        "app", build_image([*image.layers, [Entry("owned", uid=7)]]))
+    for _ in range(2):
+        pod = kubernetes.create_pod(reference, SLEEP, hostUsers=False)
+        kubernetes.wait_for_phase(pod, ["Running"])
+        script = "sha256sum /data; echo >>/owned; stat -c %u / /data /owned; cat /proc/self/uid_map"
+        output = kubernetes.run_kubectl("exec", pod, "--", "sh", "-ec", script).stdout
+        assert output.startswith(expected + "0\n0\n7\n") and output.split()[-2] != "0"
+    assert sum(path.lstat().st_size for path in cluster.rack.directory.glob(
+        "nodes/0/snapshots/data/*/fs/**/*")) < 1_000_000
+
+
+def test_images_of_finished_jobs_give_way_to_running_pod(cluster):
+    kubernetes = cluster.start_cluster("2", nodes=1, pool_size="256MiB")
+    images = [build_data_image(seed, 100_000_000) for seed in range(5)]
+    references = [cluster.registry.push_image(f"app:{index}", image)
+                  for index, (image, _) in enumerate(images)]
+    for index in range(3):
+        assert cluster.run_pod(references[index]) == images[index][1]
+    pod = kubernetes.create_pod(references[3], SLEEP)
+    kubernetes.wait_for_phase(pod, ["Running"])
+    assert cluster.run_pod(references[4]) == images[4][1]
+    assert kubernetes.run_kubectl("exec", pod, "--", *HASH_DATA).stdout == images[3][1]
+    data_layer = images[3][0].layers[1]
+    assert cluster.registry.count_blob_bytes([data_layer.digest]) <= 1.05 * data_layer.size
