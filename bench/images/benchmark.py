@@ -50,7 +50,8 @@ def build_images(size_bytes: int, file_count: int) -> dict[str, real_image.RealI
 def run_timer(reference: str, pool_bytes: int, mode: str) -> Report:
     with tempfile.TemporaryDirectory() as directory:
         command = [str(TIMER), directory, reference, str(pool_bytes), mode]
-        return dict(json.loads(subprocess.check_output(command)))
+        # The store's log lines precede the report.
+        return dict(json.loads(subprocess.check_output(command).splitlines()[-1]))
 
 
 def format_range(values: list[float], digit_count: int = 2) -> str:
