@@ -26,6 +26,9 @@ namespace fs = std::filesystem;
 constexpr std::array kForwardedSignals = {SIGHUP,  SIGINT,  SIGQUIT, SIGTERM,
                                           SIGUSR1, SIGUSR2, SIGWINCH};
 constexpr auto kRemovalTimeout = std::chrono::seconds(20);
+// How long a start keeps its slot at most. It may be waiting for a registry.
+constexpr auto kStartSlotTimeout = std::chrono::seconds(2);
+constexpr const char* kPidFileName = "pid";
 constexpr auto kRetryInterval = std::chrono::milliseconds(10);
 
 // A bundle is `containers_directory`/<container id>. It holds runc's state directory too.
@@ -92,6 +95,21 @@ Result<Bundle> create_bundle(const fs::path& containers_directory) {
   }
 }
 
+// Waits until fewer containers of the tree are starting than there are processors, and returns a
+// lock on one byte of its record. The kernel visits every thread of the machine for each container
+// that starts, so 1,000 runc processes at once take much longer than the same in turn.
+FileDescriptor acquire_start_slot(const TreeLayout& tree) {
+  FileDescriptor record(::open(tree.get_record().c_str(), O_WRONLY | O_CLOEXEC));
+  const unsigned slot_count = std::max(std::thread::hardware_concurrency(), 1U);
+  const unsigned first_slot = std::random_device()() % slot_count;
+  for (unsigned attempt = 0; attempt <= slot_count; ++attempt) {
+    struct flock slot{
+        .l_type = F_WRLCK, .l_start = (first_slot + attempt) % slot_count, .l_len = 1};
+    if (::fcntl(record.get(), attempt < slot_count ? F_OFD_SETLK : F_OFD_SETLKW, &slot) == 0) break;
+  }
+  return record;
+}
+
 Status enter_mount_namespace() {
   if (::unshare(CLONE_NEWNS) != 0 ||
       ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
@@ -155,13 +173,17 @@ void remove_abandoned_bundles(const fs::path& containers_directory) {
 
 // Forks a process that removes the bundle once this process has ended, for whatever reason. It
 // shares the bundle's lock. Without it, the next container or `remove_containers` does that.
-void start_background_process(const Bundle& bundle, pid_t runc_pid) {
+void start_background_process(const Bundle& bundle, pid_t runc_pid, FileDescriptor start_slot) {
   const FileDescriptor owner = open_process(::getpid());
   const FileDescriptor runc = open_process(runc_pid);
   if (::fork() != 0) return;
   ::setsid();
   // The caller of `rackpool run` may wait for the end of any pipe that it passed in.
-  close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor()});
+  close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor(), start_slot.get()});
+  for (Duration elapsed{}; elapsed < kStartSlotTimeout; elapsed += kRetryInterval) {
+    if (::access(kPidFileName, F_OK) == 0 || wait_until_readable(runc, kRetryInterval)) break;
+  }
+  start_slot = {};
   // Here, it cannot delay the forwarding of a signal.
   remove_abandoned_bundles(bundle.get_path().parent_path());
   while (!wait_until_readable(owner, std::chrono::hours(1))) {
@@ -171,12 +193,14 @@ void start_background_process(const Bundle& bundle, pid_t runc_pid) {
   ::_exit(bundle.remove() ? 0 : 1);
 }
 
-Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
+Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options,
+                       FileDescriptor start_slot) {
   RACKPOOL_TRY(mount_root_file_system(bundle, options.tree));
   RACKPOOL_TRY(write_runtime_spec(bundle, options));
   const sigset_t signals = block_signals();
-  RACKPOOL_ASSIGN(pid, spawn_process(bundle.get_runc_command({"run"}), {}));
-  start_background_process(bundle, pid);
+  RACKPOOL_ASSIGN(pid,
+                  spawn_process(bundle.get_runc_command({"run", "--pid-file", kPidFileName}), {}));
+  start_background_process(bundle, pid, std::move(start_slot));
   return wait_for_runc(pid, signals);
 }
 
@@ -192,9 +216,10 @@ Result<FileDescriptor> lock_tree(const TreeLayout& tree) {
 }
 
 Result<int> run_container(const fs::path& containers_directory, const ContainerOptions& options) {
+  FileDescriptor start_slot = acquire_start_slot(options.tree);
   RACKPOOL_TRY(enter_mount_namespace());
   RACKPOOL_ASSIGN(bundle, create_bundle(containers_directory));
-  auto exit_code = run_bundle(bundle, options);
+  auto exit_code = run_bundle(bundle, options, std::move(start_slot));
   if (!exit_code) std::ignore = bundle.remove();
   return exit_code;
 }
