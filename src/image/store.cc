@@ -1,5 +1,6 @@
 #include "image/store.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "base/errors.h"
@@ -56,6 +57,8 @@ std::vector<ImageVersion> describe_versions(std::span<const RecordPointer> recor
 
 Result<std::unique_ptr<Store>> Store::open(Node& node, registry::Client& client,
                                            StoreOptions options) {
+  // This also creates the default logger before several threads can use it.
+  spdlog::debug("opening the image store in {}", options.directory.native());
   for (const char* name : {"tables", "records"}) {
     std::error_code error;
     std::filesystem::create_directories(options.directory / name, error);
