@@ -12,8 +12,19 @@ constexpr int kAuditIdleFactor = 3;
 
 AuditJob::AuditJob(Member& member) : member_(member), worker_(member.runtime) {}
 
-void AuditJob::start() {
-  worker_.start("pool-auditor", ThreadPriority::normal, [this] { return run_step(); });
+void AuditJob::wake() {
+  const std::lock_guard lock(start_mutex_);
+  if (std::exchange(may_start_, false))
+    worker_.start("pool-auditor", ThreadPriority::normal, [this] { return run_step(); });
+  worker_.wake();
+}
+
+void AuditJob::stop() {
+  {
+    const std::lock_guard lock(start_mutex_);
+    may_start_ = false;
+  }
+  worker_.stop();
 }
 
 Leftovers AuditJob::get_leftovers() const {
@@ -25,7 +36,7 @@ void AuditJob::request_work(Leftovers leftovers) {
   if (leftovers == Leftovers::none) return;
   needs_takeover_.store(true);
   if (leftovers == Leftovers::unknown) needs_audit_.store(true);
-  worker_.wake();
+  wake();
 }
 
 Duration AuditJob::run_step() {

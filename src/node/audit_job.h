@@ -1,5 +1,5 @@
 // The thread that returns the segments of revoked incarnations, and damaged ones, to normal use.
-// Nothing waits for it, and it sleeps unless a node has failed or something is damaged.
+// Nothing waits for it, and it starts only once a node has failed or something is damaged.
 #pragma once
 
 #include "base/worker.h"
@@ -14,15 +14,14 @@ class AuditJob {
  public:
   explicit AuditJob(Member& member);
 
-  void start();
-  void stop() { worker_.stop(); }
+  void stop();
   // After `stop`: the work that this job had taken on and has not finished.
   [[nodiscard]] Leftovers get_leftovers() const;
 
   // Thread-safe. `segments` also repairs malformed permission words.
   void request_work(Leftovers leftovers);
   // Thread-safe. The segment table has unscanned segments.
-  void wake() { worker_.wake(); }
+  void wake();
 
  private:
   Duration run_step();
@@ -32,6 +31,8 @@ class AuditJob {
   Duration continue_audit();
 
   Member& member_;
+  Mutex start_mutex_;
+  bool may_start_ = true;
   std::atomic<bool> needs_takeover_{false};
   std::atomic<bool> needs_audit_{false};
 

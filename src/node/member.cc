@@ -63,7 +63,6 @@ void Member::start(std::function<void(const char* reason)> on_detached) {
   });
   cleaning.start();
   sealing.start();
-  audit.start();
   recovery.start();
 }
 
