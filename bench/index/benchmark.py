@@ -125,6 +125,8 @@ def compare_with_peers(benchmark: Benchmark) -> None:
     phases = make_lookup_phases()
     for distribution, zipf in DISTRIBUTIONS.items():
         phases[f"Publish and free, {distribution}"] = {"operation": "publish", "zipf": zipf}
+        phases[f"Batched publishes, {distribution}"] = {
+            "operation": "publish", "zipf": zipf, "batch_size": BATCH_SIZE}
     peers = build_peers()
     results = measure_alternately(benchmark, ["rackpool", *peers], phases)
     for name, rates in results.items():
@@ -161,6 +163,7 @@ def compare_sizes(benchmark: Benchmark) -> None:
         "Single lookups of absent keys": {**lookups, "is_absent": True},
         "Batched lookups of absent keys": {**lookups, "batch_size": BATCH_SIZE, "is_absent": True},
         "Single publishes": {"operation": "publish"},
+        "Batched publishes": {"operation": "publish", "batch_size": BATCH_SIZE},
     }
     count = benchmark.key_count
     sizes = [(8, 8, count), (8, 64, count), (8, 512, count // 4), (8, 4096, count // 32),

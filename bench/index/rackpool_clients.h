@@ -47,7 +47,15 @@ class Client {
   }
 
   bool put_values(std::span<const Name> names, const Value* values) {
-    return is_found(session_.put(make_key(names[0]), std::as_bytes(std::span(values->words))));
+    const auto get_bytes = [values](std::size_t index) {
+      return std::as_bytes(std::span(values[index].words));
+    };
+    if (names.size() == 1) return is_found(session_.put(make_key(names[0]), get_bytes(0)));
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      writes_[index].key = make_key(names[index]);
+      writes_[index].value = get_bytes(index);
+    }
+    return is_found(session_.put_batch({writes_.data(), names.size()}));
   }
 
   bool lock_and_unlock(const Name& name) {
@@ -69,6 +77,7 @@ class Client {
 
   Session session_;
   std::vector<Lookup> lookups_{kMaxBatchSize};
+  std::vector<Write> writes_{kMaxBatchSize};
 };
 
 template <typename Name, typename Value>
@@ -92,8 +101,14 @@ class CClient {
   }
 
   bool put_values(std::span<const Name> names, const Value* values) {
-    const rackpool_key key{kTenant, names.data(), sizeof(Name)};
-    return is_found(rackpool_put(session_, &key, values, sizeof(Value), nullptr, nullptr));
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      writes_[index].key = {kTenant, &names[index], sizeof(Name)};
+      writes_[index].value = &values[index];
+      writes_[index].value_size = sizeof(Value);
+    }
+    return is_found(names.size() == 1 ? rackpool_put(session_, &writes_[0].key, values,
+                                                     sizeof(Value), nullptr, nullptr)
+                                      : rackpool_put_batch(session_, writes_.data(), names.size()));
   }
 
   static bool lock_and_unlock(const Name&) { return false; }
@@ -109,6 +124,7 @@ class CClient {
 
   rackpool_session* session_ = nullptr;
   std::vector<rackpool_lookup> lookups_{kMaxBatchSize};
+  std::vector<rackpool_write> writes_{kMaxBatchSize};
 };
 
 }  // namespace rackpool::bench

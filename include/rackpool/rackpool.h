@@ -60,6 +60,18 @@ typedef struct rackpool_lookup {
   rackpool_code code;
 } rackpool_lookup;
 
+// One put of a batch or of an atomic publish.
+typedef struct rackpool_write {
+  rackpool_key key;
+  const void* value;
+  size_t value_size;
+  // Null: no condition.
+  const rackpool_version* expected_version;
+  // Set by the call.
+  rackpool_version version;
+  rackpool_code code;
+} rackpool_write;
+
 // Which values rackpool_scan visits. All zero selects the keys of every tenant.
 typedef struct rackpool_scan_options {
   // Null: every tenant.
@@ -124,6 +136,13 @@ rackpool_code rackpool_scan(rackpool_session* session, const rackpool_scan_optio
 rackpool_code rackpool_put(rackpool_session* session, const rackpool_key* key, const void* value,
                            size_t value_size, const rackpool_version* expected_version,
                            rackpool_version* new_version);
+// Saves each write on its own, sets the `code` of each, and returns the first that is not
+// RACKPOOL_OK.
+rackpool_code rackpool_put_batch(rackpool_session* session, rackpool_write* writes,
+                                 size_t write_count);
+// Publishes all of up to 64 distinct keys at one instant, or none of them.
+rackpool_code rackpool_put_atomic(rackpool_session* session, rackpool_write* writes,
+                                  size_t write_count);
 rackpool_code rackpool_erase(rackpool_session* session, const rackpool_key* key);
 // Fails with RACKPOOL_CONFLICT if the key has a value of another version.
 rackpool_code rackpool_erase_version(rackpool_session* session, const rackpool_key* key,

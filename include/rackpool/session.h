@@ -64,6 +64,15 @@ struct Lookup {
   Result<ValueInfo> result;
 };
 
+// One put of a batch or of an atomic publish.
+struct Write {
+  Key key;
+  Bytes value;
+  std::optional<Version> expected;
+  // Set by the call: the new version, or why this write failed.
+  Result<Version> result;
+};
+
 // One version of a value. It can be neither copied nor moved out of its section's scope.
 class ObjectView {
  public:
@@ -159,7 +168,8 @@ class Session {
   [[nodiscard]] Result<std::string> get_string(Key key);
   // Returns the whole value with its version, for a later conditional write.
   [[nodiscard]] Result<VersionedValue> get_versioned(Key key);
-  // Performs all `lookups` in the round trips of one. Fails as a whole only with `fenced`.
+  // Performs all `lookups` in the round trips of one. They see all or none of each atomic publish.
+  // Fails as a whole only with `fenced`.
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
   // Calls `visit` for each selected value, in no particular order, until it returns false. `visit`
   // runs outside the scan's read sections, so it may do I/O and use this session. A key that exists
@@ -176,6 +186,12 @@ class Session {
   [[nodiscard]] Result<Version> publish(Draft draft, std::optional<Version> expected = {});
   // Allocates, stores and publishes.
   [[nodiscard]] Result<Version> put(Key key, Bytes value, std::optional<Version> expected = {});
+  // Performs each of `writes` as its own `put`, in far fewer round trips, and sets each result.
+  // Writes to one key take effect in order. If any write has failed, returns the first such error.
+  [[nodiscard]] Status put_batch(std::span<Write> writes);
+  // Publishes up to kMaxAtomicWriteCount distinct keys at one instant, or none of them if any write
+  // fails. Fails with `timeout` if other writers of those keys interrupt every attempt for a lease.
+  [[nodiscard]] Status put_atomic(std::span<Write> writes);
   // Fails with `not_found` if the key has no value, and with `conflict` if it has another version
   // than `expected`.
   [[nodiscard]] Status erase(Key key, std::optional<Version> expected = {});

@@ -22,6 +22,7 @@ using MutableBytes = std::span<std::byte>;
 inline constexpr std::size_t kMaxTenantBytes = 255;
 inline constexpr std::size_t kMaxKeyBytes = 1024;
 inline constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxAtomicWriteCount = 64;
 inline constexpr std::uint32_t kMaxNodeCount = 2048;
 
 // A node's port on the fabric, from 0.

@@ -1,13 +1,18 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "index/scratch.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
 #include "rackpool/rackpool.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the C header names them.
 struct rackpool_node : rackpool::Node {};
-struct rackpool_session : rackpool::Session {};
+struct rackpool_session : rackpool::Session {
+  // Scratch for one batch. The vectors only grow.
+  std::vector<rackpool::Lookup> lookups;
+  std::vector<rackpool::Write> writes;
+};
 struct rackpool_lock : rackpool::Lock {};
 // NOLINTEND(readability-identifier-naming)
 
@@ -34,10 +39,14 @@ rackpool_code run_operation(const Operation& operation) noexcept {
   return static_cast<rackpool_code>(latest_error.code);
 }
 
+tl::unexpected<Error> make_null_error() {
+  return make_error(ErrorCode::invalid_argument, "a required pointer argument is null");
+}
+
 template <typename... Pointers>
 Status check_not_null(Pointers... pointers) {
   if ((... && (pointers != nullptr))) return {};
-  return make_error(ErrorCode::invalid_argument, "a required pointer argument is null");
+  return make_null_error();
 }
 
 Status check_buffer(const void* buffer, std::size_t size) {
@@ -74,20 +83,74 @@ Result<ScanOptions> convert_scan_options(const rackpool_scan_options& options) {
                      std::max<std::uint64_t>(options.part_count, 1)};
 }
 
-Status convert_lookup(const rackpool_lookup& lookup, Lookup& output) {
-  RACKPOOL_ASSIGN(key, convert_key(&lookup.key));
-  RACKPOOL_TRY(check_buffer(lookup.buffer, lookup.buffer_size));
-  output.key = key;
+// Converts a sequence of keys, and measures their tenant only when it changes.
+class KeyConverter {
+ public:
+  // Returns false if a pointer is null.
+  bool convert_key(const rackpool_key& key, Key& output) {
+    if (key.tenant == nullptr || key.name == nullptr) return false;
+    if (key.tenant != tenant_.data()) tenant_ = key.tenant;
+    output = {tenant_, {static_cast<const char*>(key.name), key.name_size}};
+    return true;
+  }
+
+ private:
+  std::string_view tenant_;
+};
+
+// Both convert all but the key, and return false if the buffer is null but has a size.
+bool convert_request(const rackpool_lookup& lookup, Lookup& output) {
   output.output = {static_cast<std::byte*>(lookup.buffer), lookup.buffer_size};
   output.offset = lookup.offset;
-  return {};
+  return lookup.buffer != nullptr || lookup.buffer_size == 0;
 }
 
-void store_lookup_result(const Result<ValueInfo>& result, rackpool_lookup& lookup) {
+bool convert_request(const rackpool_write& write, Write& output) {
+  output.value = {static_cast<const std::byte*>(write.value), write.value_size};
+  output.expected = convert_condition(write.expected_version);
+  return write.value != nullptr || write.value_size == 0;
+}
+
+void store_result(const Result<ValueInfo>& result, rackpool_lookup& lookup) {
   const ValueInfo info = result.value_or(ValueInfo());
   lookup.value_size = info.size;
   lookup.version = {info.version.writer, info.version.sequence};
   lookup.code = result ? RACKPOOL_OK : static_cast<rackpool_code>(result.error().code);
+}
+
+void store_result(const Result<Version>& result, rackpool_write& write) {
+  const Version version = result.value_or(kAbsent);
+  write.version = {version.writer, version.sequence};
+  write.code = result ? RACKPOOL_OK : static_cast<rackpool_code>(result.error().code);
+}
+
+// Calls `operation` of `session` on the `count` converted `elements`. A null pointer in any of them
+// fails all.
+template <typename Element, typename Request>
+rackpool_code run_batch(rackpool_session* session, Element* elements, std::size_t count,
+                        std::vector<Request> rackpool_session::* scratch,
+                        Status (Session::*operation)(std::span<Request>)) {
+  return run_operation([&]() -> Status {
+    RACKPOOL_TRY(check_buffer(elements, count));
+    const auto fail_all = [&] {
+      for (Element& element : std::span(elements, count)) store_result(make_null_error(), element);
+      return make_null_error();
+    };
+    if (session == nullptr) return fail_all();
+    grow_to(session->*scratch, count);
+    const std::span requests((session->*scratch).data(), count);
+    KeyConverter converter;
+    for (std::size_t index = 0; index < count; ++index) {
+      if (!converter.convert_key(elements[index].key, requests[index].key) ||
+          !convert_request(elements[index], requests[index])) [[unlikely]] {
+        return fail_all();
+      }
+    }
+    Status status = (session->*operation)(requests);
+    for (std::size_t index = 0; index < count; ++index)
+      store_result(requests[index].result, elements[index]);
+    return status;
+  });
 }
 
 Status join_pool(const PoolLocation& location, rackpool_node** output) {
@@ -95,29 +158,6 @@ Status join_pool(const PoolLocation& location, rackpool_node** output) {
   *output = nullptr;
   RACKPOOL_ASSIGN(node, Node::join({.location = location}));
   *output = new rackpool_node{std::move(node)};
-  return {};
-}
-
-Status get_value(rackpool_session* session, rackpool_lookup* lookup) {
-  RACKPOOL_TRY(check_not_null(session, lookup));
-  Lookup request;
-  Result<ValueInfo> result = convert_lookup(*lookup, request).and_then([&] {
-    return session->get(request.key, request.output, request.offset);
-  });
-  store_lookup_result(result, *lookup);
-  RACKPOOL_TRY(result);
-  return {};
-}
-
-Status get_values(rackpool_session* session, std::span<rackpool_lookup> lookups) {
-  std::vector<Lookup> requests(lookups.size());
-  for (std::size_t index = 0; index < lookups.size(); ++index) {
-    RACKPOOL_TRY(convert_lookup(lookups[index], requests[index]));
-  }
-  RACKPOOL_TRY(session->get_batch(requests));
-  for (std::size_t index = 0; index < lookups.size(); ++index) {
-    store_lookup_result(requests[index].result, lookups[index]);
-  }
   return {};
 }
 
@@ -169,20 +209,15 @@ rackpool_code rackpool_open_session(rackpool_node* node, int64_t timeout_ms,
 void rackpool_close_session(rackpool_session* session) { delete session; }
 
 rackpool_code rackpool_get(rackpool_session* session, rackpool_lookup* lookup) {
-  return run_operation([&] { return get_value(session, lookup); });
+  const rackpool_code code = rackpool_get_batch(session, lookup, 1);
+  if (code != RACKPOOL_OK || lookup->code == RACKPOOL_OK) return code;
+  latest_error = std::move(session->lookups[0].result.error());
+  return lookup->code;
 }
 
 rackpool_code rackpool_get_batch(rackpool_session* session, rackpool_lookup* lookups,
                                  size_t lookup_count) {
-  return run_operation([&]() -> Status {
-    RACKPOOL_TRY(check_not_null(session));
-    RACKPOOL_TRY(check_buffer(lookups, lookup_count));
-    const std::span batch(lookups, lookup_count);
-    return get_values(session, batch).map_error([&](Error error) {
-      for (rackpool_lookup& lookup : batch) store_lookup_result(make_error(error.code), lookup);
-      return error;
-    });
-  });
+  return run_batch(session, lookups, lookup_count, &rackpool_session::lookups, &Session::get_batch);
 }
 
 rackpool_code rackpool_scan(rackpool_session* session, const rackpool_scan_options* options,
@@ -217,6 +252,16 @@ rackpool_code rackpool_put(rackpool_session* session, const rackpool_key* key, c
     if (new_version != nullptr) *new_version = {version.writer, version.sequence};
     return {};
   });
+}
+
+rackpool_code rackpool_put_batch(rackpool_session* session, rackpool_write* writes,
+                                 size_t write_count) {
+  return run_batch(session, writes, write_count, &rackpool_session::writes, &Session::put_batch);
+}
+
+rackpool_code rackpool_put_atomic(rackpool_session* session, rackpool_write* writes,
+                                  size_t write_count) {
+  return run_batch(session, writes, write_count, &rackpool_session::writes, &Session::put_atomic);
 }
 
 rackpool_code rackpool_erase(rackpool_session* session, const rackpool_key* key) {

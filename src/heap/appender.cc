@@ -81,12 +81,13 @@ void Appender::begin_commit() {
   if (!is_committing_.exchange(true, std::memory_order_relaxed)) report_.uncommitted.clear();
 }
 
-void Appender::discard_block(ObjectKind kind, PoolOffset offset, std::uint32_t bytes) {
-  RACKPOOL_EVENT(block_discarded, to_integer(offset), bytes);
+void Appender::discard_blocks(std::span<const Discarded> blocks) {
   const std::lock_guard lock(mutex_);
-  report_.garbage.push_back(
-      {heap_.layout_.get_segment_id(offset), bytes, kind == ObjectKind::page});
-  if (report_.discarded_count++ == 0) heap_.record_activity();
+  for (const auto& [offset, bytes, kind] : blocks) {
+    report_.garbage.push_back(
+        {heap_.layout_.get_segment_id(offset), bytes, kind == ObjectKind::page});
+    if (report_.discarded_count++ == 0) heap_.record_activity();
+  }
 }
 
 void Appender::release_chunk() {

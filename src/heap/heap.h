@@ -36,6 +36,12 @@ struct AppendReport {
 // A session's access to the heap. One thread uses it at a time.
 class Appender {
  public:
+  struct Discarded {
+    PoolOffset offset;
+    std::uint32_t bytes;
+    ObjectKind kind;
+  };
+
   explicit Appender(Heap& heap);
   Appender(const Appender&) = delete;
   ~Appender();
@@ -54,8 +60,8 @@ class Appender {
   // Announces a commit that appends nothing, so that the node does not leave before its garbage is
   // counted.
   void begin_commit();
-  // Counts a block as garbage: it was unlinked, or will never be linked.
-  void discard_block(ObjectKind kind, PoolOffset offset, std::uint32_t bytes);
+  // Counts blocks as garbage: they were unlinked, or will never be linked.
+  void discard_blocks(std::span<const Discarded> blocks);
   // Declares that no block which was appended so far will be linked later.
   void end_commits() { is_committing_.store(false, std::memory_order_release); }
 

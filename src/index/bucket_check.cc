@@ -1,6 +1,7 @@
 #include "index/bucket_check.h"
 
 #include "index/object_reader.h"
+#include "index/transaction_table.h"
 
 namespace rackpool {
 
@@ -12,6 +13,10 @@ bool is_bucket_damaged(Port& port, const Layout& layout, PoolOffset bucket, Buck
     const int position = std::countr_zero(positions);
     const PoolOffset offset = bucket + position * kWordBytes;
     const Slot slot(words[position]);
+    if (slot.is_marker()) {
+      if (TransactionTable(port, layout).is_damaged_marker(offset, slot)) return true;
+      continue;
+    }
     if (!is_well_formed_slot(layout, offset, slot.get_word())) return true;
     if (slot.is_empty() || slot.is_destroyed() || !port.exposes_control_words()) continue;
     if (has_invalid_reference(port, layout, offset, slot)) return true;

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "index/bucket_check.h"
+#include "index/transaction_table.h"
 
 namespace rackpool {
 namespace {
@@ -17,20 +18,15 @@ constexpr std::size_t kMinDeferringBatchSize = 16;
 // Up to this many bytes in a batch, one more copy costs less than a round trip over a network.
 constexpr std::size_t kMaxWholeBlockBytes = std::size_t{192} << 10;
 
+// Markers are tentative too.
+bool has_tentative_slot(BucketWords first, BucketWords second) {
+  std::uint64_t bits = 0;
+  for (std::size_t index = 0; index < kWordsPerLine; ++index) bits |= first[index] | second[index];
+  return Slot(bits).is_tentative();
+}
+
 // Such a block is loaded whole, and gets a stamp.
 bool is_small(Slot slot) { return slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes); }
-
-// Most values are short enough to save the call of memcpy.
-[[gnu::always_inline]] inline void copy_value(const std::byte* source, std::size_t size,
-                                              std::byte* output) {
-  const auto copy_both_ends = [&]<std::size_t kCount>() {
-    std::memcpy(output, source, kCount);
-    std::memcpy(output + size - kCount, source + size - kCount, kCount);
-  };
-  if (size > 32 && size <= 64) return copy_both_ends.operator()<32>();
-  if (size >= 8 && size <= 16) return copy_both_ends.operator()<8>();
-  std::copy_n(source, size, output);
-}
 
 }  // namespace
 
@@ -106,6 +102,9 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, b
     lookup.result.emplace();
   }
   *lookup.result = {size, header.get_version(layout_)};
+  if (header.is_atomic != 0) [[unlikely]] {
+    trace_.digest += identity;
+  }
   if (!batch.found.empty()) [[unlikely]] {
     batch.found[index] = {slot, header, identity};
   }
@@ -121,7 +120,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, b
       !RACKPOOL_MUTANT(skip_checksums)) [[unlikely]] {
     lookup.result = damage_.make_error(slot);
   } else {
-    copy_value(value.data() + offset, count, lookup.output.data());
+    copy_short_bytes({value.data() + offset, count}, lookup.output.data());
   }
   return true;
 }
@@ -144,15 +143,21 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
     return;
   }
   const Probe probe(layout_, batch.kind, lookup.key, hashes_[loaded.lookup_index]);
-  std::uint32_t matches = match_tag(words, probe.tag);
-  if (RACKPOOL_MUTANT(read_tentative_slots)) matches |= match_tag(words, probe.tag | 2);
+  std::uint32_t matches =
+      match_tag(words, probe.tag) | match_tag(words, probe.tag | Slot::kTentativeTag);
   Slot damaged_slot;
   LineAlignedVector<std::byte> buffer;
   for (; matches != 0; matches &= matches - 1) {
-    Slot slot(words[std::countr_zero(matches)]);
-    if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative()) {
+    const auto position = static_cast<std::size_t>(std::countr_zero(matches));
+    Slot slot(words[position]);
+    if (slot.is_marker() && !RACKPOOL_MUTANT(skip_marker_in_lookup)) {
+      trace_.has_marker = true;
+      slot = TransactionTable(port_, layout_)
+                 .resolve_slot(probe.buckets.get_slot_offset(position), slot);
+    } else if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative()) {
       slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
     }
+    if (slot.get_tag() != probe.tag) continue;
     Bytes object = loaded_object;
     if (slot.get_word() != loaded.slot.get_word()) {
       Candidate candidate{slot, loaded.lookup_index};
@@ -190,8 +195,8 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   const BucketPair buckets = BucketPair::select(layout_.index, hashes_[lookup_index]);
   if (is_valid_key(batch.kind, lookup.key) &&
       has_valid_checksum(layout_, buckets.lines[0], first) &&
-      has_valid_checksum(layout_, buckets.lines[1], second) &&
-      !RACKPOOL_MUTANT(read_tentative_slots)) [[likely]] {
+      has_valid_checksum(layout_, buckets.lines[1], second) && !has_tentative_slot(first, second))
+      [[likely]] {
     // Assigning an error costs as much as the rest of a miss.
     if (!has_error(lookup.result, ErrorCode::not_found))
       lookup.result = make_error(ErrorCode::not_found);
@@ -310,13 +315,17 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   }
 }
 
-void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
-                          std::span<FoundObject> found) {
+TransactionTrace IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
+                                      std::span<FoundObject> found) {
   if (RACKPOOL_MUTANT(invalidate_before_slot_load)) {
     port_.invalidate(layout_.data_begin, layout_.data_end - layout_.data_begin);
     port_.barrier();
   }
-  if (lookups.size() == 1) return look_up_group({kind, lookups, epoch, found}, 1);
+  trace_ = {};
+  if (lookups.size() == 1) {
+    look_up_group({kind, lookups, epoch, found}, 1);
+    return trace_;
+  }
   const std::size_t group_size =
       port_.get_round_trip_bytes() == 0 ? kDirectGroupSize : kMaxBatchSize;
   for (std::size_t first = 0; first < lookups.size(); first += group_size) {
@@ -325,6 +334,7 @@ void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoc
                    found.empty() ? found : found.subspan(first, count)},
                   count);
   }
+  return trace_;
 }
 
 void IndexReader::read_large_values(std::span<Lookup> lookups) {

@@ -27,6 +27,13 @@ struct FoundObject {
   std::uint64_t identity;
 };
 
+// What some lookups have seen of transactions.
+struct TransactionTrace {
+  // A hash of the found versions that transactions have published. Zero if there are none.
+  std::uint64_t digest = 0;
+  bool has_marker = false;
+};
+
 // One thread's reader. Call it inside a read section with `epoch`, and check `is_attached`
 // afterwards: on a detached port the results are arbitrary.
 class IndexReader {
@@ -40,8 +47,8 @@ class IndexReader {
 
   // Sets the result of each lookup. Unless `found` is empty, also describes each found object in
   // the element of `found` with the same index.
-  void look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
-               std::span<FoundObject> found = {});
+  TransactionTrace look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
+                           std::span<FoundObject> found = {});
 
   // Fills `output` from `offset` of the object's value. The range lies inside the value.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
@@ -97,6 +104,7 @@ class IndexReader {
   RangeReader ranges_;
 
   // Scratch for one batch. The vectors only grow.
+  TransactionTrace trace_;
   std::vector<std::uint64_t> hashes_;
   std::vector<PoolOffset> lines_;
   LineAlignedVector<std::uint64_t> words_;

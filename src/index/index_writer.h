@@ -7,9 +7,12 @@
 #include "base/runtime.h"
 #include "index/damage_reporter.h"
 #include "index/object_reader.h"
+#include "index/scratch.h"
+#include "index/transaction_table.h"
 
 namespace rackpool {
 
+// The change of one key.
 struct Commit {
   enum class Outcome {
     committed,
@@ -27,11 +30,15 @@ struct Commit {
     // The port was detached during the commit.
     unknown,
   };
-  Outcome outcome;
-  // The slot that references the new object, if there is one.
-  PoolOffset slot{};
-  // The reference that this attempt removed from the index, whatever its outcome, or empty.
-  Slot unlinked{};
+
+  Probe probe;
+  // The object to link, whose flush is complete. An empty slot erases the key.
+  Slot object;
+  std::optional<Version> expected;
+  // Both are set by each attempt. `unlinked` is the reference that it removed from the index,
+  // whatever its outcome, or empty.
+  Outcome outcome = Outcome::retry;
+  Slot unlinked;
 };
 
 // Call it inside a read section. Any outcome but `committed` is valid only if `is_attached`
@@ -44,38 +51,77 @@ class IndexWriter {
         layout_(layout),
         runtime_(runtime),
         absorbs_writes_(absorbs_writes),
-        damage_(damage) {}
+        damage_(damage),
+        transaction_(port, layout, runtime) {}
 
-  // Makes one attempt to link `object`, whose flush is complete, under the key of `probe`.
-  [[nodiscard]] Commit try_publish(const Probe& probe, Slot object,
-                                   const std::optional<Version>& expected);
-  [[nodiscard]] Commit try_erase(const Probe& probe, const std::optional<Version>& expected);
+  // Makes one attempt at each of `commits`, whose keys are distinct, in the round trips of one. A
+  // pending transaction on a key is aborted if `may_abort`, and otherwise causes a retry.
+  void try_each(std::span<Commit* const> commits, bool may_abort);
+  // The same for at most kMaxAtomicWriteCount values, of which it links all or none. Returns the
+  // outcome for all of them. `epoch` is that of the read section.
+  [[nodiscard]] Commit::Outcome try_all(std::span<Commit* const> commits, bool may_abort,
+                                        Epoch epoch);
 
  private:
-  // The slot that holds a key. An object whose key is too damaged to read counts as the key whose
-  // fingerprint it has, so that it can be overwritten or erased; it then has no header.
-  struct Occupant {
+  // What an attempt has loaded for one commit.
+  struct Attempt {
+    Commit* commit;
+    const std::uint64_t* pair_words;
+    // The positions of the slots with the key's tag, and the first one's header and key, if loaded.
+    std::uint32_t matches;
+    Bytes first_prefix;
+    // Set with its change: the position of the slot, and the version that it replaces, if readable.
     std::size_t position;
-    Slot slot;
-    std::optional<ObjectHeader> header;
+    std::optional<Version> version;
+
+    [[nodiscard]] PairWords get_words() const { return PairWords(pair_words, kPairSlotCount); }
+    [[nodiscard]] bool is_insert() const { return version == kAbsent; }
   };
 
-  std::optional<Occupant> find_occupant(const Probe& probe, PairWords words);
-  std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
-  // Returns why the key's version is not `expected`, or nullopt if it is.
-  std::optional<Commit::Outcome> check_condition(const Probe& probe, PairWords words,
-                                                 const std::optional<Occupant>& occupant,
-                                                 Version expected);
-  Commit replace(const Probe& probe, const Occupant& occupant, Slot object, bool is_unconditional);
-  Commit insert(const Probe& probe, PairWords words, Slot object);
-  Commit displace_page(const Probe& probe, PairWords words, std::uint32_t page_positions);
+  // The object of a key. One whose key is too damaged to read counts as the key whose fingerprint
+  // it has, so that it can be overwritten or erased; it then has no version.
+  struct Occupant {
+    std::optional<Version> version;
+    bool is_unconditional = false;
+  };
+
+  // Fills `attempts_`, in two round trips.
+  void load_keys(std::span<Commit* const> commits);
+  // Keeps the attempts that need a change, and fills `changes_` with one for each of them. Sets the
+  // outcome of the others.
+  void plan_changes(bool may_abort, bool is_atomic);
+  // Each returns the outcome, or nullopt if the slot at `attempt.position` is to be changed.
+  std::optional<Commit::Outcome> plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
+  std::optional<Commit::Outcome> plan_insert(Attempt& attempt, bool is_atomic);
+  void find_occupant(Attempt& attempt);
+  // `prefix` is loaded first if it is empty.
+  std::optional<Occupant> examine_slot(const Probe& probe, Slot slot, Bytes prefix = {});
+  void displace_page(const Attempt& attempt, std::uint32_t page_positions);
   bool is_majority_tenant(const Probe& probe, PairWords words);
+
+  Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
+  // Completes the inserts in `attempts_`, whose tentative slots are written.
+  void finish_inserts();
+  // Loads the buckets of `attempts_` again.
+  void reload_buckets();
+  // Clears the uncommitted inserts of the attempt's key, and returns whether it has a committed
+  // one.
+  bool has_conflicting_insert(const Attempt& attempt);
 
   Port& port_;
   const Layout& layout_;
   Runtime& runtime_;
   bool absorbs_writes_;
   const DamageReporter& damage_;
+  Transaction transaction_;
+
+  // Scratch for one call.
+  std::vector<Attempt> attempts_;
+  std::vector<WordOperation> changes_;
+  std::vector<PoolOffset> lines_;
+  LineAlignedVector<std::uint64_t> words_;
+  std::vector<CachedLoad> loads_;
+  LineAlignedVector<std::byte> prefixes_;
   PrefixBuffer prefix_;
 };
 

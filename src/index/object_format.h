@@ -28,7 +28,9 @@ struct [[gnu::may_alias]] ObjectHeader {
   std::uint64_t tenant_size : 8;
   // Whether the publish had no condition.
   std::uint64_t is_unconditional : 1;
-  std::uint64_t unused : 19;
+  // Whether a transaction published it.
+  std::uint64_t is_atomic : 1;
+  std::uint64_t unused : 18;
   std::uint64_t sequence;
 
   [[nodiscard]] static ObjectHeader decode(const std::byte* object) {
@@ -95,17 +97,13 @@ inline constexpr std::size_t kMaxSmallBlockBytes =
     get_block_bytes(get_size_class(kMaxPrefixBytes + kChunkBytes));
 
 // Returns a header with the sizes set. They must be within the limits of rackpool/types.h.
-[[nodiscard]] inline ObjectHeader make_header(Key key, std::size_t value_size) {
+[[nodiscard]] inline ObjectHeader make_header(const Key& key, std::size_t value_size) {
   ObjectHeader header{};
   header.value_size = value_size;
   header.name_size = key.name.size();
   header.tenant_size = key.tenant.size();
   return header;
 }
-
-// Stores and flushes a whole object, with the checks of `header` filled in. `buffer` is scratch.
-void write_object(Port& port, PoolOffset offset, const Probe& probe, ObjectHeader header,
-                  Bytes value, std::vector<std::byte>& buffer);
 
 // Adjusts a private copy of the block at `source`, so that it can be stored at `destination`. A
 // damaged object stays damaged.

@@ -25,6 +25,9 @@ class Slot {
   // A tentative slot has this invalid size class, so that no flipped bit makes a saved one
   // tentative.
   static constexpr SizeClass kTentativeClass{191};
+  static constexpr std::uint32_t kTentativeTag = kTentativeBit >> kTagShift;
+  // A transaction's marker is a tentative slot of a value with a size class of at least 192.
+  static constexpr std::uint64_t kMarkerBits = kTentativeBit | std::uint64_t{192} << kClassShift;
   static constexpr std::uint64_t kRangeMask = (std::uint64_t{1} << kTagShift) - 1;
   static_assert(std::uint64_t{1} << kClassShift == (std::uint64_t{1} << kOffsetBits) / kLineBytes);
 
@@ -39,6 +42,10 @@ class Slot {
   [[nodiscard]] constexpr std::uint64_t get_word() const { return word_; }
   [[nodiscard]] constexpr bool is_empty() const { return get_tag() == 0; }
   [[nodiscard]] constexpr bool is_tentative() const { return (word_ & kTentativeBit) != 0; }
+  [[nodiscard]] constexpr bool is_marker() const {
+    return (word_ & kMarkerBits) == kMarkerBits && get_kind() == ObjectKind::value &&
+           get_fingerprint() != 0;
+  }
   [[nodiscard]] constexpr bool is_committed() const { return !is_empty() && !is_tentative(); }
   [[nodiscard]] constexpr std::uint32_t get_tag() const { return word_ >> kTagShift; }
   [[nodiscard]] constexpr std::uint32_t get_committed_tag() const {
@@ -73,6 +80,8 @@ class Slot {
     return get_size_class() == kTentativeClass &&
            layout.is_in_one_segment(get_offset(), kLineBytes);
   }
+
+  friend bool operator==(Slot, Slot) = default;
 
  private:
   std::uint64_t word_ = 0;

@@ -43,6 +43,38 @@ template <typename RivalPredicate>
   return false;
 }
 
+// Returns zero if the slot at `offset` held `word` and is now empty, and otherwise what it holds.
+[[nodiscard]] inline std::uint64_t clear_tentative_word(Port& port, const BucketArray& table,
+                                                        PoolOffset offset, std::uint64_t word) {
+  RACKPOOL_EVENT(tentative_rival_cleared);
+  const std::uint64_t seen = port.compare_exchange(offset, word, table.get_empty_word(offset));
+  return seen == word || RACKPOOL_MUTANT(ignore_failed_clear) ? 0 : seen;
+}
+
+// Clears the tentative rivals in `words`, which were loaded after the inserter wrote its own word
+// at `position`, and returns whether the inserter must withdraw. `is_rival(word)` says whether a
+// word, taken as committed, has the same fingerprint, and `is_same_key(word)` whether a committed
+// rival is the key itself. `clear_rival(offset, word)` is like `clear_tentative_word`.
+template <typename RivalPredicate, typename KeyPredicate, typename Clear>
+[[nodiscard]] bool has_committed_rival(const BucketPair& buckets, PairWords words,
+                                       std::size_t position, RivalPredicate is_rival,
+                                       KeyPredicate is_same_key, Clear clear_rival) {
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    std::uint64_t other = index == position ? 0 : words[index];
+    while (is_rival(other & ~Slot::kTentativeBit) && other != 0 && other != kAllOnes) {
+      if ((other & Slot::kTentativeBit) == 0) {
+        if (!is_same_key(other)) break;
+        RACKPOOL_EVENT(insert_withdrawn);
+        return true;
+      }
+      if (RACKPOOL_MUTANT(ignore_tentative_rival)) break;
+      // A clear fails if the rival has just committed, so the word that it returns is examined.
+      other = clear_rival(buckets.get_slot_offset(index), other);
+    }
+  }
+  return false;
+}
+
 // The three words that an insert's slot holds in turn.
 struct InsertWords {
   std::uint64_t empty;
@@ -52,8 +84,6 @@ struct InsertWords {
 };
 
 // Inserts `own.committed` at `position` of `buckets`, which was seen to hold `own.empty`.
-// `is_rival(word)` says whether a word, taken as committed,
-// has the same fingerprint, and `is_same_key(word)` whether a committed rival is the key itself.
 template <typename RivalPredicate, typename KeyPredicate>
 [[nodiscard]] InsertOutcome insert_tentatively(Port& port, const BucketArray& table,
                                                const BucketPair& buckets, std::size_t position,
@@ -65,23 +95,12 @@ template <typename RivalPredicate, typename KeyPredicate>
 
   std::array<std::uint64_t, kPairSlotCount> words{};
   if (!RACKPOOL_MUTANT(skip_insert_reread)) port.load_word_lines(buckets.lines, words);
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    std::uint64_t other = index == position ? 0 : words[index];
-    while (other != 0 && other != kAllOnes && is_rival(other & ~Slot::kTentativeBit)) {
-      if ((other & Slot::kTentativeBit) == 0) {
-        if (!is_same_key(other)) break;
-        RACKPOOL_EVENT(insert_withdrawn);
-        static_cast<void>(port.compare_exchange(slot, tentative, empty_word));
-        return InsertOutcome::retry;
-      }
-      if (RACKPOOL_MUTANT(ignore_tentative_rival)) break;
-      RACKPOOL_EVENT(tentative_rival_cleared);
-      // A clear fails if the rival has just committed, so the word that it returns is examined.
-      const PoolOffset other_slot = buckets.get_slot_offset(index);
-      const std::uint64_t seen =
-          port.compare_exchange(other_slot, other, table.get_empty_word(other_slot));
-      other = seen == other || RACKPOOL_MUTANT(ignore_failed_clear) ? 0 : seen;
-    }
+  const auto clear_rival = [&](PoolOffset offset, std::uint64_t rival) {
+    return clear_tentative_word(port, table, offset, rival);
+  };
+  if (has_committed_rival(buckets, words, position, is_rival, is_same_key, clear_rival)) {
+    static_cast<void>(port.compare_exchange(slot, tentative, empty_word));
+    return InsertOutcome::retry;
   }
 
   const std::uint64_t seen = port.compare_exchange(slot, tentative, word);

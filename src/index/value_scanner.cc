@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "index/bucket_check.h"
+#include "index/transaction_table.h"
 
 namespace rackpool {
 namespace {
@@ -67,7 +68,10 @@ void ValueScanner::find_candidates() {
     bool is_damaged = is_bucket_damaged(port_, layout_, first_slot + index * kWordBytes,
                                         BucketWords(&words_[index], kWordsPerLine));
     for (const std::size_t end = index + kWordsPerLine; index < end; ++index) {
-      const Slot slot(words_[index]);
+      Slot slot(words_[index]);
+      if (slot.is_marker()) [[unlikely]] {
+        slot = TransactionTable(port_, layout_).resolve_slot(first_slot + index * kWordBytes, slot);
+      }
       if (!slot.is_committed() || slot.get_kind() != ObjectKind::value) continue;
       if (slot.is_in_bounds(layout_)) {
         candidates_.push_back({slot, first_slot + index * kWordBytes});

@@ -1,6 +1,7 @@
 #include "node/recovery_job.h"
 
 #include "base/errors.h"
+#include "index/transaction_table.h"
 #include "node/member.h"
 
 namespace rackpool {
@@ -31,6 +32,7 @@ void RecoveryJob::roll_back_incarnations() {
     return !has_label(segment.permission, 0) || !state.is_unrecovered(segment.permission);
   });
   RACKPOOL_EVENT(rollback_started, segments.size());
+  TransactionTable(member_.port, member_.layout).recover_transactions();
   clear_tentative_slots(member_.port, member_.layout, segments);
 
   if (state.record_progress(Leftovers::unknown, Leftovers::segments)) {

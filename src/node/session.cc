@@ -152,7 +152,7 @@ Status Session::scan(const ScanOptions& options,
 
 Result<Draft> Session::allocate(Key key, std::size_t value_size) {
   RACKPOOL_TRY(check_attached());
-  RACKPOOL_ASSIGN(request, state_->make_request(ObjectKind::value, key, value_size));
+  RACKPOOL_ASSIGN(request, state_->get_writer().make_request(ObjectKind::value, key, value_size));
   RACKPOOL_TRY(state_->get_member().allocator.add_draft(request));
   return Draft(
       std::make_unique<detail::DraftState>(state_->share_member(), key, request.bytes, value_size));
@@ -170,11 +170,19 @@ Result<Version> Session::publish(Draft draft, std::optional<Version> expected) {
 }
 
 Result<Version> Session::put(Key key, Bytes value, std::optional<Version> expected) {
-  return state_->put(ObjectKind::value, key, value, expected);
+  return state_->get_writer().put(ObjectKind::value, key, value, expected);
+}
+
+Status Session::put_batch(std::span<Write> writes) {
+  return state_->get_writer().put_batch(writes);
+}
+
+Status Session::put_atomic(std::span<Write> writes) {
+  return state_->get_writer().put_atomic(writes);
 }
 
 Status Session::erase(Key key, std::optional<Version> expected) {
-  return state_->erase(ObjectKind::value, key, expected);
+  return state_->get_writer().erase(ObjectKind::value, key, expected);
 }
 
 Incarnation Session::get_incarnation() const { return state_->get_member().port.get_incarnation(); }

@@ -28,7 +28,7 @@ Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess acc
       }
     } else if (has_error(lookup.result, ErrorCode::corrupt)) {
       RACKPOOL_EVENT(damaged_page_erased);
-      static_cast<void>(state.erase(ObjectKind::page, lookup.key));
+      static_cast<void>(state.get_writer().erase(ObjectKind::page, lookup.key));
       lookup.result = make_error(ErrorCode::not_found);
     } else if (!has_error(lookup.result, ErrorCode::not_found)) {
       return tl::unexpected(lookup.result.error());
@@ -58,7 +58,7 @@ Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
   // Page space returns only with its whole segment, so a duplicate is not even allocated.
   RACKPOOL_ASSIGN(is_present, contains_page(session, key));
   if (is_present) return false;
-  Result<Version> version = state.put(ObjectKind::page, key, page, kAbsent, may_wait);
+  Result<Version> version = state.get_writer().put(ObjectKind::page, key, page, kAbsent, may_wait);
   if (has_error(version, ErrorCode::conflict)) return false;
   // A second insert of the same bytes is harmless, so the caller need not know the outcome.
   if (has_error(version, ErrorCode::outcome_unknown)) version.error().code = ErrorCode::fenced;
@@ -73,7 +73,7 @@ Result<bool> contains_page(Session& session, Key key) {
 }
 
 Status erase_page(Session& session, Key key) {
-  return Access::get_state(session).erase(ObjectKind::page, key);
+  return Access::get_state(session).get_writer().erase(ObjectKind::page, key);
 }
 
 Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration) {

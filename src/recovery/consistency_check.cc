@@ -7,6 +7,7 @@
 #include "index/bucket_check.h"
 #include "index/index_scan.h"
 #include "index/object_reader.h"
+#include "index/transaction_table.h"
 
 namespace rackpool {
 namespace {
@@ -64,9 +65,11 @@ class Checker {
       ++report_.tentative_count;
       confirm_problem(reference, [&] {
         const auto& [offset, slot] = reference;
-        return !slot.is_in_bounds(layout_) || has_invalid_reference(port_, layout_, offset, slot)
-                   ? "has a damaged tentative slot"
-                   : nullptr;
+        const bool is_damaged =
+            slot.is_marker() ? TransactionTable(port_, layout_).is_damaged_marker(offset, slot)
+                             : !slot.is_in_bounds(layout_) ||
+                                   has_invalid_reference(port_, layout_, offset, slot);
+        return is_damaged ? "has a damaged tentative slot" : nullptr;
       });
       return;
     }

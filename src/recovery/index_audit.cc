@@ -1,6 +1,7 @@
 #include "recovery/index_audit.h"
 
 #include "index/index_scan.h"
+#include "index/transaction_table.h"
 
 namespace rackpool {
 namespace {
@@ -63,13 +64,14 @@ bool IndexAudit::scan_next_part() {
       port_, part, [](std::uint64_t word) { return !Slot(word).is_empty(); },
       [this](PoolOffset offset, std::uint64_t word) { count_slot(offset, Slot(word)); });
   verify_headers();
-  port_.execute(repairs_);
+  TransactionTable(port_, layout_).change_slots(repairs_);
   repairs_.clear();
   next_bucket_ += part.bucket_count;
   return next_bucket_ == layout_.index.bucket_count;
 }
 
 void IndexAudit::count_slot(PoolOffset offset, Slot slot) {
+  if (slot.is_marker()) slot = TransactionTable(port_, layout_).resolve_slot(offset, slot);
   if (!slot.is_in_bounds(layout_)) return;
   const SegmentId id = layout_.get_segment_id(slot.get_offset());
   Tally& tally = tallies_[to_integer(id)];

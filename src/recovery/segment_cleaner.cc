@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "index/index_scan.h"
+#include "index/transaction_table.h"
 
 namespace rackpool {
 namespace {
@@ -206,7 +207,7 @@ bool SegmentCleaner::change_slots() {
   if (RACKPOOL_MUTANT(clean_replaced_object)) {
     for (WordOperation& change : changes_) change.expected = port_.load_word(change.offset);
   }
-  port_.execute(changes_);
+  TransactionTable(port_, layout_).change_slots(changes_);
   for (const WordOperation& change : changes_) {
     if (change.result == change.expected)
       outcome_.removed_bytes += Slot(change.expected).get_block_bytes();

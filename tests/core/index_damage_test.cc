@@ -1,7 +1,6 @@
 // What lookups and writes answer when the index, or the header that it references, is destroyed.
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <xxhash.h>
 
 #include <random>
 
@@ -176,13 +175,8 @@ TEST_P(LostIndexTest, PagesAreServedWithoutAnyIndex) {
 
 INSTANTIATE_TEST_SUITE_P(FingerprintBits, LostIndexTest, testing::Values(16, 2));
 
-TEST_F(IndexDamageTest, PoolOfFormatVersionOneKeepsItsZeroSlots) {
+TEST_F(IndexDamageTest, SparsePoolKeepsItsZeroSlots) {
   format_pool(4096, {.empty_slot_word = 0});
-  PoolHeader header{.format_version = 1, .geometry = layout_.geometry};
-  header.checksum = XXH3_64bits(&header, offsetof(PoolHeader, checksum));
-  for (const off_t offset : {std::uint64_t{0}, PoolFileLayout(layout_.geometry).trailer}) {
-    ASSERT_EQ(::pwrite(file_.get(), &header, sizeof header, offset), sizeof header);
-  }
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   put_keys(session);

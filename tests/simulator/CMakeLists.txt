@@ -37,7 +37,7 @@ add_simulator_test(regression_seeds --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regr
 add_simulator_test(large_rack --node-count 160 --seed-count 3)
 add_simulator_test(large_remote_rack --node-count 160 --seed-count 3 --features remote)
 
-foreach(scenario insert replace erase lock page_load eviction cleaning recovery)
+foreach(scenario insert replace erase transaction lock page_load eviction cleaning recovery)
   add_simulator_test(crash_points.${scenario} --crash-points ${scenario}
                      --schedule-count ${schedule_count})
 endforeach()

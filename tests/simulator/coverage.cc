@@ -6,7 +6,9 @@ namespace rackpool::simulation {
 namespace {
 
 // The cases of the checkers and of the fault injector. The prefix names which.
-constexpr std::array kCheckerCases{"consistency.check",
+constexpr std::array kCheckerCases{"atomicity.checked_read",
+                                   "atomicity.commit",
+                                   "consistency.check",
                                    "deadlines.detachment_after_pause",
                                    "deadlines.fence",
                                    "deadlines.justified_fence",
@@ -50,6 +52,7 @@ constexpr std::array kCheckerCases{"consistency.check",
 // Rare branches of the core, which RACKPOOL_EVENT marks.
 constexpr std::array kCoreCases{"allocation_refused",
                                 "audit_requested",
+                                "batch_repeated",
                                 "chunk_reserved",
                                 "cleaner_overtaken",
                                 "cleaning_abandoned",
@@ -64,6 +67,8 @@ constexpr std::array kCoreCases{"allocation_refused",
                                 "fingerprint_collided",
                                 "insert_withdrawn",
                                 "load_taken_over",
+                                "marker_resolved",
+                                "marker_settled",
                                 "object_moved",
                                 "orphaned_tentative_slot_cleared",
                                 "page_displaced",
@@ -78,6 +83,8 @@ constexpr std::array kCoreCases{"allocation_refused",
                                 "stamp_trusted",
                                 "tentative_rival_cleared",
                                 "ticker_taken_over",
+                                "transaction_aborted",
+                                "transaction_recovered",
                                 "write_absorbed",
                                 "writer_cleaned"};
 

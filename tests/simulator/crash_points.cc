@@ -118,6 +118,17 @@ const std::vector<Scenario>& get_scenarios() {
          stage.run_client(kVictim, [](Client& client) { client.erase_value(0); });
          stage.sleep_ticks(8);
        }},
+      {"transaction",
+       {"operator"},
+       "atomicity.commit",
+       write_on_peer,
+       [](const Stage& stage) {
+         stage.run_client(kVictim, [](Client& client) {
+           client.publish_group();
+           client.put_atomic(std::array<KeyIndex, 2>{0, 4}, kValueBytes, 0);
+           client.publish_group();
+         });
+       }},
       {"lock",
        {"operator"},
        "locks.acquisition",
@@ -181,14 +192,15 @@ Configuration make_configuration(std::uint64_t seed) {
 }
 
 // Reads the scenario's first key and page, and contends for its lock, throughout the run.
-void start_reader(World& world, Rack& rack, const bool& should_stop, bool contends) {
+void start_reader(World& world, Rack& rack, const bool& should_stop, std::string_view scenario) {
   rack.start_application_task(
-      rack.get_process(kReader), "reader", [&world, &should_stop, contends](Node& node) {
+      rack.get_process(kReader), "reader", [&world, &should_stop, scenario](Node& node) {
         Client client(world, node);
         while (!should_stop && client.ensure_session(1s)) {
           const std::array<KeyIndex, 2> keys{0, 4};
           client.read_views(keys, 2 * world.configuration.pool.tick_interval);
-          if (contends) client.run_under_lock(0, 0s, [] {});
+          if (scenario == "transaction") client.read_group();
+          if (scenario == "lock") client.run_under_lock(0, 0s, [] {});
         }
       });
 }
@@ -235,7 +247,7 @@ RunResult CrashEnumeration::run_scenario(const Case& failure, std::ostream* trac
     rack.start_node(kReader);
     stage.sleep_ticks(1);
     bool should_reader_stop = false;
-    start_reader(world, rack, should_reader_stop, scenario.name == "lock");
+    start_reader(world, rack, should_reader_stop, scenario.name);
     scenario.prepare(stage);
 
     bool is_performing = true;

@@ -5,6 +5,7 @@ namespace {
 
 // The format of a slot, as docs/pool-format.md gives it.
 bool is_tentative(std::uint64_t word) { return (word >> 47 & 1) != 0; }
+bool is_marker(std::uint64_t word) { return (word >> 44 & 0xf) == 0xb; }
 std::uint64_t decode_offset(std::uint64_t word) { return (word & 0x3f'ffff'ffff) * kLineBytes; }
 // Offset 0 stands for a value whose block is destroyed.
 bool is_committed(std::uint64_t word) {
@@ -30,6 +31,8 @@ BlockChecker::BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& 
       deadlines_(deadlines),
       index_(layout.index),
       safe_epoch_(layout.safe_epoch),
+      transactions_{layout.transactions,
+                    layout.geometry.port_count * kTransactionsPerPort * kTransactionBytes},
       first_offset_(to_integer(pool.get_geometry().get_segment_offset({}))),
       lines_((to_integer(pool.get_geometry().get_end_offset()) - first_offset_) / kLineBytes) {
   pool.add_observer(*this);
@@ -107,6 +110,7 @@ void BlockChecker::check_fault_box(LineRange range, Permission permission) {
 }
 
 void BlockChecker::handle_event(std::string_view name, const EventArguments& arguments) {
+  values_.handle_event(name, arguments);
   TaskState& task = get_task_state(scheduler_.get_current_task());
   if (name == "section_opened") {
     task.is_in_section = true;
@@ -159,7 +163,9 @@ void BlockChecker::end_section(TaskState& task) {
 }
 
 void BlockChecker::handle_word_load(Incarnation issuer, PoolOffset offset, std::uint64_t word) {
-  if (!is_index_word(offset) || !is_committed(word)) return;
+  if (!is_index_word(offset)) return;
+  if (is_marker(word) && marker_meanings_.contains(offset)) word = marker_meanings_.at(offset);
+  if (!is_committed(word)) return;
   TaskState& task = get_task_state(scheduler_.get_current_task());
   if (!task.is_in_section) task.unprotected_load_times[word] = scheduler_.get_time();
   if (!task.is_in_section || std::ranges::count(task.held_slots, word) != 0) return;
@@ -187,7 +193,11 @@ void BlockChecker::handle_compare_exchange(Incarnation issuer, const WordOperati
 void BlockChecker::handle_word_change(Incarnation issuer, const WordOperation& operation,
                                       std::uint64_t previous, std::uint64_t current) {
   if (is_index_word(operation.offset))
-    return change_slot(issuer, operation.offset, previous, current);
+    return change_index_word(issuer, operation.offset, previous, current);
+  if (const std::uint64_t position = operation.offset - transactions_.offset;
+      position < transactions_.size && position % kTransactionBytes == 0 && current >> 61 == 2) {
+    return commit_transaction(issuer, operation.offset);
+  }
   if (operation.offset == safe_epoch_) {
     for (const TaskState& task : tasks_) check_section_epoch(task);
   }
@@ -220,12 +230,35 @@ void BlockChecker::change_permission(LineRange segment, Permission previous, Per
   }
 }
 
-void BlockChecker::change_slot(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
-                               std::uint64_t current) {
+void BlockChecker::change_index_word(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
+                                     std::uint64_t current) {
   tentative_slots_.erase(slot);
   if (is_tentative(current)) tentative_slots_[slot] = issuer;
+  if (is_marker(previous)) {
+    if (marker_meanings_.extract(slot).mapped() == current) return;
+    recorder_.report_violation("atomicity", format_incarnation(issuer), " replaced the marker at ",
+                               format_hex(to_integer(slot)),
+                               " by a word that it does not stand for");
+  }
+  if (!is_marker(current)) return change_slot(issuer, previous, current);
+  marker_meanings_[slot] = previous;
+}
+
+void BlockChecker::commit_transaction(Incarnation issuer, PoolOffset descriptor) {
+  RACKPOOL_COUNT_CASE("atomicity.commit");
+  const Device& device = pool_.get_device();
+  for (auto& [slot, meaning] : marker_meanings_) {
+    const std::uint64_t marker = device.get_word(slot);
+    if (transactions_.offset + (marker >> 25 & 0x1fff) * kTransactionBytes != descriptor) continue;
+    const std::uint64_t word =
+        device.get_word(descriptor + kLineBytes + ((marker >> 38 & 0x3f) * 3 + 2) * kWordBytes);
+    change_slot(issuer, std::exchange(meaning, word), word);
+  }
+}
+
+void BlockChecker::change_slot(Incarnation issuer, std::uint64_t previous, std::uint64_t current) {
   // A task that is not publishing a value moves the one that the slot referenced.
-  ValueId value = values_.get_pending_value(scheduler_.get_current_task());
+  ValueId value = values_.get_pending_value(decode_offset(current));
   Incarnation writer = issuer;
   if (is_committed(previous)) {
     const std::span<Line> lines = get_lines(decode_slot(previous));

@@ -20,7 +20,7 @@ class BlockChecker final : public PoolObserver {
     std::uint64_t end;
   };
 
-  // Takes only the positions of the index and of `safe_epoch` from `layout`.
+  // Takes only the positions of the index, of the transactions and of `safe_epoch` from `layout`.
   BlockChecker(Scheduler& scheduler, SimulatedPool& pool, Recorder& recorder, const Layout& layout,
                FenceChecker& fences, ValueChecker& values, DeadlineChecker& deadlines);
 
@@ -74,8 +74,12 @@ class BlockChecker final : public PoolObserver {
   void check_section_epoch(const TaskState& task);
   void allocate_block(LineRange range);
   void end_section(TaskState& task);
-  void change_slot(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
-                   std::uint64_t current);
+  // Follows a word of the index, which may be a marker.
+  void change_index_word(Incarnation issuer, PoolOffset slot, std::uint64_t previous,
+                         std::uint64_t current);
+  void commit_transaction(Incarnation issuer, PoolOffset descriptor);
+  // Follows what a slot stands for.
+  void change_slot(Incarnation issuer, std::uint64_t previous, std::uint64_t current);
 
   Scheduler& scheduler_;
   SimulatedPool& pool_;
@@ -85,10 +89,13 @@ class BlockChecker final : public PoolObserver {
   DeadlineChecker& deadlines_;
   BucketArray index_;
   PoolOffset safe_epoch_;
+  PoolRange transactions_;
   std::uint64_t first_offset_;
   std::vector<Line> lines_;
   std::vector<TaskState> tasks_;
   std::map<PoolOffset, Incarnation> tentative_slots_;
+  // The slots that hold a marker, and the word that each stands for.
+  std::map<PoolOffset, std::uint64_t> marker_meanings_;
 };
 
 }  // namespace rackpool::simulation

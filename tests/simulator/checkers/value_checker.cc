@@ -44,7 +44,7 @@ ValueChecker::PendingWrite ValueChecker::begin_write(const Call& call, KeyIndex 
                                                      std::optional<Version> expected) {
   RACKPOOL_TRACE(recorder_, call.name, " key ", key, " value ", value, " of ",
                  values_[value].shape.size, " bytes", expected ? ", conditional" : "");
-  pending_values_[&scheduler_.get_current_task()] = value;
+  pending_values_[&scheduler_.get_current_task()].push_back({value});
   KeyHistory& history = keys_[key];
   if (value != kNoValue) history.unversioned_values.push_back(value);
   history.operations.push_back({.effect = {.invoked = call.invoked,
@@ -57,7 +57,7 @@ ValueChecker::PendingWrite ValueChecker::begin_write(const Call& call, KeyIndex 
 }
 
 void ValueChecker::finish_write(Operation& operation, const Error* error) {
-  pending_values_[&scheduler_.get_current_task()] = kNoValue;
+  pending_values_[&scheduler_.get_current_task()].clear();
   if (error != nullptr && error->code == ErrorCode::outcome_unknown) {
     RACKPOOL_COUNT_CASE("linearizability.outcome_unknown");
     return;
@@ -100,6 +100,14 @@ void ValueChecker::finish_erase(const Call& call, const PendingWrite& write, con
   Operation& operation = keys_[write.key].operations[write.operation_index];
   if (result) operation.effect.precondition = {Kind::differs, kNoValue};
   finish_write(operation, result ? nullptr : &result.error());
+}
+
+void ValueChecker::cancel_write(const PendingWrite& write) {
+  pending_values_[&scheduler_.get_current_task()].clear();
+  KeyHistory& history = keys_[write.key];
+  Operation& operation = history.operations[write.operation_index];
+  operation.has_effect = false;
+  std::erase(history.unversioned_values, *operation.effect.written);
 }
 
 void ValueChecker::bind_version(ValueId value, const Version& version) {
@@ -194,9 +202,18 @@ void ValueChecker::mark_damaged(ValueId value) {
   if (value != kNoValue) is_damaged_[value] = true;
 }
 
-ValueId ValueChecker::get_pending_value(const Task& task) const {
-  const auto found = pending_values_.find(&task);
-  return found == pending_values_.end() ? kNoValue : found->second;
+ValueId ValueChecker::get_pending_value(std::uint64_t offset) {
+  const std::vector<PendingValue>& pending = pending_values_[&scheduler_.get_current_task()];
+  const auto found = std::ranges::find(pending, offset, &PendingValue::offset);
+  return found == pending.end() ? kNoValue : found->value;
+}
+
+void ValueChecker::handle_event(std::string_view name, const EventArguments& arguments) {
+  if (name != "publish_prepared" && name != "object_added") return;
+  std::vector<PendingValue>& pending = pending_values_[&scheduler_.get_current_task()];
+  const auto found = std::ranges::find(pending, name == "object_added" ? arguments[0] : 0,
+                                       &PendingValue::sequence);
+  if (found != pending.end()) *found = {found->value, arguments[0], arguments[1]};
 }
 
 std::optional<RegisterOperation> ValueChecker::resolve_operation(const Operation& operation) const {

@@ -7,6 +7,7 @@
 
 #include "rackpool/session.h"
 #include "simulator/checkers/fence_checker.h"
+#include "simulator/engine/hooks.h"
 
 namespace rackpool::simulation {
 
@@ -43,6 +44,8 @@ class ValueChecker final : public PoolObserver {
                                          std::optional<Version> expected);
   void finish_publish(const Call& call, const PendingWrite& write, const Result<Version>& result);
   void finish_erase(const Call& call, const PendingWrite& write, const Status& result);
+  // The write has failed, and says nothing about its key.
+  void cancel_write(const PendingWrite& write);
   // Records a lookup that asked for `output.size()` bytes from `offset`.
   void record_read(const Call& call, KeyIndex key, const Result<ValueInfo>& result,
                    std::size_t offset, Bytes output);
@@ -52,8 +55,9 @@ class ValueChecker final : public PoolObserver {
 
   // From now on, reads of `value` may return `corrupt`.
   void mark_damaged(ValueId value);
-  // Returns the value that `task` is publishing, or kNoValue.
-  [[nodiscard]] ValueId get_pending_value(const Task& task) const;
+  // Returns the value that the current task is publishing in the block at `offset`, or kNoValue.
+  [[nodiscard]] ValueId get_pending_value(std::uint64_t offset);
+  void handle_event(std::string_view name, const EventArguments& arguments);
 
   void check_linearizability();
 
@@ -79,6 +83,12 @@ class ValueChecker final : public PoolObserver {
     // Values whose publish has begun and whose version no client has seen.
     std::vector<ValueId> unversioned_values;
   };
+  // The core numbers the writes of a call in order, and later gives each one a block.
+  struct PendingValue {
+    ValueId value;
+    std::uint64_t sequence = 0;
+    std::uint64_t offset = 0;
+  };
   using VersionPair = std::pair<std::uint64_t, std::uint64_t>;
 
   [[nodiscard]] bool matches_value(ValueId value, std::size_t size, std::size_t offset,
@@ -101,7 +111,7 @@ class ValueChecker final : public PoolObserver {
   std::vector<Value> values_{1};
   std::vector<bool> is_damaged_{false};
   std::map<VersionPair, ValueId> values_by_version_;
-  std::map<const Task*, ValueId> pending_values_;
+  std::map<const Task*, std::vector<PendingValue>> pending_values_;
   std::vector<std::byte> expected_bytes_;
 };
 

@@ -45,6 +45,10 @@ void Client::get_batch(std::span<const KeyIndex> keys) {
     lookups.push_back(
         {world_.values.get_key(key), outputs.emplace_back(std::move(output)), offset});
   }
+  run_lookups(keys, lookups);
+}
+
+void Client::run_lookups(std::span<const KeyIndex> keys, std::span<Lookup> lookups) {
   const Call call = begin_call("get_batch");
   const Status status = session_->get_batch(lookups);
   world_.fences.check_result(call, status, {});

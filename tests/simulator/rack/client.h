@@ -7,6 +7,9 @@
 
 namespace rackpool::simulation {
 
+// After the workload's keys come this many, which are only ever published together.
+inline constexpr std::size_t kGroupKeyCount = 3;
+
 class Client {
  public:
   Client(World& world, Node& node)
@@ -27,6 +30,12 @@ class Client {
   bool publish_draft(KeyIndex key, std::size_t size);
   bool erase_value(KeyIndex key);
   void get_batch(std::span<const KeyIndex> keys);
+  void put_batch(std::span<const KeyIndex> keys, std::size_t size);
+  // `keys` are distinct. That percentage of them has a condition.
+  void put_atomic(std::span<const KeyIndex> keys, std::size_t size, int condition_percent);
+  void publish_group();
+  // Requires one batch to find the values of one `publish_group`.
+  void read_group();
   // Finds `keys` in nested sections and loads the views `hold_duration` later.
   void read_views(std::span<const KeyIndex> keys, Duration hold_duration);
   // Calls `critical_section` while it holds the lock.
@@ -41,6 +50,8 @@ class Client {
 
  private:
   static constexpr std::byte kUnwrittenByte{0x5c};
+  static constexpr std::size_t kGroupValueBytes = 16;
+  struct WriteSet;
 
   [[nodiscard]] Call begin_call(const char* name);
   template <typename T>
@@ -50,6 +61,10 @@ class Client {
   }
   // Returns an output buffer, which is not zero, and an offset for a whole or partial read.
   std::pair<std::vector<std::byte>, std::size_t> draw_read_range();
+  void run_lookups(std::span<const KeyIndex> keys, std::span<Lookup> lookups);
+  WriteSet begin_writes(const char* name, std::span<const KeyIndex> keys, std::size_t size,
+                        int condition_percent);
+  [[nodiscard]] std::array<KeyIndex, kGroupKeyCount> get_group_keys() const;
   void find_view(ReadSection& section, std::span<const KeyIndex> keys, Duration hold_duration);
   // `has_failed`, if not null, lets loads fail and records that one has.
   PageSource make_page_source(std::uint32_t source_index, bool* has_failed);

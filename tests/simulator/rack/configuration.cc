@@ -109,12 +109,20 @@ void draw_workload(Random& random, Configuration& configuration) {
   workload.operations[OperationKind::reopen_session] /= 4;
   workload.operations[OperationKind::stream_pages] /= 3;
   workload.operations[OperationKind::check_pool] /= 4;
+  for (const auto kind :
+       {OperationKind::put_batch, OperationKind::put_atomic, OperationKind::atomic_group})
+    workload.operations[kind] /= 3;
   // Races among three threads need a workload that does little else.
   if (random.draw_percent(40)) {
     const auto dominant =
         random.draw_from({OperationKind::lock, OperationKind::erase, OperationKind::conditional_put,
                           OperationKind::read_pages, OperationKind::read_views});
     workload.operations[dominant] += workload.operations.get_total();
+  }
+  if (configuration.seed % 8 == 3) {
+    const auto dominant =
+        configuration.seed % 16 == 3 ? OperationKind::put_atomic : OperationKind::atomic_group;
+    workload.operations[dominant] += 3 * workload.operations.get_total();
   }
   workload.max_lock_hold =
       random.draw_from({4 * configuration.schedule.round_trip, 4 * pool.tick_interval});

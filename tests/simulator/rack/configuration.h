@@ -26,6 +26,9 @@ enum class OperationKind {
   stream_pages,
   change_pages,
   check_pool,
+  put_batch,
+  put_atomic,
+  atomic_group,
   reopen_session,
   count,
 };
@@ -47,9 +50,9 @@ enum class FaultKind {
 };
 
 inline constexpr std::array<std::string_view, to_integer(OperationKind::count)> kOperationNames{
-    "get",           "get_batch",  "read_views",    "put",        "conditional_put",
-    "publish_draft", "erase",      "lock",          "read_pages", "stream_pages",
-    "change_pages",  "check_pool", "reopen_session"};
+    "get",       "get_batch",  "read_views",   "put",           "conditional_put", "publish_draft",
+    "erase",     "lock",       "read_pages",   "stream_pages",  "change_pages",    "check_pool",
+    "put_batch", "put_atomic", "atomic_group", "reopen_session"};
 inline constexpr std::array<std::string_view, to_integer(FaultKind::count)> kFaultNames{
     "crash",        "pause", "stall",        "cut",         "delay",       "stopped_clock",
     "skewed_clock", "leave", "stuck_reader", "epoch_jumps", "wild_stores", "plausible_damage"};

@@ -105,6 +105,7 @@ class HealthyPhase {
     const WorkloadOptions& workload = world_.configuration.workload;
     const std::uint32_t stride = (rack_.get_node_count() + 1) / 2;
     for (KeyIndex key = id % stride; key < workload.key_count; key += stride) client.get_value(key);
+    client.read_group();
     for (std::uint32_t lock = id; lock < workload.lock_count; lock += rack_.get_node_count()) {
       require_condition(client.run_under_lock(lock, Duration::zero(), [] {}),
                         "acquire a free lock");
@@ -192,6 +193,12 @@ class HealthyPhase {
                              format_hex(load_word(slot)));
         });
       }
+    }
+    for (std::uint64_t index = 1; index < layout.geometry.port_count * kTransactionsPerPort;
+         ++index) {
+      world_.wait_until(
+          [&] { return load_word(layout.transactions + index * kTransactionBytes) >> 61 == 0; },
+          "leak", [&] { return concatenate("transaction descriptor ", index, " is not free"); });
     }
     RACKPOOL_COUNT_CASE("leak.empty_pool");
   }

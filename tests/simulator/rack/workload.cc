@@ -63,6 +63,18 @@ class Workload {
     });
   }
 
+  void run_atomic_put() {
+    std::vector<KeyIndex> keys;
+    for (const KeyIndex key : draw_keys(4)) {
+      if (std::ranges::count(keys, key) == 0) keys.push_back(key);
+    }
+    const bool is_conditional = random_.draw_percent(40);
+    if (is_conditional) {
+      for (const KeyIndex key : keys) client_.get_value(key);
+    }
+    client_.put_atomic(keys, draw_size(), is_conditional ? 70 : 0);
+  }
+
   void run_operation(OperationKind kind) {
     const KeyIndex key = draw_key();
     switch (kind) {
@@ -109,6 +121,17 @@ class Workload {
       case OperationKind::check_pool:
         world_.check_consistency();
         break;
+      case OperationKind::put_batch:
+        client_.put_batch(draw_keys(3), draw_size());
+        break;
+      case OperationKind::put_atomic:
+        run_atomic_put();
+        break;
+      case OperationKind::atomic_group:
+        // The linearizability search is exponential in the number of concurrent writers of one key.
+        random_.draw_below(3 + pool_.node_count / 4) == 0 ? client_.publish_group()
+                                                          : client_.read_group();
+        break;
       case OperationKind::reopen_session:
       case OperationKind::count:
         client_.close_session();
@@ -131,7 +154,7 @@ void create_keys(World& world) {
   // The three keys of a group differ only in their tenant, or in where the tenant ends.
   std::string name;
   std::set<std::uint32_t> tags;
-  for (std::uint32_t index = 0; index < options.key_count; ++index) {
+  for (std::uint32_t index = 0; index < options.key_count + kGroupKeyCount; ++index) {
     if (index % 3 == 0) {
       name =
           std::string(world.random.draw_below(options.max_name_bytes), 'k') + std::to_string(index);

@@ -37,6 +37,24 @@ static void test_values(rackpool_session* session) {
   EXPECT(strstr(rackpool_get_error_message(), "null") != NULL);
 }
 
+static void test_writes(rackpool_session* session) {
+  const rackpool_version absent = {0, 0};
+  rackpool_write writes[2] = {{.key = {"first", "a", 1}, .value = "1", .value_size = 1},
+                              {.key = {"second", "a", 1}, .expected_version = &absent}};
+  rackpool_lookup lookup = {.key = writes[0].key};
+  EXPECT(rackpool_put_atomic(session, writes, 2) == RACKPOOL_OK);
+  const rackpool_version version = writes[0].version;
+  EXPECT(rackpool_put_atomic(session, writes, 2) == RACKPOOL_CONFLICT);
+  EXPECT(writes[0].code == RACKPOOL_CONFLICT && rackpool_get(session, &lookup) == RACKPOOL_OK);
+  EXPECT(memcmp(&lookup.version, &version, sizeof version) == 0);
+  EXPECT(rackpool_put_batch(session, writes, 2) == RACKPOOL_CONFLICT);
+  EXPECT(writes[0].code == RACKPOOL_OK && rackpool_get(session, &lookup) == RACKPOOL_OK);
+  EXPECT(memcmp(&lookup.version, &writes[0].version, sizeof version) == 0);
+  writes[1].value_size = 1;
+  EXPECT(rackpool_put_batch(session, writes, 2) == RACKPOOL_INVALID_ARGUMENT);
+  EXPECT(writes[0].code == RACKPOOL_INVALID_ARGUMENT);
+}
+
 // `context` points to the session. Erases the visited version, and ends the scan.
 static bool erase_entry(void* context, const rackpool_scan_entry* entry) {
   const rackpool_version other = {entry->version.writer, entry->version.sequence + 1};
@@ -85,6 +103,7 @@ int main(void) {
   EXPECT(rackpool_join(NULL, &node) == RACKPOOL_OK);
   EXPECT(rackpool_open_session(node, -1, &session) == RACKPOOL_OK);
   test_values(session);
+  test_writes(session);
   test_scan(session);
   test_pages(session);
 
