@@ -31,6 +31,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Values, which are never evicted, fill more than 80% of the pool"
+      - alert: RackPoolIndexNearCapacity
+        expr: >-
+          max by (job) (sum without (kind) (rackpool_pool_index_entries)
+          / rackpool_pool_index_capacity) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Values and pages fill more than 80% of the index"
       - alert: RackPoolWritesRefused
         expr: increase(rackpool_node_refusals_total[5m]) > 0
         labels: {severity: warning}

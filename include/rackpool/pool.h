@@ -111,6 +111,12 @@ struct PoolStatus {
   std::vector<NodeStatus> nodes;
 };
 
+// Both count against PoolOptions::index_capacity. In a full index, a value displaces a page.
+struct IndexUsage {
+  std::uint64_t value_count = 0;
+  std::uint64_t page_count = 0;
+};
+
 struct CheckReport {
   std::uint64_t value_count = 0;
   std::uint64_t page_count = 0;
@@ -145,6 +151,8 @@ class Inspector {
   // Waits for the next epoch, which proves that some node runs. If none begins within
   // `lease_duration`, every lease has expired, and the nodes that held one are reported as fenced.
   [[nodiscard]] Result<PoolStatus> get_verified_status();
+  // Reads 64 KiB of the index, whatever its size. The error is about 1% of the index's capacity.
+  [[nodiscard]] Result<IndexUsage> estimate_index_usage();
   // Verifies the index, every object and segment ownership. Safe while nodes write.
   [[nodiscard]] Result<CheckReport> check();
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount = {});

@@ -58,6 +58,14 @@ void write_pool_status(const PoolStatus& status, MetricWriter& writer) {
   writer.add_counter("pool_epochs_total", "The pool's epoch.", status.epoch);
 }
 
+void write_index_usage(const IndexUsage& usage, std::uint64_t capacity, MetricWriter& writer) {
+  writer.add_gauge("pool_index_capacity", "Values and pages that the index is sized for.",
+                   capacity);
+  constexpr std::string_view kHelp = "Entries of the index, estimated from a sample.";
+  writer.add_gauge("pool_index_entries", kHelp, usage.value_count, {{"kind", "value"}});
+  writer.add_gauge("pool_index_entries", kHelp, usage.page_count, {{"kind", "page"}});
+}
+
 void write_store_counters(const image::StoreCounters& counters, MetricWriter& writer) {
   writer.add_counter("image_pulls_total", "Image pulls.", counters.pull_count);
   writer.add_counter("image_pull_failures_total", "Image pulls that failed.",
@@ -105,8 +113,8 @@ void write_mount_counters(const mount::MountCounters& counters, MetricWriter& wr
 }  // namespace
 
 void write_core_metrics(const Node& node, const PoolLocation& location, MetricWriter& writer) {
-  const Result<PoolStatus> status = Inspector::open(location).and_then(
-      [](Inspector inspector) { return inspector.get_verified_status(); });
+  Result<Inspector> inspector = Inspector::open(location);
+  const Result<PoolStatus> status = inspector.and_then(&Inspector::get_verified_status);
   write_node_counters(node.get_counters(), writer);
   NodeStatus node_status{.id = node.get_id(), .state = NodeState::absent};
   if (status) {
@@ -115,7 +123,11 @@ void write_core_metrics(const Node& node, const PoolLocation& location, MetricWr
   }
   write_node_status(node_status, status ? status->options.tick_interval : Duration(), writer);
   writer.add_gauge("pool_reachable", "1 if this node could read the pool's status.", !!status);
-  if (status) write_pool_status(*status, writer);
+  if (!status) return;
+  write_pool_status(*status, writer);
+  if (const Result<IndexUsage> usage = inspector->estimate_index_usage()) {
+    write_index_usage(*usage, status->options.index_capacity, writer);
+  }
 }
 
 void write_lookup_metrics(const DurationHistogram& lookup_latency, MetricWriter& writer) {

@@ -7,6 +7,7 @@
 #include "fabric/mapped/pool_file.h"
 #include "heap/segment_table.h"
 #include "index/lock_grants.h"
+#include "index/slot.h"
 #include "membership/node_record.h"
 #include "node/access.h"
 #include "recovery/consistency_check.h"
@@ -132,6 +133,20 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   return status;
 }
 
+// Keys are spread by a seeded hash, so the first buckets are a uniform sample.
+IndexUsage sample_index(Port& port, const BucketArray& index) {
+  const std::uint64_t sample_count = std::min<std::uint64_t>(index.bucket_count, 1024);
+  std::vector<std::uint64_t> words(sample_count * kWordsPerLine);
+  port.load_words(index.get_bucket_offset(0), words);
+  const auto estimate_count = [&](ObjectKind kind) {
+    const std::uint64_t slot_count = std::ranges::count_if(words, [&](std::uint64_t word) {
+      return Slot(word).is_committed() && Slot(word).get_kind() == kind;
+    });
+    return slot_count * index.bucket_count / sample_count;
+  };
+  return {estimate_count(ObjectKind::value), estimate_count(ObjectKind::page)};
+}
+
 }  // namespace
 
 Status create_pool(const std::filesystem::path& path, const PoolOptions& options) {
@@ -195,6 +210,10 @@ Result<PoolStatus> Inspector::get_verified_status() {
     }
   }
   return std::move(status);
+}
+
+Result<IndexUsage> Inspector::estimate_index_usage() {
+  return state_->read_pool([this](Port& port) { return sample_index(port, state_->layout.index); });
 }
 
 Result<CheckReport> Inspector::check() {

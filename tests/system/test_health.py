@@ -58,3 +58,14 @@ def test_lookup_histogram_counts_probes(make_rack):
     assert metrics[f"{LOOKUP_HISTOGRAM}_count"] == buckets[float("inf")] == 2
     assert {count for bound, count in buckets.items() if bound < 500e-6} == {0}
     assert metrics[f"{LOOKUP_HISTOGRAM}_sum"] >= 2 * 500e-6
+
+
+@pytest.mark.parametrize("index_capacity, tolerance", [(1000, 0), (16384, 0.5)])
+def test_index_occupancy_is_estimated(make_rack, index_capacity, tolerance):
+    rack = make_rack(nodes=1, index_capacity=index_capacity)
+    for index in range(400):
+        rack.put_value(f"key-{index}", b"")
+    metrics = rack.get_metrics()
+    assert metrics["rackpool_pool_index_capacity"] == index_capacity
+    assert metrics['rackpool_pool_index_entries{kind="value"}'] == pytest.approx(400, tolerance)
+    assert metrics['rackpool_pool_index_entries{kind="page"}'] == 0
