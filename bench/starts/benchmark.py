@@ -9,6 +9,7 @@ import signal
 import sys
 import tempfile
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -18,6 +19,7 @@ import idle_rack  # noqa: E402
 from containerd_starts import measure_containerd_starts  # noqa: E402
 from harness import Harness, Report  # noqa: E402
 from loopback_registry import start_registry  # noqa: E402
+from runners import run_command  # noqa: E402
 from sustained_load import measure_sustained_load  # noqa: E402
 
 SCENARIOS: dict[str, Callable[[Harness], None]] = {
@@ -37,6 +39,13 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
 }
 
 
+def touch_memory(gib: int) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, ThreadPoolExecutor() as executor:
+        list(executor.map(run_command, (
+            ["dd", "if=/dev/zero", f"of={directory}/{index}", "bs=1M", "count=1024"]
+            for index in range(gib))))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, required=True, metavar="FILE")
@@ -47,10 +56,14 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--duration", type=float, default=30, metavar="SECONDS", help="of a load")
     parser.add_argument("--load-factor", type=float, default=1, help="multiplies the index load")
+    parser.add_argument("--touch-memory", type=int, default=0, metavar="GIB",
+                        help="first use this much memory once, for a new virtual machine whose "
+                             "host allocates each page on its first use")
     if parser.parse_args().quick:
         parser.set_defaults(image_bytes=1.5e9, nodes=8, runs=1, duration=6)
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    touch_memory(options.touch_memory)
     with (tempfile.TemporaryDirectory(prefix="starts-", dir="/dev/shm") as directory,
           start_registry(Path(directory, "registry")) as registry):
         harness = Harness(Path(directory), registry, Report(options.output), options.image_bytes,

@@ -7,7 +7,7 @@ import random
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -19,15 +19,13 @@ from idle_rack import run_each_image_once
 from images import WORKING_SET_SHARE, Image
 from runners import Rack, Start, check_outputs
 
-STARTS_PER_S_AND_CORE = 11.1 / 32
 LOOKUPS_PER_S_AND_CORE = 20e6 / 32
 CORE_COUNT = len(os.sched_getaffinity(0))
+STARTS_PER_S = 11.1 * CORE_COUNT / 32
 FAULT_CYCLE = (("pause", "resume"), ("kill", "restart"), ("cut", "heal"))
 FAULT_DURATION_S = 2.5
 # The fault follows a start on its node by this time, so that it hits the start's reads.
 FAULT_DELAY_S = 0.08
-# The limit's stream repeats the rack's arrival times this much later.
-LOCAL_DELAY_S = 1.0
 
 
 @dataclass
@@ -37,6 +35,7 @@ class SustainedRun:
     # Healthy nodes without a container or an image, the longest idle one first.
     idle_nodes: queue.Queue[int] = field(default_factory=queue.Queue)
     starts: dict[tuple[Image, str], Start] = field(default_factory=dict)
+    served_bytes: dict[int, float] = field(default_factory=dict)
     first_s: list[float] = field(default_factory=list)
     local_s: list[float] = field(default_factory=list)
     fault_count: int = 0
@@ -53,21 +52,24 @@ class SustainedRun:
         start = self.harness.local.start_container(image, command)
         self.local_s.append(delay_s + self.check_start(image, command, start))
 
-    def start_on_idle_node(self, image: Image, command: list[str], due_time: float,
-                           served_bytes: dict[int, float]) -> None:
-        node = self.idle_nodes.get(timeout=120)
+    def release_node(self, node: int) -> float:
+        """Returns the bytes that `node` has served since it was last released."""
+        previous_bytes = self.served_bytes.get(node, 0)
+        total_bytes = self.served_bytes[node] = self.rack.count_served_bytes(node)
+        self.idle_nodes.put(node)
+        return total_bytes - previous_bytes
+
+    def start_on_idle_node(self, image: Image, command: list[str], due_time: float) -> None:
+        node = self.idle_nodes.get(timeout=600)
         delay_s = time.monotonic() - due_time
         start = self.rack.start_container(image, command, node)
         seconds = delay_s + self.check_start(image, command, start)
         self.rack.remove_image(image, node)
-        previous_bytes, served_bytes[node] = served_bytes[node], self.rack.count_served_bytes(node)
         # Hard links make the distinct bytes slightly fewer than the bytes read.
-        if served_bytes[node] - previous_bytes > 0.9 * self.harness.image_bytes * WORKING_SET_SHARE:
+        if self.release_node(node) > 0.9 * self.harness.image_bytes * WORKING_SET_SHARE:
             self.first_s.append(seconds)
-        self.idle_nodes.put(node)
 
-    def inject_faults(self, executor: ThreadPoolExecutor, stop: threading.Event,
-                      served_bytes: dict[int, float]) -> None:
+    def inject_faults(self, executor: ThreadPoolExecutor, stop: threading.Event) -> None:
         image = self.harness.images[0]
         command = image.get_command(0)
         expected = self.harness.local.start_container(image, command)
@@ -87,28 +89,22 @@ class SustainedRun:
             else:
                 check_outputs(self.rack.start_container(image, command, node), expected)
             self.rack.remove_image(image, node)
-            served_bytes[node] = self.rack.count_served_bytes(node)
-            self.idle_nodes.put(node)
+            self.release_node(node)
 
     def offer_starts(self, executor: ThreadPoolExecutor, seed: int,
-                     served_bytes: dict[int, float]) -> list[Future[None]]:
-        """Offers one Poisson stream to the rack and, at the same time, to the limit."""
-        generator, images, arrivals, offset_s = random.Random(seed), self.harness.images, [], 0.0
+                     start: Callable[[Image, list[str], float], None]) -> None:
+        """Calls `start` at the times of a Poisson stream that depends only on `seed`."""
+        generator, images, futures = random.Random(seed), self.harness.images, []
         variants = {image: itertools.count(1) for image in images}
-        while (offset_s := offset_s + generator.expovariate(STARTS_PER_S_AND_CORE * CORE_COUNT)
-               ) < self.harness.duration_s:
+        due_time = time.monotonic()
+        end_time = due_time + self.harness.duration_s
+        while (due_time := due_time + generator.expovariate(STARTS_PER_S)) < end_time:
             [image] = generator.choices(images, [1 / (rank + 1) for rank in range(len(images))])
-            command = image.get_command(next(variants[image]))
-            arrivals += [(offset_s, False, image, command),
-                         (offset_s + LOCAL_DELAY_S, True, image, command)]
-        start_time, futures = time.monotonic(), []
-        for offset_s, is_local, image, command in sorted(arrivals, key=lambda entry: entry[0]):
-            due_time = start_time + offset_s
             time.sleep(max(0, due_time - time.monotonic()))
-            futures.append(
-                executor.submit(self.start_locally, image, command, due_time) if is_local else
-                executor.submit(self.start_on_idle_node, image, command, due_time, served_bytes))
-        return futures
+            futures.append(executor.submit(start, image, image.get_command(next(variants[image])),
+                                           due_time))
+        for future in futures:
+            future.result()
 
     @contextmanager
     def run_index_load(self) -> Iterator[None]:
@@ -129,19 +125,17 @@ class SustainedRun:
         self.lookups_per_s, self.updates_per_s = map(float, rates)
 
     def run_load(self, seed: int) -> None:
-        served_bytes = {}
         for node in range(self.rack.node_count):
-            served_bytes[node] = self.rack.count_served_bytes(node)
-            self.idle_nodes.put(node)
+            self.release_node(node)
         stop = threading.Event()
         with self.run_index_load(), ThreadPoolExecutor(512) as executor:
-            faults = executor.submit(self.inject_faults, executor, stop, served_bytes)
+            self.offer_starts(executor, seed, self.start_locally)
+            faults = executor.submit(self.inject_faults, executor, stop)
             try:
-                futures = self.offer_starts(executor, seed, served_bytes)
+                self.offer_starts(executor, seed, self.start_on_idle_node)
             finally:
                 stop.set()
-            for future in (*futures, faults):
-                future.result()
+            faults.result()
 
 
 def measure_sustained_load(harness: Harness, name: str, *flags: str) -> None:
@@ -154,8 +148,8 @@ def measure_sustained_load(harness: Harness, name: str, *flags: str) -> None:
     ratios = [get_p99(run.first_s) / get_p99(run.local_s) for run in runs]
     harness.report.add_table(
         f"First starts under load and faults, {name}",
-        f"Each run offers {STARTS_PER_S_AND_CORE * CORE_COUNT:.1f} starts/s to the rack for "
-        f"{harness.duration_s:g} s, and as many to the limit at the same time. A time counts from "
+        f"Each run offers {STARTS_PER_S:.1f} starts/s for {harness.duration_s:g} s to the limit "
+        "and then to the rack, both beside the index load. A time counts from "
         "the start's scheduled arrival. After each start its node removes the image, and a start "
         "counts only if its node read the working set from the pool. One node after another "
         f"is paused, killed or cut off for {FAULT_DURATION_S:g} s during a start of its own. That "
