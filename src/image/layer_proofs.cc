@@ -52,12 +52,14 @@ Result<ImageLayer> verify_layer(const ImageLayer& layer, const LayerTable& table
 
 std::string LayerProofs::make_origin_name(const registry::Repository& repository,
                                           const ImageLayer& layer) {
-  return make_name("origin", {repository.to_string(), layer.blob.digest.to_hex()});
+  return make_name(layer.is_legacy ? "origin" : "origin2",
+                   {repository.to_string(), layer.blob.digest.to_hex()});
 }
 
 std::string LayerProofs::make_grant_name(const ImageLayer& layer) const {
-  return make_name("grant", {record_.tenant, record_.reference.repository.to_string(),
-                             layer.blob.digest.to_hex()});
+  return make_name(
+      layer.is_legacy ? "grant" : "grant2",
+      {record_.tenant, record_.reference.repository.to_string(), layer.blob.digest.to_hex()});
 }
 
 std::string LayerProofs::make_source_name(const ImageLayer& layer) const {

@@ -85,8 +85,12 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
                      .keychain = request.keychain,
                      .auth_file = request.auth_file,
                      .pin = request.pin};
+  // A repeated pull must not change the files of an image that containers may be running on.
+  const auto earlier = context_.catalog.find_records(record.tenant, record.manifest_digest, 1);
+  const bool is_legacy =
+      !earlier.empty() && std::ranges::any_of(earlier[0]->layers, &ImageLayer::is_legacy);
   for (const registry::Layer& layer : resolved->layers) {
-    record.layers.push_back({layer.blob, layer.diff_id});
+    record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id, .is_legacy = is_legacy});
   }
   compute_chain_ids(record.layers);
   const auto table_hold = context_.tables.hold_tables(list_table_names(record.layers));
@@ -161,7 +165,7 @@ Result<ProvidedLayers> Puller::provide_layers(const PullRequest& request, const 
 Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& record,
                                                            std::span<const ImageLayer> layers,
                                                            const std::stop_token& stop_token) {
-  const std::pair tree_key(get_chain_id(layers), layers.size());
+  const std::string tree_key = layers.empty() ? "" : make_tree_table_name(layers.back());
   const auto find_or_open = [&]() -> Result<std::shared_ptr<const FileTree>> {
     if (const std::lock_guard lock(mutex_); auto tree = trees_[tree_key].lock()) return tree;
     const auto table_hold = context_.tables.hold_tables(list_table_names(layers));
@@ -178,9 +182,8 @@ Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& re
     return tree;
   };
   // Opening may have to download a layer, so only callers with the same access wait for each other.
-  const std::string key = make_name(
-      "tree", {record.tenant, record.reference.repository.to_string(), record.keychain.serialize(),
-               tree_key.first.to_hex(), std::to_string(layers.size())});
+  const std::string key = make_name("tree", {record.tenant, record.reference.repository.to_string(),
+                                             record.keychain.serialize(), tree_key});
   return tree_calls_.run_call(key, {stop_token}, find_or_open);
 }
 

@@ -39,8 +39,9 @@ class Puller {
   SharedCalls<std::shared_ptr<const FileTree>> tree_calls_;
 
   std::mutex mutex_;
-  // By chain id and layer count. Expired entries are erased whenever the size has doubled.
-  std::map<std::pair<Digest, std::size_t>, std::weak_ptr<const FileTree>> trees_;
+  // By the name of the top layer's tree table. Expired entries are erased whenever the size has
+  // doubled.
+  std::map<std::string, std::weak_ptr<const FileTree>> trees_;
   std::size_t live_tree_count_ = 0;
 };
 

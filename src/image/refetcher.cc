@@ -77,7 +77,10 @@ Result<bool> Refetcher::advance_read(const Request& request) {
   for (const std::string& tenant : request.tenants) {
     for (const LayerSource& origin :
          list_layer_sources(context_.catalog, tenant, request.diff_id)) {
-      RACKPOOL_ASSIGN(candidate, prepare_candidate(request, origin));
+      const Result<Candidate> prepared = prepare_candidate(request, origin);
+      if (!prepared && !best_source) best_error = prepared.error();
+      if (!prepared) continue;
+      const Candidate& candidate = *prepared;
       if (candidate.fetcher &&
           candidate.fetcher->read_local_page(request.page_index, request.offset, request.output)) {
         return true;
@@ -104,7 +107,7 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
   {
     const std::lock_guard lock(mutex_);
     auto& source = sources_[{origin.record->tenant, origin.get_name()}];
-    auto& fetcher = fetchers_[origin.layer->blob.digest];
+    auto& fetcher = fetchers_[make_layer_table_name(*origin.layer)];
     source.use_time = fetcher.use_time = Clock::now();
     if (!source.value) source.value = std::make_shared<Source>(context_.options.retry_timeout);
     candidate.source = source.value;
@@ -130,7 +133,7 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
 std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(const ImageLayer& layer, OpenLayer table) {
   const auto fetcher = std::make_shared<SpanFetcher>(context_, std::move(table));
   const std::lock_guard lock(mutex_);
-  auto& entry = fetchers_[layer.blob.digest];
+  auto& entry = fetchers_[make_layer_table_name(layer)];
   if (!entry.value) entry = {fetcher, Clock::now()};
   return entry.value;
 }

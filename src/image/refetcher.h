@@ -118,8 +118,8 @@ class Refetcher {
   std::multimap<Digest, Read*> reads_;
   // By tenant and name.
   std::map<std::pair<std::string, std::string>, CacheEntry<Source>> sources_;
-  // By the digest of the blob.
-  std::map<Digest, CacheEntry<SpanFetcher>> fetchers_;
+  // By the name of the layer table.
+  std::map<std::string, CacheEntry<SpanFetcher>> fetchers_;
   std::vector<std::future<void>> threads_;
 };
 

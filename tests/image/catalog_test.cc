@@ -1,5 +1,6 @@
 // What a node keeps on its disk, and the lists of images.
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "base/errors.h"
 #include "image/store_fixture.h"
@@ -92,6 +93,33 @@ TEST_F(CatalogTest, TagThatMovesBackKeepsItsCurrentVersionAfterARestart) {
   restart_store(0);
   ASSERT_TRUE(wait_until([&] { return count_files(0, "records") == 1; }));
   EXPECT_EQ(get_store().list_images("a").value().at(0).manifest_digest, images[0].manifest_digest);
+}
+
+TEST_F(CatalogTest, TablesOfTheFirstReleaseServeOnlyItsOwnRecords) {
+  start_rack(1);
+  const auto reference = registry_.push_image("app", {base_});
+  ASSERT_THAT(get_store().pull({"a", reference}), IsOk());
+  // Gives the record the members of version 0.1.0, and another registry's credentials.
+  const std::filesystem::path path = *std::filesystem::directory_iterator(directory_ / "0/records");
+  auto record = nlohmann::json::from_cbor(std::ifstream(path));
+  for (const char* name : {"size_bytes", "page_count", "has_origin", "is_legacy"}) {
+    record["layers"][0].erase(name);
+  }
+  registry::Keychain keychain;
+  keychain.set_credentials("other.invalid", {"user", "unused"});
+  record["keychain"] = keychain.serialize();
+  if (std::ofstream file(path); file) nlohmann::json::to_cbor(record, file);
+  restart_store(0);
+  EXPECT_FALSE(is_password_on_disk("unused"));
+  ASSERT_TRUE(wait_until([&] { return count_files(0, "tables") == 0; }));
+  evict_all_pages();
+
+  const Chain legacy_chain = get_store().open_chain("a", base_.diff_id).value();
+  registry_.take_layer_bytes();
+  ASSERT_THAT(start_image(0, reference, "a"), IsOk());
+  EXPECT_EQ(registry_.take_layer_bytes(), 0);
+  ASSERT_THAT(start_image(0, reference, "b"), IsOk());
+  EXPECT_EQ(registry_.take_layer_bytes(), base_.blob.size());
 }
 
 TEST_F(CatalogTest, TablesOfClosedImagesGiveWayWithinTheDiskBudget) {
