@@ -1,7 +1,10 @@
 #include "daemon/image_services.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/errors.h"
 #include "daemon/pool_status.h"
+#include "mount/containerd_containers.h"
 
 namespace rackpool::daemon {
 
@@ -17,8 +20,15 @@ Result<ImageServices*> LazyImageServices::open_services() {
       .is_pool_remote = status.is_remote};
   RACKPOOL_ASSIGN(store, image::Store::open(node_, services->client, store_options));
   services->store = std::move(store);
+  const auto kill_containers = [directory = layout_.get_snapshots_directory()] {
+    const std::size_t container_count = mount::kill_containerd_containers(
+        {.snapshots_directories = {directory}, .needs_pool_layer = true});
+    if (container_count != 0)
+      spdlog::error("killed {} containers whose mount was lost", container_count);
+  };
   const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
-                                          .idle_timeout = settings_.mount_idle_timeout};
+                                          .idle_timeout = settings_.mount_idle_timeout,
+                                          .on_new_mount = kill_containers};
   RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
   services->mounts = std::move(mounts);
   services_ = std::move(services);

@@ -4,7 +4,8 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET GLOBAL fuse3)
 
-add_library(rackpool_container STATIC container.cc container_user.cc id_mapping.cc keeper.cc
+add_library(rackpool_container STATIC container.cc container_user.cc containerd_containers.cc
+                                      id_mapping.cc keeper.cc
                                       layer_mounts.cc prefetcher.cc process.cc runtime_spec.cc)
 target_link_libraries(rackpool_container PUBLIC rackpool_core PRIVATE nlohmann_json::nlohmann_json)
 

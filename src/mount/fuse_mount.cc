@@ -68,6 +68,7 @@ Status FuseMount::resume_mount() {
 Status FuseMount::create_mount() {
   channel_.reset();
   keeper_ = {};
+  options_.on_new_mount();
   RACKPOOL_TRY(remove_mount(options_.directory));
   RACKPOOL_ASSIGN(journal, RequestJournal::create_file());
   RACKPOOL_ASSIGN(device, mount_device(options_.directory / kImagesName));

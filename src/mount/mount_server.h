@@ -8,6 +8,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -25,6 +26,8 @@ struct MountOptions {
   std::filesystem::path keeper_program;
   // How long a tree stays attached, with the kernel's cache of it, after its last container.
   Duration idle_timeout = std::chrono::minutes(5);
+  // Called before a new mount is created. Any container of an earlier one has lost its files.
+  std::function<void()> on_new_mount = [] {};
 };
 
 // Who needs a tree. A tree stays attached, across restarts too, while it has any holder.

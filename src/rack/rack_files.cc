@@ -9,8 +9,8 @@
 #include "base/errors.h"
 #include "daemon/files.h"
 #include "mount/process.h"
+#include "mount/process_mounts.h"
 #include "rack/memory_pool.h"
-#include "rack/mount_table.h"
 
 namespace rackpool::rack {
 namespace {
@@ -58,7 +58,7 @@ Status publish_path(const RackLayout& rack, const char* name, const fs::path& pa
 std::vector<std::string> list_mount_points(const fs::path& directory) {
   const std::string prefix = fs::weakly_canonical(directory) / "";
   std::vector<std::string> mount_points;
-  for (MountEntry& mount : read_mount_table("/proc/self")) {
+  for (mount::MountEntry& mount : mount::read_process_mounts("/proc/self")) {
     if (mount.mount_point.starts_with(prefix)) mount_points.push_back(std::move(mount.mount_point));
   }
   return mount_points;

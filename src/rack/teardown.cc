@@ -8,8 +8,8 @@
 #include "base/file_descriptor.h"
 #include "base/units.h"
 #include "mount/container.h"
+#include "mount/containerd_containers.h"
 #include "mount/keeper.h"
-#include "rack/containerd_containers.h"
 #include "rack/memory_pool.h"
 #include "rack/process.h"
 
@@ -63,22 +63,23 @@ tl::unexpected<Error> make_signal_timeout_error(std::string_view signal_name) {
                                 " after ", signal_name));
 }
 
+mount::ContainerSelection select_all_containers(const daemon::RackLayout& rack) {
+  mount::ContainerSelection selection;
+  for (const NodeId node_id : list_local_nodes(rack)) {
+    selection.snapshots_directories.push_back(rack.get_node(node_id).get_snapshots_directory());
+  }
+  return selection;
+}
+
 Status check_no_containerd_containers(const daemon::RackLayout& rack) {
-  const std::size_t container_count = find_containerd_containers(rack).container_count;
+  const std::size_t container_count =
+      mount::count_containerd_containers(select_all_containers(rack));
   if (container_count == 0) return {};
   return make_error(
       ErrorCode::conflict,
       concatenate("containerd has ", container_count, " running container",
                   container_count == 1 ? "" : "s", " on the rack in ", rack.directory.native(),
                   "; drain the node first, or kill the containers with --force"));
-}
-
-// A container that outlived its mount would be reported as running, and fail every read.
-Status kill_containerd_containers(const daemon::RackLayout& rack) {
-  for (const Process& process : find_containerd_containers(rack).processes) {
-    RACKPOOL_TRY(process.send_signal(SIGKILL));
-  }
-  return {};
 }
 
 }  // namespace
@@ -119,7 +120,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   RACKPOOL_TRY(terminate_processes(nodes));
   RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
   // After the nodes, so that containerd can start no replacement.
-  RACKPOOL_TRY(kill_containerd_containers(rack));
+  mount::kill_containerd_containers(select_all_containers(rack));
   for (const ProcessLayout& node : nodes) {
     mount::kill_containers(node.get_containers_directory());
     RACKPOOL_TRY(mount::remove_mount(node.get_mount_directory()));

@@ -229,6 +229,11 @@ class Containerd:
         assert status.exit_code == 0, (status.exit_code, output)
         return output
 
+    def has_exited(self, container_id: str) -> bool:
+        reply = self.runtime.call_method("ContainerStatus", "Id", "ContainerStatusResponse",
+                                         id=container_id)
+        return bool(reply.status.state == CONTAINER_EXITED)
+
     def execute_script(self, container_id: str, script: str) -> str:
         """Runs `script` with sh in a running container, and returns its standard output."""
         reply = self.runtime.call_method("ExecSync", "ExecSyncRequest", "ExecSyncResponse",

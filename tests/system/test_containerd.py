@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -12,7 +13,7 @@ from containerd_fixtures import (  # noqa: F401
     get_fallback_count, hash_data, is_snapshotter_reachable, start_cluster)
 from image_builder import (Entry, build_image, build_index, build_layer, make_directory,
                            make_opaque_marker, make_whiteout, replace_config)
-from rack_driver import EXIT_OTHER, needs_root, wait_until
+from rack_driver import EXIT_OTHER, list_processes, needs_root, wait_until
 from registry_fixtures import Registry, encode_auth
 
 pytestmark = needs_root
@@ -313,6 +314,25 @@ def test_containers_survive_restarts_while_registry_is_down(cluster):
     containerd.start_process()
     assert containerd.execute_script(container_id, "cat /written") == "saved\n"
     assert hash_data(containerd, reference) == expected
+
+
+def test_containers_that_lost_their_mount_exit(cluster):
+    rack = cluster.start_rack(nodes=1)
+    image, expected = build_data_image(7)
+    reference = cluster.registry.push_image("app", image)
+    # Without labels, the pod's sandbox and `local_id` have all their layers on disk.
+    containerd = cluster.start_containerd(0, sends_labels=False)
+    local_id = containerd.start_container(containerd.run_pod(), cluster.sandbox_image, SLEEP)
+    containerd.pull_image(reference, True)
+    container_id = containerd.start_container(containerd.run_pod(), reference, SLEEP)
+    rack.inject_fault("kill", 0)
+    for keeper_pid in list_processes(f"{rack.directory}/nodes/0/mount"):
+        os.kill(keeper_pid, signal.SIGKILL)
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: containerd.has_exited(container_id))
+    wait_until(lambda: is_snapshotter_reachable(containerd))
+    assert hash_data(containerd, reference) == expected
+    assert not containerd.has_exited(local_id)
 
 
 def test_snapshots_and_writable_layers_survive_new_pool(cluster):

@@ -5,7 +5,7 @@ import tomllib
 
 import pytest
 
-from containerd_driver import CONTAINER_EXITED, VERSIONS, build_environment
+from containerd_driver import VERSIONS, build_environment
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, USERS, build_data_image, expect_rpc_error, hash_data,
     start_cluster)
@@ -126,9 +126,7 @@ def test_down_refuses_under_running_containers(cluster, version):
     rack.expect_error(EXIT_OTHER, "--force", "down")
     containerd.start_process()
     rack.run_command("down", "--force", reap_timeout=0)
-    wait_until(lambda: containerd.runtime.call_method(
-        "ContainerStatus", "Id", "ContainerStatusResponse", id=container_id
-    ).status.state == CONTAINER_EXITED)
+    wait_until(lambda: containerd.has_exited(container_id))
 
 
 @for_each_version

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-namespace rackpool::rack {
+namespace rackpool::mount {
 
 struct MountEntry {
   std::string mount_point;
@@ -18,7 +18,7 @@ struct MountEntry {
 
 // `process_directory` is /proc/PID. Returns the oldest mount first, and none if the process has
 // exited.
-[[nodiscard]] inline std::vector<MountEntry> read_mount_table(
+[[nodiscard]] inline std::vector<MountEntry> read_process_mounts(
     const std::filesystem::path& process_directory) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(
       ::setmntent((process_directory / "mounts").c_str(), "re"), ::endmntent);
@@ -32,4 +32,4 @@ struct MountEntry {
   return mounts;
 }
 
-}  // namespace rackpool::rack
+}  // namespace rackpool::mount

@@ -1,0 +1,22 @@
+// The running containers whose root file systems are snapshots of a node. They are found in /proc,
+// which needs neither containerd nor a live node.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+namespace rackpool::mount {
+
+struct ContainerSelection {
+  // The snapshotters' directories.
+  std::vector<std::filesystem::path> snapshots_directories;
+  // Whether to omit the containers whose layers containerd has all unpacked on the node's disk.
+  bool needs_pool_layer = false;
+};
+
+[[nodiscard]] std::size_t count_containerd_containers(const ContainerSelection& selection);
+// Sends SIGKILL to their processes, and returns the number of containers. Without this, a container
+// that has lost its mount would be reported as running and never be restarted.
+std::size_t kill_containerd_containers(const ContainerSelection& selection);
+
+}  // namespace rackpool::mount
