@@ -67,7 +67,8 @@ class TortureCommand : public Command {
       location_.rack_directory = global_options.rack_directory;
       options_.location = location_;
     }
-    options_.transport = transport_ == "tcp" ? daemon::Transport::tcp : daemon::Transport::file;
+    if (transport_ == "tcp") options_.transport = daemon::Transport::tcp;
+    if (transport_ == "native") options_.transport = daemon::Transport::native;
     if (fault_names_.empty()) fault_names_ = {is_recording ? "none" : "all"};
     RACKPOOL_TRY(select_faults(is_recording));
     if (is_recording) {
@@ -75,7 +76,8 @@ class TortureCommand : public Command {
       RACKPOOL_TRY(torture::record_history(options_, is_reference_));
       return 0;
     }
-    options_.pool.cache_mode = cache_mode_ == "fast" ? CacheMode::fast : CacheMode::adversarial;
+    options_.pool.cache_mode =
+        cache_mode_ == "fast" || transport_ == "native" ? CacheMode::fast : CacheMode::adversarial;
     std::cerr << "Running " << options_.node_count << " nodes with --seed " << options_.faults.seed
               << '\n';
     return print_report(torture::run_torture(options_));
@@ -130,9 +132,9 @@ class TortureCommand : public Command {
         add_duration_option(parser, "--renew-deadline", pool.renew_deadline,
                             "How long a node may lag before it is fenced"),
         parser.add_option("--transport", transport_, "How nodes reach the pool")
-            ->check(CLI::IsMember({"file", "tcp"}))
+            ->check(CLI::IsMember({"file", "tcp", "native"}))
             ->capture_default_str(),
-        parser.add_option("--cache-mode", cache_mode_, "The nodes' private caches")
+        parser.add_option("--cache-mode", cache_mode_, "The nodes' simulated caches")
             ->check(CLI::IsMember({"adversarial", "fast"}))
             ->capture_default_str()};
     for (CLI::Option* option : pool_options) option->excludes("--pool-address");

@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 // The names of each enumeration's values, in order.
 constexpr auto get_names(const bool*) { return std::array{"false", "true"}; }
 constexpr auto get_names(const CacheMode*) { return std::array{"fast", "adversarial"}; }
-constexpr auto get_names(const Transport*) { return std::array{"file", "tcp"}; }
+constexpr auto get_names(const Transport*) { return std::array{"file", "tcp", "native"}; }
 constexpr auto get_names(const LogLevel*) {
   return std::array{"debug", "info", "warning", "error"};
 }
@@ -84,14 +84,14 @@ void add_pool_fields(std::vector<SettingField>& fields, Settings& settings) {
         "Latency profile: the cost of each round trip to the pool, such as 750ns"},
        {"pool.tenant_quota_percent", &pool.tenant_quota_percent, "--tenant-quota-percent", kScopes,
         "Share of the pool for one tenant's values, and for its protected pages; 100: no limit"},
-       {"pool.file", &settings.pool_file, "--pool-file", kScopes,
-        "Keep the pool in this file, which is reused if it exists and which 'down' keeps"}});
+       {"pool.file", &settings.pool_file, "--pool-file", kScopes | kNodeScope,
+        "The pool's file or DAX device, which is reused if it exists and which 'down' keeps"}});
 }
 
 void add_transport_fields(std::vector<SettingField>& fields, Settings& settings) {
   fields.insert(fields.end(),
-                {{"pool.transport", &settings.transport, "--transport", kUpScope,
-                  "How nodes reach the pool (default: file)"},
+                {{"pool.transport", &settings.transport, "--transport", kUpScope | kPoolScope,
+                  "How nodes reach the pool (default: file, or tcp for 'pool')"},
                  {"pool.listen", &settings.listen_address, "--listen", kUpScope | kPoolScope,
                   "HOST:PORT on which the pool process listens (default: loopback)"},
                  {"pool.threads", &settings.pool_thread_count, "--pool-threads",

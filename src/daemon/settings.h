@@ -14,7 +14,7 @@
 
 namespace rackpool::daemon {
 
-enum class Transport { file, tcp };
+enum class Transport { file, tcp, native };
 enum class LogLevel { debug, info, warning, error };
 
 inline constexpr std::string_view kDefaultPoolAddress = "127.0.0.1:7470";
@@ -42,6 +42,8 @@ struct Settings {
 
   // The keys that the file or a flag has set.
   std::set<std::string> explicit_keys;
+
+  [[nodiscard]] bool is_native() const { return transport == Transport::native; }
 };
 
 // Which commands have a flag for a field.

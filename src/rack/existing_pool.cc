@@ -25,6 +25,11 @@ Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
 }
 
 Status check_pool_matches(daemon::Settings settings, const PoolOptions& existing) {
+  if (existing.is_native != settings.is_native()) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the existing pool was created ",
+                                  existing.is_native ? "with" : "without", " --transport native"));
+  }
   daemon::Settings actual = settings;
   actual.pool = existing;
   // A pool's size is rounded down to whole segments.

@@ -87,7 +87,9 @@ Status spawn_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
 
 std::vector<std::string> make_pool_arguments(const RackLayout& rack, const Settings& settings) {
   std::vector<std::string> arguments{get_sibling_program("rackpool-pool"), "--pool-file",
-                                     rack.directory / "pool", "--listen", settings.listen_address};
+                                     rack.directory / "pool"};
+  if (settings.is_native()) return arguments;
+  arguments.insert(arguments.end(), {"--listen", settings.listen_address});
   if (!settings.credentials_directory.empty()) {
     arguments.insert(arguments.end(), {"--credentials", settings.credentials_directory});
   }
@@ -99,6 +101,7 @@ std::vector<std::string> make_pool_arguments(const RackLayout& rack, const Setti
 
 // The pool process would refuse the same settings, but only after the pool has been created.
 Status check_listen_settings(const Settings& settings) {
+  if (settings.is_native()) return {};
   RACKPOOL_TRY(
       tcp::resolve_address(settings.listen_address, !settings.credentials_directory.empty()));
   RACKPOOL_TRY(tcp::create_tls_context(settings.credentials_directory, tcp::TlsRole::pool_process));
@@ -110,7 +113,7 @@ Status check_listen_settings(const Settings& settings) {
 Status create_pool_process_files(const RackLayout& rack, Settings& settings) {
   const ProcessLayout layout = rack.get_pool_process();
   RACKPOOL_TRY(create_process_files(layout, settings));
-  if (!settings.credentials_directory.empty()) return {};
+  if (settings.is_native() || !settings.credentials_directory.empty()) return {};
   settings.credentials_directory = layout.get_credentials_directory();
   if (tcp::create_tls_context(settings.credentials_directory, tcp::TlsRole::node)) return {};
   // A crash may have left some of the files.
@@ -121,6 +124,7 @@ Status create_pool_process_files(const RackLayout& rack, Settings& settings) {
 
 Status record_pool_process(const RackLayout& rack, const Settings& settings) {
   RACKPOOL_TRY(daemon::save_settings(rack.get_pool_process().get_settings_file(), settings));
+  if (settings.is_native()) return {};
   return publish_pool_address(rack, settings.listen_address, settings.credentials_directory);
 }
 
@@ -136,7 +140,7 @@ Status spawn_pool_process(const RackLayout& rack, Settings settings) {
       if (line == "starting") address.clear();
       if (line.starts_with(kListeningPrefix)) address = line.substr(kListeningPrefix.size());
     }
-    if (!address.empty()) settings.listen_address = address;
+    if (!address.empty() && !settings.is_native()) settings.listen_address = address;
     return !address.empty();
   }));
   return record_pool_process(rack, settings);
@@ -145,8 +149,14 @@ Status spawn_pool_process(const RackLayout& rack, Settings settings) {
 Status provide_pool(const RackLayout& rack, const Settings& settings) {
   PoolOptions options = settings.pool;
   options.is_remote = settings.transport == daemon::Transport::tcp;
+  options.is_native = settings.is_native();
   if (settings.pool_file.empty()) return create_memory_pool(rack.directory, options);
   if (!fs::exists(settings.pool_file)) RACKPOOL_TRY(create_pool(settings.pool_file, options));
+  if (options.is_native && fs::is_character_file(settings.pool_file)) {
+    // A device that holds data is opened as an existing pool.
+    const Status status = create_pool(settings.pool_file, options);
+    if (!status && status.error().code != ErrorCode::conflict) return status;
+  }
   return publish_pool_file(rack, settings.pool_file);
 }
 
@@ -162,7 +172,7 @@ Status start_all_processes(const RackLayout& rack, Settings settings) {
   // An existing pool file determines the node count, and is refused here if it is damaged.
   RACKPOOL_ASSIGN(status, daemon::load_pool_status({.rack_directory = rack.directory}));
   RACKPOOL_TRY(check_pool_matches(settings, status.options));
-  if (settings.transport == daemon::Transport::tcp) {
+  if (settings.transport != daemon::Transport::file) {
     if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
     RACKPOOL_TRY(check_listen_settings(settings));
     RACKPOOL_TRY(create_pool_process_files(rack, settings));
@@ -187,7 +197,7 @@ Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode 
   if (!settings.pool_file.empty() || !fs::exists(rack.directory / "pool")) {
     // After a reboot, the link to a pool in memory remains without its target.
     if (settings.pool_file.empty()) RACKPOOL_TRY(remove_memory_pool(rack.directory));
-    settings.transport = daemon::Transport::tcp;
+    if (!settings.is_native()) settings.transport = daemon::Transport::tcp;
     RACKPOOL_TRY(provide_pool(rack, settings));
   }
   // The pool process would convert it too, but a large index takes longer than kStartTimeout.
@@ -197,6 +207,7 @@ Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode 
     // An edited settings file must not keep a running rack's pool process from restarting.
     if (!fs::exists(layout.get_settings_file())) return status;
     std::cerr << "rackpool: warning: " << status.error().message << '\n';
+    settings.transport = options.is_native ? daemon::Transport::native : daemon::Transport::tcp;
   }
   RACKPOOL_TRY(create_pool_process_files(rack, settings));
   if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
@@ -266,6 +277,11 @@ Status start_pool_process(const RackLayout& rack, Settings settings, StartMode m
 
 Status start_node(const RackLayout& rack, const Settings& settings, StartMode mode) {
   const NodeId node_id{settings.node_id};
+  if (!settings.pool_file.empty() && settings.pool_address.empty()) {
+    RACKPOOL_TRY(create_rack_files(rack, /*may_exist=*/true).and_then([&](const FileDescriptor&) {
+      return publish_pool_file(rack, settings.pool_file);
+    }));
+  }
   RACKPOOL_TRY(check_node_settings(rack, settings));
   Result<FileDescriptor> lock = create_rack_files(rack, /*may_exist=*/true);
   RACKPOOL_TRY(lock);

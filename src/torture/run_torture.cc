@@ -22,7 +22,8 @@ Status validate_options(const RunOptions& options, bool is_whole_rack) {
         fmt::format("torture needs at least {} nodes, not {}", kMinNodeCount, options.node_count));
   }
   if (options.faults.has_kind(FaultKind::pool_restart) && !options.has_own_pool_process()) {
-    return make_error(ErrorCode::invalid_argument, "the fault pool-restart needs --transport tcp");
+    return make_error(ErrorCode::invalid_argument,
+                      "the fault pool-restart needs --transport tcp or native");
   }
   if (!options.faults.has_kind(FaultKind::quarter_rack) &&
       !options.faults.has_kind(FaultKind::whole_rack)) {
@@ -86,12 +87,12 @@ Result<Report> run_in_directory(RunOptions options, HistoryCursor::Retention ret
                                   .transport = options.transport,
                                   .listen_address = "127.0.0.1:0"};
   options.location = {.rack_directory = rack.directory};
-  const Status started = options.transport == daemon::Transport::tcp
+  const Status started = options.transport != daemon::Transport::file
                              ? rack::start_pool_process(rack, settings, rack::StartMode::detached)
                              : rack::create_memory_pool(rack.directory, settings.pool);
   Result<Report> report =
       started ? run_on_pool(options, retention) : tl::unexpected(started.error());
-  RACKPOOL_TRY(options.transport == daemon::Transport::tcp
+  RACKPOOL_TRY(options.transport != daemon::Transport::file
                    ? rack::stop_rack(rack).map([](bool) {})
                    : rack::remove_memory_pool(rack.directory));
   return report;

@@ -27,7 +27,7 @@ struct RunOptions {
   daemon::Transport transport = daemon::Transport::file;
 
   [[nodiscard]] bool has_own_pool_process() const {
-    return !location && transport == daemon::Transport::tcp;
+    return !location && transport != daemon::Transport::file;
   }
 };
 

@@ -32,6 +32,7 @@ def expect_pass(report_path, *arguments):
 @pytest.mark.parametrize("transport, node_count", [
     pytest.param("file", min(32, 4 * CORE_COUNT), id="file-32"),
     pytest.param("file", 1000 if CORE_COUNT >= 32 else 12 * CORE_COUNT, id="file-1000"),
+    pytest.param("native", min(32, 4 * CORE_COUNT), id="native-32"),
     pytest.param("tcp", min(32, 4 * CORE_COUNT), id="tcp-32"),
     pytest.param("tcp", min(256, 8 * CORE_COUNT), id="tcp-256")])
 def test_rack_keeps_every_promise(tmp_path, transport, node_count):
@@ -39,7 +40,7 @@ def test_rack_keeps_every_promise(tmp_path, transport, node_count):
                          "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S)
     assert {check["result"] for check in report["checks"].values()} == {"ok"}
     missing_faults = [kind for kind, count in report["faults"].items() if count == 0]
-    assert missing_faults == ([] if transport == "tcp" else ["pool-restart"])
+    assert missing_faults == ([] if transport != "file" else ["pool-restart"])
 
 
 @pytest.mark.parametrize("transport", ["file", "tcp"])
