@@ -52,7 +52,7 @@ class NativeTest : public testing::Test {
     return open_system_host(pool_.get_path()).and_then(MailboxServer::start);
   }
   [[nodiscard]] std::shared_ptr<Host> make_other_host() const {
-    return std::make_shared<OtherHost>(pool_.get_path(), HostId{1, 2, 3});
+    return std::make_shared<OtherHost>(pool_.get_path(), HostId{2, 3, 4});
   }
   // It must be called while this process has one thread.
   [[nodiscard]] std::unique_ptr<ChildProcess> spawn_restarting_server() const {
@@ -153,7 +153,14 @@ TEST_F(NativeTest, OtherHostIsQuarantinedUntilAnOperatorConfirms) {
   const auto server = start_server().value();
   TestPort victim(*NativeFabric::open(make_other_host()).value(), runtime_, 0);
   TestPort revoker(*fabric_, runtime_, 1);
-  EXPECT_THAT(fabric_->confirm_fence(NodeId{0}).error().message, HasSubstr("holds its lease"));
+  {
+    const std::jthread renewer([&](const std::stop_token& stop_token) {
+      for (std::uint64_t lease = 1; !stop_token.stop_requested(); ++lease) {
+        victim.store_word(geometry_.get_record_offset(NodeId{0}), lease);
+      }
+    });
+    EXPECT_THAT(fabric_->confirm_fence(NodeId{0}).error().message, HasSubstr("renews its lease"));
+  }
   EXPECT_TRUE(has_error(fabric_->attach({}), ErrorCode::conflict));
   revoker.revoke_one(victim.get_incarnation());
   std::this_thread::sleep_for(200ms);

@@ -163,8 +163,7 @@ class NativeRack {
 
   // Returns whether it attached.
   bool run_incarnation(NativeFabric& fabric, NodeId node_id, std::uint64_t operation_count) {
-    auto link =
-        fabric.attach({.node_id = node_id, .link_timeout = has_node_faults_ ? 8ms : 1000ms});
+    auto link = fabric.attach({.node_id = node_id, .link_timeout = has_node_faults_ ? 8ms : 20s});
     if (!link) return false;
     if (!attached_incarnations_.insert((*link)->get_incarnation()).second) {
       recorder_.report_violation("exclusion", "two processes attached as ",

@@ -16,9 +16,11 @@ def test_restarted_pool_process_keeps_values_and_incarnations(make_rack):
     incarnations = [node["incarnation"] for node in rack.get_status()["nodes"]]
     rack.run_command("fault", "kill", "--pool")
     assert rack.get_value("key", node=1) == b"before"
-    writer = rack.spawn_command("put", "key", "after", node=2)
+    writer = rack.spawn_command("put", "key", node=2)
+    writer.stdin.write(b"after")
+    writer.stdin.close()
     rack.run_command("fault", "restart", "--pool")
-    assert writer.communicate(timeout=60)[1] == b""
+    assert writer.wait(timeout=60) == 0
     assert rack.get_value("key", node=1) == b"after"
     assert [node["incarnation"] for node in rack.get_status()["nodes"]] == incarnations
     rack.run_command("check")
@@ -46,7 +48,7 @@ def test_paused_node_is_quarantined_until_its_host_confirms(native_rack, repair)
 
 def test_fence_refuses_what_is_not_cut_off(native_rack):
     native_rack.expect_error(EXIT_USAGE, "either --node or --pool-process", "fence")
-    native_rack.expect_error(EXIT_OTHER, "holds its lease", "fence", node=0)
+    native_rack.expect_error(EXIT_OTHER, "renews its lease", "fence", node=0)
     native_rack.expect_error(EXIT_OTHER, "in use", "fence", "--pool-process")
 
 

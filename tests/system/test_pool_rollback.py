@@ -17,7 +17,8 @@ def take_token(rack):
 
 
 def start_rack(rack, pool_file, transport):
-    return rack.start_nodes(2, pool_size="16MiB", pool_file=pool_file, transport=transport)
+    return rack.start_nodes(2, pool_size="16MiB", pool_file=pool_file, transport=transport,
+                            cache_mode=None if transport == "native" else "adversarial")
 
 
 def stop_process(pid, signal_number):
@@ -26,7 +27,7 @@ def stop_process(pid, signal_number):
 
 
 @pytest.mark.parametrize("is_copy_live", [False, True], ids=["stopped", "live"])
-@pytest.mark.parametrize("transport", ["file", "tcp"])
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
 def test_older_copy_is_refused_until_it_is_restored(create_rack, tmp_path, transport, is_copy_live):
     pool_file, copy = tmp_path / "pool", tmp_path / "copy"
     rack = start_rack(create_rack(), pool_file, transport)

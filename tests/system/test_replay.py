@@ -75,15 +75,17 @@ def test_layer_is_fetched_once_and_later_starts_are_warm(tmp_path, cache_mode):
     assert report["index"]["frees_per_s"] > 0
 
 
-@pytest.mark.parametrize("cache_size", ["1MiB", "256MiB"])
-def test_each_fault_kind_is_fenced_and_counted(tmp_path, cache_size):
+@pytest.mark.parametrize("flags", ["--cache-mode adversarial --cache-size 1MiB",
+                                   "--cache-mode adversarial --cache-size 256MiB",
+                                   "--transport native"])
+def test_each_fault_kind_is_fenced_and_counted(tmp_path, flags):
     report = run_replay(tmp_path, [
         make_rack_record(5, 4500), *IMAGE, make_load(5, 4500),
         make_fault(500, 0, "kill"), make_fault(500, 1, "pause"), make_fault(500, 2, "cut"),
         make_fault(500, 3, "delay", 100), *(make_start(1000, node) for node in range(4)),
         make_fault(3000, 0, "restart"), make_fault(3000, 1, "resume"), make_fault(3000, 2, "heal"),
         make_fault(3000, 3, "delay"), make_start(3000, 0)],
-        "--cache-mode", "adversarial", "--cache-size", cache_size)
+        *flags.split())
     assert (report["starts"]["completed"], report["starts"]["dropped"]) == (4, 1)
     assert report["starts"]["during_fault"]["count"] >= 3
     assert report["starts"]["during_fault"]["max_ms"] >= 2000

@@ -50,6 +50,24 @@ def test_only_the_core_can_reach_pool_memory():
     assert violations == []
 
 
+def test_the_core_knows_only_the_fabric_interface():
+    layers = read_layers()
+    core = [SOURCE / layer
+            for layer in layers[layers.index("fabric") + 1:layers.index(FIRST_TOOL_LAYER)]]
+    interface = {"fabric/port.h", "fabric/link.h", "fabric/geometry.h", "fabric/operations.h"}
+    back_end_name = re.compile(r"is_remote|is_native|Pacer|queueing|loss_flag|get_link|"
+                               r"direct_(access|loads)|\bDevice\b|\b(tcp|native)::")
+    # These create, convert or describe a pool, and take no part in the protocol.
+    exempt = {"src/node/pool.cc", "src/node/pool_restore.cc", "src/membership/layout.cc",
+              "src/recovery/pool_migration.cc"}
+    violations = [(str(path), header) for layer in core for path, header in list_includes(layer)
+                  if header.startswith("fabric/") and header not in interface]
+    violations += [(str(path.relative_to(ROOT)), match[0])
+                   for layer in core for path in layer.glob("*.[hc]*")
+                   for match in back_end_name.finditer(path.read_text())]
+    assert [violation for violation in violations if violation[0] not in exempt] == []
+
+
 def test_public_headers_include_no_private_header():
     headers = {header for _, header in list_includes(ROOT / "include")}
     assert headers and all(header.startswith("rackpool/") for header in headers)

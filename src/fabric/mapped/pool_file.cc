@@ -125,15 +125,20 @@ Status clear_device(const std::filesystem::path& path, const Storage& storage,
   const PoolFileLayout layout(geometry);
   // Wide enough for the superblock of any file system.
   std::vector<std::byte> start(kHugePageBytes);
-  if (storage.size < layout.file_bytes) {
-    return make_error(ErrorCode::full, concatenate("the pool needs ", layout.file_bytes,
-                                                   " bytes, but ", path, " has ", storage.size));
-  }
   if (!storage.device->read_bytes(0, start))
     return make_system_error(concatenate("cannot map ", path));
   if (start != std::vector<std::byte>(start.size())) {
     return make_error(ErrorCode::conflict,
                       concatenate(path, " holds data; zero its first 2 MiB to give it up"));
+  }
+  if (storage.size < layout.file_bytes) {
+    return make_error(ErrorCode::full, concatenate("the pool needs ", layout.file_bytes,
+                                                   " bytes, but ", path, " has ", storage.size));
+  }
+  if (geometry.get_segment_bytes() < storage.device->get_page_bytes()) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("segment_bytes is ", geometry.get_segment_bytes(), ", but ", path,
+                                  " has an alignment of ", storage.device->get_page_bytes()));
   }
   return write_words(storage, 0, layout.get_position(geometry.get_segment_offset(SegmentId{0})),
                      [](std::uint64_t) { return std::uint64_t{0}; });

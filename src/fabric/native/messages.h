@@ -12,7 +12,7 @@ namespace rackpool::native {
 
 // Hashes that identify whose caches and file locks a process shares.
 struct HostId {
-  // The machine id and the host name.
+  // The same for all boots of one machine.
   std::uint64_t machine = 0;
   std::uint64_t boot = 0;
   // The inode through which the process opened the pool.
@@ -123,6 +123,8 @@ struct MailboxLayout : PoolFileLayout {
   std::uint64_t host_requests = round_up(line_queues, kPageBytes);
   std::uint64_t server_claim = host_requests + kPageBytes;
   std::uint64_t log = server_claim + kPageBytes;
+  // Its first word counts the rounds.
+  std::uint64_t log_header = log + kLineBytes;
 };
 
 // A message is one line that ends with its checksum. The parts of a non-temporal store can arrive

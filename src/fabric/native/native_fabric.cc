@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kObservationTimeout = 500ms;
 
 // Whether `incarnation` of the port is revoked and not quarantined.
 bool is_released(const PortWord& port, Incarnation incarnation) {
@@ -131,7 +132,7 @@ void NativeFabric::release_unmapped_incarnations() const {
 
 Status NativeFabric::free_port(const PortLine& line) const {
   const PortWord port = line.get_port();
-  if (port.state == PortState::unused || is_released(port, port.incarnation)) return {};
+  if (port.is_free()) return {};
   if (is_unmapped(line)) return release_incarnations({&port.incarnation, 1}, kRequestTimeout);
   const NodeId node_id = get_node_id(port.incarnation);
   if (!port.is_quarantined) return make_port_conflict_error(node_id);
@@ -194,20 +195,38 @@ Status NativeFabric::inject_fault(NodeId node_id, LinkFault fault, Duration amou
   return {};
 }
 
+bool NativeFabric::observe_change(std::uint64_t position) const {
+  const auto load_word = [&] {
+    invalidate_range(mapping_->for_loads + position, kWordBytes);
+    return load_cached_word(mapping_->for_loads + position);
+  };
+  const std::uint64_t initial = load_word();
+  // The request has no effect, but a pool process logs a round for it.
+  return send_request({HostRequest::Kind::attach, NodeId{0}}, kObservationTimeout,
+                      [&](const PortLine&) { return load_word() != initial; })
+      .has_value();
+}
+
+// The checks catch an operator's mistake where they can. A paused host passes them.
 Status NativeFabric::confirm_fence(std::optional<NodeId> node_id) {
   if (!node_id) {
     RACKPOOL_ASSIGN(mapping, host_->map_pool_for_server());
+    if (observe_change(layout_.log_header)) {
+      return make_error(ErrorCode::conflict, "the pool process is still running");
+    }
     ServerClaim(*mapping, layout_, host_->get_id()).release();
     return {};
   }
   RACKPOOL_TRY(device_.check_node_id(*node_id));
   const PortWord port = load_port_line(*node_id).get_port();
-  if (port.state == PortState::unused || is_released(port, port.incarnation)) return {};
-  if (!port.is_quarantined || host_->is_locked(port.incarnation)) {
-    return make_error(ErrorCode::conflict,
-                      concatenate("node ", to_integer(*node_id),
-                                  port.is_quarantined ? " still has a process on this host"
-                                                      : " still holds its lease"));
+  if (port.is_free()) return {};
+  const std::string name = concatenate("node ", to_integer(*node_id));
+  if (!port.is_quarantined &&
+      observe_change(layout_.get_position(get_geometry().get_record_offset(*node_id)))) {
+    return make_error(ErrorCode::conflict, name + " still renews its lease");
+  }
+  if (host_->is_locked(port.incarnation)) {
+    return make_error(ErrorCode::conflict, name + " still has a process on this host");
   }
   return release_incarnations({&port.incarnation, 1}, kRequestTimeout);
 }

@@ -44,6 +44,8 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
       HostRequest request, Duration timeout,
       const std::function<bool(const PortLine&)>& is_done) const;
   [[nodiscard]] Status send_release(Incarnation incarnation, Duration timeout) const;
+  // Returns whether the word at a position of the file changes soon.
+  [[nodiscard]] bool observe_change(std::uint64_t position) const;
   [[nodiscard]] Status free_port(const PortLine& line) const;
 
   std::shared_ptr<Host> host_;

@@ -50,7 +50,7 @@ class RedoLog {
   const MailboxLayout& layout_;
   // The log is a line for the checkpoint, a line for the header, the writes and the responses.
   std::byte* checkpoint_line_ = memory_ + layout_.log;
-  std::byte* header_line_ = checkpoint_line_ + kLineBytes;
+  std::byte* header_line_ = memory_ + layout_.log_header;
   std::byte* body_lines_ = header_line_ + kLineBytes;
   // Differs from the round of a checkpoint that an earlier round has left.
   std::uint64_t round_ = 0;

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -45,11 +46,40 @@ class SystemMapping final : public Mapping {
   std::unique_ptr<PoolMapping> mapping_;
 };
 
-std::uint64_t hash_first_line(const char* path, std::uint64_t seed) {
+std::string read_first_line(const std::filesystem::path& path) {
   std::string line;
-  std::ifstream file(path);
-  std::getline(file, line);
-  return hash_text(line, seed);
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
+// Machines that were installed from one image can share their name and their machine id, so the
+// token is created on first use. It is empty if this user can neither read nor create it.
+std::string provide_host_token() {
+  const std::filesystem::path path = "/var/lib/rackpool-host/token";
+  std::error_code error;
+  create_directories(path.parent_path(), error);
+  if (const FileDescriptor file{
+          ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_SYNC | O_CLOEXEC, 0644)}) {
+    dprintf(file.get(), "%016lx\n", get_system_runtime().get_random());
+  }
+  return read_first_line(path);
+}
+
+Result<HostId> identify_host(const std::filesystem::path& path, const PoolFile& file) {
+  struct stat status = {};
+  if (fstat(file.get_descriptor(), &status) != 0) {
+    return make_system_error(concatenate("cannot identify pool file ", path));
+  }
+  // PoolFile admits one boot of one machine to a regular file at a time.
+  if (!S_ISCHR(status.st_mode)) return HostId{1, 1, 1};
+  const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
+  if (boot_id.empty()) return make_system_error("cannot read /proc/sys/kernel/random/boot_id");
+  // Without a token, this host does not recognise its earlier boots.
+  const std::string token = provide_host_token();
+  return HostId{
+      hash_text((token.empty() ? boot_id : token) + read_first_line("/proc/sys/kernel/hostname"),
+                0),
+      hash_text(boot_id, 0), mix_bits(status.st_dev) ^ status.st_ino};
 }
 
 class SystemHost final : public Host {
@@ -105,14 +135,7 @@ Result<std::shared_ptr<Host>> open_system_host(const std::filesystem::path& path
                       "a native pool needs the instruction CLFLUSHOPT, which this processor lacks");
   }
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
-  struct stat file_status = {};
-  if (fstat(file.get_descriptor(), &file_status) != 0) {
-    return make_system_error(concatenate("cannot identify pool file ", path));
-  }
-  const HostId id{
-      hash_first_line("/etc/machine-id", hash_first_line("/proc/sys/kernel/hostname", 0)),
-      hash_first_line("/proc/sys/kernel/random/boot_id", 0),
-      mix_bits(file_status.st_dev) ^ file_status.st_ino};
+  RACKPOOL_ASSIGN(id, identify_host(path, file));
   return std::make_shared<SystemHost>(path, std::move(file), id);
 }
 

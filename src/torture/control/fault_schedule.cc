@@ -167,11 +167,14 @@ Status FaultSchedule::restart_pool_process() {
   RACKPOOL_TRY(end_all_faults());
   RACKPOOL_TRY(wait_until(get_timestamp() + kMaxCallDuration.count(),
                           [&] { return !list_victims().empty(); }));
-  // To the nodes, this is an outage in which every link is cut.
   FaultInjector& injector = context_.injector;
-  std::vector<Record> records{injector.make_fault_record(0, FaultKind::whole_rack)};
-  for (const std::uint32_t node : nodes_) {
-    records.push_back(injector.make_fault_record(node, FaultKind::cut));
+  std::vector<Record> records;
+  // Over TCP this is an outage in which every link is cut. On a native pool it must fence no node.
+  if (!context_.observer.get_status()->options.is_native) {
+    records.push_back(injector.make_fault_record(0, FaultKind::whole_rack));
+    for (const std::uint32_t node : nodes_) {
+      records.push_back(injector.make_fault_record(node, FaultKind::cut));
+    }
   }
   for (Record& record : records) record.outcome = Outcome::unknown;
   records.push_back(injector.make_fault_record(0, FaultKind::pool_restart));
