@@ -119,16 +119,7 @@ void Device::execute(Incarnation issuer, WordOperation& operation) const {
   operation.result = kAllOnes;
   if (!is_attached(issuer)) return;
   if (!is_allowed(issuer, operation)) return detach(issuer);
-  const auto apply_operation = [&](auto word) {
-    if (operation.kind == WordOperation::Kind::store) return word.exchange(operation.operand);
-    if (operation.kind == WordOperation::Kind::fetch_add) return word.fetch_add(operation.operand);
-    std::uint64_t expected = operation.expected;
-    word.compare_exchange_strong(expected, operation.operand);
-    return expected;
-  };
-  const std::uint64_t previous = operation.kind == WordOperation::Kind::load
-                                     ? get_word(operation.offset).load()
-                                     : modify_word(operation.offset, apply_operation);
+  const std::uint64_t previous = apply_operation(operation);
   if (is_attached(issuer)) operation.result = previous;
 }
 

@@ -108,6 +108,18 @@ class Device {
     return modify(std::atomic_ref(
         *reinterpret_cast<std::uint64_t*>(memory_.for_word_stores + to_integer(offset))));
   }
+  // Returns the word's previous value.
+  [[nodiscard]] std::uint64_t apply_operation(const WordOperation& operation) const {
+    if (operation.kind == WordOperation::Kind::load) return get_word(operation.offset).load();
+    return modify_word(operation.offset, [&](auto word) {
+      if (operation.kind == WordOperation::Kind::store) return word.exchange(operation.operand);
+      if (operation.kind == WordOperation::Kind::fetch_add)
+        return word.fetch_add(operation.operand);
+      std::uint64_t expected = operation.expected;
+      word.compare_exchange_strong(expected, operation.operand);
+      return expected;
+    });
+  }
   [[nodiscard]] bool is_word(PoolOffset offset) const {
     return offset < end_ && to_integer(offset) % kWordBytes == 0;
   }

@@ -255,6 +255,13 @@ bool DirectCache::store(PoolOffset offset, Bytes bytes) const {
     chunk.set_tags(chunk.tag);
     std::memcpy(chunk.lines + chunk.begin, bytes.data() + position, chunk.get_size());
   });
+  // A segment is appended to, so the next store most likely follows this one.
+  const PoolOffset next = offset + bytes.size();
+  const CacheChunk chunk = storage_.get_chunk(next, bytes.size());
+  for (std::size_t position = 0; position < chunk.get_size(); position += kLineBytes) {
+    __builtin_prefetch(memory_ + to_integer(next) + position);
+    __builtin_prefetch(chunk.lines + chunk.begin + position);
+  }
   return is_complete;
 }
 

@@ -12,6 +12,12 @@ namespace {
 
 constinit const std::atomic<std::uint64_t> kNoDirectAccess{1};
 
+struct DeferredFlush {
+  const EmulatedPort* port = nullptr;
+  PoolRange range;
+};
+constinit thread_local DeferredFlush deferred_flush;
+
 }  // namespace
 
 EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
@@ -87,6 +93,16 @@ void EmulatedPort::store(PoolOffset offset, Bytes bytes) {
   link_cache_.store(offset, bytes);
 }
 
+// A thread's latest flush waits for its barrier, so that a missing barrier shows in fast mode too.
+void EmulatedPort::flush(PoolOffset offset, std::uint64_t size) {
+  if (!direct_cache_ || !is_range_below(offset, size, end_offset_) ||
+      (deferred_flush.port != nullptr && deferred_flush.port != this)) {
+    return flush_range({offset, size}, false);
+  }
+  const DeferredFlush earlier = std::exchange(deferred_flush, {this, {offset, size}});
+  if (earlier.port != nullptr) flush_range(earlier.range, false);
+}
+
 void EmulatedPort::flush_range(PoolRange range, bool should_invalidate) {
   RACKPOOL_SCHEDULE_POINT();
   if (!is_range_below(range.offset, range.size, end_offset_)) return detach();
@@ -106,6 +122,8 @@ void EmulatedPort::store_and_flush(std::span<const LineWrite> writes) {
 
 void EmulatedPort::barrier() {
   RACKPOOL_SCHEDULE_POINT();
+  if (direct_cache_ && deferred_flush.port == this)
+    flush_range(std::exchange(deferred_flush, {}).range, false);
   if (link_cache_.has_pending_flushes()) link_cache_.barrier();
 }
 
@@ -115,7 +133,21 @@ void EmulatedPort::store_wild_line(const LineWrite& write) {
   metered_link_.write_lines({&write, 1});
 }
 
+std::size_t EmulatedPort::execute_directly(std::span<WordOperation> operations) {
+  std::size_t count = 0;
+  for (WordOperation& operation : operations) {
+    if (operation.kind == WordOperation::Kind::store || !device_->is_control_word(operation.offset))
+      break;
+    const std::uint64_t previous = device_->apply_operation(operation);
+    ++count;
+    operation.result = is_mapping_attached() ? previous : kAllOnes;
+    if (operation.result == kAllOnes) break;
+  }
+  return count;
+}
+
 void EmulatedPort::execute(std::span<WordOperation> operations) {
+  if (is_direct()) operations = operations.subspan(execute_directly(operations));
   if (operations.empty()) return;
   // The link also changes the page tables.
   if (device_ != nullptr && std::ranges::any_of(operations, [&](const WordOperation& operation) {

@@ -28,7 +28,7 @@ class EmulatedPort final : public Port {
   void load_batch(std::span<const CachedLoad> loads) override;
   void load_and_hash(std::span<const CachedLoad> loads, std::span<std::uint64_t> hashes) override;
   void store(PoolOffset offset, Bytes bytes) override;
-  void flush(PoolOffset offset, std::uint64_t size) override { flush_range({offset, size}, false); }
+  void flush(PoolOffset offset, std::uint64_t size) override;
   void invalidate(PoolOffset offset, std::uint64_t size) override {
     flush_range({offset, size}, true);
   }
@@ -68,6 +68,8 @@ class EmulatedPort final : public Port {
                                const LoadObserver& observer = {});
   void load_word_lines_through_link(std::span<const PoolOffset> lines,
                                     std::span<std::uint64_t> words);
+  // Executes the leading loads and atomics on control words, and returns their count.
+  std::size_t execute_directly(std::span<WordOperation> operations);
   void flush_range(PoolRange range, bool should_invalidate);
 
   // The hot path reads these. Without direct access, `fault_word_` points to a non-zero constant.

@@ -89,8 +89,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, b
   const std::size_t index = candidate.lookup_index;
   Lookup& lookup = batch.lookups[index];
   if (is_small(slot)) StampTable::record(candidate.stamp);
-  // The buffer is private and aligned, so the header needs no copy.
-  const auto& header = *reinterpret_cast<const ObjectHeader*>(object.data());
+  const ObjectHeader& header = ObjectHeader::get_view(object.data());
   const std::uint64_t identity = header.compute_identity(hashes_[index]);
   if (!is_object_of_key(lookup.key, header, identity, slot, object)) [[unlikely]] {
     return false;

@@ -63,7 +63,10 @@ std::size_t get_prefix_bytes(const Key& key) {
     RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
     const MutableBytes prefix(
         output, std::min<std::size_t>(get_prefix_bytes(probe.key), slot.get_block_bytes()));
-    loads_[load_count++] = {slot.get_offset(), prefix, !RACKPOOL_MUTANT(skip_prefix_invalidate)};
+    CachedLoad& load = loads_[load_count++];
+    load.offset = slot.get_offset();
+    load.output = prefix;
+    load.invalidate_first = !RACKPOOL_MUTANT(skip_prefix_invalidate);
     attempt.first_prefix = prefix;
     output += prefix.size();
   }
@@ -81,27 +84,35 @@ void IndexWriter::reload_buckets() {
   port_.load_word_lines({lines_.data(), 2 * count}, {words_.data(), kPairSlotCount * count});
 }
 
-std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe, Slot slot,
-                                                               Bytes prefix) {
+std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe, Slot slot) {
   if (slot.is_in_bounds(layout_)) {
-    if (prefix.empty())
-      prefix = load_prefix(port_, slot, std::span(prefix_).first(get_prefix_bytes(probe.key)));
+    const Bytes prefix = load_prefix(port_, slot, prefix_);
     if (const auto header = match_object(probe, slot, prefix)) {
       return Occupant{header->get_version(layout_), header->is_unconditional != 0};
     }
+    if (identify_object(layout_, slot, prefix)) return std::nullopt;
   }
-  if (load_identity(port_, layout_, slot, prefix_)) return std::nullopt;
   damage_.report(slot);
   return Occupant{};
 }
 
 [[gnu::always_inline]] inline void IndexWriter::find_occupant(Attempt& attempt) {
+  const Probe& probe = attempt.commit->probe;
+  if (!attempt.first_prefix.empty()) {
+    attempt.position = std::countr_zero(attempt.matches);
+    const ObjectHeader& header = ObjectHeader::get_view(attempt.first_prefix.data());
+    if (is_object_of_key(probe.key, header, header.compute_identity(probe.hash),
+                         Slot(attempt.pair_words[attempt.position]), attempt.first_prefix))
+        [[likely]] {
+      attempt.version.emplace(header.get_version(layout_));
+      return;
+    }
+  }
   attempt.version = kAbsent;
-  Bytes prefix = attempt.first_prefix;
   for (std::uint32_t matches = attempt.matches; matches != 0; matches &= matches - 1) {
     const auto position = static_cast<std::size_t>(std::countr_zero(matches));
-    const std::optional<Occupant> occupant = examine_slot(
-        attempt.commit->probe, Slot(attempt.pair_words[position]), std::exchange(prefix, {}));
+    const std::optional<Occupant> occupant =
+        examine_slot(probe, Slot(attempt.pair_words[position]));
     if (!occupant) continue;
     attempt.position = position;
     attempt.version = occupant->version;
@@ -109,9 +120,8 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   }
 }
 
-[[gnu::always_inline]] inline std::optional<Outcome> IndexWriter::plan_change(Attempt& attempt,
-                                                                              bool may_abort,
-                                                                              bool is_atomic) {
+[[gnu::always_inline]] inline Outcome IndexWriter::plan_change(Attempt& attempt, bool may_abort,
+                                                               bool is_atomic) {
   const Commit& commit = *attempt.commit;
   const Probe& probe = commit.probe;
   const PairWords words = attempt.get_words();
@@ -137,7 +147,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
       !RACKPOOL_MUTANT(skip_version_comparison)) {
     return attempt.version || commit.expected == kAbsent ? Outcome::conflict : Outcome::corrupt;
   }
-  return attempt.is_insert() ? plan_insert(attempt, is_atomic) : std::nullopt;
+  return attempt.is_insert() ? plan_insert(attempt, is_atomic) : Outcome::committed;
 }
 
 [[gnu::always_inline]] inline void IndexWriter::plan_changes(bool may_abort, bool is_atomic) {
@@ -145,9 +155,9 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   for (Attempt& attempt : attempts_) {
     Commit& commit = *attempt.commit;
     commit.unlinked = {};
-    const std::optional<Outcome> outcome = plan_change(attempt, may_abort, is_atomic);
-    commit.outcome = outcome.value_or(Outcome::retry);
-    if (outcome) continue;
+    commit.outcome = plan_change(attempt, may_abort, is_atomic);
+    if (commit.outcome != Outcome::committed) continue;
+    commit.outcome = Outcome::retry;
     const PoolOffset offset = commit.probe.buckets.get_slot_offset(attempt.position);
     Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
     if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
@@ -236,7 +246,7 @@ Outcome IndexWriter::get_lost_race_outcome(const Attempt& attempt, Slot winner) 
   return Outcome::retry;
 }
 
-std::optional<Outcome> IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
+Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
   const Probe& probe = attempt.commit->probe;
   const PairWords words = attempt.get_words();
   const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
@@ -265,7 +275,7 @@ std::optional<Outcome> IndexWriter::plan_insert(Attempt& attempt, bool is_atomic
     return Outcome::retry;
   }
   attempt.position = std::countr_zero(bucket.empty);
-  return std::nullopt;
+  return Outcome::committed;
 }
 
 void IndexWriter::finish_inserts() {

@@ -90,12 +90,12 @@ class IndexWriter {
   // Keeps the attempts that need a change, and fills `changes_` with one for each of them. Sets the
   // outcome of the others.
   void plan_changes(bool may_abort, bool is_atomic);
-  // Each returns the outcome, or nullopt if the slot at `attempt.position` is to be changed.
-  std::optional<Commit::Outcome> plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
-  std::optional<Commit::Outcome> plan_insert(Attempt& attempt, bool is_atomic);
+  // Each returns the outcome, where `committed` means that the slot at `attempt.position` is to be
+  // changed.
+  Commit::Outcome plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
+  Commit::Outcome plan_insert(Attempt& attempt, bool is_atomic);
   void find_occupant(Attempt& attempt);
-  // `prefix` is loaded first if it is empty.
-  std::optional<Occupant> examine_slot(const Probe& probe, Slot slot, Bytes prefix = {});
+  std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
   void displace_page(const Attempt& attempt, std::uint32_t page_positions);
   bool is_majority_tenant(const Probe& probe, PairWords words);
 

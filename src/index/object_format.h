@@ -33,12 +33,22 @@ struct [[gnu::may_alias]] ObjectHeader {
   std::uint64_t unused : 18;
   std::uint64_t sequence;
 
+  // `object` is aligned to a word, and in private memory.
+  [[nodiscard]] static const ObjectHeader& get_view(const std::byte* object) {
+    return *reinterpret_cast<const ObjectHeader*>(object);
+  }
   [[nodiscard]] static ObjectHeader decode(const std::byte* object) {
     ObjectHeader header;
     std::memcpy(&header, object, sizeof header);
     return header;
   }
 
+  // They must be within the limits of rackpool/types.h.
+  void set_sizes(const Key& key, std::size_t value_bytes) {
+    value_size = value_bytes;
+    name_size = key.name.size();
+    tenant_size = key.tenant.size();
+  }
   [[nodiscard]] bool is_large() const { return value_size > kChunkBytes; }
   [[nodiscard]] std::size_t get_key_end() const { return sizeof *this + tenant_size + name_size; }
   // `object` has at least `get_key_end()` bytes.
@@ -96,12 +106,10 @@ inline constexpr std::size_t kMaxPrefixBytes =
 inline constexpr std::size_t kMaxSmallBlockBytes =
     get_block_bytes(get_size_class(kMaxPrefixBytes + kChunkBytes));
 
-// Returns a header with the sizes set. They must be within the limits of rackpool/types.h.
+// Returns a header with the sizes set.
 [[nodiscard]] inline ObjectHeader make_header(const Key& key, std::size_t value_size) {
   ObjectHeader header{};
-  header.value_size = value_size;
-  header.name_size = key.name.size();
-  header.tenant_size = key.tenant.size();
+  header.set_sizes(key, value_size);
   return header;
 }
 

@@ -12,7 +12,8 @@ namespace {
 
 }  // namespace
 
-void ObjectWriter::add_object(Slot slot, const Probe& probe, ObjectHeader header, Bytes value) {
+void ObjectWriter::add_object(Slot slot, const Probe& probe, const ObjectHeader& header,
+                              Bytes value) {
   const PoolOffset offset = slot.get_offset();
   const std::uint64_t identity = header.compute_identity(probe.hash);
   const std::size_t size = header.is_large() ? header.get_value_position() : slot.get_block_bytes();
@@ -29,10 +30,10 @@ void ObjectWriter::add_object(Slot slot, const Probe& probe, ObjectHeader header
       std::memset(start + line, 0, kLineBytes);
     }
   }
-  header.check = ObjectHeader::compute_check(identity, offset);
+  ObjectHeader& stored = *new (start) ObjectHeader(header);
+  stored.check = ObjectHeader::compute_check(identity, offset);
   if (!header.is_large())
-    header.value_checksum = ObjectHeader::compute_checksum(identity, 0, value);
-  std::memcpy(start, &header, sizeof header);
+    stored.value_checksum = ObjectHeader::compute_checksum(identity, 0, value);
   std::byte* const key_end = append_bytes(
       append_bytes(start + sizeof header, to_bytes(probe.key.tenant)), to_bytes(probe.key.name));
   if (header.is_large()) {

@@ -13,7 +13,7 @@ class ObjectWriter {
 
   // Adds the object for the block of `slot`, with the checks of `header` filled in. That block
   // directly follows the one that was added before, unless `flush_objects` was called in between.
-  void add_object(Slot slot, const Probe& probe, ObjectHeader header, Bytes value);
+  void add_object(Slot slot, const Probe& probe, const ObjectHeader& header, Bytes value);
   // When it returns, each added object has reached the pool.
   void flush_objects();
 

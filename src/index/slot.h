@@ -185,4 +185,20 @@ struct Probe {
          match_bucket_tag(words.last<kWordsPerLine>(), tag) << kWordsPerLine;
 }
 
+// Returns a bit for each of `words` that is tentative, or whose low half equals that of a slot for
+// the block at `offset`.
+[[nodiscard]] inline std::uint32_t match_reference(PairWords words, PoolOffset offset) {
+  const __m128i expected = _mm_set1_epi32(static_cast<int>(to_integer(offset) / kLineBytes));
+  std::uint32_t matches = 0;
+  for (std::size_t first = 0; first < kPairSlotCount; first += 4) {
+    const auto* halves = reinterpret_cast<const float*>(&words[first]);
+    const __m128 low_halves =
+        _mm_shuffle_ps(_mm_loadu_ps(halves), _mm_loadu_ps(halves + 4), _MM_SHUFFLE(2, 0, 2, 0));
+    const __m128i signs = _mm_or_si128(_mm_cmpeq_epi32(_mm_castps_si128(low_halves), expected),
+                                       _mm_slli_epi32(load_four_tags(&words[first]), 30));
+    matches |= static_cast<std::uint32_t>(_mm_movemask_ps(_mm_castsi128_ps(signs))) << first;
+  }
+  return matches;
+}
+
 }  // namespace rackpool

@@ -22,7 +22,8 @@ constexpr std::uint64_t kMaxGroupBytes = std::uint64_t{256} << 10;
 // Objects share an allocation up to this fraction of a segment, which bounds what its end wastes.
 constexpr std::uint64_t kRunsPerSegment = 32;
 
-bool is_valid_write(const Layout& layout, ObjectKind kind, const Key& key, std::size_t value_size) {
+[[gnu::always_inline]] inline bool is_valid_write(const Layout& layout, ObjectKind kind,
+                                                  const Key& key, std::size_t value_size) {
   return is_valid_key(kind, key) && value_size <= kMaxValueBytes &&
          make_header(key, value_size).get_object_bytes() <= layout.geometry.get_segment_bytes();
 }
@@ -66,19 +67,23 @@ Result<AllocationRequest> SessionWriter::make_request(ObjectKind kind, const Key
                            may_wait && !sections_.is_open()};
 }
 
+// Each part is built in place: a copy would reload its fields with wider loads, which stalls.
 [[gnu::always_inline]] inline void SessionWriter::prepare_publish(
-    Publish& publish, const Probe& probe, Bytes value, const std::optional<Version>& expected) {
-  ObjectHeader header = make_header(probe.key, value.size());
+    Publish& publish, ObjectKind kind, const Key& key, KeyHasher& hasher, Bytes value,
+    const std::optional<Version>& expected) {
+  Commit& commit = publish.commit;
+  new (&commit.probe) Probe(member_.layout, kind, key, hasher.hash_key(key));
+  ObjectHeader& header = publish.header;
+  header.set_sizes(key, value.size());
   header.incarnation = to_integer(member_.port.get_incarnation());
-  header.sequence = take_sequence_number();
   header.is_unconditional = expected ? 0 : 1;
+  header.is_atomic = 0;
+  header.sequence = take_sequence_number();
   RACKPOOL_EVENT(publish_prepared, header.sequence);
-  publish.header = header;
   publish.value = value;
-  publish.commit.probe = probe;
-  publish.commit.object = Slot(probe.tag, {}, get_size_class(header.get_object_bytes()));
-  publish.commit.expected = expected;
-  publish.commit.outcome = Outcome::retry;
+  commit.object = Slot(commit.probe.tag, {}, get_size_class(header.get_object_bytes()));
+  commit.expected = expected;
+  commit.outcome = Outcome::retry;
 }
 
 std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may_wait,
@@ -118,10 +123,11 @@ Result<Version> SessionWriter::put(ObjectKind kind, const Key& key, Bytes value,
   member_.port.register_thread();
   if (!is_valid_write(member_.layout, kind, key, value.size()))
     return make_write_error(member_.layout, kind, key, value.size());
-  const Probe probe(member_.layout, kind, key);
-  member_.port.prefetch_lines({{probe.buckets.lines[0], probe.buckets.lines[1]}});
   Publish publish;
-  prepare_publish(publish, probe, value, expected);
+  KeyHasher hasher(member_.layout, kind);
+  prepare_publish(publish, kind, key, hasher, value, expected);
+  const Probe& probe = publish.commit.probe;
+  member_.port.prefetch_lines(probe.buckets.lines);
   Status status;
   append_objects({&publish, 1}, may_wait, status);
   RACKPOOL_TRY(status);
@@ -175,9 +181,7 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
       continue;
     }
     Publish& publish = publishes_[publish_count++];
-    prepare_publish(publish,
-                    Probe(layout, ObjectKind::value, write.key, hasher.hash_key(write.key)),
-                    write.value, write.expected);
+    prepare_publish(publish, ObjectKind::value, write.key, hasher, write.value, write.expected);
     publish.write = &write;
     total_bytes += write.value.size();
   }
@@ -258,17 +262,17 @@ Status SessionWriter::prepare_atomic(std::span<Write> writes) {
   }
   grow_to(publishes_, writes.size());
   commits_.clear();
+  KeyHasher hasher(member_.layout, ObjectKind::value);
   for (const Write& write : writes) {
     RACKPOOL_TRY(make_request(ObjectKind::value, write.key, write.value.size()));
-    const Probe probe(member_.layout, ObjectKind::value, write.key);
+    Publish& publish = publishes_[commits_.size()];
+    prepare_publish(publish, ObjectKind::value, write.key, hasher, write.value, write.expected);
     for (std::size_t index = 0; index < commits_.size(); ++index) {
-      if (!is_same_key(probe, commits_[index]->probe)) continue;
+      if (!is_same_key(publish.commit.probe, commits_[index]->probe)) continue;
       return make_error(ErrorCode::invalid_argument,
                         concatenate("writes ", index, " and ", commits_.size(),
                                     " of the atomic publish have the same key"));
     }
-    Publish& publish = publishes_[commits_.size()];
-    prepare_publish(publish, probe, write.value, write.expected);
     // No other write may be ordered between the transaction's keys.
     publish.header.is_unconditional = 0;
     publish.header.is_atomic = 1;
@@ -356,7 +360,7 @@ void SessionWriter::commit_one(Commit& commit) {
   });
 }
 
-void SessionWriter::discard_block(Slot slot) {
+[[gnu::always_inline]] inline void SessionWriter::discard_block(Slot slot) {
   if (!slot.is_in_bounds(member_.layout)) return;
   RACKPOOL_EVENT(block_discarded, to_integer(slot.get_offset()), slot.get_block_bytes());
   discarded_.push_back({slot.get_offset(), slot.get_block_bytes(), slot.get_kind()});

@@ -30,15 +30,15 @@ class SessionWriter {
   // A validated write on its way to the index.
   struct Publish {
     Commit commit;
-    ObjectHeader header;
+    ObjectHeader header{};
     Bytes value;
     // Where its result goes, in a batch.
     Write* write;
   };
 
   // Sets all of `publish` but the offset of its object.
-  void prepare_publish(Publish& publish, const Probe& probe, Bytes value,
-                       const std::optional<Version>& expected);
+  void prepare_publish(Publish& publish, ObjectKind kind, const Key& key, KeyHasher& hasher,
+                       Bytes value, const std::optional<Version>& expected);
   // Allocates one range for as many of the first `publishes` as may share it, and writes their
   // objects. Returns their count, also if the allocation has failed with `status`.
   std::size_t append_objects(std::span<Publish> publishes, bool may_wait, Status& status);

@@ -122,22 +122,16 @@ std::span<const SlotReference> SegmentWalker::find_slots() {
   port_.load_word_lines(buckets_, bucket_words_);
   for (std::size_t index = 0; index < objects_.size(); ++index) {
     const PairWords words(&bucket_words_[index * kPairSlotCount], kPairSlotCount);
-    // The position is random, so a branch for each word would be mispredicted.
-    std::uint32_t matches = 0;
-    std::uint64_t all_bits = 0;
-    for (std::size_t position = 0; position < kPairSlotCount; ++position) {
-      matches |= (Slot(words[position]).get_offset() == objects_[index] ? 1U : 0U) << position;
-      all_bits |= words[position];
-    }
     // A marker may stand for the object.
-    if (Slot(all_bits).is_tentative() && !RACKPOOL_MUTANT(skip_marker_in_walk))
-      matches = (1U << kPairSlotCount) - 1;
+    std::uint32_t matches = match_reference(words, objects_[index]);
     const BucketPair buckets{{buckets_[2 * index], buckets_[2 * index + 1]}};
     for (; matches != 0; matches &= matches - 1) {
       const int position = std::countr_zero(matches);
       const PoolOffset offset = buckets.get_slot_offset(position);
       const Slot slot =
-          TransactionTable(port_, layout_).resolve_slot(offset, Slot(words[position]));
+          RACKPOOL_MUTANT(skip_marker_in_walk)
+              ? Slot(words[position])
+              : TransactionTable(port_, layout_).resolve_slot(offset, Slot(words[position]));
       if (!slot.is_empty() && slot.get_offset() == objects_[index])
         references_.push_back({offset, slot});
     }
