@@ -68,3 +68,21 @@ The pool is unlinked, or its file system lazily unmounted, as soon as it is open
 through `/proc/self/fd`. Nodes have a parent-death signal. So SIGKILL leaves one small directory and
 no memory, mount or process. The pool is populated before the clock starts, since real pool memory
 needs no first touch.
+
+## Reading as a container does
+
+Replay read through `PageReader`, with read-ahead threads and a buffer for small reads. No container uses
+either, so it now issues the page lookups of a mount itself. A miss becomes one range request, which continues into
+the next extent while the reader can lock that.
+
+Medians of three alternating runs on an idle 32-core machine. The old side is version 0.1.0, so the heap differs too.
+
+| Scenario | Old | New |
+|---|---|---|
+| `cold_stream`, p50 | 320 ms | 315 ms |
+| `small_reads`, warm p50 | 97 ms | 103 ms |
+| `scan`, warm starts and their p50 | 129, 61 ms | 129, 56 ms |
+| `skewed_popularity`, fetch ratio and cold p50 | 1.08, 1,519 ms | 1.10, 1,666 ms |
+
+I expected the loss of the buffer to cost `small_reads` more than 6%. The read-ahead threads gained nothing over
+one streamed request.
