@@ -37,6 +37,17 @@ TEST_F(HistoryFileTest, CallInProgressHoldsWatermarkUntilItsProcessDies) {
   EXPECT_EQ(slice->records[0].outcome, Outcome::unknown);
 }
 
+TEST_F(HistoryFileTest, EachUnfinishedWriteOfBatchBecomesUnknown) {
+  Record write{.start = 10, .end = 10, .node = 3, .kind = RecordKind::put, .is_invocation = 1};
+  for (write.subject = 0; write.subject < 3; ++write.subject) writer_->append(write);
+  writer_->append({.start = 10, .end = 20, .subject = 1, .node = 3, .kind = RecordKind::put});
+  const Result<HistorySlice> slice = merger_.read_slice(kMaxTimestamp);
+  ASSERT_EQ(slice->records.size(), 3);
+  for (const Record& record : slice->records) {
+    EXPECT_EQ(record.outcome, record.subject == 1 ? Outcome::ok : Outcome::unknown);
+  }
+}
+
 TEST_F(HistoryFileTest, FreesStorageOfCheckedRecords) {
   writer_->append(std::vector<Record>(100'000, {.start = 1, .end = 2}));
   EXPECT_EQ(merger_.read_slice(100)->records.size(), 100'000);

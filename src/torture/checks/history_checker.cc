@@ -126,9 +126,10 @@ void HistoryChecker::add_event(const Record& event) {
       if (event.variant >= kCheckCount) break;
       report_.count_cases(static_cast<Check>(event.variant), event.value);
       if (event.outcome == Outcome::ok) break;
-      report_.add_violation(static_cast<Check>(event.variant),
-                            fmt::format("the audit at {} failed; the run printed the reason",
-                                        format_timestamp(event.end)));
+      report_.add_violation(
+          static_cast<Check>(event.variant),
+          fmt::format("the audit at {} failed; the output above or a node's log has the reason",
+                      format_timestamp(event.end)));
       break;
     default:
       break;

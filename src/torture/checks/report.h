@@ -29,8 +29,9 @@ enum class Check : std::uint8_t {
   single_flight,
   single_load,
   checksum_mismatch,
+  atomicity,
 };
-inline constexpr std::size_t kCheckCount = static_cast<std::size_t>(Check::checksum_mismatch) + 1;
+inline constexpr std::size_t kCheckCount = static_cast<std::size_t>(Check::atomicity) + 1;
 
 using FaultKindSet = std::bitset<kInjectedFaultKindCount>;
 

@@ -44,7 +44,7 @@ class KeyAudit {
       }
       return {};
     };
-    RACKPOOL_TRY(read_range(0, workload_.load.key_count));
+    RACKPOOL_TRY(read_range(0, workload_.load.key_count + kGroupCount * kGroupSize));
     return read_range(kFirstBulkKey,
                       workload_.load.has_bulk_load() ? workload_.load.bulk_key_count : 0);
   }

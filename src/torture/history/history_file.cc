@@ -17,9 +17,8 @@ bool is_valid(const Record& record) {
   const bool is_fault =
       record.kind == RecordKind::fault_began || record.kind == RecordKind::fault_ended;
   return record.end > 0 && record.start <= record.end &&
-         record.kind <= RecordKind::checksum_mismatch &&
-         record.outcome <= Outcome::output_not_zeroed && record.node < kMaxNodeCount &&
-         (!is_fault || record.variant < kInjectedFaultKindCount);
+         record.kind <= RecordKind::checksum_mismatch && record.outcome <= Outcome::aborted &&
+         record.node < kMaxNodeCount && (!is_fault || record.variant < kInjectedFaultKindCount);
 }
 
 }  // namespace

@@ -60,18 +60,24 @@ Status HistoryMerger::read_file(File& file, Timestamp limit, HistorySlice& slice
     } else if (is_client_record(record.kind)) {
       file.last_records[record.client] = record;
     }
-    if (record.is_invocation == 0) slice.records.push_back(record);
+    if (is_client_record(record.kind)) {
+      std::erase_if(file.invocations, [&](const Record& call) {
+        return call.client == record.client &&
+               (call.start != record.start || call.subject == record.subject);
+      });
+    }
+    (record.is_invocation == 0 ? slice.records : file.invocations).push_back(record);
   }
   if (source_ == Source::complete) close_clients(file, slice);
   return {};
 }
 
 void HistoryMerger::close_clients(File& file, HistorySlice& slice) {
-  for (auto& [client, record] : file.last_records) {
-    if (record.is_invocation == 0) continue;
+  for (Record& record : file.invocations) {
     record.outcome = Outcome::unknown;
     slice.records.push_back(record);
   }
+  file.invocations.clear();
   file.last_records.clear();
 }
 

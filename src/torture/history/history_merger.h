@@ -47,6 +47,8 @@ class HistoryMerger {
     std::shared_ptr<const ClockAlignment> alignment;
     // The latest record of each running client. The client's next call starts no earlier.
     std::map<std::uint8_t, Record> last_records;
+    // The calls that have not returned. Those of one batch have the same client and start.
+    std::vector<Record> invocations;
   };
   [[nodiscard]] Status read_file(File& file, Timestamp limit, HistorySlice& slice);
   static void close_clients(File& file, HistorySlice& slice);

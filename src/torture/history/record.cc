@@ -36,10 +36,10 @@ constexpr std::array kKindNames{"read",
 static_assert(kKindNames.size() == static_cast<std::size_t>(RecordKind::checksum_mismatch) + 1);
 
 constexpr std::array kOutcomeNames{
-    "ok",          "not_found",    "conflict",         "corrupt",       "fenced",
-    "unknown",     "full",         "timeout",          "loader_failed", "undocumented_error",
-    "wrong_bytes", "wrong_tenant", "output_not_zeroed"};
-static_assert(kOutcomeNames.size() == static_cast<std::size_t>(Outcome::output_not_zeroed) + 1);
+    "ok",          "not_found",    "conflict",          "corrupt",       "fenced",
+    "unknown",     "full",         "timeout",           "loader_failed", "undocumented_error",
+    "wrong_bytes", "wrong_tenant", "output_not_zeroed", "aborted"};
+static_assert(kOutcomeNames.size() == static_cast<std::size_t>(Outcome::aborted) + 1);
 
 constexpr std::array kFaultNames{"kill",           "pause",      "stall",        "cut",
                                  "delay",          "scribble",   "stuck-reader", "leave",

@@ -68,7 +68,7 @@ enum class RecordKind : std::uint8_t {
   // The first record of a machine. subject: node count of the pool. value: lease duration in ns.
   // expected: wall clock in ns. version: pool id. variant: 1 on the reference machine.
   header,
-  // A check that ran on the pool itself. variant: Check. value: its number of cases.
+  // A check that needs no history. variant: Check. value: its number of cases.
   audit,
   // A wild store into a segment is about to be issued. value: its pool offset.
   wild_store,
@@ -94,6 +94,8 @@ enum class Outcome : std::uint8_t {
   wrong_tenant,
   // The call failed and left bytes in its output.
   output_not_zeroed,
+  // A write of an atomic publish that had no effect, possibly because of another of its writes.
+  aborted,
 };
 
 enum class LockKind : std::uint8_t {

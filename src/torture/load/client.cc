@@ -151,16 +151,19 @@ void Client::run_operation(std::uint64_t percentile) {
     std::uint64_t percent;
     void (ValueOperations::*run)();
   };
-  static constexpr std::array<WeightedOperation, 9> kValueOperations{{
-      {20, &ValueOperations::run_get},
+  static constexpr std::array<WeightedOperation, 12> kValueOperations{{
+      {17, &ValueOperations::run_get},
       {5, &ValueOperations::run_batch},
       {10, &ValueOperations::run_section},
-      {18, &ValueOperations::run_put},
+      {14, &ValueOperations::run_put},
       {8, &ValueOperations::run_draft},
       {12, &ValueOperations::run_conditional_write},
       {2, &ValueOperations::run_late_conditional_write},
       {6, &ValueOperations::run_insert},
-      {10, &ValueOperations::run_erase},
+      {8, &ValueOperations::run_erase},
+      {3, &ValueOperations::run_multiple_writes},
+      {3, &ValueOperations::run_group_write},
+      {3, &ValueOperations::run_group_read},
   }};
   for (const WeightedOperation& operation : kValueOperations) {
     if (percentile < operation.percent) {

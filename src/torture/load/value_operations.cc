@@ -1,8 +1,12 @@
 #include "torture/load/value_operations.h"
 
+#include <fmt/format.h>
+
+#include <numeric>
 #include <thread>
 
 #include "base/errors.h"
+#include "torture/checks/report.h"
 
 namespace rackpool::torture {
 namespace {
@@ -25,14 +29,20 @@ void ValueOperations::run_get() {
 }
 
 void ValueOperations::run_batch() {
-  const std::size_t count = random_.draw_between(1, kMaxBatchSize);
+  std::vector<std::uint32_t> keys(random_.draw_between(1, kMaxBatchSize));
+  for (std::uint32_t& key : keys) key = draw_key();
+  read_batch(keys);
+}
+
+std::vector<Record> ValueOperations::read_batch(std::span<const std::uint32_t> keys) {
+  const std::size_t count = keys.size();
   const std::size_t output_bytes = random_.draw_between(kMinValueBytes, 2048);
   const MutableBytes outputs = session_.prepare_output(count * output_bytes);
   std::vector<KeyName> names(count);
   std::vector<Lookup> lookups(count);
   std::vector<Record> calls(count, session_.begin_call(RecordKind::read));
   for (std::size_t i = 0; i < count; ++i) {
-    calls[i].subject = draw_key();
+    calls[i].subject = keys[i];
     names[i] = KeyName(calls[i].subject);
     lookups[i] = {names[i].get_key(), outputs.subspan(i * output_bytes, output_bytes)};
   }
@@ -48,6 +58,7 @@ void ValueOperations::run_batch() {
     session_.complete_read(calls[i], lookups[i].result, lookups[i].output);
   }
   session_.append_records(calls);
+  return calls;
 }
 
 void ValueOperations::run_section() {
@@ -165,6 +176,80 @@ void ValueOperations::write_conditionally(std::uint32_t key,
       session_.get_session().put(name.get_key(), value, expected ? expected->version : kAbsent);
   if (version) call.version = digest_version(*version);
   session_.record_call(call, version);
+}
+
+void ValueOperations::run_multiple_writes() {
+  std::vector<std::uint32_t> keys;
+  for (std::size_t count = random_.draw_between(2, 8); count > 0; --count) {
+    if (const std::uint32_t key = draw_key(); std::ranges::count(keys, key) == 0)
+      keys.push_back(key);
+  }
+  std::optional<SeenValue> seen;
+  if (random_.draw_one_in(2)) session_.read_value(keys[0], kMaxSmallValueBytes, seen);
+  write_batch(keys, /*is_atomic=*/random_.draw_one_in(2), seen);
+}
+
+void ValueOperations::run_group_write() { write_batch(draw_group(), /*is_atomic=*/true, {}); }
+
+void ValueOperations::run_group_read() {
+  std::vector<Record> reads = read_batch(draw_group());
+  std::erase_if(reads, [](const Record& read) { return read.outcome > Outcome::not_found; });
+  if (reads.empty()) return;
+  Record audit = session_.begin_call(RecordKind::audit);
+  audit.end = audit.start;
+  audit.value = 1;
+  audit.variant = static_cast<std::uint8_t>(Check::atomicity);
+  if (std::ranges::count(reads, reads[0].value, &Record::value) != std::ssize(reads)) {
+    audit.outcome = Outcome::wrong_bytes;
+    for (const Record& read : reads) fmt::print(stderr, "torn group: {}\n", describe_record(read));
+  }
+  session_.append_records({&audit, 1});
+}
+
+void ValueOperations::write_batch(std::span<const std::uint32_t> keys, bool is_atomic,
+                                  const std::optional<SeenValue>& first_expected) {
+  const std::vector<KeyName> names(keys.begin(), keys.end());
+  std::vector<std::vector<std::byte>> values(keys.size());
+  std::vector<Write> writes(keys.size());
+  std::vector<Record> calls(keys.size(), session_.begin_call(RecordKind::put));
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    ValueHeader header = session_.make_header(keys[i], draw_size(keys[i]));
+    if (i != 0) header.id = calls[0].value;
+    values[i].resize(header.size);
+    fill_value(header, values[i]);
+    writes[i] = {names[i].get_key(), values[i]};
+    calls[i].subject = keys[i];
+    calls[i].value = header.id;
+  }
+  if (first_expected) {
+    writes[0].expected = first_expected->version;
+    calls[0].kind = RecordKind::replace;
+    calls[0].expected = first_expected->header.id;
+  }
+  for (const Record& call : calls) session_.record_invocation(call);
+  Session& session = session_.get_session();
+  const Status status = is_atomic ? session.put_atomic(writes) : session.put_batch(writes);
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    Record& call = calls[i];
+    if (is_atomic && !status) writes[i].result = tl::unexpected(status.error());
+    session_.complete_call(call, writes[i].result);
+    if (writes[i].result) call.version = digest_version(*writes[i].result);
+    const bool has_failed_condition =
+        call.outcome == Outcome::conflict || call.outcome == Outcome::corrupt;
+    if (is_atomic && (call.outcome == Outcome::timeout || (has_failed_condition && i != 0))) {
+      call.outcome = Outcome::aborted;
+    }
+  }
+  session_.append_records(calls);
+}
+
+// In a random order, so that two publishes of a group meet in the middle.
+std::vector<std::uint32_t> ValueOperations::draw_group() {
+  std::vector<std::uint32_t> keys(kGroupSize);
+  std::iota(keys.begin(), keys.end(),
+            workload_.load.key_count + random_.draw_skewed(kGroupCount) * kGroupSize);
+  std::rotate(keys.begin(), keys.begin() + random_.draw_below(kGroupSize), keys.end());
+  return keys;
 }
 
 // Half of the calls race on a few keys; the others leave values in place across several faults.

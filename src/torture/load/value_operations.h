@@ -24,10 +24,21 @@ class ValueOperations {
   void run_late_conditional_write();
   void run_insert();
   void run_erase();
+  // Writes several keys with put_batch or put_atomic. The first write may have a condition.
+  void run_multiple_writes();
+  // Publishes every key of a group with the same id, or checks that a batch sees one id.
+  void run_group_write();
+  void run_group_read();
 
  private:
   [[nodiscard]] std::uint32_t draw_key();
   [[nodiscard]] std::size_t draw_size(std::uint32_t key);
+  [[nodiscard]] std::vector<std::uint32_t> draw_group();
+  // Returns the records of the calls.
+  std::vector<Record> read_batch(std::span<const std::uint32_t> keys);
+  // `keys` are distinct. All their values get the same id.
+  void write_batch(std::span<const std::uint32_t> keys, bool is_atomic,
+                   const std::optional<SeenValue>& first_expected);
   void write_conditionally(std::uint32_t key, const std::optional<SeenValue>& expected);
   void verify_view(const ObjectView& view, const ValueHeader& header, Record& call);
 

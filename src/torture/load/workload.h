@@ -7,6 +7,10 @@
 
 namespace rackpool::torture {
 
+// After the `key_count` ordinary keys come groups whose keys are only ever published together.
+inline constexpr std::uint32_t kGroupCount = 8;
+inline constexpr std::uint32_t kGroupSize = 4;
+
 // Rates are totals over the rack.
 struct LoadOptions {
   // Calls of every kind, all of them recorded.
