@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from rack_driver import wait_until
+
 ARCHIVE = Path(__file__).resolve().parents[1] / "migration/fixtures/format-2.tar.xz"
 
 
@@ -14,14 +16,22 @@ def extract_pool_file(tmp_path):
     return tmp_path / "default/pool"
 
 
+def expect_converted_pool(rack):
+    assert rack.get_value("key-2", tenant="b") == b"5,5,5"
+    # The audit has taken every old segment over, and closed it.
+    wait_until(lambda: "recovery: " in rack.read_all_logs()
+               and not any(node["owned_bytes"] for node in rack.get_status()["nodes"]))
+    assert "checksum mismatch" not in rack.read_all_logs()
+
+
 @pytest.mark.parametrize("transport", ["file", "tcp"])
 def test_up_serves_the_old_values(make_rack, pool_file, transport):
     rack = make_rack(pool_file=pool_file, transport=transport)
-    assert rack.run_command("get", "--tenant", "b", "key-2").stdout == b"5,5,5"
+    expect_converted_pool(rack)
 
 
 def test_pool_process_serves_the_old_values(create_rack, pool_file):
     rack = create_rack()
     rack.run_command("pool", "--detach", pool_file=pool_file, listen="127.0.0.1:0")
     rack.run_command("node", "--detach", node=0)
-    assert rack.run_command("get", "--tenant", "b", "key-2").stdout == b"5,5,5"
+    expect_converted_pool(rack)
