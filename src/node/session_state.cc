@@ -65,6 +65,13 @@ void SessionState::confirm_batch(std::span<Lookup> lookups, std::span<FoundObjec
   }
   for (int pass_count = 1;; ++pass_count) {
     RACKPOOL_EVENT(batch_repeated);
+    // The next pass may find a shorter value or none, and no byte of this one may remain.
+    for (const Lookup& lookup : lookups) {
+      if (!lookup.result || lookup.offset >= lookup.result->size) continue;
+      std::fill_n(lookup.output.begin(),
+                  std::min(lookup.output.size(), lookup.result->size - lookup.offset),
+                  std::byte{0});
+    }
     const SectionGuard section(sections_);
     if (pass_count >= kPauseAfterPassCount) transactions.pause_transactions(sections_.get_epoch());
     const std::uint64_t digest =
