@@ -64,3 +64,42 @@ key and one for the other key see identical state, and must act alike.
 | Erase by publishing a tombstone beside it | An erase would need a block and a slot, so it fails on a full pool, and both stay for ever |
 | Only an operator removes such objects | Breaks "corrupt until overwritten or erased" for every damaged header, to protect one call in billions |
 | A second word per slot | Doubles the index and the lines of each lookup, and only lowers the probability |
+
+## Stray stores of any value
+
+### Problem
+
+An empty word of 1 detects only zeros. Of 60,000 saved values, 21 read as absent after 500 stores through
+stray pointers: any word without the key's fingerprint looked like another key's slot. Protection keys
+block such stores, but not every processor has them. A slot has no spare bit, and the slots of format 2
+had to stay valid.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| A miss checks that all 16 words are in bounds | Free, but passes a flipped fingerprint bit, a copy of another slot, and by calculation 17% of random committed words in a 4 TB pool |
+| Check bits in place of half the fingerprint | Rewrites every slot, and still passes 1 store in 256 |
+| A miss verifies the object of every slot | Complete, but 10 cache misses instead of 2, and one destroyed header makes every absent key of its bucket `corrupt` |
+| A second array of fingerprints | 25% more index, two more lines a miss, and one more miss an insert |
+| **A checksum in the bucket's last slot, and the objects only if it fails** | No further line. The last slot is nearly always empty, because inserts take the lowest free one |
+
+Only the last was built. The checksum is the XOR of the fingerprints of the bucket's values. A writer
+applies its difference after an insert or an erase, so updates commute and none can make the checksum agree
+with a damaged bucket. A crash between the two steps leaves that bucket on the slow path for good, which
+costs time only. A port that no stray store can reach (TCP, native, protection keys) neither maintains the
+checksum nor loads the objects.
+
+Two more changes were needed, because the slow path cannot tell a stale checksum from an erase or an
+unfinished insert. The empty word depends on the slot's position, and a tentative slot has a size class of
+its own instead of one more bit.
+
+### What the test found
+
+`NoStoreIntoASlotMakesItsKeyAbsent` stores constants, each flipped bit, random words and other slots.
+
+- A flipped kind bit turned a value into a page, and a scan skipped it silently. Scans now check buckets too.
+- A copy of a slot whose key has this bucket as its other choice passed the object check. The slow path now
+  also looks for the original.
+- A flipped address bit landed on the object of a failed conditional put of the same key, which was returned.
+  That remains: only a second copy of each slot could detect a word that the slot could validly hold.

@@ -153,6 +153,10 @@ struct DirectLoader {
   }
 
   [[gnu::always_inline]] static bool load_chunks(const DirectCache& cache, const CachedLoad& load) {
+    // `fill_and_copy` prefetches only for longer loads, and the host not beyond a page.
+    if (load.output.size() < 2 * kPrefetchDistanceBytes && !load.is_continued) {
+      prefetch_range(cache.memory_ + to_integer(load.offset), load.output.size());
+    }
     for (std::size_t position = 0; position < load.output.size();) {
       const CacheChunk chunk =
           cache.storage_.get_chunk(load.offset + position, load.output.size() - position);

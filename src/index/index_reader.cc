@@ -173,9 +173,13 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   }
   if (!damaged_slot.is_empty()) {
     lookup.result = damage_.make_error(damaged_slot);
+  } else if (may_be_lost(port_, layout_, probe, words)) {
+    const bool is_in_first = is_bucket_damaged(port_, layout_, probe.buckets.lines[0],
+                                               words.first<kWordsPerLine>(), 0xff);
+    damage_.report(probe.buckets.lines[is_in_first ? 0 : 1], kLineBytes, "index bucket");
+    lookup.result = make_loss_error();
   } else {
-    lookup.result = may_be_lost(port_, layout_, probe, words) ? make_loss_error()
-                                                              : make_error(ErrorCode::not_found);
+    lookup.result = make_error(ErrorCode::not_found);
   }
 }
 

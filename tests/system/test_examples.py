@@ -61,6 +61,20 @@ def test_conditional_publish(rack, start_example):
     assert rack.get_value("counter", tenant="example") == b"400"
 
 
+def test_atomic_publish(rack, start_example):
+    for process in [start_example("atomic_publish") for _ in range(4)]:
+        wait_for_output(process)
+    assert rack.get_value("payer", tenant="example") == b"-400"
+    assert rack.get_value("payee", tenant="example") == b"400"
+
+
+def test_scan_and_erase(rack, start_example):
+    for key, value in {"session/1": b"expired", "session/2": b"live", "other": b"expired"}.items():
+        rack.put_value(key, value, tenant="example")
+    for expected in (b"session/1\n", b""):
+        assert wait_for_output(start_example("scan_and_erase"))[0] == expected
+
+
 def test_lock(rack, start_example):
     for process in [start_example("lock") for _ in range(4)]:
         wait_for_output(process)
