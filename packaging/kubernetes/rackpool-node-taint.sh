@@ -2,7 +2,7 @@
 # Keeps a NoSchedule taint on this Kubernetes node while its RackPool node is unhealthy.
 #
 # It runs on the host, because a pod's own image would be served by the node that it watches.
-# KUBECONFIG must name a user of node-taint-rbac.yml. containerd.md has the setup.
+# KUBECONFIG must name a user of node-taint-rbac.yml. kubernetes.md has the setup.
 set -uo pipefail
 
 node_name=${NODE_NAME:-${HOSTNAME,,}}

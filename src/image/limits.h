@@ -26,7 +26,7 @@ struct ImageLimits {
   std::uint32_t max_metadata_bytes = 512 << 20;
   // For a layer's blob, its uncompressed stream, and the sum of its file sizes.
   std::uint64_t max_layer_bytes = std::uint64_t{256} << 30;
-  // Stream bytes of one entry's headers, which libarchive holds in memory.
+  // Stream bytes of one entry's headers, which are held in memory.
   std::uint64_t max_header_bytes = 16 << 20;
   // Path components visited while merging a chain. Symbolic links and implied directories can
   // otherwise make a small image take hours.

@@ -21,6 +21,9 @@ using FabricFactory = std::function<Result<std::shared_ptr<Fabric>>()>;
 // Checks a value for JoinOptions::cache_bytes. The error calls it `name`.
 [[nodiscard]] Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes);
 
+// Returns the options that a pool was created with. It needs no pool process.
+[[nodiscard]] Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file);
+
 struct detail::Access {
   // `runtime` must outlive the node and all its sessions and locks.
   [[nodiscard]] static Result<Node> join(FabricFactory open_pool, Runtime& runtime,

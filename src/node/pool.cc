@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "fabric/mapped/mapped_fabric.h"
 #include "fabric/mapped/pool_file.h"
 #include "heap/segment_table.h"
 #include "index/lock_grants.h"
@@ -167,6 +168,11 @@ Status create_pool(const std::filesystem::path& path, const PoolOptions& options
 Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options) {
   RACKPOOL_ASSIGN(geometry, plan_pool(options, /*pool_id=*/1, /*hash_seed=*/0));
   return PoolFileLayout(geometry).file_bytes;
+}
+
+Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
+  RACKPOOL_ASSIGN(fabric, open_mapped_fabric(pool_file));
+  return Layout::parse(fabric->get_geometry()).map(&Layout::get_options);
 }
 
 Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric, Runtime& runtime) {

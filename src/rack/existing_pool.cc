@@ -2,8 +2,6 @@
 
 #include "base/errors.h"
 #include "base/units.h"
-#include "fabric/mapped/mapped_fabric.h"
-#include "membership/layout.h"
 
 namespace rackpool::rack {
 namespace {
@@ -18,11 +16,6 @@ std::string describe_value(const daemon::SettingField& field) {
 }
 
 }  // namespace
-
-Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
-  RACKPOOL_ASSIGN(fabric, open_mapped_fabric(pool_file));
-  return Layout::parse(fabric->get_geometry()).map(&Layout::get_options);
-}
 
 Status check_pool_matches(daemon::Settings settings, const PoolOptions& existing) {
   if (existing.is_native != settings.is_native()) {

@@ -10,6 +10,7 @@
 #include "daemon/pool_status.h"
 #include "fabric/tcp/credentials.h"
 #include "fabric/tcp/endpoint.h"
+#include "node/access.h"
 #include "rack/existing_pool.h"
 #include "rack/memory_pool.h"
 #include "rack/process.h"

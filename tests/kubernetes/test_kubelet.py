@@ -1,4 +1,4 @@
-"""Pods under a real kubelet, with the setup of docs/containerd.md."""
+"""Pods under a real kubelet, with the setup of docs/kubernetes.md."""
 
 import json
 import time
