@@ -17,6 +17,16 @@ Joining a manifest request in flight would be wrong: a pull that follows a push 
 uses only an answer whose request was sent after it began. With one such request at a time, two simultaneous
 starts would take two round trips; with eight they take one.
 
+## The burst after the download
+
+With the waiting fixed, 1,000 starts of a cold 1.8 GB image all succeeded, but took 16.9 s against 3.9 s for 30, on a
+busy machine. The node process had 3% of the profile. Most was in runc's system calls, led by `chroot_fs_refs`:
+`pivot_root` visits every thread of the machine under a global lock, and 1,000 runc processes have many.
+
+`rackpool run` now starts at most one container for each core at a time, for each tenant and image, so no other start
+queues behind a burst. In a trial with the limit in the client, 1,000 warm starts took 14.9 s all at once, and 7.8 s and
+19.7 s with 32 at a time. The machine was too busy for that to show a gain, so the limit rests on the profile.
+
 ## One layer in several repositories
 
 The lock was per repository, so eight repositories with a common layer downloaded it eight times when they started
@@ -36,6 +46,13 @@ Reserving each load's worst case would allow two loads at a time. Making a load 
 a slow registry. So a load is charged as it grows, has 16 MiB that nobody can take, and is refused beyond the node's
 budget. A limit of 32 MiB plus 100 times the compressed bytes makes the refusal early. It counts the bytes that have
 arrived, since a manifest can claim any size.
+
+| Input, one run each | Result | Node's peak memory |
+|---|---|---|
+| 0.9 MB in 16 layers of long names | Refused in 0.26 s | 159 MiB |
+| 16 tenants pull 57 kB of long names each | Refused in 1.2 s | 911 MiB |
+| 16 tenants pull 16 kB with 3.8M implied directories | Refused in 2.8 s | 660 MiB |
+| A sparse file of 255 GiB; of 50 GiB | Refused in 0.02 s; loaded in 0.18 s | 39 MiB; 165 MiB |
 
 ## Deleting files
 

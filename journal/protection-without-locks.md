@@ -29,6 +29,9 @@ A list's name contains the node's incarnation, so a fence removes it from view.
 A full lock table now makes a waiter treat the holder of one of its 16 words as the lock's holder. Plain waiting
 could hang behind stalled holders of other names.
 
+With 10,000 tenants and 50,000 mounted images on eight nodes (`bench/images/many_tenants.py`, one run on a busy machine), a cold image
+is downloaded 1.00 times, `images --all-tenants` takes 2.5 s and `remove` 68 ms. The idle nodes then use 1.35 cores together.
+
 ## What outranks what
 
 The order that users expect is: being loaded or read, running, finished, only pulled. The pool cannot see the

@@ -35,7 +35,8 @@ strictly in turn would wait 75 s for a silent one. The next source starts after 
 A frame can be decoded only from its start, and readers need its pages in any order, so one pass must keep all of it
 somewhere. If the pool cannot, that is the node's spill file. The pool is the only path between nodes, so the others
 store the index of the page that they need in one of 16 request pages, which the lock's holder polls. Three nodes that
-read different files of a 48 MiB frame backwards, on a 32 MiB pool, fetch it 1.00 times.
+read different files of a 48 MiB frame backwards, on a 32 MiB pool, fetch it 1.00 times. So do four nodes that each
+read 30 random MiB of a 1.5 GB frame on a 1 GiB pool: three at once take 3.3 s, and a later one 0.6 s.
 
 Saving the decoder's state as checkpoints was rejected: libzstd has no interface for it, and each would hold a window
 of up to 128 MiB.

@@ -47,6 +47,9 @@ def measure_rack(rack: Rack, registry: Registry, tenant_count: int) -> None:
         for reference in references:
             rack.mount_image(reference, tenant=f"tenant{tenant}", node=tenant % NODE_COUNT)
 
+    def pull_image(node: int) -> None:
+        rack.run_command("pull", cold_reference, node=node)
+
     with ThreadPoolExecutor(NODE_COUNT) as executor:
         print_duration("All mounts", lambda: list(executor.map(mount_images, range(tenant_count))))
         print_duration("Five more mounts", lambda: mount_images(tenant_count))
@@ -55,8 +58,7 @@ def measure_rack(rack: Rack, registry: Registry, tenant_count: int) -> None:
         time.sleep(IDLE_S)
         print(f"Idle nodes: {(sum_processor_seconds(rack) - processor_s) / IDLE_S:.2f} cores")
         registry.reset_counters()
-        print_duration("Cold pull on every node", lambda: list(executor.map(
-            lambda node: rack.run_command("pull", cold_reference, node=node), range(NODE_COUNT))))
+        print_duration("Cold pulls", lambda: list(executor.map(pull_image, range(NODE_COUNT))))
     print(f"Downloads: {registry.count_blob_bytes() / cold_image.layer_bytes:.2f}")
     images = json.loads(rack.run_command("images", "--all-tenants", "--json").stdout)
     assert sum(image["is_mounted"] for image in images) == (tenant_count + 1) * IMAGES_PER_TENANT

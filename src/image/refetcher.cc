@@ -167,6 +167,7 @@ Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
       start_fetch(candidate, request.page_index);
     }
   }
+  if (source.fetches.empty()) return FetchState::failing;
   // A read for which there is no free fetch depends on the progress of another.
   const auto entry = source.fetches.find(candidate.span_index);
   const Fetch& fetch = (entry != source.fetches.end() ? entry : source.fetches.begin())->second;
@@ -176,7 +177,7 @@ Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
   return source.is_degraded ? FetchState::slow : FetchState::on_time;
 }
 
-void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index) {
+void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index) try {
   join_ended_threads();
   const std::uint64_t size =
       candidate.fetcher ? candidate.fetcher->get_reader().get_span_bytes(candidate.span_index)
@@ -189,6 +190,9 @@ void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index
     finish_fetch(candidate, candidate.fetcher ? fetch_span(candidate, page_index, fetch)
                                               : load_table(candidate.origin, fetch));
   }));
+} catch (const std::system_error&) {
+  // The process is at its thread limit. The read tries again at its next poll.
+  candidate.source->fetches.erase(candidate.span_index);
 }
 
 Status Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch) {

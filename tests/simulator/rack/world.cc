@@ -46,7 +46,7 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
   set_event_handler([this](std::string_view name, const EventArguments& arguments) {
     RACKPOOL_TRACE(recorder, name, "(", format_hex(arguments[0]), ", ", arguments[1], ")");
     blocks.handle_event(name, arguments);
-    if (name == "load_taken_over" || name == "load_lock_table_full") pages.allow_concurrent_loads();
+    if (name == "load_taken_over") pages.allow_concurrent_loads();
   });
 
   const Device& device = pool.get_device();
