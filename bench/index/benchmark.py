@@ -175,7 +175,7 @@ def compare_sizes(benchmark: Benchmark) -> None:
             benchmark, systems, phases, uses_c_interface=True, key_bytes=key_bytes,
             value_bytes=value_bytes, key_count=key_count, pool_bytes=max(8 << 30, 256 * key_count))
         for name, rates in results.items():
-            rate, peer_rate = map(statistics.median, rates.values())
+            rate, peer_rate = (statistics.median(runs) for runs in rates.values())
             rows.append([f"{key_count:,}", key_bytes, value_bytes, name, *format_runs(rates),
                          f"{rate / peer_rate:.2f}"])
     benchmark.report["tables"].append({

@@ -229,12 +229,12 @@ rackpool_code rackpool_scan(rackpool_session* session, const rackpool_scan_optio
     std::string tenant;
     return session->scan(selection, [&](const ScanEntry& entry) {
       tenant = entry.key.tenant;
-      const rackpool_scan_entry converted{
-          {tenant.c_str(), entry.key.name.data(), entry.key.name.size()},
-          tenant.size(),
-          entry.value.data(),
-          entry.info.size,
-          {entry.info.version.writer, entry.info.version.sequence}};
+      const Bytes name = to_bytes(entry.key.name);
+      const rackpool_scan_entry converted{{tenant.c_str(), name.data(), name.size()},
+                                          tenant.size(),
+                                          entry.value.data(),
+                                          entry.info.size,
+                                          {entry.info.version.writer, entry.info.version.sequence}};
       return visit(context, &converted);
     });
   });

@@ -11,19 +11,19 @@
 
 namespace rackpool {
 
-// Whether `text` equals the bytes at `stored`. Most keys are short enough to save the call of
-// memcmp.
-[[nodiscard, gnu::always_inline]] inline bool is_stored_text(std::string_view text,
-                                                             const char* stored) {
-  const std::size_t size = text.size();
+// Most keys are short enough to save the call of memcmp.
+[[nodiscard, gnu::always_inline]] inline bool is_equal_text(std::string_view first,
+                                                            std::string_view second) {
+  const std::size_t size = first.size();
   const auto has_equal_ends = [&]<std::size_t kCount>() {
-    return std::memcmp(text.data(), stored, kCount) == 0 &&
-           std::memcmp(text.data() + size - kCount, stored + size - kCount, kCount) == 0;
+    return std::memcmp(&first.front(), &second.front(), kCount) == 0 &&
+           std::memcmp(&first[size - kCount], &second[size - kCount], kCount) == 0;
   };
+  if (size != second.size()) return false;
   if (size >= 8 && size <= 16) return has_equal_ends.operator()<8>();
   if (size >= 4 && size < 8) return has_equal_ends.operator()<4>();
   if (size >= 2 && size < 4) return has_equal_ends.operator()<2>();
-  return text == std::string_view(stored, size);
+  return first == second;
 }
 
 // Whether `object`, the first bytes of the block of `slot`, belongs to `key` and its `header` is
@@ -32,14 +32,12 @@ namespace rackpool {
                                                                const ObjectHeader& header,
                                                                std::uint64_t identity, Slot slot,
                                                                Bytes object) {
-  if (header.tenant_size != key.tenant.size() || header.name_size != key.name.size() ||
-      header.get_key_end() > object.size() || header.get_object_bytes() > slot.get_block_bytes()) {
+  if (header.get_key_end() > object.size() || header.get_object_bytes() > slot.get_block_bytes()) {
     return false;
   }
   const Key stored = header.get_key(object.data());
-  return (is_stored_text(key.tenant, stored.tenant.data()) ||
-          RACKPOOL_MUTANT(skip_tenant_comparison)) &&
-         is_stored_text(key.name, stored.name.data()) &&
+  return (is_equal_text(key.tenant, stored.tenant) || RACKPOOL_MUTANT(skip_tenant_comparison)) &&
+         is_equal_text(key.name, stored.name) &&
          (header.check == ObjectHeader::compute_check(identity, slot.get_offset()) ||
           RACKPOOL_MUTANT(skip_checksums));
 }

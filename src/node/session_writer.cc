@@ -96,9 +96,8 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
   std::size_t count = 1;
   for (; count < publishes.size(); ++count) {
     const Commit& next = publishes[count].commit;
-    const std::string_view tenant = next.probe.key.tenant;
     if (request.bytes + next.object.get_block_bytes() > max_bytes ||
-        tenant.size() != request.tenant.size() || !is_stored_text(tenant, request.tenant.data())) {
+        !is_equal_text(next.probe.key.tenant, request.tenant)) {
       break;
     }
     request.bytes += next.object.get_block_bytes();

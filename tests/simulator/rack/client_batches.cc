@@ -69,6 +69,7 @@ void Client::read_group() {
   const auto keys = get_group_keys();
   std::array<std::array<std::byte, kGroupValueBytes>, kGroupKeyCount> outputs{};
   std::vector<Lookup> lookups;
+  lookups.reserve(keys.size());
   for (const KeyIndex key : keys)
     lookups.push_back({world_.values.get_key(key), outputs[key - keys[0]]});
   run_lookups(keys, lookups);
