@@ -39,6 +39,7 @@ The first run of its replay test counted these violations in 1.6 s:
 | No lookup invalidation | 38,688 |
 | No barrier | 36,265 |
 
-- In fast mode on the mapped file, a flush wrote back at once, so a missing barrier had no effect there.
+- In fast mode on the mapped file, a flush wrote back at once, so a missing barrier had no effect there. The latest
+  flush now waits for the barrier, and the replay test uses the default mode.
 - The run without the barrier took 64 s instead of 4 s. Its nodes were fenced during the last phase, which then
   waited for its whole timeout. That phase now ends at its first violation.

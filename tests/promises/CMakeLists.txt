@@ -1,4 +1,4 @@
-# Each promise, tested through the public API with real processes, on both transports.
+# Each promise, tested through the public API with real processes, on every transport.
 
 rackpool_add_test_program(promise_tests rackpool_torture)
 add_dependencies(promise_tests rackpool_pool)

@@ -120,7 +120,7 @@ TEST_P(DocumentedLimitsTest, LostMemoryIsNeverServed) {
   }
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(DocumentedLimitsTest);
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(DocumentedLimitsTest);
 
 }  // namespace
 }  // namespace rackpool::promises

@@ -92,6 +92,7 @@ TEST_P(DurabilityTest, CrashLosesDraftAndFreesLockAndSpace) {
       EXPECT_EQ(get_or_throw(get_value_id(*context.session, 0)), 1);
       get_or_throw(erase_value(*context.session, 0));
     });
+    end_quarantine(victim);
     wait_for_empty_pool();
   }
 }
@@ -158,7 +159,7 @@ TEST_P(DurabilityTest, NodeThatDiesDuringRecoveryIsRecoveredItself) {
   wait_for_empty_pool();
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(DurabilityTest);
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(DurabilityTest);
 
 }  // namespace
 }  // namespace rackpool::promises

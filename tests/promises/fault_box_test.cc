@@ -141,6 +141,7 @@ TEST_P(FaultBoxTest, ForgedRecordOfPausedNodeIsFenced) {
     victims.back()->pause_process();
     forge_record(memory.get_record(NodeId{0}));
     wait_for_recovery(*victims.back());
+    end_quarantine(*victims.back());
     victims.push_back(nullptr);
   }
   EXPECT_EQ(count_corrupt_values(), 0);
@@ -171,6 +172,7 @@ TEST_P(FaultBoxTest, LeaseFromDistantFutureIsFenced) {
                     PoolMemory(get_pool_path()).get_record(NodeId{0}).begin());
   wait_for_recovery(get_victim());
   EXPECT_LT(get_status().safe_epoch, 1U << 30);
+  end_quarantine(get_victim());
   EXPECT_EQ(count_corrupt_values(), 0);
   expect_no_other_damage();
 }
@@ -256,7 +258,7 @@ TEST_P(FaultBoxTest, ConditionalPublishOnDamagedValueReportsCorruption) {
   });
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(FaultBoxTest);
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(FaultBoxTest);
 
 }  // namespace
 }  // namespace rackpool::promises

@@ -214,7 +214,7 @@ TEST_P(FencingTest, AllNodesRejoinAfterEveryLinkFails) {
   expect_consistent(kNodeCount);
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(FencingTest);
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(FencingTest);
 
 }  // namespace
 }  // namespace rackpool::promises

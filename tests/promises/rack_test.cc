@@ -10,7 +10,7 @@
 namespace rackpool {
 
 void daemon::PrintTo(Transport transport, std::ostream* stream) {
-  *stream << (transport == Transport::tcp ? "tcp" : "file");
+  *stream << std::array{"file", "tcp", "native"}.at(static_cast<std::size_t>(transport));
 }
 
 namespace promises {
@@ -20,7 +20,7 @@ RackTest::~RackTest() {
   inspector_.reset();
   if (shared_ == nullptr) return;
   ::munmap(shared_, sizeof(SharedState));
-  if (GetParam() == daemon::Transport::tcp) {
+  if (GetParam() != daemon::Transport::file) {
     EXPECT_EQ(get_outcome(rack::stop_rack({directory_})), "ok");
   }
 }
@@ -38,11 +38,12 @@ void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options) {
 
   if (options.pool_bytes == 0) options.pool_bytes = kPoolBytes;
   options.node_count = std::max(options.node_count, joined_count + 1);
-  options.cache_mode = CacheMode::adversarial;
-  if (GetParam() == daemon::Transport::tcp) {
+  if (GetParam() != daemon::Transport::native) options.cache_mode = CacheMode::adversarial;
+  if (GetParam() != daemon::Transport::file) {
     get_or_throw(rack::start_pool_process({directory_},
                                           {.pool = options,
                                            .pool_file = directory_ / "memory",
+                                           .transport = GetParam(),
                                            .listen_address = "127.0.0.1:0",
                                            .pool_thread_count = 2},
                                           rack::StartMode::detached));
@@ -69,6 +70,10 @@ void RackTest::begin_failure(NodeProcess& node, Failure failure) {
 void RackTest::end_failure(NodeProcess& node, Failure failure) {
   if (failure == Failure::pause) return node.resume_process();
   get_or_throw(inspector_->inject_fault(node.get_id(), LinkFault::heal));
+}
+
+void RackTest::end_quarantine(NodeProcess& node) {
+  if (GetParam() == daemon::Transport::native) node.kill_process();
 }
 
 bool RackTest::is_revoked(const NodeProcess& node) {

@@ -44,6 +44,10 @@ class RackTest : public testing::TestWithParam<daemon::Transport> {
   // A killed node stays dead.
   void end_failure(NodeProcess& node, Failure failure);
 
+  // A native pool reuses neither the id nor the open segments of a paused node until its process
+  // ends, so this kills it. On the other transports it stays paused.
+  static void end_quarantine(NodeProcess& node);
+
   [[nodiscard]] PoolStatus get_status() { return get_or_throw(inspector_->get_status()); }
   // Whether the node's first incarnation is revoked.
   [[nodiscard]] bool is_revoked(const NodeProcess& node);
@@ -72,10 +76,11 @@ inline constexpr PoolOptions kLongLease{.renew_deadline = 60s, .tick_interval = 
 
 }  // namespace rackpool::promises
 
-#define RACKPOOL_TEST_ON_BOTH_TRANSPORTS(Suite)                                              \
-  INSTANTIATE_TEST_SUITE_P(, Suite,                                                          \
-                           testing::Values(daemon::Transport::file, daemon::Transport::tcp), \
-                           testing::PrintToStringParamName())
+#define RACKPOOL_TEST_ON_EVERY_TRANSPORT(Suite)                                                    \
+  INSTANTIATE_TEST_SUITE_P(                                                                        \
+      , Suite,                                                                                     \
+      testing::Values(daemon::Transport::file, daemon::Transport::tcp, daemon::Transport::native), \
+      testing::PrintToStringParamName())
 #define RACKPOOL_TEST_ON_MAPPED_FILE(Suite)                                   \
   INSTANTIATE_TEST_SUITE_P(, Suite, testing::Values(daemon::Transport::file), \
                            testing::PrintToStringParamName())

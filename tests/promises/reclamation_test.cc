@@ -276,7 +276,7 @@ TEST_P(ReclamationTest, StuckThreadDoesNotBlockReclamationBeyondLease) {
   get_node(1).wait_for_result();
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(ReclamationTest);
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(ReclamationTest);
 
 }  // namespace
 }  // namespace rackpool::promises

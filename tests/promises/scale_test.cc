@@ -189,8 +189,11 @@ TEST_P(PrivateMemoryTest, DoesNotGrowWithTheKeysOrAfterRestart) {
   }
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(LargePoolTest);
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(FullPoolTest);
+// A native pool process flushes every control word when it starts, which would allocate the index.
+INSTANTIATE_TEST_SUITE_P(, LargePoolTest,
+                         testing::Values(daemon::Transport::file, daemon::Transport::tcp),
+                         testing::PrintToStringParamName());
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(FullPoolTest);
 RACKPOOL_TEST_ON_MAPPED_FILE(BackgroundWorkTest);
 RACKPOOL_TEST_ON_MAPPED_FILE(PrivateMemoryTest);
 

@@ -105,7 +105,7 @@ TEST_P(SingleLoadTest, SourceLargerThanPoolReadsCorrectlyBesideValues) {
   expect_consistent(value_count);
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(SingleLoadTest);
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(SingleLoadTest);
 
 }  // namespace
 }  // namespace rackpool::promises

@@ -87,7 +87,7 @@ TEST_P(TenantTest, ReusedBlockShowsNoByteOfItsPreviousTenant) {
   });
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(TenantTest);
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(TenantTest);
 
 }  // namespace
 }  // namespace rackpool::promises

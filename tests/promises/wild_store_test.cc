@@ -29,7 +29,7 @@ std::uint32_t get_key(Role writer, std::uint64_t index) { return 2 * index + wri
 class StrayPointer {
  public:
   explicit StrayPointer(const std::filesystem::path& pool_path)
-      : file_address_(find_mapping(pool_path)), memory_(pool_path) {
+      : file_address_(find_mapping(canonical(pool_path))), memory_(pool_path) {
     struct sigaction action = {};
     action.sa_handler = [](int) { ::siglongjmp(fault_target, 1); };
     ::sigaction(SIGSEGV, &action, &previous_action_);
@@ -148,7 +148,7 @@ TEST_P(WildStoreTest, FabricStoresDamageNoOldOrForeignValue) {
   });
 }
 
-RACKPOOL_TEST_ON_BOTH_TRANSPORTS(WildStoreTest);
+RACKPOOL_TEST_ON_EVERY_TRANSPORT(WildStoreTest);
 
 // Over TCP a node has no pointer into the pool.
 using StrayPointerTest = WildStoreTest;
@@ -250,6 +250,7 @@ class ControlWordTest : public RackTest {
 TEST_P(ControlWordTest, IndexStoresAreBlockedOrDetected) {
   const bool is_blocked = store_stray_words(/*is_in_index=*/true, 500) == 0;
   const std::uint64_t corrupt_count = get_node(kReader).run_function(&count_corrupt_keys);
+  EXPECT_TRUE(is_blocked || GetParam() != daemon::Transport::native);
   EXPECT_EQ(corrupt_count == 0, is_blocked);
   EXPECT_EQ(get_or_throw(inspector_->check()).problem_count == 0, is_blocked);
   churn_pool();
@@ -263,8 +264,11 @@ TEST_P(ControlWordTest, OtherControlStoresLoseNoValue) {
   EXPECT_EQ(get_node(kReader).run_function(&count_corrupt_keys), 0);
 }
 
-RACKPOOL_TEST_ON_MAPPED_FILE(StrayPointerTest);
-RACKPOOL_TEST_ON_MAPPED_FILE(ControlWordTest);
+constexpr std::array kMappingTransports{daemon::Transport::file, daemon::Transport::native};
+INSTANTIATE_TEST_SUITE_P(, StrayPointerTest, testing::ValuesIn(kMappingTransports),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, ControlWordTest, testing::ValuesIn(kMappingTransports),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace rackpool::promises

@@ -39,7 +39,6 @@ def test_replay_reports_checksum_mismatches(tmp_path, mutant):
     records = [make_rack_record(2, 1600, 32 * MIB), *IMAGE,
                make_load(2, 1600, updates_per_s=50_000), *starts]
     (tmp_path / "workload.jsonl").write_text("\n".join(map(json.dumps, records)))
-    exit_code, report = run_mutant(tmp_path, mutant, "replay", "workload.jsonl",
-                                   "--cache-mode=adversarial")
+    exit_code, report = run_mutant(tmp_path, mutant, "replay", "workload.jsonl")
     assert exit_code == (0 if mutant == "none" else EXIT_CORRUPT)
     assert ("checksum mismatch" in str(report["messages"])) == (mutant != "none")
