@@ -41,7 +41,8 @@ class StrayPointer {
   [[nodiscard]] const PoolMemory& get_memory() const { return memory_; }
 
   // Returns false if the processor has blocked the store.
-  [[gnu::no_sanitize("thread")]] bool store_word(const void* target, std::uint64_t word) const {
+  __attribute__((no_sanitize("thread"))) bool store_word(const void* target,
+                                                         std::uint64_t word) const {
     if (sigsetjmp(fault_target, 1) != 0) return false;
     *reinterpret_cast<volatile std::uint64_t*>(file_address_ + memory_.get_file_offset(target)) =
         word;
