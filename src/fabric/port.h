@@ -40,11 +40,8 @@ class Port {
   [[nodiscard]] virtual bool exposes_control_words() const { return false; }
   [[nodiscard]] virtual FabricCounters get_counters() const { return {}; }
 
-  // To be removed with their last uses.
+  // For PoolStatus only.
   [[nodiscard]] bool is_remote() const { return link_->get_loss_flag() != nullptr; }
-  [[nodiscard]] bool has_direct_loads() const { return get_round_trip_bytes() == 0; }
-  void prefetch_line(PoolOffset offset) const { prefetch_lines({&offset, 1}); }
-  virtual void prefetch_cached(PoolOffset /*offset*/, std::uint64_t /*size*/) const {}
 
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();
@@ -75,6 +72,8 @@ class Port {
 
   // Uncached, sequentially consistent access to words. Each call is one round trip.
   virtual void execute(std::span<WordOperation> operations) = 0;
+  // As `execute`, but only operations on the same word keep their order.
+  virtual void execute_unordered(std::span<WordOperation> operations) { execute(operations); }
   [[nodiscard]] virtual std::uint64_t load_word(PoolOffset offset) {
     return execute_one({WordOperation::Kind::load, offset});
   }

@@ -174,7 +174,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
 void IndexWriter::try_each(std::span<Commit* const> commits, bool may_abort) {
   load_keys(commits);
   plan_changes(may_abort, false);
-  port_.execute(changes_);
+  port_.execute_unordered(changes_);
   std::size_t insert_count = 0;
   for (std::size_t index = 0; index < changes_.size(); ++index) {
     const Attempt& attempt = attempts_[index];
@@ -289,7 +289,7 @@ void IndexWriter::finish_inserts() {
     changes_.push_back(
         {WordOperation::Kind::compare_exchange, offset, word, object.to_tentative().get_word()});
   }
-  port_.execute(changes_);
+  port_.execute_unordered(changes_);
   for (std::size_t index = 0; index < changes_.size(); ++index) {
     const WordOperation& change = changes_[index];
     Commit& commit = *attempts_[index].commit;

@@ -72,9 +72,17 @@ class NodeThread {
   }
 
   void increment_shared_counter() {
-    const std::uint64_t result = port_.fetch_add(geometry_.get_control_offset(), 1);
-    if (result != kAllOnes && !context_.shared_results.insert(result).second) {
-      report_violation("exactly_once", "got a result that another increment got");
+    std::vector<WordOperation> batch(random_.draw_from({1, 3}),
+                                     {Kind::fetch_add, geometry_.get_control_offset(), 1});
+    port_.execute_unordered(batch);
+    if (!std::ranges::is_sorted(batch, {}, &WordOperation::result)) {
+      report_violation("ordering", "changed one word out of order");
+    }
+    for (const WordOperation& operation : batch) {
+      if (operation.result != kAllOnes &&
+          !context_.shared_results.insert(operation.result).second) {
+        report_violation("exactly_once", "got a result that another increment got");
+      }
     }
   }
 

@@ -5,8 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A quarter of the ring, so that one thread's batch leaves room for the lease.
-constexpr std::size_t kMaxBatchOperationCount = kRingLineCount / 4 * kOperationsPerLine;
 // A loaded pool process answers within this time. A sleep lasts at least 50 us.
 constexpr Duration kSpinDuration = 40us;
 constexpr Duration kMaxSleepDuration = 2ms;
@@ -26,10 +24,10 @@ Mailbox::Mailbox(const Mapping& mapping, const MailboxLayout& layout, Runtime& r
       timeout_(timeout > Duration::zero() ? timeout : Duration::max()),
       is_attached_(std::move(is_attached)) {}
 
-bool Mailbox::execute(std::span<WordOperation> operations) {
+bool Mailbox::execute(std::span<WordOperation> operations, bool is_ordered) {
   for (std::size_t first = 0; first < operations.size(); first += kMaxBatchOperationCount) {
     const std::size_t count = std::min(kMaxBatchOperationCount, operations.size() - first);
-    if (execute_batch(operations.subspan(first, count))) continue;
+    if (execute_batch(operations.subspan(first, count), is_ordered)) continue;
     const std::scoped_lock lock(mutex_);
     is_closed_ = true;
     return false;
@@ -37,7 +35,7 @@ bool Mailbox::execute(std::span<WordOperation> operations) {
   return true;
 }
 
-bool Mailbox::execute_batch(std::span<WordOperation> operations) {
+bool Mailbox::execute_batch(std::span<WordOperation> operations, bool is_ordered) {
   // Each repetition follows a wait in which other threads have filled the ring again.
   while (true) {
     std::unique_lock lock(mutex_);
@@ -45,18 +43,18 @@ bool Mailbox::execute_batch(std::span<WordOperation> operations) {
     const std::uint64_t end = submitted_count_ + count_request_lines(operations.size());
     const bool has_space =
         end - collected_count_.load() <= kRingLineCount || RACKPOOL_MUTANT(overrun_request_ring);
-    if (has_space) write_requests(operations);
+    if (has_space) write_requests(operations, is_ordered);
     lock.unlock();
     if (has_space) return wait_for_responses(end);
     if (!wait_for_responses(end - kRingLineCount)) return false;
   }
 }
 
-void Mailbox::write_requests(std::span<WordOperation> operations) {
+void Mailbox::write_requests(std::span<WordOperation> operations, bool is_ordered) {
   const ProtectionKeyScope scope(mapping_.protection_key);
   const std::uint64_t line_count = count_request_lines(operations.size());
   for (std::uint64_t line = 0; line < line_count; ++line) {
-    const std::uint64_t sequence = submitted_count_++;
+    const std::uint64_t sequence = submitted_count_ + line;
     const std::span part = operations.first(std::min(operations.size(), kOperationsPerLine));
     operations = operations.subspan(part.size());
     pending_[sequence % kRingLineCount] = part;
@@ -65,13 +63,17 @@ void Mailbox::write_requests(std::span<WordOperation> operations) {
       request.operations[index] = {.offset = to_integer(part[index].offset),
                                    .kind = to_integer(part[index].kind),
                                    .is_present = 1,
-                                   .is_ordered = line + index != 0 ? 1U : 0U,
+                                   .is_ordered = is_ordered && line + index != 0 ? 1U : 0U,
                                    .following_line_count = line_count - 1 - line,
                                    .operand = part[index].operand,
                                    .expected = part[index].expected};
     }
-    stream_message(mapping_.for_stores + layout_.get_request(get_node_id(incarnation_), sequence),
-                   request);
+    request_lines_[line] = encode_message(request);
+  }
+  for (std::uint64_t line = 0; line < line_count; ++line) {
+    stream_message(
+        mapping_.for_stores + layout_.get_request(get_node_id(incarnation_), submitted_count_++),
+        request_lines_[line]);
   }
   // Requests that stayed in this thread's buffers would hold back those of the next thread.
   fence_stores();

@@ -18,13 +18,18 @@ class Mailbox {
   Mailbox(const Mapping& mapping, const MailboxLayout& layout, Runtime& runtime,
           Incarnation incarnation, Duration timeout, std::function<bool()> is_attached);
 
-  // Has the pool process execute `operations` in order. Returns false if a response did not come,
-  // and so does every later call. Their operations may or may not take effect.
-  [[nodiscard]] bool execute(std::span<WordOperation> operations);
+  // Has the pool process execute `operations`, in order if `is_ordered`. Returns false if a
+  // response did not come, and so does every later call. Their operations may or may not take
+  // effect.
+  [[nodiscard]] bool execute(std::span<WordOperation> operations, bool is_ordered);
 
  private:
-  [[nodiscard]] bool execute_batch(std::span<WordOperation> operations);
-  void write_requests(std::span<WordOperation> operations);
+  // A quarter of the ring, so that one thread's batch leaves room for the lease.
+  static constexpr std::size_t kMaxBatchLineCount = kRingLineCount / 4;
+  static constexpr std::size_t kMaxBatchOperationCount = kMaxBatchLineCount * kOperationsPerLine;
+
+  [[nodiscard]] bool execute_batch(std::span<WordOperation> operations, bool is_ordered);
+  void write_requests(std::span<WordOperation> operations, bool is_ordered);
   // Waits until the responses before the sequence number `end` are collected.
   [[nodiscard]] bool wait_for_responses(std::uint64_t end);
   void collect_responses(std::uint64_t end);
@@ -45,6 +50,7 @@ class Mailbox {
   std::atomic<std::uint64_t> collected_count_{0};
   // The operations of each line in flight. Not valid once the mailbox is closed.
   std::array<std::span<WordOperation>, kRingLineCount> pending_;
+  std::array<MessageLine, kMaxBatchLineCount> request_lines_;
 };
 
 }  // namespace rackpool::native

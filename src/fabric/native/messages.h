@@ -134,13 +134,18 @@ struct alignas(kLineBytes) MessageLine {
   std::uint64_t checksum = 0;
 };
 
-// Complete after the calling thread's next fence.
 template <typename Message>
-void stream_message(std::byte* address, const Message& message) {
+[[nodiscard]] MessageLine encode_message(const Message& message) {
   MessageLine line;
   static_assert(sizeof message <= sizeof line.payload);
   std::memcpy(line.payload.data(), &message, sizeof message);
   line.checksum = hash_bytes(line.payload);
+  return line;
+}
+
+// Complete after the calling thread's next fence. A batch is encoded first, because loading a line
+// that was just written waits for every earlier non-temporal store.
+inline void stream_message(std::byte* address, const MessageLine& line) {
   stream_lines(address, std::as_bytes(std::span(&line, 1)));
 }
 

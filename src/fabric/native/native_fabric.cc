@@ -75,7 +75,7 @@ Result<PortLine> NativeFabric::send_request(
       const ProtectionKeyScope scope(mapping_->protection_key);
       const std::uint64_t line_index = request.nonce % kHostRequestLineCount;
       stream_message(mapping_->for_stores + layout_.host_requests + line_index * kLineBytes,
-                     request);
+                     encode_message(request));
       fence_stores();
     }
     backoff.sleep();

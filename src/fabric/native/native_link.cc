@@ -51,7 +51,7 @@ void NativeLink::wait_for_faulty_link() {
   if (!wait_for_faults(runtime, runtime.get_time(), timeout_, load_faults)) detach();
 }
 
-void NativeLink::execute(std::span<WordOperation> operations) {
+void NativeLink::execute_batch(std::span<WordOperation> operations, bool is_ordered) {
   wait_for_link();
   bool has_change = false;
   for (WordOperation& operation : operations) {
@@ -65,7 +65,7 @@ void NativeLink::execute(std::span<WordOperation> operations) {
     const auto change = std::ranges::find_if(operations, [this](const WordOperation& operation) {
       return device_.is_permission_change(operation);
     });
-    execute_in_pool_process({operations.begin(), change});
+    execute_in_pool_process({operations.begin(), change}, is_ordered);
     if (change == operations.end()) return;
     change_permission(*change);
     operations = {change + 1, operations.end()};
@@ -87,10 +87,11 @@ void NativeLink::execute_loads(std::span<WordOperation> operations) {
   }
 }
 
-void NativeLink::execute_in_pool_process(std::span<WordOperation> operations) {
+void NativeLink::execute_in_pool_process(std::span<WordOperation> operations, bool is_ordered) {
   if (operations.empty() || incarnation_ == Incarnation::none || !appears_attached()) return;
   // From a denied operation on, the pool process answers with all-ones.
-  if (!mailbox_.execute(operations) || (operations.back().result == kAllOnes && !is_attached())) {
+  if (!mailbox_.execute(operations, is_ordered) ||
+      (operations.back().result == kAllOnes && !is_attached())) {
     detach();
   }
 }

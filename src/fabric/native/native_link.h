@@ -18,13 +18,16 @@ class NativeLink final : public Link {
   ~NativeLink() override;
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
-  void execute(std::span<WordOperation> operations) override;
+  void execute(std::span<WordOperation> operations) override {
+    execute_batch(operations, /*is_ordered=*/true);
+  }
   void read_lines(std::span<const LineRead> reads) override;
   void write_lines(std::span<const LineWrite> writes) override;
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
 
   // The rest is for NativePort.
+  void execute_batch(std::span<WordOperation> operations, bool is_ordered);
   [[nodiscard]] const Device& get_device() const { return device_; }
   // Waits out injected faults. It precedes each access.
   void wait_for_link() {
@@ -51,7 +54,7 @@ class NativeLink final : public Link {
   // Detaches the link unless `write` lies in its writable ranges.
   [[nodiscard]] bool check_writable(const LineWrite& write);
   void execute_loads(std::span<WordOperation> operations);
-  void execute_in_pool_process(std::span<WordOperation> operations);
+  void execute_in_pool_process(std::span<WordOperation> operations, bool is_ordered = true);
   void change_permission(WordOperation& operation);
 
   std::shared_ptr<NativeFabric> fabric_;

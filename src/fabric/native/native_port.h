@@ -27,6 +27,9 @@ class NativePort final : public Port {
   void barrier() override { link_.wait_for_link(); }
 
   void execute(std::span<WordOperation> operations) override { link_.execute(operations); }
+  void execute_unordered(std::span<WordOperation> operations) override {
+    link_.execute_batch(operations, /*is_ordered=*/false);
+  }
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
 
   [[nodiscard]] bool is_attached() override {

@@ -9,11 +9,18 @@ void RedoLog::commit_round(std::span<const WordWrite> writes, std::span<const Re
   RACKPOOL_ASSERT(size <= body_.size());
   std::ranges::copy(std::as_bytes(responses),
                     std::ranges::copy(std::as_bytes(writes), body_.begin()).out);
+  const MessageLine header = encode_message(
+      Header{++round_, writes.size(), responses.size(), hash_bytes(std::span(body_).first(size))});
+  encode_responses(responses);
   stream_lines(body_lines_, std::span(body_).first(round_up(size, kLineBytes)));
-  stream_message(header_line_, Header{++round_, writes.size(), responses.size(),
-                                      hash_bytes(std::span(body_).first(size))});
+  stream_message(header_line_, header);
   if (!RACKPOOL_MUTANT(write_words_before_log)) fence_stores();
   apply_round(writes, 0, responses);
+}
+
+void RedoLog::encode_responses(std::span<const Response> responses) {
+  response_lines_.clear();
+  for (const Response& response : responses) response_lines_.push_back(encode_message(response));
 }
 
 void RedoLog::apply_round(std::span<const WordWrite> writes, std::size_t first_index,
@@ -29,10 +36,11 @@ void RedoLog::apply_round(std::span<const WordWrite> writes, std::size_t first_i
     stream_word(memory_ + layout_.get_position(PoolOffset{write.offset}), write.value);
   }
   if (!RACKPOOL_MUTANT(respond_before_words)) fence_stores();
-  for (const Response& response : responses) {
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    const Response& response = responses[index];
     stream_message(
         memory_ + layout_.get_response(get_node_id(response.incarnation), response.sequence),
-        response);
+        response_lines_[index]);
   }
   // The responses are the only record of this round once the next one has overwritten the log.
   fence_stores();
@@ -56,6 +64,7 @@ void RedoLog::recover_round() {
   std::ranges::copy(body.last(response_bytes.size()), response_bytes.begin());
   const std::size_t first_index = header->round == round_ ? checkpoint % (1U << kIndexBits) : 0;
   round_ = header->round;
+  encode_responses(responses);
   apply_round(writes, first_index, responses);
 }
 

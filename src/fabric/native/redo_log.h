@@ -43,6 +43,7 @@ class RedoLog {
   static constexpr int kIndexBits = 13;
   static_assert(MailboxLayout::kLogBytes / sizeof(WordWrite) <= 1U << kIndexBits);
 
+  void encode_responses(std::span<const Response> responses);
   void apply_round(std::span<const WordWrite> writes, std::size_t first_index,
                    std::span<const Response> responses) const;
 
@@ -54,6 +55,7 @@ class RedoLog {
   std::byte* body_lines_ = header_line_ + kLineBytes;
   // Differs from the round of a checkpoint that an earlier round has left.
   std::uint64_t round_ = 0;
+  std::vector<MessageLine> response_lines_;
   std::vector<std::byte> body_ = std::vector<std::byte>(MailboxLayout::kLogBytes - 2 * kLineBytes);
 };
 

@@ -53,7 +53,8 @@ class ServerClaim {
     return host && host_.can_confirm(*host);
   }
   void store_host(Register name, const HostId& host) const {
-    stream_message(mapping_.for_stores + position_ + to_integer(name) * kLineBytes, host);
+    stream_message(mapping_.for_stores + position_ + to_integer(name) * kLineBytes,
+                   encode_message(host));
     fence_stores();
   }
 

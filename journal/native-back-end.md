@@ -1,0 +1,77 @@
+# A back end for memory without atomics or revocation
+
+## The instructions' cost
+
+Measured on a busy AMD EPYC virtual machine, on its own DRAM:
+
+| Sequence | ns |
+|---|---|
+| `MFENCE`, `CLFLUSHOPT`, `MFENCE`, load | 400 to 430 |
+| The same with a leading `LFENCE` | 370 |
+| 32 flushes, one fence, 32 loads | 22 to 36 a line |
+| Non-temporal store of a line or a word, `SFENCE` | 125 |
+| Store, `CLWB`, `MFENCE` | 490 |
+| Flush of an absent line, in sequence | 1.4 |
+
+A publish needs, one after another: the bucket and the old object (400 each), the new object and the
+request (125 each), the pool process's poll (600 on average), its load of the word (260), the log, the
+word and the response (450), and the node's poll (400). That is 2.8 us before any software.
+
+## Stores
+
+Non-temporal stores were chosen over `CLWB`. They cost a quarter, and they close a race: a node on the
+pool process's own host could load a word from that host's dirty line before any other host could see it.
+A dirty line is now always a wild store, and a seal flushes its range to get rid of those.
+
+## Mailboxes
+
+| Option | Verdict |
+|---|---|
+| A slot for each thread | The pool process would poll 4,096 lines, at 30 ns each |
+| A ring for each node, where each thread collects its own response | A preempted thread blocks the ring, and with it the lease |
+| **A ring where any thread collects all responses** | Chosen |
+| A sequence number that is stored last | Non-temporal stores land in any order, and a wild store could forge a request. Lines have checksums instead |
+| Polling without fences | Expected to halve the period. A put took 3.4 to 4.0 us instead of 2.9 to 3.1, and batches fell from 10.6M/s to 8.2M/s |
+
+## Exactly once
+
+A compare-exchange cannot be repeated blindly, so each round is logged before it is applied. Replaying
+the log from its start would move a word back that the round changed twice, where nodes can see it.
+Ending the round at the second change would give a contended word one operation per round. Instead a
+checkpoint precedes each stage that changes a word again.
+
+Nodes load words directly, so an ordered batch needs a fence between any two of its changes. Batches of
+different nodes share those fences, but `put_batch` with 8 nodes still reached only 1.8M/s on a busy
+machine, with a third of the pool process's time at the fences. Its commits are independent, and with
+`execute_unordered` it reached 10.6M/s in the next run. Another fifth of the samples were stalls in the
+encoding of responses between non-temporal stores, so a batch is now encoded first. The gain of that by
+itself was lost in the noise.
+
+## Who may serve, and who may confirm
+
+A lease for the pool process is unsafe, because a paused one resumes its stores. So the claim has no
+timeout, and only its host or an operator ends it.
+
+A host first recognised its own earlier boots by its machine id and name. The first two QEMU guests had
+the same of both, as cloned machines do, so each would have confirmed the other's death. Hosts now
+create a random token on first use.
+
+A node id cannot attach again during its quarantine. Its request ring is part of what the old
+process can still write, and one bit of the port word then describes the whole quarantine. A pin of a
+segment can use the same bit: it holds until `allows_takeover` is true for its incarnation.
+
+## Two simulators
+
+Running the mailbox code under the rack simulator would have spent nearly all steps on polling, and its
+checkers attribute each word to the running thread. So one simulator checks that the native code gives
+the contract, and the rack simulator checks the library on that contract.
+
+The first found nothing. One of its 24 mutants survived: without the fence after the responses, the next
+poll's fence does the same. The Spin model has no such poll and keeps that variant.
+
+The second found two leaks in recovery. A segment that was taken over after its quarantine was never
+queued for cleaning. And a stray store to a recovery word during a quarantine left the segment with its
+dead owner for ever.
+
+`torture` failed once, because it expected a restart of the pool process to cut every link, as over TCP.
+On a native pool it now requires that a restart fences nobody.
