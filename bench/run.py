@@ -23,7 +23,7 @@ from report.results import Json, get_result_path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 # Seconds after which a benchmark is stopped, in the order of the run.
-TIMEOUTS = {"starts": 1500, "replay": 360, "page_cache": 60, "space": 60, "index": 255,
+TIMEOUTS = {"starts": 1500, "replay": 360, "page_cache": 60, "space": 60, "index": 600,
             "scale": 900, "tcp": 120, "commands": 240, "images": 600}
 SOAK_TOPICS = ["replay"]
 SOAK_TIMEOUT = 1800

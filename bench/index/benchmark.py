@@ -186,6 +186,20 @@ def compare_sizes(benchmark: Benchmark) -> None:
     })
 
 
+def measure_atomic_publishes(benchmark: Benchmark) -> None:
+    phases: dict[str, Json] = {"Batched lookups of plain values": {"batch_size": BATCH_SIZE}}
+    for size in (2, 8, 64):
+        phases[f"Atomic publishes of {size} keys"] = {
+            "operation": "publish", "batch_size": size, "is_atomic": True}
+    phases["Batched lookups of those values"] = {"batch_size": BATCH_SIZE}
+    results = measure_alternately(benchmark, ["rackpool"], phases)
+    benchmark.report["tables"].append({
+        "title": "Atomic publishes: every run, in millions of keys a second",
+        "columns": ["Load", "RackPool"],
+        "rows": [[name, *format_runs(rates)] for name, rates in results.items()],
+    })
+
+
 def measure_node_scaling(benchmark: Benchmark) -> None:
     counts = [count for count in (1, 2, 4, 8, 16, 32) if count <= CORE_COUNT]
     loads: dict[str, Json] = {
@@ -294,6 +308,7 @@ def compare_designs(benchmark: Benchmark) -> None:
 STEPS = {
     "peer": compare_with_peers,
     "sizes": compare_sizes,
+    "atomic": measure_atomic_publishes,
     "latency": measure_switch_latency,
     "nodes": measure_node_scaling,
     "hot": measure_hot_metadata,

@@ -55,7 +55,11 @@ class Client {
       writes_[index].key = make_key(names[index]);
       writes_[index].value = get_bytes(index);
     }
-    return is_found(session_.put_batch({writes_.data(), names.size()}));
+    const std::span batch(writes_.data(), names.size());
+    if (!is_atomic) return is_found(session_.put_batch(batch));
+    // Random keys repeat within a batch about once in 2 * key_count / batch_size^2 batches.
+    const Status status = session_.put_atomic(batch);
+    return has_error(status, ErrorCode::invalid_argument) || is_found(status);
   }
 
   bool lock_and_unlock(const Name& name) {
@@ -65,6 +69,8 @@ class Client {
 
   static void set_active(bool) {}
   Session& get_session() { return session_; }
+
+  bool is_atomic = false;
 
  private:
   template <typename T>

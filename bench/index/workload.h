@@ -31,12 +31,14 @@ struct Phase {
   std::uint32_t batch_size = 1;
   // Whether the lookups are for keys that have no value.
   bool is_absent = false;
+  // Whether each batch of publishes is one transaction. Only the C++ client of RackPool has them.
+  bool is_atomic = false;
   // Publishes that run beside the lookups, in the whole rack.
   double updates_per_s = 0;
   double seconds = 1;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Phase, operation, node_count, thread_count,
-                                                key_count, zipf, batch_size, is_absent,
+                                                key_count, zipf, batch_size, is_absent, is_atomic,
                                                 updates_per_s, seconds)
 
 struct Scenario {
@@ -139,6 +141,7 @@ void run_phase(Client& client, const Scenario& scenario, const Phase& phase, Pha
   const std::uint64_t key_count = phase.key_count != 0 ? phase.key_count : scenario.key_count;
   const replay::ZipfSampler sampler(key_count, phase.zipf);
   replay::Random random(seed);
+  if constexpr (requires { client.is_atomic; }) client.is_atomic = phase.is_atomic;
   std::vector<Name> names(phase.batch_size);
   std::vector<Value> values(phase.batch_size);
   std::uint64_t wrong_count = 0;
