@@ -141,23 +141,23 @@ class ImportCommand : public BackupCommand {
     for (std::string payload; !thread.stop_token.stop_requested();) {
       RACKPOOL_ASSIGN(has_block, reader.read_block(payload));
       if (!has_block) break;
-      std::uint64_t value_count = 0;
-      const Status status = import_block(thread.session, payload, value_count);
-      value_count_ += value_count;
-      if (!status) return status;
+      RACKPOOL_TRY(import_block(thread.session, payload));
     }
     return {};
   }
 
-  Status import_block(Session& session, std::string_view payload, std::uint64_t& value_count) {
+  Status import_block(Session& session, std::string_view payload) {
+    std::vector<Write> writes;
     while (!payload.empty()) {
       RACKPOOL_ASSIGN(record, take_record(payload));
       if (selected_tenant_ && record.key.tenant != *selected_tenant_) continue;
       if (new_tenant_) record.key.tenant = *new_tenant_;
-      RACKPOOL_TRY(session.put(record.key, record.value));
-      ++value_count;
+      writes.push_back({record.key, record.value});
     }
-    return {};
+    Status status = session.put_batch(writes);
+    value_count_ +=
+        std::ranges::count_if(writes, [](const Write& write) { return write.result.has_value(); });
+    return status;
   }
 
   std::optional<std::string> selected_tenant_;
