@@ -9,7 +9,7 @@ and authoriser, and Go's `archive/tar`, and wrote cases from each rule.
 
 ## Tar
 
-Of the archives in `test_containerd_archives.py`, all of which containerd accepts, version 0.1.0 refused
+Of the 39 archives in `test_containerd_archives.py`, all of which containerd accepts, version 0.1.0 refused
 15 and gave other files for 9. Four refusals and the ACL differences had been reported. The others
 included a wrong owner (a PAX header before a global one), a wrong path (star's shorter prefix, and the
 prefix that old Go wrote into GNU headers) and a wrong device number (`SCHILY.devmajor`).

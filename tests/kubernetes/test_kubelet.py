@@ -40,7 +40,8 @@ class KubernetesCluster(Cluster):
             self.containerd, self.rack.run_command("containerd-config", "--kubelet").stdout)
 
     def is_tainted(self):
-        return "rackpool/unavailable" in self.kubernetes.get_field("node", NODE_NAME, ".spec.taints")
+        taints = self.kubernetes.get_field("node", NODE_NAME, ".spec.taints")
+        return "rackpool/unavailable" in taints
 
     def run_pod(self, reference, command=HASH_DATA, namespace="default", **spec):
         pod = self.kubernetes.create_pod(reference, command, namespace, **spec)

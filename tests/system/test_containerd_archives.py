@@ -2,6 +2,7 @@
 
 import os
 import struct
+import subprocess
 import uuid
 
 import pytest
@@ -10,7 +11,7 @@ from hypothesis import HealthCheck, given, settings, strategies as st
 from container_fixtures import create_registry, requires_containers  # noqa: F401
 from image_builder import build_image, build_layer
 from test_overlayfs_equivalence import (  # noqa: F401
-    EXAMPLE_COUNT, FILE_CAPABILITY, compare_with_containerd, start_containerd)
+    EXAMPLE_COUNT, compare_with_containerd, start_containerd)
 
 pytestmark = requires_containers
 
@@ -18,7 +19,8 @@ END = bytes(1024)
 GNU_MAGIC = b"ustar  \0"
 FIELD_OFFSETS = dict(name=0, mode=100, uid=108, gid=116, size=124, mtime=136, kind=156, link=157,
                      magic=257, major=329, minor=337, prefix=345, trailer=508)
-ACCESS_ACL, DEFAULT_ACL = (f"SCHILY.xattr.system.posix_acl_{kind}" for kind in ("access", "default"))
+ACCESS_ACL = "SCHILY.xattr.system.posix_acl_access"
+DEFAULT_ACL = "SCHILY.xattr.system.posix_acl_default"
 
 
 def encode_entry(name, data=b"", has_signed_checksum=False, **fields):
@@ -28,7 +30,8 @@ def encode_entry(name, data=b"", has_signed_checksum=False, **fields):
                          "mtime": b"1750", "kind": b"0", "magic": b"ustar\x0000", **fields}.items():
         block[FIELD_OFFSETS[field]:FIELD_OFFSETS[field] + len(value)] = value
     block[148:156] = b" " * 8
-    block[148:155] = b"%06o\0" % sum(struct.unpack("512b" if has_signed_checksum else "512B", block))
+    checksum = sum(struct.unpack("512b" if has_signed_checksum else "512B", block))
+    block[148:155] = b"%06o\0" % checksum
     return bytes(block) + data + bytes(-len(data) % 512)
 
 
@@ -133,6 +136,23 @@ def test_unusual_archives_match_containerd(compare_archives):
     assert not failures, "\n".join(map(str, failures.items()))
 
 
+@pytest.mark.parametrize("options", [["--format=gnu"], ["--format=pax", "--sparse-version=0.0"],
+                                     ["--format=pax", "--sparse-version=0.1"], ["--format=pax"]])
+def test_sparse_files_of_gnu_tar(rack, registry, tmp_path, options):
+    with open(tmp_path / "sparse", "wb") as file:
+        for index in range(60):
+            file.seek(index * 100_000)
+            file.write(b"region %d" % index)
+        file.truncate(7_000_000)
+    (tmp_path / "next").write_bytes(b"text")
+    names = ["sparse", "next"]
+    archive = subprocess.check_output(["tar", "--create", "--sparse", *options, *names],
+                                      cwd=tmp_path)
+    assert len(archive) < 1_000_000
+    root = rack.mount_image(registry.push_image("app", build_image([archive])))
+    assert all((root / name).read_bytes() == (tmp_path / name).read_bytes() for name in names)
+
+
 def encode_entry_with_acls(path, kind, mode, records):
     if kind != b"5":
         records.pop(DEFAULT_ACL, None)
@@ -152,7 +172,8 @@ def test_generated_acls_match_containerd(compare_archives):
     @settings(max_examples=EXAMPLE_COUNT, deadline=None, database=None,
               derandomize="RACKPOOL_EXAMPLE_COUNT" not in os.environ,
               suppress_health_check=list(HealthCheck))
-    @given(st.lists(st.lists(entries, min_size=2, max_size=6).map(b"".join), min_size=1, max_size=3))
+    @given(st.lists(st.lists(entries, min_size=2, max_size=6).map(b"".join),
+                    min_size=1, max_size=3))
     def compare_image(archives):
         assert compare_archives(archives)
 

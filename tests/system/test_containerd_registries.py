@@ -86,7 +86,8 @@ class MockRegistry(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), MockHandler)
         self.scope, self.token_methods, self.redirect_host = scope, token_methods, redirect_host
         self.other_method_status, self.is_public = other_method_status, is_public
-        self.host, self.documents, self.has_seen_password = f"127.0.0.1:{self.server_port}", {}, False
+        self.host = f"127.0.0.1:{self.server_port}"
+        self.documents, self.has_seen_password = {}, False
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
     def add_image(self, tag, image):

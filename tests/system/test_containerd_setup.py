@@ -1,4 +1,4 @@
-"""The documented procedures, on each version of containerd and the settings that RackPool prints."""
+"""The documented procedures, with the printed settings, on each version of containerd."""
 
 import subprocess
 import tomllib
@@ -45,7 +45,8 @@ def test_printed_setup_serves_layers_from_pool_and_separates_tenants(cluster, ve
     own_layer = build_layer({"data": b"own"})
     own_layer.diff_id = image.layers[1].diff_id
     wrong_reference = cluster.registry.push_image("app", build_image([BASE_LAYER, own_layer]))
-    assert "diffID" in expect_rpc_error(None, containerd.pull_image, wrong_reference, True, "team-b")
+    assert "diffID" in expect_rpc_error(None, containerd.pull_image, wrong_reference, True,
+                                        "team-b")
 
     for seed, snapshotter in enumerate(["rackpool", "overlayfs"], 2):
         reference = cluster.registry.push_image(f"other:{seed}", build_data_image(seed)[0])
