@@ -44,10 +44,81 @@ The changes were timed together on the quiet machine. Their separate shares come
 
 Batches of 128 are no faster than batches of 32.
 
-## What is left
+## What was left against liburcu
 
 - Under Zipf the peer's hot entries sit in the processor's cache and cost it about 20 ns, while ours
   cost the same 700 instructions as cold ones. That is why the batched Zipf ratio is about 2, not 3.
   Skipping the checksum on a stamped hit would close part of it, but the target is with checksums on.
 - A publish has three serial misses: the buckets, the old object (to compare its key) and the new
   block. The peer has the first two. Twice its rate would need a batched publish.
+
+## Against Boost's concurrent_flat_map
+
+liburcu was too easy a peer, and its "batch" was a plain loop. Boost 1.91 with bulk visits was 2 to 2.7
+times as fast on four threads of a busy machine. The explanation above, that the checksum is the cost,
+was wrong: it is 55 instructions.
+
+### Lines of one lookup
+
+| Line | Count | Comes from |
+|---|---|---|
+| Buckets | 2, now 1.3 in a batch | Memory, each with a page walk |
+| Object of 110 bytes | 2 | Memory, one page walk, after the bucket |
+| Stamp | 1 | Second-level cache |
+| The simulated cache's lock and tags | 2 | Second-level cache, and one atomic of 7.5 ns |
+| The simulated cache's lines | 2, written | Second- or third-level cache |
+
+Boost touches a group's metadata, its lock and two lines of the element. It computes all those addresses
+from the hash, so its misses overlap. Ours cannot: copy-and-publish puts the object's address in the slot.
+
+### Roofline
+
+A loop with the same misses, in 256 MB of buckets and 2 GB of objects, and additions in place of the work.
+One thread on a busy machine, the best of five, in ns a lookup:
+
+| Pattern | One bucket | Two buckets |
+|---|---|---|
+| Single lookup, no work | 672 | 692 |
+| Batch of 32, no work | 34 | 45 |
+| 300 instructions, prefetches in loops of their own | 60 | 67 |
+| 300 instructions, each prefetch beside its key's work | 102 | 106 |
+| 600 instructions, in loops of their own | | 108 |
+| 600 instructions, beside the work | | 192 |
+
+**The pipelining above was a mistake.** The figures fit a prefetch that does not retire until its address is
+translated: spread over the work, only two or three are in the reorder buffer at a time. Memory time and
+instruction time add up either way, so both must shrink.
+
+The pool has huge pages when root creates it, as here. The host of this virtual machine still makes each
+new page cost a walk.
+
+### Steps
+
+Instructions are callgrind's count for a batched lookup, with 75 of the benchmark's own.
+
+| Change | Instructions | Effect by itself |
+|---|---|---|
+| Before | 960 | |
+| Each step takes the whole batch, and the port prefetches in a loop of its own | | 4.0 to 5.1M/s a thread, one run on a busy machine. A fifth of the time then went to the cache's lock, which waited for stores that missed |
+| A second loop prefetches the cache's own lines and tags | 860 | 5.1 to 6.2M/s in the same run. Both steps on an idle 32-core machine: uniform 153, 153, 154 to 165, 170, 176M/s, and Zipf 148, 153, 155 to 190, 193, 213M/s |
+| Second buckets only for the 30% of keys that need them, a stamp computed once, no loops for two lines | 720 | See the result below |
+
+The core no longer prefetches an object before the port invalidates it, which real hardware would have
+lost. The remaining prefetches are inside the simulated port, and say nothing about real hardware. Deferring
+second buckets applies only where a round trip is free. What carries over is the instruction count.
+
+Tried and dropped:
+
+| Option | Result |
+|---|---|
+| Non-temporal prefetches of pool lines | 160, 163, 174 against 165, 170, 176M/s |
+| Compiling everything for x86-64-v3 | 161, 165, 175M/s in the same runs |
+| Inserts prefer the first bucket while it has under 3, 4 or 5 keys | By a fluid model, 79%, 85% or 91% of keys would be in it instead of 70%. But a full index of a billion keys would expect 0.3, 8 or 700 refusals instead of 0.04 |
+| Not installing a missed line in the simulated cache | Not built. It would save the lock and two lines, by making the cache less able to hold a stale line |
+
+### Publishes
+
+`put_batch` shares the allocation, the flush, both loads, the burst of atomics and the garbage report among
+its keys, and a single put is the same code. A key took 2,500 instructions in a batch and 4,100 alone, with
+the cleaner's later visit. Building the probe, the header and the load in place, executing atomics without
+the device's general checks, and a vector comparison in the cleaner together brought the batch to 2,130.

@@ -101,9 +101,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, b
     lookup.result.emplace();
   }
   *lookup.result = {size, header.get_version(layout_)};
-  if (header.is_atomic != 0) [[unlikely]] {
-    trace_.digest += identity;
-  }
+  trace_.digest += identity * header.is_atomic;
   if (!batch.found.empty()) [[unlikely]] {
     batch.found[index] = {slot, header, identity};
   }
