@@ -139,6 +139,11 @@ struct WordFill {
   std::function<std::uint64_t(PoolOffset)> get_word;
 };
 
+// Bits that a table may XOR into its empty words, so that a copy of one is invalid elsewhere.
+[[nodiscard]] constexpr std::uint64_t get_position_bits(PoolOffset offset) {
+  return to_integer(offset) / kWordBytes % (1 << 20) << 17;
+}
+
 // Fixed when the pool is created, and stored in its header.
 struct Geometry {
   // Random and non-zero.

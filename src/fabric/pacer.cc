@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 // Nothing slows down below this queueing delay.
 constexpr Duration kToleratedDelay = 5ms;
 // At this delay a rack of kLargeRackThreadCount threads or more has its longest pause.
-constexpr Duration kSaturatedDelay = 25ms;
+constexpr Duration kSaturatedDelay = 15ms;
 constexpr Duration kMaxPause = 4s;
 constexpr std::uint64_t kLargeRackThreadCount = 2048;
 
@@ -24,6 +24,12 @@ void Pacer::record_delay(Duration delay) {
   const Duration average = queueing_delay_.load();
   const Duration sample = std::clamp(delay, Duration{}, 2 * average + 20ms);
   queueing_delay_.store(average + (sample - average) / (sample > average ? 4 : 16));
+}
+
+// A renewal is two packets into the pool's machine, so leases take 8,000 a second at most. They
+// give way before calls do, since that only delays reuse: to a twentieth at kSaturatedDelay.
+Duration Pacer::get_renewal_cost() const {
+  return 250us + std::max(queueing_delay_.load() - kToleratedDelay, Duration{}) / 2;
 }
 
 // The pause grows with the cube of the excess delay, and with the number of threads that can cause

@@ -9,10 +9,6 @@
 
 namespace rackpool {
 
-// Link::get_renewal_cost over a network. A renewal is two packets into the pool's machine, so the
-// leases of a large rack are 8,000 packets a second.
-inline constexpr Duration kNetworkRenewalCost = std::chrono::microseconds(250);
-
 // Thread-safe.
 class Pacer {
  public:
@@ -21,8 +17,9 @@ class Pacer {
 
   // Records by how much a small round trip exceeded the link's shortest.
   void record_delay(Duration delay);
-  // As Link::wait_for_admission.
+  // As in Link.
   void wait_for_admission(Duration timeout);
+  [[nodiscard]] Duration get_renewal_cost() const;
   // Ends all pauses soon, and prevents further ones.
   void stop_pacing() { is_stopped_.store(true); }
 

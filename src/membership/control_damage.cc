@@ -58,7 +58,7 @@ std::vector<std::string> find_control_damage(Port& port, const Layout& layout) {
   const ReplicaValues epochs = check_counter({layout, layout.epoch}, ControlWord::epoch);
   if (!epochs.has_majority()) return {make_lost_epoch_error().value().message};
   const Epoch epoch{epochs.get_median()};
-  if (const std::optional<LeaseScan> scan = LeaseScanner(port, layout).scan(epoch, Epoch{0})) {
+  if (const std::optional<LeaseScan> scan = LeaseScanner(port, layout).scan(epoch, {})) {
     if (Epoch{ReplicatedCounter::decode(safe_loads).get_maximum()} > scan->safe_epoch_limit) {
       problems.emplace_back("a replica of safe_epoch is ahead of a node's lease or of the epoch");
     }

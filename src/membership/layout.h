@@ -69,7 +69,7 @@ struct BucketArray {
   // Returns what `slot` holds while it is empty. Bits 17-36 depend on its position, unless
   // `empty_word` is 0 or 1.
   [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
-    return empty_word ^ (empty_word > 1 ? to_integer(slot) / kWordBytes % (1 << 20) << 17 : 0);
+    return empty_word ^ (empty_word > 1 ? get_position_bits(slot) : 0);
   }
   [[nodiscard]] PoolOffset get_bucket_offset(std::uint64_t bucket) const {
     return offset + bucket * kLineBytes;

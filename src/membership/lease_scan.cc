@@ -8,8 +8,9 @@
 namespace rackpool {
 namespace {
 
-// The port word, the lease's replica and the lease: the reverse of the order of their stores.
-constexpr std::size_t kLoadsPerPort = 3;
+// The port word, the lease's replica and the lease, in the reverse order of their stores, and the
+// heartbeat.
+constexpr std::size_t kLoadsPerPort = 4;
 
 // The two lease words of a record.
 struct LeaseRange {
@@ -46,7 +47,7 @@ void EpochHistory::record(Epoch epoch, TimePoint now) {
   }
 }
 
-std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, Epoch deadline_epoch) {
+std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, const DeadlineEpochs& deadlines) {
   const Geometry& geometry = layout_.geometry;
   if (operations_.empty()) {
     for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
@@ -54,6 +55,7 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, Epoch deadline_epoch) {
       operations_.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
       operations_.push_back({.offset = record + offsetof(NodeRecord, lease_replica)});
       operations_.push_back({.offset = record + offsetof(NodeRecord, lease)});
+      operations_.push_back({.offset = record + offsetof(NodeRecord, heartbeat)});
     }
     std::ranges::copy(ReplicatedCounter(layout_, layout_.epoch).make_loads(),
                       std::back_inserter(operations_));
@@ -73,16 +75,21 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, Epoch deadline_epoch) {
 
     const LeaseRange lease =
         decode_lease_words(NodeId{id}, loads[2].result, loads[1].result, final_epoch);
+    const Epoch heartbeat =
+        std::max(lease.lower, decode_lease(NodeId{id}, loads[3].result).value_or(Epoch{}));
+    const bool is_silent = heartbeat < deadlines.heartbeat;
     const std::size_t expired_count = result.expired.size();
     if (port.state != PortState::attached) {
       result.expired.push_back({port.incarnation, "its port is detached"});
     } else if (lease.damage != nullptr) {
       result.expired.push_back({port.incarnation, lease.damage, /*is_damaged=*/true});
       RACKPOOL_EVENT(damaged_record_found);
-    } else if (lease.lower < deadline_epoch && !RACKPOOL_MUTANT(skip_lease_expiry)) {
+    } else if ((is_silent || lease.lower < deadlines.lease) &&
+               !RACKPOOL_MUTANT(skip_lease_expiry)) {
       result.expired.push_back(
-          {port.incarnation, concatenate("it missed renew_deadline and lags by ",
-                                         count_lag(lease.lower, epoch), " epochs")});
+          {port.incarnation,
+           concatenate("it missed renew_deadline and lags by ", count_lag(lease.lower, epoch),
+                       is_silent ? " epochs" : " epochs in an open read section")});
       RACKPOOL_EVENT(expired_record_found);
     }
     // An expired record holds back the grace period until its revocation is complete.

@@ -65,13 +65,19 @@ struct LeaseScan {
   std::uint64_t revoked_count = 0;
 };
 
+// Heartbeats and leases before these epochs have expired.
+struct DeadlineEpochs {
+  Epoch heartbeat{};
+  Epoch lease{};
+};
+
 class LeaseScanner {
  public:
   LeaseScanner(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
-  // Reads every record in one round trip. `epoch` must have been read before the call. Records
-  // before `deadline_epoch` have expired. Returns nullopt if the port is detached.
-  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, Epoch deadline_epoch);
+  // Reads every record in one round trip. Both arguments must have been determined before the call.
+  // Returns nullopt if the port is detached.
+  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, const DeadlineEpochs& deadlines);
 
  private:
   Port& port_;

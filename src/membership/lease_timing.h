@@ -8,22 +8,22 @@
 namespace rackpool {
 
 struct LeaseTiming {
-  // The fabric can afford one renewal in the whole rack per `renewal_cost`.
+  // `renewal_cost` is Port::get_renewal_cost, which is zero unless the fabric is a network.
   LeaseTiming(const PoolParameters& parameters, Duration renewal_cost);
 
+  [[nodiscard]] Duration compute_renewal_interval(Duration renewal_cost) const;
   // How long the epoch must stand still before this node ticks. `iteration_duration` is what the
   // round trips of its own last renewal took, and `jitter` is in [0, 1).
   [[nodiscard]] Duration compute_takeover_delay(Duration iteration_duration, double jitter) const;
   // How long this node leaves an expired record to the ticker and to the other nodes.
   [[nodiscard]] Duration compute_backup_scan_delay(std::uint64_t random) const;
 
-  // Whether a renewal is one round trip, which stores the epoch that the previous renewal loaded.
-  [[nodiscard]] bool defers_renewal() const { return renewal_interval > parameters.tick_interval; }
-
   PoolParameters parameters;
-  Duration renewal_interval;
-  // A node is fenced once its record is this old.
-  Duration max_record_age;
+  // Whether a renewal is one round trip, which stores the epoch that the previous renewal loaded.
+  bool defers_renewal;
+  // A node is fenced once its heartbeat or its lease is this old. An open section ages the lease.
+  Duration max_heartbeat_age;
+  Duration max_lease_age;
   // A longer gap between two ticks counts as this much, so that no healthy node is fenced when the
   // whole rack resumes after a stall.
   Duration max_counted_gap;

@@ -6,6 +6,14 @@
 #include "base/errors.h"
 
 namespace rackpool {
+namespace {
+
+// A joining node cannot yet repair a damaged replica.
+Epoch choose_first_epoch(const ReplicaValues& epochs) {
+  return Epoch{epochs.is_consistent() ? epochs.get_minimum() : epochs.get_median()};
+}
+
+}  // namespace
 
 Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& runtime,
                                NodeId node_id, Incarnation predecessor) {
@@ -17,7 +25,7 @@ Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& ru
         ReplicatedCounter(layout, layout.epoch).load_stable(make_executor(*inspection_link));
     if (!epochs) return make_error(ErrorCode::unavailable, "the pool is unreachable");
     if (!epochs->has_majority()) return make_lost_epoch_error();
-    return encode_lease(node_id, Epoch{epochs->get_median()});
+    return encode_lease(node_id, choose_first_epoch(*epochs));
   };
   RACKPOOL_ASSIGN(link, fabric.attach({.node_id = node_id,
                                        .make_first_record_word = make_first_lease,
@@ -46,7 +54,8 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       epoch_counter_(layout, layout.epoch),
       safe_epoch_counter_(layout, layout.safe_epoch),
       sections_(load_first_epoch(), port),
-      history_(timing_.max_record_age, timing_.max_counted_gap),
+      history_(timing_.max_heartbeat_age, timing_.max_counted_gap),
+      lease_history_(timing_.max_lease_age, timing_.max_counted_gap),
       boost_history_(timing_.boost_age, timing_.max_counted_gap),
       extension_history_(timing_.lock_extension, timing_.lock_extension),
       scanner_(port, layout),
@@ -67,7 +76,7 @@ Epoch Membership::load_first_epoch() {
     return Epoch{port_.load_word(record_offset_) & kEpochMask};
   const std::optional<ReplicaValues> epochs = epoch_counter_.load_stable(make_executor(port_));
   if (epochs && epochs->has_majority()) {
-    return Epoch{epochs->is_consistent() ? epochs->get_minimum() : epochs->get_median()};
+    return choose_first_epoch(*epochs);
   }
   port_.detach();
   return Epoch{0};
@@ -89,8 +98,9 @@ void Membership::stop() {
 // A healthy record is two renewals old at most. The scan and the load of its result take a tick
 // each, and two more allow for scheduling delays.
 bool Membership::is_grace_period_stalled() const {
-  const std::uint64_t healthy_lag =
-      2 * timing_.renewal_interval / layout_.parameters.tick_interval + 4;
+  const std::uint64_t healthy_lag = 2 * timing_.compute_renewal_interval(port_.get_renewal_cost()) /
+                                        layout_.parameters.tick_interval +
+                                    4;
   return count_lag(safe_epoch_.load(), sections_.get_node_epoch()) > healthy_lag;
 }
 
@@ -126,11 +136,14 @@ void Membership::report_damage(ControlWord word, PoolOffset offset) {
   if (callbacks_.on_damage) callbacks_.on_damage(offset, to_string(word));
 }
 
-std::array<WordOperation, 2> Membership::make_lease_stores() const {
-  const std::uint64_t lease = encode_lease(get_node_id(port_.get_incarnation()), quiescent_epoch_);
-  return {
-      {{WordOperation::Kind::store, record_offset_ + offsetof(NodeRecord, lease), lease},
-       {WordOperation::Kind::store, record_offset_ + offsetof(NodeRecord, lease_replica), lease}}};
+std::array<WordOperation, 3> Membership::make_lease_stores() const {
+  const auto make_store = [this](std::size_t position, Epoch epoch) {
+    return WordOperation{WordOperation::Kind::store, record_offset_ + position,
+                         encode_lease(get_node_id(port_.get_incarnation()), epoch)};
+  };
+  return {make_store(offsetof(NodeRecord, lease), quiescent_epoch_),
+          make_store(offsetof(NodeRecord, lease_replica), quiescent_epoch_),
+          make_store(offsetof(NodeRecord, heartbeat), sections_.get_node_epoch())};
 }
 
 Duration Membership::run_agent() {
@@ -162,7 +175,7 @@ Duration Membership::run_agent() {
 
 Membership::Observation Membership::observe_pool() {
   // Sections that have ended since the last renewal no longer hold the lease back.
-  if (timing_.defers_renewal()) quiescent_epoch_ = sections_.advance(sections_.get_node_epoch());
+  if (timing_.defers_renewal) quiescent_epoch_ = sections_.advance(sections_.get_node_epoch());
   const auto stores = make_lease_stores();
   const auto safe_loads = safe_epoch_counter_.make_loads();
   const auto epoch_loads = epoch_counter_.make_loads();
@@ -171,6 +184,7 @@ Membership::Observation Membership::observe_pool() {
   std::array operations{
       stores[0],
       stores[1],
+      stores[2],
       safe_loads[0],
       safe_loads[1],
       safe_loads[2],
@@ -180,7 +194,7 @@ Membership::Observation Membership::observe_pool() {
       WordOperation{.offset = Geometry::get_port_offset(get_node_id(incarnation))},
       WordOperation{.offset = layout_.backup_scan_count}};
   const std::span loads = std::span(operations).subspan(stores.size());
-  timing_.defers_renewal() ? callbacks_.on_renewal(operations) : port_.execute(loads);
+  timing_.defers_renewal ? callbacks_.on_renewal(operations) : port_.execute(loads);
 
   const std::span words = loads.subspan(2 * kReplicaCount);
   if (words[0].result != PortWord{incarnation, PortState::attached}.encode()) return {};
@@ -241,10 +255,11 @@ Epoch Membership::advance_epoch(Epoch epoch, TimePoint now) {
 
 void Membership::renew_lease(Epoch epoch, TimePoint now) {
   quiescent_epoch_ = sections_.advance(epoch);
-  if (!timing_.defers_renewal()) {
+  if (!timing_.defers_renewal) {
     std::array stores = make_lease_stores();
     callbacks_.on_renewal(stores);
   }
+  lease_history_.record(epoch, runtime_.get_time());
   boost_history_.record(epoch, now);
   sections_.boost_sections_before(boost_history_.get_deadline_epoch());
 }
@@ -257,9 +272,9 @@ Duration Membership::compute_agent_delay(TimePoint start, TimePoint previous_ren
   const Duration tick_delay = std::max(tick - iteration_duration_, tick / 4);
   // Each step of a fence waits for the ticker. A record that a section holds back should advance as
   // soon as that section ends.
-  if (!timing_.defers_renewal() || ticked_epoch_ || is_held_back) return tick_delay;
+  if (!timing_.defers_renewal || ticked_epoch_ || is_held_back) return tick_delay;
   // The record holds the epoch of the previous renewal, so a late one shortens this interval.
-  const Duration interval = timing_.renewal_interval;
+  const Duration interval = timing_.compute_renewal_interval(port_.get_renewal_cost());
   const TimePoint next_time = std::min(start, previous_renewal_time + interval) + interval;
   return std::max(tick_delay, next_time - renewal_time_ - iteration_duration_);
 }
@@ -289,7 +304,8 @@ void Membership::update_safe_epoch(const ReplicaValues& replicas, const LeaseSca
 }
 
 void Membership::scan_leases(Epoch epoch, const ReplicaValues& safe_epochs) {
-  std::optional<LeaseScan> scan = scanner_.scan(epoch, history_.get_deadline_epoch());
+  std::optional<LeaseScan> scan =
+      scanner_.scan(epoch, {history_.get_deadline_epoch(), lease_history_.get_deadline_epoch()});
   if (!scan) return;
   update_safe_epoch(safe_epochs, *scan);
   if (!scan->expired.empty()) {

@@ -83,7 +83,7 @@ class Membership {
     std::uint64_t backup_scan_count = 0;
   };
 
-  [[nodiscard]] std::array<WordOperation, 2> make_lease_stores() const;
+  [[nodiscard]] std::array<WordOperation, 3> make_lease_stores() const;
   // Detaches the port and returns nullopt unless the epoch is valid and at least `seen_epoch`,
   // which this node adopted before `loaded` was read.
   [[nodiscard]] std::optional<ReplicaValues> load_epoch_replicas(
@@ -120,6 +120,7 @@ class Membership {
 
   // Agent thread only. Ages are measured in time, since ticks slow down under overload.
   EpochHistory history_;
+  EpochHistory lease_history_;
   EpochHistory boost_history_;
   EpochHistory extension_history_;
   LeaseScanner scanner_;

@@ -49,7 +49,9 @@ struct NodeRecord {
   std::uint64_t departed_incarnation;
   // The epoch at which the node last took over the ticking. For display only.
   std::uint64_t takeover_epoch;
-  std::array<std::uint64_t, 4> unused;
+  // The node's latest epoch, encoded as a lease. It only makes a silent node expire sooner.
+  std::uint64_t heartbeat;
+  std::array<std::uint64_t, 3> unused;
   // For display only.
   std::uint64_t page_hit_count;
   std::uint64_t page_miss_count;

@@ -63,6 +63,8 @@ void SessionState::confirm_batch(std::span<Lookup> lookups, std::span<FoundObjec
   if (std::exchange(known_commit_count_, commit_count) == commit_count && !trace.has_marker) {
     return;
   }
+  // A pause between two passes would make them differ, again and again.
+  const SectionStack::PacedCall call(sections_, /*max_pause=*/{});
   for (int pass_count = 1;; ++pass_count) {
     RACKPOOL_EVENT(batch_repeated);
     // The next pass may find a shorter value or none, and no byte of this one may remain.

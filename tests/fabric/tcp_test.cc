@@ -179,20 +179,26 @@ TEST_P(TcpPipelineTest, ReadsSparseAndDenseTables) {
   EXPECT_TRUE(port.is_attached());
 }
 
-TEST(SparseLinesTest, OmitsTheCommonWordAndRejectsAWrongSize) {
+class SparseLinesTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutPositionBits, SparseLinesTest, testing::Bool());
+
+TEST_P(SparseLinesTest, OmitsTheCommonWordAndRejectsAWrongSize) {
+  constexpr PoolOffset kOffset{4096};
   std::vector<std::uint64_t> words(800, 1);
+  for (std::size_t index = 0; index < words.size() && GetParam(); ++index)
+    words[index] ^= get_position_bits(kOffset + index * kWordBytes);
   words[0] = words[799] = 7;
   const Bytes lines = std::as_bytes(std::span(words));
   std::vector<std::byte> space(get_max_sparse_bytes(lines.size()));
-  const std::size_t size = encode_sparse_lines(lines, space);
-  EXPECT_EQ(size, kWordBytes + 100 + 2 * kWordBytes);
+  const std::size_t size = encode_sparse_lines(kOffset, lines, space);
+  EXPECT_EQ(size, kWordBytes + 1 + 100 + 2 * kWordBytes);
 
   std::vector<std::uint64_t> decoded(words.size());
   const MutableBytes output = std::as_writable_bytes(std::span(decoded));
-  ASSERT_TRUE(decode_sparse_lines(std::span(space).first(size), output));
+  ASSERT_TRUE(decode_sparse_lines(kOffset, std::span(space).first(size), output));
   EXPECT_EQ(decoded, words);
   for (const std::size_t wrong_size : {std::size_t{0}, size - 1, size + kWordBytes}) {
-    EXPECT_FALSE(decode_sparse_lines(std::span(space).first(wrong_size), output));
+    EXPECT_FALSE(decode_sparse_lines(kOffset, std::span(space).first(wrong_size), output));
   }
 }
 

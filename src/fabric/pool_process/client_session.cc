@@ -211,7 +211,7 @@ void ClientSession::read_sparse_lines(PoolRange range) {
   const MutableBytes bytes = lines.reserve(kMaxDataBytes).first(range.size);
   service_.get_device().read_lines(incarnation_, {range.offset, bytes});
   const MutableBytes space = encoding.reserve(get_max_sparse_bytes(range.size));
-  const std::size_t size = encode_sparse_lines(bytes, space);
+  const std::size_t size = encode_sparse_lines(range.offset, bytes, space);
   append_header(FrameType::success, size);
   output_.append(space.first(size));
 }

@@ -21,15 +21,15 @@ using namespace std::chrono_literals;
 // After the descriptors or the memory ran out.
 constexpr Duration kAcceptRetryDelay = 50ms;
 
-// Closes the connection of a machine that has been silent for 10 s, which frees its port even if
-// no other node is left to fence it.
+// Closes the connection of a machine that has fallen silent. Most connections are idle, and
+// frequent probes of them would be thousands of packets a second in a large rack.
 void configure_socket(Socket& socket) {
   const auto set_option = [&](int level, int name, int value) {
     setsockopt(socket.native_handle(), level, name, &value, sizeof value);
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 3);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
 }

@@ -1,5 +1,7 @@
 #include "fabric/pool_process/pool_service.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -65,6 +67,10 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
   }
   RACKPOOL_ASSIGN(incarnation, device.attach(node_id, first_record_word));
   holder = {incarnation, socket};
+  // This frees the port of a silent machine after 10 s, even if no node is left to fence it.
+  constexpr int kKeepaliveIdleSeconds = 3;
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIdleSeconds,
+             sizeof kKeepaliveIdleSeconds);
   return incarnation;
 }
 

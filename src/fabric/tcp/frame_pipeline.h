@@ -112,7 +112,8 @@ bool receive_response(Connection& connection, std::span<typename Codec::Entry> e
   if constexpr (Codec::kType == FrameType::read_sparse_lines) {
     if (!size || *size > get_max_sparse_bytes(plan.response_bytes)) return false;
     std::vector<std::byte> encoding(*size);
-    return connection.receive(encoding) && decode_sparse_lines(encoding, entries.front().bytes);
+    return connection.receive(encoding) &&
+           decode_sparse_lines(entries.front().offset, encoding, entries.front().bytes);
   } else {
     return size == plan.response_bytes &&
            std::ranges::all_of(entries.first(plan.entry_count), [&](auto& entry) {

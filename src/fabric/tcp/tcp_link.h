@@ -50,7 +50,7 @@ class TcpLink final : public Link {
   void reserve_lease_channel() override;
   void register_thread() override;
   void wait_for_admission(Duration timeout) override { pacer_.wait_for_admission(timeout); }
-  [[nodiscard]] Duration get_renewal_cost() const override { return kNetworkRenewalCost; }
+  [[nodiscard]] Duration get_renewal_cost() const override { return pacer_.get_renewal_cost(); }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
 
  private:
