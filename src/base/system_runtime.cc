@@ -12,6 +12,20 @@
 namespace rackpool {
 namespace {
 
+std::mt19937_64 make_generator() {
+  std::random_device device;
+  std::seed_seq seeds{device(), device(), device(), device()};
+  return std::mt19937_64(seeds);
+}
+
+std::mt19937_64& get_generator() {
+  // A child of fork would otherwise repeat its parent's pool ids and claims.
+  [[maybe_unused]] static const int kRegistration =
+      pthread_atfork(nullptr, nullptr, [] { get_generator() = make_generator(); });
+  thread_local std::mt19937_64 generator = make_generator();
+  return generator;
+}
+
 constinit thread_local ThreadPriority current_priority = ThreadPriority::normal;
 
 class SystemThread final : public Thread {
@@ -37,14 +51,7 @@ class SystemRuntime final : public Runtime {
  public:
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
 
-  std::uint64_t get_random() override {
-    thread_local std::mt19937_64 generator = [] {
-      std::random_device device;
-      std::seed_seq seeds{device(), device(), device(), device()};
-      return std::mt19937_64(seeds);
-    }();
-    return generator();
-  }
+  std::uint64_t get_random() override { return get_generator()(); }
 
   std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,
                                        std::function<void()> body) override {
