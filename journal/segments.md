@@ -24,7 +24,7 @@ the survivors. A hybrid could reuse only blocks of 4 KiB and more, and would nee
 that. It was not built.
 
 [heap.md](heap.md) had rejected a log on paper, for copying five bytes per byte written at 85% fill.
-That estimate was about right (3.9 with uniform keys), but the conclusion was not: see the measurements.
+That estimate was right, and the log is three times slower there. Tundra needs a quarter of that rate.
 
 ## Decisions
 
@@ -71,7 +71,7 @@ as `corrupt`.
 
 ## What went wrong
 
-**The audit's correction of garbage counts,** three times. A failed node loses up to 32 ms of reports,
+**The audit's correction of garbage counts,** four times. A failed node loses up to 32 ms of reports,
 so the audit recounts each segment's linked bytes. Too low a count leaks a short segment for good.
 
 1. Open segments were counted up to their sealed prefix, but the lost unlinks could lie beyond it. The
@@ -81,6 +81,8 @@ so the audit recounts each segment's linked bytes. Too low a count leaks a short
    way or the other. I rounded down for an index above 32 MiB, fearing that a long scan would distort
    all counts. Replays with 1,000 nodes then leaked 12 to 98 MiB. The fear was wrong: the scan time
    grows with the pool, so the error is the same share at any size, and never exceeds the true garbage.
+4. One unordered load fetched both the count and the prefix. An auditor that was preempted in it got an
+   old prefix with a new count (seed 1203589). The counts are now loaded first.
 
 **The first rollback did not scale with the number of failed nodes.** It read their open segments whole,
 and took over each with several round trips. For 31 of 32 nodes over TCP that was 2.95 s, and for 250
@@ -106,3 +108,61 @@ two cache misses. The prefetches were removed again.
 
 **A survey for each claim** cost 112 to 158 µs at 262,144 segments, for 448 cold lines. A large pool now
 reuses one survey for up to 16 claims.
+
+## Measurements
+
+`scale_scenario publish --nodes 32 --pool-size 4GiB --seconds 2`, with 64-byte values, on an idle
+32-core machine. Commits `6974bd1` and `cf4d63c` ran alternately. The latter also has the first speed-ups
+of the index and the fabric's new interface, so the heap's own share of a difference is not isolated.
+Rates are million puts/s in each of three runs.
+
+| Fill | Keys | Slabs | Segments | Ratio of medians | Bytes moved per byte written |
+|---|---|---|---|---|---|
+| 30% | Uniform | 22.9, 28.9, 29.6 | 23.8, 30.6, 30.6 | 1.06 | 0.13 |
+| 30% | Zipf 0.99 | 25.4, 26.6, 28.2 | 28.7, 30.7, 31.5 | 1.16 | 0.14 |
+| 50% | Uniform | 26.3, 25.1, 27.7 | 21.6, 25.1, 27.2 | 0.95 | 0.34 |
+| 60% | Uniform | 22.3, 25.1, 27.0 | 18.9, 22.2, 22.5 | 0.89 | 0.63 |
+| 60% | Zipf 0.99 | 26.4, 25.9, 26.0 | 22.2, 25.5, 27.4 | 0.98 | 0.41 |
+| 85% | Uniform | 25.0, 22.9, 25.2 | 7.0, 7.5, 8.2 | 0.30 | 5.1 |
+| 85% | Zipf 0.99 | 22.1, 23.4, 25.6 | 11.6, 13.7, 14.3 | 0.59 | 2.1 |
+
+Tundra's 2M puts/s and 20M lookups/s at 85% fill, with 208-byte values, are served at Zipf 0.99 on 9.6
+cores (slabs: 9.9). With uniform keys the three runs served 101%, 98% and 103% of the puts in their two
+seconds, on 14.3 cores (slabs: 11.1), so writers there wait at times and catch up.
+
+The rest ran on a machine with a load average above 100:
+
+| What | Slabs | Segments |
+|---|---|---|
+| A claim among 262,144 segments | 50 ms | 65, 71, 72 µs |
+| Rollback over TCP, index capacity 100M: one node, its recoverer too, 31 of 32 nodes | | 1.01, 1.14, 1.09 s |
+| Hit ratios after a scan, and of a new working set | 100%, 100% | 100%, 100% |
+| Hit ratio of Zipf images | 60.7, 61.4, 61.4% | 61.3, 60.7, 59.9% |
+| Blocks in use at the first refusal, worst of five steps | 91.0% | 92.3% |
+
+## What the log costs at 95% fill
+
+A cleaned segment is unusable for a grace period, and a node with 50 ms round trips stretches that from
+30 ms to about 300 ms. With values alone at 95%, a cleaner moves some 25 bytes for each one written, so
+the 3% of spare segments run out. Slabs had only the replaced blocks in their grace period.
+
+The other writers' rate in each second, over their rate before, in single runs on that busy machine. No
+put was refused in any:
+
+| Pool | 1 ms | 50 ms | Paused, after the fence |
+|---|---|---|---|
+| 4 GiB, 95% values | 0.57 | 0.47 | |
+| 40 GiB, 95% values | 0.94, 1.26, 0.98 | **0.61, 0.55, 0.78** | 1.37, 1.20, 1.21 |
+| 4 GiB, 50% values and 45% pages, with a fixed target of free segments | 1.07 | 0.43 | |
+| 16 GiB, the same, with a target that grows to a quarter of the pool | 1.15, 0.98, 1.02 | 0.90, 1.12, 0.87 | 1.55, 1.82, 1.79 |
+
+The aim was 0.8, and values alone miss it at 50 ms. The spare segments grow with the pool and the rate of
+cleaning does not, so by the arithmetic a pool of 4 TB is far from this limit. That was not measured. The
+healthy rate at 95% is 0.35M to 1.0M puts/s on five nodes, where slabs did 1.3M to 2M.
+
+## Left undone
+
+- One node runs the whole audit. Sharing it would shorten a scan that nothing waits for.
+- Victims are chosen by garbage alone. Weighing their age was not tried.
+- The heap did not get shorter: about 4,000 lines replace 3,600. Commit windows, the validation of
+  control words and the audit are new.

@@ -104,13 +104,14 @@ Duration CleaningJob::run_step() {
   return has_destination ? idle_timeout : Worker::kUntilWoken;
 }
 
+void CleaningJob::close_destination(Cleaner& cleaner) {
+  cleaner.segments.close_destination();
+  add_due(cleaner.segments.take_due());
+}
+
 bool CleaningJob::close_destinations(Duration min_idle_duration) {
   const auto is_idle = [&, now = member_.runtime.get_time()](const Cleaner& cleaner) {
     return now - cleaner.last_use_time >= min_idle_duration;
-  };
-  const auto close_destination = [this](Cleaner& cleaner) {
-    cleaner.segments.close_destination();
-    add_due(cleaner.segments.take_due());
   };
   if (is_idle(cleaner_)) close_destination(cleaner_);
   std::unique_lock lock(mutex_);
@@ -176,7 +177,7 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
   const SegmentCleaner::Outcome outcome = victim.segment != nullptr
                                               ? clean_segment(cleaner, *victim.segment)
                                               : SegmentCleaner::Outcome{};
-  if (victim.is_last_resort) cleaner.segments.close_destination();
+  if (victim.is_last_resort) close_destination(cleaner);
 
   // A lost race for the victim costs a little credit too, which bounds the retries.
   const std::uint64_t segment_bytes = member_.layout.geometry.get_segment_bytes();

@@ -49,6 +49,7 @@ class CleaningJob {
   };
 
   Duration run_step();
+  void close_destination(Cleaner& cleaner);
   // Returns whether any cleaner still has a destination.
   bool close_destinations(Duration min_idle_duration);
   void free_expired();

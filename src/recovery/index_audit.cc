@@ -23,15 +23,18 @@ IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
     tallies_[to_integer(segment.id)].is_unscanned = true;
   }
   table.reset_garbage(unscanned_);
+  // The counts are loaded before the prefixes, so that none includes a block past its prefix.
+  table.visit_all([&](const SegmentState& state) {
+    tallies_[to_integer(state.id)].generation = state.get_summary().generation;
+    tallies_[to_integer(state.id)].garbage_bytes = state.garbage_bytes;
+  });
   table.visit_all([&](const SegmentState& state) {
     Tally& tally = tallies_[to_integer(state.id)];
     tally.kind = state.get_kind();
     // Fillers that the owner has not reported yet would count twice, and could evict its pages.
     if (state.permission.is_writable && tally.kind == ObjectKind::page) return;
-    tally.generation = state.get_summary().generation;
     tally.sealed_bytes =
         std::min(state.permission.sealed_bytes, layout.geometry.get_segment_bytes());
-    tally.garbage_bytes = state.garbage_bytes;
     if (state.permission.is_writable && has_label(state.permission, 0)) awaited_.push_back({state});
   });
 }
