@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "membership/lease_timing.h"
 
 namespace rackpool {
 namespace {
@@ -260,7 +261,11 @@ void TransactionTable::store_pause_word(std::uint64_t word) const {
 bool Transaction::claim_descriptor(Epoch epoch) {
   constexpr int kMaxAttemptCount = 4;
   const std::uint64_t pause_word = port_.load_word(layout_.transactions + kPausePosition);
-  if (pause_word != 0 && to_integer(epoch) + 1 - ~pause_word <= 2) return false;
+  if (pause_word != 0) {
+    const std::uint64_t skew =
+        LeaseTiming(layout_.parameters, port_.get_renewal_cost()).get_max_epoch_skew();
+    if (to_integer(epoch) + skew - ~pause_word <= 2 * skew) return false;
+  }
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (!descriptor_index_) {
       descriptor_index_ = 1 + runtime_.get_random() % (get_descriptor_count(layout_) - 1);

@@ -48,7 +48,7 @@ class TransactionTable {
 
   // Rises after a transaction has placed its markers, and before it commits.
   [[nodiscard]] std::uint64_t load_commit_count() const;
-  // Keeps new transactions from starting for about two epochs from `epoch`, or until the
+  // Keeps new transactions from starting while their epoch is near `epoch`, or until the
   // resumption. It affects only progress.
   void pause_transactions(Epoch epoch) const;
   void resume_transactions() const;

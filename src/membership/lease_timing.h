@@ -12,6 +12,10 @@ struct LeaseTiming {
   LeaseTiming(const PoolParameters& parameters, Duration renewal_cost);
 
   [[nodiscard]] Duration compute_renewal_interval(Duration renewal_cost) const;
+  // By how much the epochs of two healthy nodes can differ, two renewals apart.
+  [[nodiscard]] std::uint64_t get_max_epoch_skew() const {
+    return 1 + (defers_renewal ? parameters.renew_deadline / 2 / parameters.tick_interval : 0);
+  }
   // How long the epoch must stand still before this node ticks. `iteration_duration` is what the
   // round trips of its own last renewal took, and `jitter` is in [0, 1).
   [[nodiscard]] Duration compute_takeover_delay(Duration iteration_duration, double jitter) const;

@@ -56,7 +56,9 @@ Status SessionState::load(const FoundObject& object, std::size_t offset, Mutable
 // other transactions than the one before.
 void SessionState::confirm_batch(std::span<Lookup> lookups, std::span<FoundObject> found,
                                  TransactionTrace trace) {
-  constexpr int kPauseAfterPassCount = 3;
+  // Passes over a network must not keep the caller's section open until the node is fenced.
+  const int first_paused_pass =
+      sections_.is_open() && member_->port.get_renewal_cost() != Duration{} ? 1 : 3;
   const TransactionTable transactions(member_->port, member_->layout);
   // With an unchanged count, a transaction can have committed only if its markers were in place.
   const std::uint64_t commit_count = transactions.load_commit_count();
@@ -75,12 +77,14 @@ void SessionState::confirm_batch(std::span<Lookup> lookups, std::span<FoundObjec
                   std::byte{0});
     }
     const SectionGuard section(sections_);
-    if (pass_count >= kPauseAfterPassCount) transactions.pause_transactions(sections_.get_epoch());
+    if (pass_count >= first_paused_pass) {
+      transactions.pause_transactions(member_->membership.get_sections().get_node_epoch());
+    }
     const std::uint64_t digest =
         reader_.look_up(ObjectKind::value, lookups, sections_.get_epoch(), found).digest;
     if (std::exchange(trace.digest, digest) != digest && member_->port.confirm_round_trips())
       continue;
-    if (pass_count >= kPauseAfterPassCount) transactions.resume_transactions();
+    if (pass_count >= first_paused_pass) transactions.resume_transactions();
     return;
   }
 }
