@@ -85,7 +85,7 @@ Status verify_pages(const Chain& chain) {
         RACKPOOL_TRY(chain.read({index, start + offset, output}));
         if (registry::compute_digest(output) != record.digest) {
           return make_error(ErrorCode::corrupt,
-                            concatenate("wrong bytes in inode ", file.inode_number));
+                            concatenate("wrong bytes in ", tree.layers[index].get_path(file)));
         }
       }
     }

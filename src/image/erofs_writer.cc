@@ -64,12 +64,16 @@ class ErofsWriter {
     for (Node& node : nodes_) {
       if (!node.is_regular()) allocate_blocks(node);
     }
+    RACKPOOL_TRY(check_limit("a layer's metadata size", block_count_ * kBlockBytes, UINT32_MAX));
     image_.metadata.resize(block_count_ * kBlockBytes);
     for (Node& node : nodes_) {
-      if (node.is_regular() && node.size > 0) add_file(node);
+      if (node.is_regular()) allocate_blocks(node);
     }
     RACKPOOL_TRY(check_limit("the block count of a layer's files", block_count_, INT32_MAX));
-    for (const Node& node : nodes_) write_node(node);
+    for (Node& node : nodes_) {
+      add_record(node);
+      write_node(node);
+    }
     const erofs::Superblock superblock{
         .root_inode_number = static_cast<std::uint16_t>(nodes_.front().number),
         .inode_count = nodes_.size(),
@@ -90,6 +94,13 @@ class ErofsWriter {
     std::uint32_t first_block = 0;
     std::uint32_t inline_bytes = 0;
     std::uint64_t size = 0;
+    // Where the inline bytes start in the image.
+    std::uint32_t inline_offset = 0;
+    // The first of the node's names, and where it starts in the contents of its parent.
+    std::string_view name;
+    std::uint32_t name_position = 0;
+    // Of a directory: its index in ErofsImage::directories.
+    std::uint32_t directory_index = 0;
 
     [[nodiscard]] bool is_regular() const { return S_ISREG(inode->record.mode); }
   };
@@ -114,15 +125,17 @@ class ErofsWriter {
         }
         child_indexes_.push_back(index);
         if (index < nodes_.size()) continue;
-        nodes_.push_back(
-            {child, directory_index, XXH32(name.data(), name.size(), directory.path_hash)});
+        nodes_.push_back({.inode = child,
+                          .parent_index = directory_index,
+                          .path_hash = XXH32(name.data(), name.size(), directory.path_hash),
+                          .name = name});
       }
       std::reverse(pending.end() - directory.subdirectory_count, pending.end());
     }
   }
 
   // Places the inode at or after `offset`, which it advances.
-  Status allocate_inode(Node& node, std::uint64_t& offset) const {
+  Status allocate_inode(Node& node, std::uint64_t& offset) {
     RACKPOOL_ASSIGN(xattrs, encode_xattrs(*node.inode));
     const std::uint64_t header_bytes = sizeof(erofs::Inode) + xattrs.size();
     node.size = node.is_regular() ? node.inode->record.size : encode_contents(node).size();
@@ -133,6 +146,7 @@ class ErofsWriter {
     offset += -offset % erofs::kInodeSlotBytes;
     if (offset % kBlockBytes + size > kBlockBytes) offset += -offset % kBlockBytes;
     node.number = offset / erofs::kInodeSlotBytes;
+    node.inline_offset = offset + header_bytes;
     offset += size;
     return {};
   }
@@ -143,24 +157,33 @@ class ErofsWriter {
     block_count_ += count_blocks(node.size - node.inline_bytes);
   }
 
-  void add_file(Node& node) {
-    allocate_blocks(node);
-    image_.files.push_back({.size = node.size,
-                            .first_block = node.first_block,
-                            .inode_number = node.number,
-                            .path_hash = node.path_hash,
-                            .first_page = node.inode->record.first,
-                            .page_offset = node.inode->record.second});
+  // The node's parent has its record already.
+  void add_record(Node& node) {
+    const Node& parent = nodes_[node.parent_index];
+    const std::uint32_t block_bytes = parent.size - parent.inline_bytes;
+    const NameRecord name{parent.directory_index, static_cast<std::uint8_t>(node.name.size()),
+                          node.name_position < block_bytes
+                              ? parent.first_block * kBlockBytes + node.name_position
+                              : parent.inline_offset + node.name_position - block_bytes};
+    if (node.inode->is_directory()) {
+      node.directory_index = image_.directories.size();
+      image_.directories.push_back(name);
+    } else if (node.is_regular() && node.size > 0) {
+      const InodeRecord& record = node.inode->record;
+      image_.files.push_back({node.size, name, node.path_hash, node.first_block, record.first,
+                              static_cast<std::uint16_t>(record.second)});
+    }
   }
 
   // Returns the contents of anything but a regular file.
-  std::string encode_contents(const Node& node) const {
+  std::string encode_contents(Node& node) {
     return node.inode->is_directory() ? encode_directory(node)
                                       : std::string(node.inode->link_target);
   }
 
-  std::string encode_directory(const Node& directory) const {
-    using Entry = std::pair<std::string_view, const Node*>;
+  // Also sets `name_position` of the entries.
+  std::string encode_directory(Node& directory) {
+    using Entry = std::pair<std::string_view, Node*>;
     std::vector<Entry> entries{{".", &directory}, {"..", &nodes_[directory.parent_index]}};
     for (std::size_t index = directory.first_child; const auto& child : directory.inode->children) {
       entries.emplace_back(child.first, &nodes_[child_indexes_[index++]]);
@@ -181,13 +204,18 @@ class ErofsWriter {
                                                    encode_file_type(node->inode->record.mode)});
         name_offset += name.size();
       }
-      for (const Entry& entry : remaining.first(count)) bytes += entry.first;
+      for (const auto& [name, node] : remaining.first(count)) {
+        if (&nodes_[node->parent_index] == &directory && name == node->name) {
+          node->name_position = bytes.size();
+        }
+        bytes += name;
+      }
       remaining = remaining.subspan(count);
     }
     return bytes;
   }
 
-  void write_node(const Node& node) {
+  void write_node(Node& node) {
     const InodeRecord& record = node.inode->record;
     const std::string xattrs = *encode_xattrs(*node.inode);
     erofs::Inode inode{.size = node.size,

@@ -17,6 +17,7 @@ struct ErofsImage {
   // The regular files that have contents, in block order. `first_page` is StackInode's chain-wide
   // index, and `layer_index` is not set.
   std::vector<FileRecord> files;
+  std::vector<NameRecord> directories;
 };
 
 // Whiteouts and opaque directories get the form that overlayfs reads. Fails with

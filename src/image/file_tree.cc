@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "image/erofs_format.h"
+#include "image/limits.h"
 
 namespace rackpool::image {
 
@@ -15,6 +16,7 @@ Result<LayerTree> LayerTree::parse(Bytes table) {
   LayerTree tree;
   sections.get_records(TreeSection::metadata, tree.metadata_);
   sections.get_records(TreeSection::files, tree.files_);
+  sections.get_records(TreeSection::directories, tree.directories_);
   sections.get_records(TreeSection::pages, tree.pages_);
   sections.get_records(TreeSection::summary, tree.summary_);
   if (tree.summary_.size() != 1 || tree.metadata_.empty()) {
@@ -39,6 +41,19 @@ const FileRecord* LayerTree::find_file(std::uint64_t block) const {
   if (next == files_.begin()) return nullptr;
   const FileRecord& file = *std::prev(next);
   return block - file.first_block < count_blocks(file.size) ? &file : nullptr;
+}
+
+std::string LayerTree::get_path(const FileRecord& file) const {
+  std::string path;
+  for (NameRecord name = file.name; name.size != 0; name = directories_[name.directory_index]) {
+    if (!is_range_inside(name.offset, name.size, metadata_.size()) ||
+        name.directory_index >= directories_.size() || path.size() > kMaxPathBytes) {
+      return {};
+    }
+    path.insert(0, reinterpret_cast<const char*>(&metadata_[name.offset]), name.size)
+        .insert(0, "/");
+  }
+  return path;
 }
 
 std::vector<std::uint32_t> FileTree::list_mounted_layers() const {

@@ -44,11 +44,14 @@ class LayerTree {
   [[nodiscard]] const MappedTable& get_table() const { return table_; }
   // Returns the file that has `block` of the image, or null.
   [[nodiscard]] const FileRecord* find_file(std::uint64_t block) const;
+  // Returns the path from the root, with a leading slash, or nothing for an invalid record.
+  [[nodiscard]] std::string get_path(const FileRecord& file) const;
 
  private:
   MappedTable table_;
   Bytes metadata_;
   std::span<const FileRecord> files_;
+  std::span<const NameRecord> directories_;
   std::span<const PageRecord> pages_;
   std::span<const TreeSummary> summary_;
 };

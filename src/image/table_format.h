@@ -41,10 +41,11 @@ enum class LayerSection {
 };
 
 enum class TreeSection {
-  metadata,  // The blocks of the EROFS image that precede the file contents
-  files,     // FileRecord, in block order
-  pages,     // PageRecord, as in the layer table
-  summary,   // One TreeSummary
+  metadata,     // The blocks of the EROFS image that precede the file contents
+  files,        // FileRecord, in block order
+  directories,  // NameRecord, each after that of its parent
+  pages,        // PageRecord, as in the layer table
+  summary,      // One TreeSummary
 };
 
 // Sections follow each other in the order of their enumeration, each padded to 8 bytes.
@@ -88,17 +89,27 @@ struct InodeRecord {
   std::uint32_t mode = 0;
 };
 
+// The directory entry of a file or a directory.
+struct NameRecord {
+  // An index into the directories section, whose first record stands for the root.
+  std::uint32_t directory_index : 24 = 0;
+  std::uint32_t size : 8 = 0;
+  // In the metadata.
+  std::uint32_t offset = 0;
+};
+
 // The contents of a regular file: where the EROFS image has them, and which pages hold them.
 struct FileRecord {
   std::uint64_t size = 0;
-  std::uint32_t first_block = 0;
-  std::uint32_t inode_number = 0;
+  // With hard links, one of its names.
+  NameRecord name;
   std::uint32_t path_hash = 0;
-  // The layer whose pages hold the file. It is a lower one for a hard link to a file there.
-  std::uint32_t layer_index = 0;
+  std::uint32_t first_block = 0;
   std::uint32_t first_page = 0;
   // Nonzero only for a packed file.
-  std::uint32_t page_offset = 0;
+  std::uint16_t page_offset = 0;
+  // The layer whose pages hold the file. It is a lower one for a hard link to a file there.
+  std::uint16_t layer_index = 0;
 };
 
 struct TreeSummary {

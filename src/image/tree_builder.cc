@@ -72,6 +72,7 @@ Status TreeBuilder::write_table(std::size_t layer_index, int descriptor) const {
   TableWriter writer(descriptor);
   RACKPOOL_TRY(writer.append_records(TreeSection::metadata, image.metadata));
   RACKPOOL_TRY(writer.append_records(TreeSection::files, image.files));
+  RACKPOOL_TRY(writer.append_records(TreeSection::directories, image.directories));
   RACKPOOL_TRY(writer.append_records(TreeSection::pages, layers_[layer_index].shared.pages));
   RACKPOOL_TRY(writer.append_records(TreeSection::summary, std::array{summary}));
   return writer.finish();
@@ -91,7 +92,7 @@ Digest TreeBuilder::compute_identity(std::size_t layer_index, const ErofsImage& 
   hasher.update(to_bytes(image.metadata));
   for (const FileRecord& file : image.files) {
     add_value(layers_[file.layer_index].summary.diff_id);
-    add_value(std::array{file.first_page, file.page_offset});
+    add_value(std::array<std::uint32_t, 2>{file.first_page, file.page_offset});
   }
   return hasher.finish();
 }

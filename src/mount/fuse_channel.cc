@@ -14,6 +14,9 @@ namespace {
 // A starting container sends its next request within this time, and a worker that has not gone to
 // sleep answers it sooner (journal/fuse-latency.md).
 constexpr auto kSpinDuration = std::chrono::microseconds(100);
+// A worker wakes another after finding this many requests in a row already waiting. One miss sends
+// up to three, which one worker answers sooner than it wakes a second.
+constexpr std::size_t kMinBacklogCount = 3;
 
 // The request that this thread's handler is answering.
 thread_local Bytes current_request;
@@ -122,11 +125,12 @@ void FuseChannel::run_worker(std::size_t worker_index) {
   ::pthread_setname_np(::pthread_self(), "fuse");
   const RequestBuffer buffer = journal_->get_worker_buffer(worker_index);
   buffer.prefault();
-  while (!is_stopping_) {
+  for (std::size_t backlog_count = 0; !is_stopping_;) {
     if (buffer.receive_request(descriptors_.device)) {
-      request_worker();  // The request was already waiting, so there may be more.
-    } else if (!wait_for_request(buffer)) {
-      return;
+      if (++backlog_count >= kMinBacklogCount) request_worker();
+    } else {
+      backlog_count = 0;
+      if (!wait_for_request(buffer)) return;
     }
     dispatch_request(buffer);
     buffer.clear();

@@ -16,7 +16,7 @@ using image::erofs::kBlockBytes;
 // Images are immutable and inode numbers are never reused, so the kernel's caches never expire.
 constexpr double kCacheTimeoutSeconds = 1e9;
 // A read of this size takes longer than waking another worker.
-constexpr std::size_t kLongReadBytes = 128 << 10;
+constexpr std::size_t kLongReadBytes = 512 << 10;
 
 FileSystem& get_file_system(fuse_req_t request) {
   return *static_cast<FileSystem*>(::fuse_req_userdata(request));

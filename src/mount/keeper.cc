@@ -140,6 +140,7 @@ Status remove_mount(const fs::path& directory) {
     }
   }  // The last descriptor closes here, which aborts the mount.
   RACKPOOL_TRY(remove_mount_points(std::array{directory / kImagesName}));
+  ::unlink((directory / kLoopMarkerName).c_str());
   // Version 0.1.0 had its FUSE mount here.
   ::umount2((directory / kRootsName).c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
   RACKPOOL_TRY(remove_subdirectory_mounts(directory / kRootsName));

@@ -46,9 +46,8 @@ struct KeptMount {
 void run_keeper();
 
 // Other modes of the keeper's program. The directory follows each of these arguments, and then the
-// mode's operands. The first two take a tree's name.
-inline constexpr const char* kMountLayersArgument = "--mount-layers";
-inline constexpr const char* kMountRootArgument = "--mount-root";
+// mode's operands. The first takes a tree's name.
+inline constexpr const char* kMountArgument = "--mount";
 // Takes the parameters of mount_mapped_layers.
 inline constexpr const char* kMapIdsArgument = "--map-ids";
 // Takes paths relative to the directory.

@@ -17,7 +17,7 @@ Status unmount_paths(const std::filesystem::path& directory, std::span<char*> re
   std::vector<std::filesystem::path> paths;
   for (const char* path : relative_paths) paths.push_back(directory / path);
   Status status = remove_mount_points(paths);
-  // The kernel caches a layer's metadata with its image.
+  // Before Linux 7.3, the kernel caches a layer's metadata with its image.
   for (const auto& path : paths) {
     const FileDescriptor image(::open((directory / kImagesName / path.filename()).c_str(), 0));
     ::posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
@@ -29,8 +29,7 @@ Status unmount_paths(const std::filesystem::path& directory, std::span<char*> re
 Status run_mode(std::span<char*> arguments) {
   const std::string_view mode = arguments.size() > 1 ? arguments[0] : "";
   if (mode == kUnmountArgument) return unmount_paths(arguments[1], arguments.subspan(2));
-  if (mode == kMountLayersArgument) return mount_layers({arguments[1], arguments.back()});
-  if (mode == kMountRootArgument) return mount_root({arguments[1], arguments.back()});
+  if (mode == kMountArgument) return mount_tree({arguments[1], arguments.back()});
   if (mode == kMapIdsArgument && arguments.size() >= 5) {
     return mount_mapped_layers(arguments[2], arguments[3], arguments[4], arguments.subspan(5));
   }

@@ -25,13 +25,6 @@ constexpr std::size_t kUnmountThreadCount = 32;
 // overlayfs applies its own flags, so containers keep setuid programs and devices.
 constexpr unsigned long kReadOnlyFlags = MS_RDONLY | MS_NOSUID | MS_NODEV;
 
-// Excludes a mounting process that an earlier server has left behind.
-FileDescriptor lock_layers(const TreeLayout& tree) {
-  FileDescriptor directory(::open(tree.get_layers_directory().c_str(), O_RDONLY | O_CLOEXEC));
-  ::flock(directory.get(), LOCK_EX);
-  return directory;
-}
-
 // The device is released when it is unmounted.
 Status mount_through_loop_device(const fs::path& image, const fs::path& target) {
   const FileDescriptor file(::open(image.c_str(), O_RDONLY | O_CLOEXEC));
@@ -52,7 +45,9 @@ Status mount_through_loop_device(const fs::path& image, const fs::path& target) 
   return make_system_error(concatenate("mount ", image, " through a loop device"));
 }
 
-Status mount_layer(const fs::path& image, const fs::path& target) {
+Status mount_layer(const fs::path& directory, const std::string& name) {
+  const fs::path image = directory / kImagesName / name;
+  const fs::path target = directory / kLayersName / name;
   RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(target));
   // Without `directio`, the kernel would cache each byte for the image as well as for its file.
   if (is_mounted ||
@@ -60,7 +55,10 @@ Status mount_layer(const fs::path& image, const fs::path& target) {
     return {};
   }
   // Before Linux 6.12, EROFS knows no such option and needs a block device.
-  if (errno == EINVAL || errno == ENOTBLK) return mount_through_loop_device(image, target);
+  if (errno == EINVAL || errno == ENOTBLK) {
+    const std::ofstream marker(directory / kLoopMarkerName);
+    return mount_through_loop_device(image, target);
+  }
   return make_system_error(concatenate("mount ", image, " (the kernel needs EROFS)"));
 }
 
@@ -128,24 +126,19 @@ Status mount_overlay(const TreeLayout& tree, const fs::path& layers_path, const 
   return make_system_error(concatenate("mount overlayfs on ", target));
 }
 
-Status mount_layers(const TreeLayout& tree) {
-  const FileDescriptor lock = lock_layers(tree);
-  RACKPOOL_TRY(prepare_mount_point(tree.get_layers_directory() / tree.get_marker_name()));
-  RACKPOOL_ASSIGN(layers, read_layer_list(tree));
-  return run_in_parallel(layers.size(), kMountThreadCount, [&](std::size_t index) {
-    const std::string name = std::to_string(layers[index].number);
-    return mount_layer(tree.directory / kImagesName / name, tree.get_layers_directory() / name);
-  });
-}
-
-Status mount_root(const TreeLayout& tree) {
-  const FileDescriptor lock = lock_layers(tree);
-  RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(tree.get_root()));
-  RACKPOOL_ASSIGN(layers, read_layer_list(tree));
-  if (layers.empty() || is_mounted) return {};
-  if (::chdir(tree.directory.c_str()) != 0) {
+Status mount_tree(const TreeLayout& tree) {
+  // The lock excludes a mounting process that an earlier server has left behind.
+  const FileDescriptor directory(::open(tree.directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (::flock(directory.get(), LOCK_EX) != 0 || ::fchdir(directory.get()) != 0) {
     return make_system_error(concatenate("enter ", tree.directory));
   }
+  RACKPOOL_ASSIGN(layers, read_layer_list(tree));
+  RACKPOOL_TRY(run_in_parallel(layers.size(), kMountThreadCount, [&](std::size_t index) {
+    return mount_layer(tree.directory, std::to_string(layers[index].number));
+  }));
+  RACKPOOL_TRY(prepare_mount_point(tree.get_layers_directory() / tree.get_marker_name()));
+  RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(tree.get_root()));
+  if (layers.empty() || is_mounted) return {};
   return mount_overlay(tree, kLayersName, tree.get_root(), kReadOnlyFlags, "index=off");
 }
 

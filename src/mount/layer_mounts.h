@@ -44,9 +44,8 @@ struct OverlayPlan {
                                    const std::filesystem::path& target, unsigned long flags,
                                    std::string_view options);
 
-// Each of these two mounts only what is not mounted yet. The second changes the working directory.
-[[nodiscard]] Status mount_layers(const TreeLayout& tree);
-[[nodiscard]] Status mount_root(const TreeLayout& tree);
+// Mounts the layers and the root, as far as they are not mounted. It changes the working directory.
+[[nodiscard]] Status mount_tree(const TreeLayout& tree);
 
 // Unmounts and removes each of `mount_points` that exists. Open files stay usable.
 [[nodiscard]] Status remove_mount_points(std::span<const std::filesystem::path> mount_points);

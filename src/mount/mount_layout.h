@@ -13,8 +13,10 @@ inline constexpr const char* kLayersName = "layers";
 // Starts the name of a tree's marker, an empty directory. Every overlay of the tree has it as the
 // bottom layer, which identifies the overlay's tree in a mount table.
 inline constexpr std::string_view kMarkerPrefix = "tree-";
-// Has a read-only overlay of each tree that has Holder::command.
+// Has a read-only overlay of each tree.
 inline constexpr const char* kRootsName = "root";
+// A file that exists once a layer has needed a loop device.
+inline constexpr const char* kLoopMarkerName = "uses-loop-devices";
 // Has a record, which is a directory, for each tree. A shared flock on a record keeps the tree
 // attached.
 inline constexpr const char* kRecordsName = "trees";

@@ -82,7 +82,7 @@ class MountServer::State {
       insert_tree(std::move(tree));
     }
     Attachment& attachment = attachments_.at(key);
-    RACKPOOL_TRY(mount_tree(attachment, holder == Holder::command));
+    RACKPOOL_TRY(ensure_mounted(attachment));
     attachment.tree->chain.set_idle(false);
     if (holder == Holder::container) {
       if (auto was_layer_cold = std::exchange(attachment.was_layer_cold, std::nullopt)) {
@@ -104,11 +104,7 @@ class MountServer::State {
     Attachment& attachment = entry->second;
     if (holder == Holder::container) {
       attachment.expiry_time = {};
-    } else if (attachment.record.has_holder(holder)) {
-      if (holder == Holder::command) {
-        RACKPOOL_TRY(
-            helper_.run_mode(kUnmountArgument, {fs::path(kRootsName) / attachment.layout.name}));
-      }
+    } else {
       RACKPOOL_TRY(attachment.record.remove_holder(holder));
     }
     const FileDescriptor unmount = close_tree_if_unused(entry);
@@ -159,7 +155,9 @@ class MountServer::State {
     std::shared_ptr<const Tree> tree;
     TreeLayout layout;
     TreeRecord record{layout.get_record()};
-    bool are_layers_mounted = false;
+    bool is_mounted = false;
+    // Whether `lock_tree` held the tree at the latest check.
+    bool has_container = false;
     // For each layer, whether this tree was its first user. The first container takes it.
     std::optional<std::vector<bool>> was_layer_cold;
     Clock::time_point container_attach_time;
@@ -181,7 +179,7 @@ class MountServer::State {
     if (!maintenance_thread_.joinable()) {
       maintenance_thread_ = std::jthread(std::bind_front(&State::run_maintenance, this));
     }
-    for (auto& [key, attachment] : attachments_) attachment.are_layers_mounted = false;
+    for (auto& [key, attachment] : attachments_) attachment.is_mounted = false;
     RACKPOOL_TRY(mount_.ensure_serving());
     for (auto& [key, attachment] : attachments_) restore_mounts(attachment);
     return {};
@@ -190,18 +188,16 @@ class MountServer::State {
   // Other holders attach the tree again before they use it.
   void restore_mounts(Attachment& attachment) {
     if (!attachment.record.has_holder(Holder::command)) return;
-    if (const Status status = mount_tree(attachment, /*needs_root=*/true); !status) {
+    if (const Status status = ensure_mounted(attachment); !status) {
       spdlog::error("cannot mount tree {}: {}", attachment.layout.name, status.error().describe());
     }
   }
 
-  Status mount_tree(Attachment& attachment, bool needs_root) {
-    const std::string& name = attachment.layout.name;
-    if (!attachment.are_layers_mounted) {
-      RACKPOOL_TRY(helper_.run_mode(kMountLayersArgument, {name}));
-      attachment.are_layers_mounted = true;
-    }
-    return needs_root ? helper_.run_mode(kMountRootArgument, {name}) : Status{};
+  Status ensure_mounted(Attachment& attachment) {
+    if (attachment.is_mounted) return {};
+    RACKPOOL_TRY(helper_.run_mode(kMountArgument, {attachment.layout.name}));
+    attachment.is_mounted = true;
+    return {};
   }
 
   // The tree has no layer numbers unless its record lists the layers that its chain has now.
@@ -262,22 +258,29 @@ class MountServer::State {
     return attachments_.emplace(std::move(key), std::move(attachment)).first->second;
   }
 
+  // Updates `has_container`. The result, if there is one, makes new containers wait.
+  FileDescriptor check_containers(Attachment& attachment) const {
+    if (attachment.container_attach_time == Clock::time_point()) return {};
+    std::optional<FileDescriptor> record_lock = attachment.record.try_exclude_containers();
+    attachment.has_container = !record_lock;
+    if (record_lock) return std::move(*record_lock);
+    attachment.expiry_time = std::max(attachment.expiry_time, Clock::now() + options_.idle_timeout);
+    return {};
+  }
+
   // If it closes the tree, it erases `entry` and returns the result of MountHelper::start_unmount.
   FileDescriptor close_tree_if_unused(std::map<TreeKey, Attachment>::iterator entry) {
     Attachment& attachment = entry->second;
     const TreeRecord& record = attachment.record;
-    const std::optional<FileDescriptor> record_lock = record.try_exclude_containers();
-    if (!record_lock) {
-      attachment.expiry_time =
-          std::max(attachment.expiry_time, Clock::now() + options_.idle_timeout);
-    }
-    if (!record_lock || Clock::now() < attachment.expiry_time ||
+    const FileDescriptor record_lock = check_containers(attachment);
+    if (attachment.has_container || Clock::now() < attachment.expiry_time ||
         record.has_holder(Holder::command) || record.has_holder(Holder::snapshotter)) {
       return {};
     }
     record.remove();
     file_system_.tracer.cancel_recording(attachment.tree->number);
-    std::vector<std::string> paths{fs::path(kLayersName) / attachment.layout.get_marker_name()};
+    std::vector<std::string> paths{fs::path(kRootsName) / attachment.layout.name,
+                                   fs::path(kLayersName) / attachment.layout.get_marker_name()};
     for (const std::uint64_t number : file_system_.layers.remove_tree(*attachment.tree)) {
       paths.push_back(fs::path(kLayersName) / std::to_string(number));
     }
@@ -304,7 +307,7 @@ class MountServer::State {
     std::optional<std::set<std::uint64_t>> overlaid_trees;
     for (const auto& [key, attachment] : attachments_) {
       bool is_used = Clock::now() < attachment.container_attach_time + kMaintenanceInterval ||
-                     !attachment.record.try_exclude_containers();
+                     attachment.has_container;
       if (!is_used && attachment.record.has_holder(Holder::snapshotter)) {
         if (!overlaid_trees) overlaid_trees = list_overlaid_trees(options_.directory);
         is_used = overlaid_trees->contains(attachment.tree->number);

@@ -63,8 +63,8 @@ class MountServer {
   ~MountServer();
 
   // Returns the root of a chain that `tenant` has pulled into the store. The path stays the same
-  // for as long as the tree has a holder. Idempotent, and cheap for an attached chain. The root is
-  // mounted only for Holder::command; other holders make overlays of their own (layer_mounts.h).
+  // for as long as the tree has a holder. Idempotent, and cheap for an attached chain. A container
+  // makes an overlay of its own from the same layers (layer_mounts.h).
   [[nodiscard]] Result<std::filesystem::path> attach(std::string_view tenant,
                                                      const image::Digest& chain_id, Holder holder);
   // Ends `holder`'s hold on the tree, if it has one. Holds are not counted.

@@ -55,13 +55,13 @@ std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {
   std::ifstream table("/proc/self/mountinfo");
   for (std::string line; std::getline(table, line);) {
     // containerd shortens the paths of many layers and replaces those of id-mapped ones, so a
-    // marker counts unless it is evidently another node's.
+    // marker counts unless it is evidently another node's, or that of the tree's own root.
     const fs::path layer = parse_bottom_layer(line);
     const fs::path parent = layer.parent_path();
     const bool is_foreign = layer.is_absolute() && parent.filename() == kLayersName &&
                             parent.parent_path() != directory &&
                             parent.native().find('\\') == std::string::npos;
-    if (!is_foreign) numbers.insert(parse_tree_number(layer));
+    if (!is_foreign && parent != kLayersName) numbers.insert(parse_tree_number(layer));
   }
   return numbers;
 }

@@ -1,14 +1,19 @@
 #include "mount/prefetcher.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <poll.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <thread>
 
+#include "base/errors.h"
 #include "image/erofs_format.h"
 #include "mount/mount_layout.h"
 #include "mount/process.h"
@@ -21,47 +26,49 @@ using image::erofs::kBlockBytes;
 // A thread waits for its batch before it takes the next. The batch size and the thread count thus
 // bound what is queued ahead of a container's own request.
 constexpr std::uint32_t kMaxBatchBlockCount = 256;
+constexpr std::uint32_t kMaxRangeBlockCount = 512;
 constexpr std::size_t kMaxBatchRangeCount = 32;
-constexpr unsigned kMaxThreadCount = 8;
-// The kernel limits each POSIX_FADV_WILLNEED to its read-ahead size.
-constexpr off_t kAdviceBytes = 128 << 10;
-// Holds about 8,000 batches.
+constexpr unsigned kMaxThreadCount = 16;
+// The kernel's read-ahead window.
+constexpr off_t kWindowBytes = 128 << 10;
+// Holds the longest trace.
 constexpr int kSocketBufferBytes = 4 << 20;
 
-// The file handle of an EROFS inode since Linux 6.11.
-struct ErofsHandle {
-  std::uint32_t size = sizeof words;
-  int type = 0x81;  // FILEID_INO64_GEN
-  // The high and low halves of the inode number, and a generation of 0.
-  std::array<std::uint32_t, 3> words{};
-};
-
-FileDescriptor open_inode(const FileDescriptor& layer, std::uint32_t inode_number) {
-  ErofsHandle handle{.words = {0, inode_number, 0}};
-  return FileDescriptor(
-      ::open_by_handle_at(layer.get(), reinterpret_cast<file_handle*>(&handle), O_RDONLY));
+// Returns no descriptor if `path` has a symbolic link.
+FileDescriptor open_file(const FileDescriptor& roots, const std::string& path) {
+  // O_NONBLOCK: an upper layer may have replaced the file with a FIFO.
+  const open_how how{.flags = O_RDONLY | O_NONBLOCK,
+                     .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
+  return FileDescriptor(::syscall(SYS_openat2, roots.get(), path.c_str(), &how, sizeof how));
 }
 
-void read_batch(const std::filesystem::path& directory, std::span<const PrefetchRange> ranges) {
-  FileDescriptor layer;
+// POSIX_FADV_WILLNEED reads single pages, which cost more to cache, to map and to free than the
+// large folios that the kernel gives a sequential reader. So this acts as one. It stops two windows
+// early, so that the kernel's read-ahead ends inside the range.
+void read_large_folios(const FileDescriptor& file, off_t start, off_t end) {
+  static const FileDescriptor null_device(::open("/dev/null", O_WRONLY));
+  const off_t read_end = end - 2 * kWindowBytes;
+  if (read_end <= start) return;
+  // Two single pages start the smallest window, and only the first window has single pages.
+  for (const off_t size : {off_t{kBlockBytes}, off_t{kBlockBytes}, read_end}) {
+    ::sendfile(null_device.get(), file.get(), &start, std::min(size, read_end - start));
+  }
+}
+
+// A batch has "<first block> <block count> <path>" and a zero byte for each range.
+void read_batch(const FileDescriptor& roots, std::istringstream batch) {
   FileDescriptor file;
+  std::string open_path;
   off_t end = 0;
-  for (PrefetchRange previous; const PrefetchRange& range : ranges) {
-    const std::string name = std::to_string(range.layer_number);
-    if (range.layer_number != previous.layer_number) {
-      layer = FileDescriptor(::open((directory / kLayersName / name).c_str(), O_RDONLY));
-      previous = {};
-    }
-    if (range.inode_number == 0) {
-      file = FileDescriptor(::open((directory / kImagesName / name).c_str(), O_RDONLY));
-    } else if (range.inode_number != previous.inode_number) {
-      file = open_inode(layer, range.inode_number);
-    }
-    previous = range;
-    off_t offset = off_t{range.first_block} * kBlockBytes;
-    for (end = offset + off_t{range.block_count} * kBlockBytes; offset < end;
-         offset += kAdviceBytes) {
-      ::posix_fadvise(file.get(), offset, std::min(kAdviceBytes, end - offset),
+  for (PrefetchRange range; std::getline(batch >> range.first_block >> range.block_count >> std::ws,
+                                         range.path, '\0');) {
+    if (range.path != open_path) file = open_file(roots, open_path = range.path);
+    const off_t start = off_t{range.first_block} * kBlockBytes;
+    end = start + off_t{range.block_count} * kBlockBytes;
+    read_large_folios(file, start, end);
+    // The kernel limits each call to one window.
+    for (off_t offset = start; offset < end; offset += kWindowBytes) {
+      ::posix_fadvise(file.get(), offset, std::min(kWindowBytes, end - offset),
                       POSIX_FADV_WILLNEED);
     }
   }
@@ -69,31 +76,31 @@ void read_batch(const std::filesystem::path& directory, std::span<const Prefetch
   std::ignore = ::pread(file.get(), &last_byte, 1, end - kBlockBytes);
 }
 
-void read_batches(const std::filesystem::path& directory) {
-  std::array<PrefetchRange, kMaxBatchRangeCount> ranges;
+void read_batches(const FileDescriptor& roots) {
+  std::string buffer(kMaxBatchRangeCount * 2 * PATH_MAX, '\0');
   while (true) {
-    const ssize_t size = ::read(kFirstInheritedDescriptor, ranges.data(), sizeof ranges);
+    const ssize_t size = ::read(kFirstInheritedDescriptor, buffer.data(), buffer.size());
     if (size <= 0) return;
-    read_batch(directory, std::span(ranges).first(size / sizeof(PrefetchRange)));
+    read_batch(roots, std::istringstream(buffer.substr(0, size)));
   }
 }
 
 }  // namespace
 
 void Prefetcher::prefetch_ranges(std::span<const PrefetchRange> ranges) {
-  std::vector<PrefetchRange> batch;
-  std::uint32_t batch_block_count = 0;
-  for (PrefetchRange remaining : ranges) {
-    while (remaining.block_count > 0) {
-      PrefetchRange& part = batch.emplace_back(remaining);
-      part.block_count = std::min(part.block_count, kMaxBatchBlockCount - batch_block_count);
-      remaining.first_block += part.block_count;
-      remaining.block_count -= part.block_count;
-      batch_block_count += part.block_count;
-      if (batch_block_count < kMaxBatchBlockCount && batch.size() < kMaxBatchRangeCount) continue;
-      send_batch(batch);
-      batch.clear();
-      batch_block_count = 0;
+  // A loop device hides who reads, so the server would fetch predicted pages from registries.
+  if (ranges.empty() || ::access((directory_ / kLoopMarkerName).c_str(), F_OK) == 0) return;
+  std::string batch;
+  std::size_t range_count = 0;
+  std::uint32_t block_count = 0;
+  for (const PrefetchRange& range : ranges) {
+    for (std::uint32_t offset = 0; offset < range.block_count; offset += kMaxRangeBlockCount) {
+      const std::uint32_t part_count = std::min(range.block_count - offset, kMaxRangeBlockCount);
+      batch += concatenate(range.first_block + offset, ' ', part_count, ' ', range.path, '\0');
+      block_count += part_count;
+      if (++range_count < kMaxBatchRangeCount && block_count < kMaxBatchBlockCount) continue;
+      send_batch(std::exchange(batch, {}));
+      range_count = block_count = 0;
     }
   }
   if (!batch.empty()) send_batch(batch);
@@ -104,7 +111,7 @@ bool Prefetcher::has_thread(pid_t thread_id) const {
   return pid != 0 && ::getpgid(thread_id) == pid;
 }
 
-void Prefetcher::send_batch(std::span<const PrefetchRange> ranges) {
+void Prefetcher::send_batch(std::string_view batch) {
   const std::scoped_lock lock(mutex_);
   if (pid_ == 0 || ::waitpid(pid_, nullptr, WNOHANG) != 0) {
     std::array<int, 2> ends{};
@@ -116,13 +123,14 @@ void Prefetcher::send_batch(std::span<const PrefetchRange> ranges) {
                          {.is_detached = true, .descriptors = {child_end.get()}})
                .value_or(0);
   }
-  ::send(socket_.get(), ranges.data(), ranges.size_bytes(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  ::send(socket_.get(), batch.data(), batch.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 void run_prefetcher(const std::filesystem::path& directory) {
+  const FileDescriptor roots(::open((directory / kRootsName).c_str(), O_PATH));
   const unsigned thread_count = std::min(std::thread::hardware_concurrency(), kMaxThreadCount);
   for (unsigned index = 0; index < thread_count; ++index) {
-    std::thread(read_batches, directory).detach();
+    std::thread(read_batches, std::cref(roots)).detach();
   }
   // The next server would take this process for a container, so it ends without its queue.
   pollfd entry{.fd = kFirstInheritedDescriptor};

@@ -1,7 +1,8 @@
-// Reading ranges of mounted layers into the kernel's cache before a container needs them.
+// Reading ranges of mounted trees into the kernel's cache before a container needs them.
 //
 // The server only chooses the ranges. A run of the keeper's program reads them, because the server
-// must never wait for its own mount.
+// must never wait for its own mount. It opens each file by its path, which also caches the
+// directory entries that a container's overlay will look up in each layer.
 #pragma once
 
 #include <atomic>
@@ -15,9 +16,8 @@ namespace rackpool::mount {
 
 // Blocks of one file, counted from its start.
 struct PrefetchRange {
-  std::uint64_t layer_number = 0;
-  // 0 stands for the layer's image, in whose cache the kernel keeps the metadata.
-  std::uint64_t inode_number = 0;
+  // From the directory of the trees' roots.
+  std::string path;
   std::uint32_t first_block = 0;
   std::uint32_t block_count = 0;
 };
@@ -35,7 +35,7 @@ class Prefetcher {
   [[nodiscard]] bool has_thread(pid_t thread_id) const;
 
  private:
-  void send_batch(std::span<const PrefetchRange> ranges);
+  void send_batch(std::string_view batch);
 
   const std::filesystem::path program_;
   const std::filesystem::path directory_;

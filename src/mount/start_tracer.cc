@@ -20,30 +20,15 @@ constexpr std::uint64_t kMinUpdateIntervalSeconds = 10;
 constexpr std::uint64_t kReplayedBlocksPerMiss = 4;
 // Bounds the memory of a recording.
 constexpr std::size_t kMaxMissCount = 4 * kMaxTraceRangeCount;
-// Of an image of about 600,000 files.
-constexpr std::uint64_t kMaxPrefetchedMetadataBytes = 64 << 20;
-
-// EROFS reads its metadata one block at a time, and waits for each.
-void prefetch_metadata(Prefetcher& prefetcher, const Tree& tree) {
-  const image::FileTree& files = tree.chain.get_tree();
-  std::vector<PrefetchRange> ranges;
-  std::uint64_t remaining_bytes = kMaxPrefetchedMetadataBytes;
-  for (const std::uint32_t index : files.list_mounted_layers()) {
-    const std::uint64_t size = std::min(files.layers[index].get_metadata().size(), remaining_bytes);
-    remaining_bytes -= size;
-    ranges.push_back({.layer_number = tree.layer_numbers[index],
-                      .block_count = static_cast<std::uint32_t>(image::erofs::count_blocks(size))});
-  }
-  prefetcher.prefetch_ranges(ranges);
-}
 
 }  // namespace
 
 void prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const BlockRange> ranges) {
   std::vector<PrefetchRange> file_ranges;
   for (const auto& [layer_index, first_block, block_count] : ranges) {
-    if (const auto* file = tree.chain.get_tree().layers[layer_index].find_file(first_block)) {
-      file_ranges.push_back({tree.layer_numbers[layer_index], file->inode_number,
+    const image::LayerTree& layer = tree.chain.get_tree().layers[layer_index];
+    if (const image::FileRecord* file = layer.find_file(first_block)) {
+      file_ranges.push_back({std::to_string(tree.number) + layer.get_path(*file),
                              first_block - file->first_block, block_count});
     }
   }
@@ -90,7 +75,6 @@ void StartTracer::record_misses(const ContainerRoot& root, std::span<const Block
 }
 
 void StartTracer::replay_trace(const Tree& tree) {
-  prefetch_metadata(prefetcher_, tree);
   const image::StoredTrace stored = tree.chain.load_trace();
   ReadTrace trace = decode_trace(stored.bytes, tree.chain.get_tree());
   if (stored.is_inherited) trace.update_time_s = 0;

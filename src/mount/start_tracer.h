@@ -23,7 +23,7 @@ class StartTracer {
  public:
   explicit StartTracer(Prefetcher& prefetcher) : prefetcher_(prefetcher) {}
 
-  // Call it once the layers of `tree` are mounted. See StartObservation for `was_layer_cold`.
+  // Call it once `tree` is mounted. See StartObservation for `was_layer_cold`.
   void begin_start(std::shared_ptr<const Tree> tree, std::vector<bool> was_layer_cold);
   // Ends the recording of the tree, if there is one, without storing it.
   void cancel_recording(std::uint64_t tree_number);

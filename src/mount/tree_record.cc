@@ -18,6 +18,12 @@ constexpr std::uint32_t kKeyFormatVersion = 1;
 
 }  // namespace
 
+TreeRecord::TreeRecord(std::filesystem::path path) : path_(std::move(path)) {
+  for (const Holder holder : {Holder::command, Holder::snapshotter}) {
+    if (::access(get_holder_path(holder).c_str(), F_OK) == 0) holders_.insert(holder);
+  }
+}
+
 Status TreeRecord::write_key(const TreeKey& key) const {
   if (::mkdir(path_.c_str(), 0700) != 0 ||
       !(std::ofstream(path_ / kKeyName)
@@ -44,18 +50,20 @@ Result<TreeKey> TreeRecord::read_key() const {
   return TreeKey{std::move(tenant), chain_id};
 }
 
-Status TreeRecord::add_holder(Holder holder) const {
-  if (std::ofstream(get_holder_path(holder), std::ios::app)) return {};
-  return make_system_error(concatenate("create ", get_holder_path(holder)));
+Status TreeRecord::add_holder(Holder holder) {
+  if (!std::ofstream(get_holder_path(holder), std::ios::app)) {
+    return make_system_error(concatenate("create ", get_holder_path(holder)));
+  }
+  holders_.insert(holder);
+  return {};
 }
 
-Status TreeRecord::remove_holder(Holder holder) const {
-  if (::unlink(get_holder_path(holder).c_str()) == 0 || errno == ENOENT) return {};
-  return make_system_error(concatenate("remove ", get_holder_path(holder)));
-}
-
-bool TreeRecord::has_holder(Holder holder) const {
-  return ::access(get_holder_path(holder).c_str(), F_OK) == 0;
+Status TreeRecord::remove_holder(Holder holder) {
+  if (::unlink(get_holder_path(holder).c_str()) != 0 && errno != ENOENT) {
+    return make_system_error(concatenate("remove ", get_holder_path(holder)));
+  }
+  holders_.erase(holder);
+  return {};
 }
 
 std::optional<FileDescriptor> TreeRecord::try_exclude_containers() const {

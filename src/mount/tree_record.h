@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "mount/mount_server.h"
@@ -19,15 +20,15 @@ struct TreeKey {
 // each holder but Holder::container.
 class TreeRecord {
  public:
-  explicit TreeRecord(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit TreeRecord(std::filesystem::path path);
 
   [[nodiscard]] Status write_key(const TreeKey& key) const;
   // Fails if the record is incomplete.
   [[nodiscard]] Result<TreeKey> read_key() const;
 
-  [[nodiscard]] Status add_holder(Holder holder) const;
-  [[nodiscard]] Status remove_holder(Holder holder) const;
-  [[nodiscard]] bool has_holder(Holder holder) const;
+  [[nodiscard]] Status add_holder(Holder holder);
+  [[nodiscard]] Status remove_holder(Holder holder);
+  [[nodiscard]] bool has_holder(Holder holder) const { return holders_.contains(holder); }
   // Returns nullopt if a container uses the tree, and otherwise a lock that makes new ones wait.
   [[nodiscard]] std::optional<FileDescriptor> try_exclude_containers() const;
 
@@ -37,6 +38,7 @@ class TreeRecord {
   [[nodiscard]] std::filesystem::path get_holder_path(Holder holder) const;
 
   std::filesystem::path path_;
+  std::set<Holder> holders_;
 };
 
 }  // namespace rackpool::mount

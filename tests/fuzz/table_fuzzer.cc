@@ -13,6 +13,7 @@ void walk_tree(const FileTree& tree) {
     std::vector<std::uint64_t> offsets{0, layer.get_metadata().size() - 1, layer.get_image_bytes()};
     for (const FileRecord& file : layer.get_files()) {
       const std::uint64_t start = std::uint64_t{file.first_block} * erofs::kBlockBytes;
+      static_cast<void>(layer.get_path(file));
       offsets.insert(offsets.end(), {start, start + file.size - 1});
     }
     std::vector<PageSlice> slices;

@@ -56,6 +56,12 @@ struct OfflineImage {
       tree.layers.push_back(parsed);
     }
     merged.emplace(tree);
+    // Nothing hides a file of the top layer, so its recorded path leads to it.
+    for (const FileRecord& file : tree.layers.back().get_files()) {
+      const auto found = merged->find_file(tree.layers.back().get_path(file));
+      RACKPOOL_ASSERT(found && (S_ISDIR((*found)->mode) ||  // The path is too long.
+                                (*found)->image_offset / erofs::kBlockBytes == file.first_block));
+    }
     return {};
   }
 
