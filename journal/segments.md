@@ -109,6 +109,14 @@ two cache misses. The prefetches were removed again.
 **A survey for each claim** cost 112 to 158 µs at 262,144 segments, for 448 cold lines. A large pool now
 reuses one survey for up to 16 claims.
 
+## Simulator campaigns
+
+| Commit | Seeds | Violations, all since fixed |
+|---|---|---|
+| `cf4d63c` | 200,000 from 100,000 | A stray store into a recovery word hid segments from the takeover. A joining node's first lease was ahead of its first epoch |
+| `4f23b1a` | 400,000 from 1,000,000 | That first lease again. Three leaked segments: an empty destination, and twice the audit's unordered load |
+| `b0c6ab4` | 30,000 from 2,000,000 | None |
+
 ## Measurements
 
 `scale_scenario publish --nodes 32 --pool-size 4GiB --seconds 2`, with 64-byte values, on an idle

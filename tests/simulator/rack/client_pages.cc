@@ -10,8 +10,12 @@ PageSource Client::make_page_source(std::uint32_t source_index, bool* has_failed
                         std::uint64_t offset, MutableBytes output) -> Status {
     const auto running_load =
         world_.pages.begin_load({incarnation, source_index, offset, output.size()});
-    world_.scheduler.sleep_for(random_.draw_logarithmic(world_.configuration.schedule.round_trip,
-                                                        world_.configuration.pool.tick_interval));
+    // In some runs, a load of the random workload can outlast the fence of its node.
+    const Configuration& configuration = world_.configuration;
+    const bool is_slow = has_failed != nullptr && configuration.seed % 8 == 0;
+    world_.scheduler.sleep_for(random_.draw_logarithmic(
+        configuration.schedule.round_trip,
+        is_slow ? configuration.pool.renew_deadline / 2 : configuration.pool.tick_interval));
     world_.pages.finish_load(running_load);
     if (has_failed != nullptr && random_.draw_percent(5)) {
       *has_failed = true;

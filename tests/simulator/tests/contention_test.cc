@@ -36,6 +36,8 @@ RunResult run_contenders(std::uint64_t seed, Attempt attempt, bool yields) {
     std::uint32_t finished_count = 0;
     const auto contend = [&](Node& node) {
       Session session = node.open_session().value();
+      // A segment that the attempt opens must not be closed for idleness before the start.
+      world.scheduler.sleep_for(kStartTime - 30ms - world.scheduler.get_time());
       const Status status = attempt(session, [&] {
         const Duration start = kStartTime + world.random.draw_duration(10 * kRoundTrip);
         world.scheduler.sleep_for(start - world.scheduler.get_time());
