@@ -65,3 +65,17 @@ variants for the first two.
 - The mutant that skips the rollback of transactions survived at first, since any writer settles a marker by
   itself. The healthy phase now requires every descriptor to be free.
 - The first rollback took four round trips for each descriptor. It now takes five for all of them.
+- Random seeds caught the two mutants of the cleaner about once in a thousand, and an unrelated change lost them.
+  A script now kills a transaction behind its marker and then cleans that segment.
+
+## Cost
+
+`bench/index/benchmark.py --steps atomic` on an idle 32-core machine, 16M uniform keys, three runs:
+
+| Load | Millions of keys a second |
+|---|---|
+| Atomic publishes of 2 keys | 36.0, 36.1, 36.5 |
+| Of 8 keys | 42.0, 42.9, 43.2 |
+| Of 64 keys | 48.1, 48.1, 49.0 |
+| Batched lookups before them | 215, 216, 218 |
+| Batched lookups after them, each with a confirmation | 208, 214, 215 |

@@ -122,3 +122,52 @@ Tried and dropped:
 its keys, and a single put is the same code. A key took 2,500 instructions in a batch and 4,100 alone, with
 the cleaner's later visit. Building the probe, the header and the load in place, executing atomics without
 the device's general checks, and a vector comparison in the cleaner together brought the batch to 2,130.
+
+### Result
+
+`bench/index/benchmark.py --steps peer` on an idle 32-core machine: three alternating runs, in M/s. The first
+column is from an earlier set of three, before these changes and with the slab heap.
+
+| Load | Before | RackPool | Boost | Ratio | libcuckoo, median | liburcu, median |
+|---|---|---|---|---|---|---|
+| Single lookups, uniform | 55 | 55, 56, 56 | 94, 98, 98 | 0.57 | 86 | 55 |
+| Single lookups, Zipf | 69 | 70, 70, 72 | 124, 127, 132 | 0.55 | 12 | 78 |
+| Batched lookups, uniform | 153 | 197, 200, 203 | 218, 221, 236 | 0.91 | 100 | 63 |
+| Batched lookups, Zipf | 153 | 225, 233, 238 | 112, 113, 119 | 2.05 | 12 | 87 |
+| Single publishes, uniform | 25 | 40, 41, 41 | 90, 91, 92 | 0.45 | 75 | 22 |
+| Batched publishes, uniform | | 49, 50, 50 | 222, 227, 244 | 0.22 | 73 | 24 |
+| Single publishes, Zipf | | 36, 37, 37 | 34, 35, 35 | 1.07 | 13 | 23 |
+| Batched publishes, Zipf | | 46, 48, 49 | 32, 33, 33 | 1.48 | 13 | 22 |
+
+The batches of libcuckoo and liburcu are plain loops. Boost's readers take a lock, which is why it loses under Zipf.
+
+A single lookup takes 570 ns, about its two dependent misses, and did not improve. Batched publishes gain
+little over single ones with all cores busy, although they are three times as fast on four threads. Phases of 0.4
+s instead of 0.7 s gave 68M/s, so the cleaning that follows is the suspect. That was not profiled.
+
+The C interface against Boost, as ratios from one run of 0.4 s each:
+
+| Keys | Key, value bytes | Single | Batch | Absent, single | Absent, batch | Put | Batch of puts |
+|---|---|---|---|---|---|---|---|
+| 16M | 8, 8 | 0.48 | 0.67 | 0.34 | 0.28 | 0.41 | 0.20 |
+| 16M | 8, 64 | 0.57 | 0.89 | 0.33 | 0.28 | 0.46 | 0.29 |
+| 4M | 8, 512 | 0.48 | 0.67 | 0.18 | 0.26 | 0.38 | 0.32 |
+| 0.5M | 8, 4,096 | 0.73 | 0.81 | 0.25 | 0.29 | 0.51 | 0.53 |
+| 16M | 40, 64 | 0.53 | 0.71 | 0.32 | 0.33 | 0.42 | 0.24 |
+| 8M | 200, 64 | 0.60 | 0.86 | 0.26 | 0.41 | 0.41 | 0.25 |
+| 100M | 8, 64 | 0.49 | 0.93 | 0.57 | 0.55 | 0.44 | 0.47 |
+
+Values of 4 KiB were the worst hits at first, at 0.34 and 0.40 on a busy machine, because only their first KiB was
+prefetched. Absent keys are now the worst: Boost decides from about 2 bytes of metadata a key, which nearly fit the
+third-level cache, and our buckets have 16.
+
+### What did not move
+
+- **Ten times Tundra's lookups:** 104M of 196M/s in one run, as before. Tundra's own load takes 11.0 cores
+  instead of 13.5. Its values have 32 to 400 bytes, and in a profile of four nodes the simulated cache's fill took
+  27% of the time and the rest of the lookup 29%. Mispredicted loop lengths looked likely, but prefetch loops of
+  fixed length gained nothing in three alternating runs, and were dropped.
+- **Share of the peak at 32 x 128 threads,** with 750 ns a round trip, one run: 62% for Zipf lookups, 47% for one
+  key published, 74% for one lock. They were 77%, 64% and 46%. The latency profile spins through each round trip, so
+  32 threads already fill the 32 cores and more can only add cost. The clock loop took 43% and 31% of the first two
+  profiles, and thread switches 6% and 11%; the lock leaves the machine 86% idle. Why the first two fell is unknown.
