@@ -1,7 +1,6 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "index/scratch.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
 #include "rackpool/rackpool.h"
@@ -137,7 +136,7 @@ rackpool_code run_batch(rackpool_session* session, Element* elements, std::size_
       return make_null_error();
     };
     if (session == nullptr) return fail_all();
-    grow_to(session->*scratch, count);
+    if ((session->*scratch).size() < count) (session->*scratch).resize(count);
     const std::span requests((session->*scratch).data(), count);
     KeyConverter converter;
     for (std::size_t index = 0; index < count; ++index) {
