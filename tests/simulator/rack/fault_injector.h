@@ -50,7 +50,7 @@ class FaultInjector final : public PoolObserver {
   std::vector<const Task*> tasks_;
   // By node: whether it has a fault. Each node has at most one at a time.
   std::vector<bool> is_faulty_;
-  // The node that ticked last, and the task that last revoked a peer or adopted a segment.
+  // The node that ticked last, and the task that last revoked a peer or took over a segment.
   NodeId ticker_{};
   const Task* recovering_task_ = nullptr;
   // The line that an evacuation wrote last, and its writer.

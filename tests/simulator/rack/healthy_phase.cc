@@ -1,5 +1,6 @@
 #include "simulator/rack/healthy_phase.h"
 
+#include "index/slot.h"
 #include "simulator/rack/client.h"
 
 namespace rackpool::simulation {
@@ -33,7 +34,15 @@ class HealthyPhase {
     }
     run_client(draw_node(), [&](Client& client) { erase_everything(client); });
     wait_for_empty_pool();
-    run_client(draw_node(), [&](Client& client) { allocate_everything(client.get_session()); });
+    const KeyIndex first_key = world_.values.get_key_count();
+    run_client(draw_node(), [&](Client& client) {
+      allocate_everything(client.get_session());
+      fill_pool(client);
+    });
+    run_client(draw_node(), [&](Client& client) {
+      for (KeyIndex key = first_key; key < world_.values.get_key_count(); ++key)
+        require_condition(client.get_value(key), "read from a full pool");
+    });
     world_.values.check_linearizability();
   }
 
@@ -181,13 +190,13 @@ class HealthyPhase {
     for (const BucketArray& table : {layout.index, layout.locks, layout.load_locks}) {
       for (PoolOffset slot = table.offset; slot < table.get_end_offset();
            slot = slot + kWordBytes) {
-        // A lock is free once its holder is revoked, and its next acquirer erases the word.
-        const auto is_free = [&] {
-          const Incarnation holder{load_word(slot) & kIncarnationMask};
-          return load_word(slot) == table.get_empty_word(slot) ||
-                 (table.offset != layout.index.offset && world_.fences.is_revoked(holder));
-        };
+        const auto is_free = [&] { return load_word(slot) == table.get_empty_word(slot); };
         if (is_free()) continue;
+        const Incarnation holder{load_word(slot) & kIncarnationMask};
+        if (table.offset != layout.index.offset && world_.fences.is_revoked(holder)) {
+          run_client(draw_node(),
+                     [&](Client& client) { acquire_all_locks(client.get_session(), table); });
+        }
         world_.wait_until(is_free, "leak", [&] {
           return concatenate("the slot at ", format_hex(to_integer(slot)), " still holds ",
                              format_hex(load_word(slot)));
@@ -203,14 +212,40 @@ class HealthyPhase {
     RACKPOOL_COUNT_CASE("leak.empty_pool");
   }
 
-  // Values may take every segment but the share that is reserved for pages. Each draft fills one
-  // segment and has a tenant of its own, so that no quota applies.
+  // Only an acquirer erases the word of a revoked holder. This holds one lock for each word of
+  // `table` at the same time, and then releases them.
+  void acquire_all_locks(Session& session, const BucketArray& table) {
+    RACKPOOL_COUNT_CASE("leak.full_lock_table");
+    const std::uint64_t word_count = table.bucket_count * kWordsPerLine;
+    std::vector<Lock> locks;
+    std::vector<LoadLock> load_locks;
+    for (std::uint64_t index = 0; locks.size() + load_locks.size() < word_count; ++index) {
+      if (index == kMaxNameCount) {
+        world_.recorder.report_violation("leak", "only ", locks.size() + load_locks.size(), " of ",
+                                         word_count, " lock words can be acquired");
+      }
+      const std::string name = std::to_string(index);
+      const Key key{"leak", name};
+      if (table.offset == world_.layout.locks.offset) {
+        if (auto lock = session.acquire_lock(key, Duration::zero()))
+          locks.push_back(std::move(*lock));
+      } else if (auto lock = page_cache::acquire_load_lock(session, key, {.timeout = {}})) {
+        load_locks.push_back(std::move(**lock));
+      }
+    }
+  }
+
+  // Values may take every segment but the share that is reserved for pages.
+  [[nodiscard]] std::uint64_t count_value_segments() const {
+    return geometry_.segment_count - std::max<std::uint64_t>(2, geometry_.segment_count / 40);
+  }
+
+  // Each draft has the size of a segment and a tenant of its own, so that no quota applies.
   void allocate_everything(Session& session) {
-    const std::uint64_t reserved_count = std::max<std::uint64_t>(2, geometry_.segment_count / 40);
     std::vector<Draft> drafts;
-    while (drafts.size() + reserved_count < geometry_.segment_count) {
+    while (drafts.size() < count_value_segments()) {
       const std::string tenant = std::to_string(drafts.size());
-      Result<Draft> draft = session.allocate({tenant, "k"}, geometry_.get_segment_bytes() - 128);
+      Result<Draft> draft = session.allocate({tenant, "k"}, get_segment_value_bytes());
       if (!draft) {
         world_.recorder.report_violation("leak", "an empty pool of ", geometry_.segment_count,
                                          " segments refused draft ", drafts.size(), ": ",
@@ -219,6 +254,57 @@ class HealthyPhase {
       drafts.push_back(std::move(*draft));
     }
   }
+
+  [[nodiscard]] std::size_t get_segment_value_bytes() const {
+    return geometry_.get_segment_bytes() - 2 * kLineBytes;
+  }
+
+  // Returns a name for which the index has a free slot.
+  [[nodiscard]] std::optional<std::string> find_insertable_name(const std::string& tenant) const {
+    for (std::uint64_t index = 0; index < kMaxNameCount; ++index) {
+      std::string name = std::to_string(index);
+      const BucketPair buckets = Probe(world_.layout, ObjectKind::value, {tenant, name}).buckets;
+      for (std::size_t position = 0; position < kPairSlotCount; ++position) {
+        if (Slot(load_word(buckets.get_slot_offset(position))).is_empty()) return name;
+      }
+    }
+    return std::nullopt;
+  }
+
+  // Saves one value in each segment that values may take, each for a tenant of its own.
+  void fill_pool(Client& client) {
+    for (std::uint64_t index = 0; index < count_value_segments(); ++index) {
+      const std::string tenant = std::to_string(index);
+      const std::optional<std::string> name = find_insertable_name(tenant);
+      if (!name) return append_without_slots(client.get_session(), index);
+      if (!client.put_value(world_.values.add_key(tenant, *name), get_segment_value_bytes())) {
+        world_.recorder.report_violation("leak", "an empty pool of ", geometry_.segment_count,
+                                         " segments refused value ", index);
+      }
+    }
+    RACKPOOL_COUNT_CASE("leak.full_pool");
+  }
+
+  // For an index with fewer slots than the pool has segments. An atomic publish holds the blocks
+  // of all its writes before it finds that their conditions fail.
+  void append_without_slots(Session& session, std::uint64_t saved_count) {
+    const std::vector<std::byte> value(get_segment_value_bytes());
+    std::vector<std::string> tenants(
+        std::min<std::uint64_t>(count_value_segments() - saved_count, kMaxAtomicWriteCount));
+    std::vector<Write> writes;
+    for (std::string& tenant : tenants) {
+      tenant = std::to_string(saved_count + writes.size());
+      writes.push_back({{tenant, "k"}, value, Version{1, 1}});
+    }
+    const Status status = session.put_atomic(writes);
+    if (has_error(status, ErrorCode::conflict)) return;
+    world_.recorder.report_violation(
+        "leak", "a pool with ", saved_count, " values did not hold ", writes.size(),
+        " more blocks: ", status ? "no conflict" : status.error().describe());
+  }
+
+  // How many names a search for a free slot tries.
+  static constexpr std::uint64_t kMaxNameCount = 1000;
 
   World& world_;
   Rack& rack_;
