@@ -57,7 +57,7 @@ struct SegmentWords {
 // A second copy of what the permission word says, so that a stray store into either is noticed.
 struct SegmentSummary {
   std::uint64_t label : 8;
-  // Permission::sealed_bytes / kSealBytes when the segment was last closed.
+  // Permission::sealed_bytes / kSealBytes when the segment was last closed, or copies were sealed.
   std::uint64_t sealed_count : 20;
   std::uint64_t writer_id : kNodeIdBits;
   // Random, and drawn again each time that the segment leaves the free state.

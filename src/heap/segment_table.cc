@@ -212,6 +212,10 @@ std::optional<Segment> SegmentTable::reopen_segment(SegmentId id, std::uint8_t l
     return std::nullopt;
   }
   RACKPOOL_EVENT(segment_reopened, to_integer(id));
+  if (has_label(segment.permission, kCopyLabel)) {
+    WordOperation addition = make_summary_addition(id, {.label = kCopyLabel});
+    port_.execute({&addition, 1});
+  }
   return segment;
 }
 
@@ -238,14 +242,25 @@ void SegmentTable::execute_owned(std::span<WordOperation> operations) {
   }
 }
 
+WordOperation SegmentTable::make_summary_addition(SegmentId id, SegmentSummary addend) const {
+  return {Kind::fetch_add, get_word_offset(id, kSummaryField),
+          std::bit_cast<std::uint64_t>(addend)};
+}
+
+std::vector<WordOperation> SegmentTable::load_fields(std::span<const Segment> segments,
+                                                     std::size_t field_position) {
+  std::vector<WordOperation> loads;
+  loads.reserve(2 * segments.size());
+  for (const Segment& segment : segments)
+    loads.push_back({.offset = get_word_offset(segment.id, field_position)});
+  port_.execute(loads);
+  return loads;
+}
+
 std::vector<WordOperation> SegmentTable::make_stores(
     std::span<const Segment> segments, std::size_t field_position,
     const std::function<std::uint64_t(const Segment&, std::uint64_t)>& get_word) {
-  std::vector<WordOperation> operations;
-  operations.reserve(2 * segments.size());
-  for (const Segment& segment : segments)
-    operations.push_back({.offset = get_word_offset(segment.id, field_position)});
-  port_.execute(operations);
+  std::vector<WordOperation> operations = load_fields(segments, field_position);
   for (std::size_t index = 0; index < segments.size(); ++index) {
     const std::uint64_t word = operations[index].result;
     operations[index] = {Kind::fetch_add, operations[index].offset,
@@ -291,6 +306,24 @@ void SegmentTable::close_segments(std::span<const Segment> segments) {
   execute_owned(changes);
 }
 
+void SegmentTable::seal_copies(Segment& segment, std::uint64_t bytes) {
+  Permission sealed = segment.permission;
+  sealed.sealed_bytes += bytes;
+  std::array changes{make_change(segment, sealed),
+                     make_summary_addition(segment.id, {.sealed_count = bytes / kSealBytes})};
+  execute_owned(changes);
+  segment.permission = sealed;
+}
+
+bool SegmentTable::retire_segment(Segment& segment) {
+  if (!change_permission(
+          segment, {port_.get_incarnation(), false, get_label(segment.get_kind(), kRetiredLabel)}))
+    return false;
+  WordOperation addition = make_summary_addition(segment.id, {.label = kRetiredLabel});
+  port_.execute({&addition, 1});
+  return true;
+}
+
 void SegmentTable::free_segment(const Segment& segment) {
   RACKPOOL_EVENT(segment_freed, to_integer(segment.id));
   auto changes =
@@ -309,6 +342,26 @@ bool SegmentTable::confirm_summary(const SegmentState& state) {
   // If the summary is merely newer, the permission has changed too, and this does nothing.
   request_audit({{Segment{state}}});
   return false;
+}
+
+// A cleaner links copies only after its summary includes them, so the prefix may be the longer.
+std::vector<Segment> SegmentTable::take_over_orphans(std::span<const Segment> orphans) {
+  const std::vector<WordOperation> summaries = load_fields(orphans, kSummaryField);
+  std::vector<Segment> unscanned;
+  std::vector<Segment> intact;
+  for (std::size_t index = 0; index < orphans.size(); ++index) {
+    const Segment& segment = orphans[index];
+    const Permission& permission = segment.permission;
+    const auto summary = std::bit_cast<SegmentSummary>(summaries[index].result);
+    const bool is_copy = permission.is_writable && has_label(permission, kCopyLabel) &&
+                         summary.sealed_count * kSealBytes <= permission.sealed_bytes;
+    const bool is_intact = (is_copy || segment.is_retired()) &&
+                           (summary.label & ~kUntiledLabel) == permission.label &&
+                           !segment.is_malformed(layout_.geometry);
+    (is_intact ? intact : unscanned).push_back(segment);
+  }
+  request_audit(unscanned);
+  return take_ownership(intact, [](Permission permission) { return permission; });
 }
 
 void SegmentTable::request_audit(std::span<const Segment> segments) {

@@ -3,7 +3,8 @@
 // Invariants:
 // 1. A segment is closed only after the last commit that could link one of its blocks.
 // 2. Objects and fillers cover the sealed prefix without a gap, unless it is unscanned or untiled.
-// 3. A segment is reused, reopened or cleaned only if its summary confirms its permission word.
+// 3. A segment is reused, reopened, cleaned or taken over without an audit only if its summary
+//    confirms its permission word.
 #pragma once
 
 #include <functional>
@@ -62,12 +63,19 @@ class SegmentTable {
       std::span<const Segment> segments, const std::function<Permission(Permission)>& change);
   // Gives up owned segments, whose sealed prefixes are final. An unscanned one becomes untiled.
   void close_segments(std::span<const Segment> segments);
+  // Extends the sealed prefix of a cleaner's open segment by `bytes`.
+  void seal_copies(Segment& segment, std::uint64_t bytes);
+  // Takes a closed segment that no slot references. Fails if its permission has changed.
+  bool retire_segment(Segment& segment);
   // Frees an owned segment that neither a slot nor a read section references.
   void free_segment(const Segment& segment);
 
   // Returns whether the summary confirms `state`, a closed segment's. Otherwise it also calls
   // `request_audit`. The summary must have been loaded after the permission word.
   [[nodiscard]] bool confirm_summary(const SegmentState& state);
+  // Takes ownership of revoked nodes' segments. Returns those that are retired or hold only copies,
+  // and calls `request_audit` for the others.
+  [[nodiscard]] std::vector<Segment> take_over_orphans(std::span<const Segment> orphans);
   // Takes ownership of `segments` as unscanned.
   void request_audit(std::span<const Segment> segments);
   [[nodiscard]] bool has_unscanned() const { return has_unscanned_.load(); }
@@ -101,6 +109,9 @@ class SegmentTable {
   std::vector<WordOperation> make_stores(
       std::span<const Segment> segments, std::size_t field_position,
       const std::function<std::uint64_t(const Segment&, std::uint64_t)>& get_word);
+  [[nodiscard]] WordOperation make_summary_addition(SegmentId id, SegmentSummary addend) const;
+  std::vector<WordOperation> load_fields(std::span<const Segment> segments,
+                                         std::size_t field_position);
   std::optional<Segment> try_claim(SegmentId id, std::uint8_t label);
   // Returns the index of the first sampled position that is at least `distance` past `offset`.
   [[nodiscard]] std::uint64_t get_next_tenant_sample(PoolOffset offset,

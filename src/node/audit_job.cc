@@ -83,19 +83,8 @@ void AuditJob::take_over_segments() {
   const std::vector<Segment> orphans = list_orphans(state);
   // The audit that followed the revocation has skipped a quarantined segment.
   if (was_quarantined && !orphans.empty()) needs_audit_.store(true);
-  std::vector<Segment> unscanned;
-  std::vector<Segment> intact;
-  for (const Segment& segment : orphans) {
-    const bool is_copy =
-        segment.permission.is_writable && has_label(segment.permission, kCopyLabel);
-    const bool is_intact =
-        (is_copy || segment.is_retired()) && !segment.is_malformed(member_.layout.geometry);
-    (is_intact ? intact : unscanned).push_back(segment);
-  }
-  table.request_audit(unscanned);
   std::vector<Segment> copies;
-  for (const Segment& segment :
-       table.take_ownership(intact, [](Permission permission) { return permission; })) {
+  for (const Segment& segment : table.take_over_orphans(orphans)) {
     if (!segment.is_retired()) {
       copies.push_back(segment);
     } else if (RACKPOOL_MUTANT(skip_takeover_grace_period)) {

@@ -102,11 +102,14 @@ void IndexAudit::verify_headers() {
   port_.load_batch(loads);
   for (std::size_t index = 0; index < loads.size(); ++index) {
     const auto& [offset, slot] = unverified_[index];
-    const auto probe = parse_key(layout_, slot.get_kind(), slot.get_offset(), loads[index].output);
+    auto probe = parse_key(layout_, slot.get_kind(), slot.get_offset(), loads[index].output);
+    // A stray store may have changed the slot's kind, and only a page may be erased.
+    if (!probe)
+      probe = parse_key(layout_, ObjectKind::value, slot.get_offset(), loads[index].output);
     Tally& tally = tallies_[to_integer(layout_.get_segment_id(slot.get_offset()))];
     if (probe && probe->buckets.contains(offset)) {
       // A stray store may have changed the label.
-      tally.kind = slot.get_kind();
+      tally.kind = probe->get_kind();
       if (table_.has_tenant_sample(slot.get_offset(), slot.get_block_bytes()))
         table_.record_tenant(slot.get_offset(), slot.get_block_bytes(), probe->key.tenant);
       continue;

@@ -121,9 +121,10 @@ void clear_tentative_slots(Port& port, const Layout& layout, std::span<const Seg
   for (const SegmentRange& window : windows) total_bytes += window.size;
   if (total_bytes < layout.index.bucket_count * kLineBytes ||
       RACKPOOL_RARE_PATH(always_walk_open_segments)) {
-    SegmentWalker(port, layout).search_ranges(windows, [&](std::span<const SlotReference> found) {
-      for (const auto& [offset, slot] : found) {
-        if (slot.is_tentative() && slot.is_in_bounds(layout)) clear_slot(offset, slot.get_word());
+    SegmentWalker(port, layout).search_ranges(windows, [&](std::span<const LinkedObject> found) {
+      for (const LinkedObject& object : found) {
+        if (object.slot.is_tentative() && object.slot.is_in_bounds(layout))
+          clear_slot(object.offset, object.slot.get_word());
       }
       return true;
     });

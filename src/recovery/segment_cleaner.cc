@@ -36,12 +36,12 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
   const std::uint64_t length = victim.permission.sealed_bytes;
   std::uint64_t pending_bytes = 0;
   bool can_continue = true;
-  const auto visit = [&](std::span<const SlotReference> found) {
-    for (const SlotReference& object : found) {
+  const auto visit = [&](std::span<const LinkedObject> found) {
+    for (const LinkedObject& object : found) {
       // A damaged slot reads as corrupt wherever it points.
       if (!object.slot.is_committed() || !object.slot.is_in_bounds(layout_)) continue;
       pending_.push_back(object);
-      pending_bytes += object.slot.get_block_bytes();
+      pending_bytes += get_block_bytes(object.size_class);
       if (pending_bytes < kBatchBytes || victim_.get_kind() == ObjectKind::page) continue;
       pending_bytes = 0;
       if (!remove_pending()) return can_continue = false;
@@ -64,9 +64,7 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
       damage_.report(layout_.get_segment_offset(victim.id) + walked_bytes,
                      std::min(kMaxPrefixBytes, length - walked_bytes), "object header");
       table_.request_audit({&victim_, 1});
-    } else if (is_claimed &&
-               table_.change_permission(victim_, {port_.get_incarnation(), false,
-                                                  get_label(victim.get_kind(), kRetiredLabel)})) {
+    } else if (is_claimed && table_.retire_segment(victim_)) {
       outcome_.retired = victim_;
       return outcome_;
     }
@@ -104,22 +102,24 @@ bool SegmentCleaner::check_claim() {
 }
 
 bool SegmentCleaner::remove_pending() {
-  std::span<const SlotReference> objects = pending_;
+  std::span<const LinkedObject> objects = pending_;
   if (victim_.get_kind() == ObjectKind::page && !objects.empty()) {
     RACKPOOL_EVENT(eviction_started, to_integer(victim_.id));
     changes_.clear();
-    for (const auto& [offset, slot] : std::exchange(objects, {}))
-      changes_.push_back(make_slot_clear(offset, slot.get_word(), layout_.get_empty_word(offset)));
+    for (const LinkedObject& page : std::exchange(objects, {})) {
+      changes_.push_back(
+          make_slot_clear(page.offset, page.slot.get_word(), layout_.get_empty_word(page.offset)));
+    }
     if (!change_slots()) return false;
   }
   while (!objects.empty()) {
-    if (!open_destination(objects[0].slot.get_block_bytes())) return false;
+    if (!open_destination(get_block_bytes(objects[0].size_class))) return false;
     const std::uint64_t room_bytes = get_destination_bytes();
     std::size_t count = 0;
     std::uint64_t total_bytes = 0;
     while (count < objects.size() &&
-           total_bytes + objects[count].slot.get_block_bytes() <= room_bytes) {
-      total_bytes += objects[count++].slot.get_block_bytes();
+           total_bytes + get_block_bytes(objects[count].size_class) <= room_bytes) {
+      total_bytes += get_block_bytes(objects[count++].size_class);
     }
     if (!move_objects(objects.first(count), total_bytes)) return false;
     objects = objects.subspan(count);
@@ -128,7 +128,7 @@ bool SegmentCleaner::remove_pending() {
   return true;
 }
 
-bool SegmentCleaner::move_objects(std::span<const SlotReference> objects,
+bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects,
                                   std::uint64_t total_bytes) {
   const PoolOffset begin =
       layout_.get_segment_offset(destination_->id) + destination_->permission.sealed_bytes;
@@ -136,12 +136,13 @@ bool SegmentCleaner::move_objects(std::span<const SlotReference> objects,
   copies_.resize(std::max(copies_.size(), padded_bytes));
   loads_.clear();
   std::uint64_t position = 0;
-  for (const auto& [offset, slot] : objects) {
+  for (const LinkedObject& object : objects) {
+    const Slot slot = object.slot;
     if (loads_.empty() || loads_.back().offset + loads_.back().output.size() != slot.get_offset()) {
       loads_.push_back({slot.get_offset(), std::span(copies_).subspan(position, 0),
                         !RACKPOOL_MUTANT(skip_copy_invalidate)});
     }
-    position += slot.get_block_bytes();
+    position += get_block_bytes(object.size_class);
     loads_.back().output = {loads_.back().output.data(), copies_.data() + position};
   }
   port_.load_batch(loads_);
@@ -150,12 +151,14 @@ bool SegmentCleaner::move_objects(std::span<const SlotReference> objects,
 
   changes_.clear();
   position = 0;
-  for (const auto& [offset, slot] : objects) {
-    const MutableBytes block = std::span(copies_).subspan(position, slot.get_block_bytes());
-    const Slot copy(slot.get_tag(), begin + position, slot.get_size_class());
+  for (const LinkedObject& object : objects) {
+    const Slot slot = object.slot;
+    const MutableBytes block =
+        std::span(copies_).subspan(position, get_block_bytes(object.size_class));
+    const Slot copy(slot.get_tag(), begin + position, object.size_class);
     relocate_object(block, slot.get_offset(), copy.get_offset());
     changes_.push_back(
-        {WordOperation::Kind::compare_exchange, offset, copy.get_word(), slot.get_word()});
+        {WordOperation::Kind::compare_exchange, object.offset, copy.get_word(), slot.get_word()});
     position += block.size();
     if (!table_.has_tenant_sample(copy.get_offset(), block.size())) continue;
     if (const auto probe = parse_key(layout_, ObjectKind::value, copy.get_offset(), block))
@@ -174,17 +177,11 @@ bool SegmentCleaner::move_objects(std::span<const SlotReference> objects,
 }
 
 bool SegmentCleaner::store_copies(std::uint64_t size) {
-  Permission sealed = destination_->permission;
-  const PoolOffset begin = layout_.get_segment_offset(destination_->id) + sealed.sealed_bytes;
-  sealed.sealed_bytes += size;
+  const PoolOffset begin =
+      layout_.get_segment_offset(destination_->id) + destination_->permission.sealed_bytes;
   port_.store_and_flush({{LineWrite{begin, std::span(copies_).first(size)}}});
   port_.barrier();
-  const auto seal_copies = [&] {
-    WordOperation change = table_.make_change(*destination_, sealed);
-    table_.execute_owned({&change, 1});
-    destination_->permission = sealed;
-  };
-  if (!RACKPOOL_MUTANT(read_back_before_sealing)) seal_copies();
+  if (!RACKPOOL_MUTANT(read_back_before_sealing)) table_.seal_copies(*destination_, size);
   bool is_intact = true;
   read_back_.resize(std::max(kReadBackBytes, port_.get_round_trip_bytes()));
   for (std::uint64_t position = 0; position < size; position += read_back_.size()) {
@@ -193,7 +190,7 @@ bool SegmentCleaner::store_copies(std::uint64_t size) {
     port_.load_batch({{CachedLoad{begin + position, part, true}}});
     is_intact &= std::memcmp(part.data(), &copies_[position], part.size()) == 0;
   }
-  if (RACKPOOL_MUTANT(read_back_before_sealing)) seal_copies();
+  if (RACKPOOL_MUTANT(read_back_before_sealing)) table_.seal_copies(*destination_, size);
   if (!is_intact) damage_.report(begin, size, "copy of a value");
   return is_intact || RACKPOOL_MUTANT(skip_copy_read_back);
 }

@@ -3,9 +3,8 @@
 //
 // Invariants:
 // 1. A cleaner changes slots and retires the segment only inside a read section in which it has
-// seen
-//    the segment closed, and then its own claim. The segment cannot have been reused, because that
-//    resets the claim, and cannot be until the section ends. Any node may thus overtake a cleaner.
+//    seen the segment closed, and then its own claim. The segment cannot have been reused, because
+//    that resets the claim, and cannot be until the section ends. Any node may overtake a cleaner.
 // 2. A copy is sealed and read back before it is linked, so it is never in this node's fault box.
 #pragma once
 
@@ -61,7 +60,7 @@ class SegmentCleaner {
   bool check_claim();
   // Each returns whether the victim no longer holds any of the objects.
   bool remove_pending();
-  bool move_objects(std::span<const SlotReference> objects, std::uint64_t total_bytes);
+  bool move_objects(std::span<const LinkedObject> objects, std::uint64_t total_bytes);
   bool change_slots();
   bool open_destination(std::uint64_t min_bytes);
   // Appends the first `size` bytes of `copies_` to the destination, seals them, and returns whether
@@ -85,7 +84,7 @@ class SegmentCleaner {
   Segment victim_{};
   std::uint64_t claim_ = 0;
   Outcome outcome_;
-  std::vector<SlotReference> pending_;
+  std::vector<LinkedObject> pending_;
 
   // Scratch.
   std::vector<std::byte> copies_;

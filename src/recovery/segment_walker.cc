@@ -101,10 +101,11 @@ void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
     const Bytes object = window.output.subspan(walk.position - window.offset);
     std::uint64_t size = 0;
     if (const std::optional<Probe> probe = parse_key(layout_, walk.kind, walk.position, object)) {
-      objects_.push_back(walk.position);
+      const SizeClass size_class =
+          get_size_class(ObjectHeader::decode(object.data()).get_object_bytes());
+      objects_.emplace_back(walk.position, size_class);
       for (const PoolOffset line : probe->buckets.lines) buckets_.push_back(line);
-      size =
-          get_block_bytes(get_size_class(ObjectHeader::decode(object.data()).get_object_bytes()));
+      size = get_block_bytes(size_class);
       walk.stride = size;
     } else {
       size = parse_filler_size(walk.position, object.data());
@@ -115,15 +116,16 @@ void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
   }
 }
 
-std::span<const SlotReference> SegmentWalker::find_slots() {
+std::span<const LinkedObject> SegmentWalker::find_slots() {
   references_.clear();
   if (objects_.empty()) return {};
   bucket_words_.resize(buckets_.size() * kWordsPerLine);
   port_.load_word_lines(buckets_, bucket_words_);
   for (std::size_t index = 0; index < objects_.size(); ++index) {
+    const auto [object_offset, size_class] = objects_[index];
     const PairWords words(&bucket_words_[index * kPairSlotCount], kPairSlotCount);
     // A marker may stand for the object.
-    std::uint32_t matches = match_reference(words, objects_[index]);
+    std::uint32_t matches = match_reference(words, object_offset);
     const BucketPair buckets{{buckets_[2 * index], buckets_[2 * index + 1]}};
     for (; matches != 0; matches &= matches - 1) {
       const int position = std::countr_zero(matches);
@@ -132,8 +134,8 @@ std::span<const SlotReference> SegmentWalker::find_slots() {
           RACKPOOL_MUTANT(skip_marker_in_walk)
               ? Slot(words[position])
               : TransactionTable(port_, layout_).resolve_slot(offset, Slot(words[position]));
-      if (!slot.is_empty() && slot.get_offset() == objects_[index])
-        references_.push_back({offset, slot});
+      if (!slot.is_empty() && slot.get_offset() == object_offset)
+        references_.push_back({{offset, slot}, size_class});
     }
   }
   objects_.clear();

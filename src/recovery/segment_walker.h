@@ -17,6 +17,11 @@ struct SlotReference {
   Slot slot;
 };
 
+struct LinkedObject : SlotReference {
+  // From the object's header. No check covers the size class in a slot.
+  SizeClass size_class;
+};
+
 struct SegmentRange {
   PoolOffset offset;
   std::uint64_t size;
@@ -33,7 +38,7 @@ struct SegmentRange {
 class SegmentWalker {
  public:
   // Returns whether the walk is to continue.
-  using Visitor = std::function<bool(std::span<const SlotReference>)>;
+  using Visitor = std::function<bool(std::span<const LinkedObject>)>;
 
   SegmentWalker(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
@@ -59,18 +64,18 @@ class SegmentWalker {
   // Advances `walk` through the headers that `window` holds, and notes their buckets.
   void parse_window(Walk& walk, const CachedLoad& window);
   // Returns the slots of the objects that were noted since the last call.
-  std::span<const SlotReference> find_slots();
+  std::span<const LinkedObject> find_slots();
 
   Port& port_;
   const Layout& layout_;
   // Scratch.
   std::vector<std::byte> buffer_;
   std::vector<CachedLoad> windows_;
-  std::vector<PoolOffset> objects_;
+  std::vector<std::pair<PoolOffset, SizeClass>> objects_;
   // Two for each of `objects_`.
   std::vector<PoolOffset> buckets_;
   std::vector<std::uint64_t> bucket_words_;
-  std::vector<SlotReference> references_;
+  std::vector<LinkedObject> references_;
 };
 
 }  // namespace rackpool

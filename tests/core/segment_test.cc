@@ -5,6 +5,8 @@
 #include "fabric/link.h"
 #include "fabric/mapped/pool_file.h"
 #include "heap/segment_state.h"
+#include "node/access.h"
+#include "node/session_state.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {
@@ -219,6 +221,103 @@ INSTANTIATE_TEST_SUITE_P(
         StrayStore{"OnesTenants", offsetof(SegmentWords, tenants), replace_word<kAllOnes>},
         StrayStore{"ZeroSummary", offsetof(SegmentWords, summary), replace_word<0>}),
     testing::PrintToStringParamName());
+
+// Stray stores whose words are well-formed. Node 0 survives, and node 1 may fail.
+class PlausibleWordTest : public SegmentTest {
+ protected:
+  void SetUp() override {
+    SegmentTest::SetUp();
+    for (const std::uint32_t id : {0, 1}) {
+      nodes_.push_back(join_node(id));
+      sessions_.push_back(get_or_throw(nodes_.back().open_session()));
+    }
+  }
+
+  Member& get_member(std::size_t id) {
+    return detail::Access::get_state(sessions_[id]).get_member();
+  }
+  void wait_until_all_closed() {
+    ASSERT_TRUE(wait_until(
+        [this] { return std::ranges::all_of(list_used_segments(), &Segment::is_closed); }));
+  }
+  // Moves every value once.
+  void clean_only_segment() {
+    wait_until_all_closed();
+    const std::vector<Segment> segments = list_used_segments();
+    ASSERT_EQ(segments.size(), 1);
+    Member& member = get_member(0);
+    const Garbage garbage{segments[0].id, kSegmentBytes, 0};
+    member.cleaning.add_due(member.segments.add_garbage({&garbage, 1}));
+    ASSERT_TRUE(wait_until([&] { return member.segments.load_state(garbage.segment).is_free(); }));
+  }
+  void flip_slot_bit(const Key& key, int bit) {
+    const Probe probe(layout_, ObjectKind::value, key);
+    for (std::size_t position = 0; position < kPairSlotCount; ++position) {
+      const PoolOffset offset = probe.buckets.get_slot_offset(position);
+      if (Slot(read_word(offset)).get_tag() == probe.tag)
+        return write_word(offset, read_word(offset) ^ std::uint64_t{1} << bit);
+    }
+    FAIL() << "the key '" << key.name << "' has no slot";
+  }
+  void fail_and_recover_node() {
+    get_or_throw(open_inspector().inject_fault(NodeId{1}, LinkFault::cut));
+    wait_until_all_closed();
+  }
+
+  std::vector<Node> nodes_;
+  std::vector<Session> sessions_;
+};
+
+TEST_F(PlausibleWordTest, SmallerSizeClassInASlotLosesNoValue) {
+  // Blocks of six and of two lines. The stray store removes two lines from the first.
+  const std::string first = make_value(1, 5 * kLineBytes);
+  const std::string second = make_value(2, kLineBytes);
+  get_or_throw(sessions_[0].put({"tenant", "first"}, to_bytes(first)));
+  get_or_throw(sessions_[0].put({"tenant", "second"}, to_bytes(second)));
+  flip_slot_bit({"tenant", "first"}, Slot::kClassShift + 1);
+  clean_only_segment();
+  clean_only_segment();
+  reuse_free_segments(sessions_[0]);
+  EXPECT_EQ(get_or_throw(sessions_[1].get_string({"tenant", "second"})), second);
+  EXPECT_EQ(get_or_throw(sessions_[1].get_string({"tenant", "first"})), first);
+}
+
+TEST_F(PlausibleWordTest, AuditDoesNotEraseAValueWhoseSlotHasThePageKind) {
+  write_values(sessions_[0], "tenant", 1);
+  flip_slot_bit({"tenant", "0"}, Slot::kTagShift);
+  wait_until_all_closed();
+  get_member(0).segments.request_audit(list_used_segments());
+  wait_until_all_closed();
+  EXPECT_THAT(sessions_[1].get_string({"tenant", "0"}), FailsWith(ErrorCode::corrupt));
+}
+
+TEST_F(PlausibleWordTest, TakeoverFreesNoSegmentThatWasNeverRetired) {
+  write_values(sessions_[0], "tenant", 100);
+  wait_until_all_closed();
+  const Permission retired{sessions_[1].get_incarnation(), false, kValueLabel | kRetiredLabel};
+  for (const Segment& segment : list_used_segments())
+    write_word(layout_.geometry.get_permission_offset(segment.id), retired.encode());
+  fail_and_recover_node();
+  reuse_free_segments(sessions_[0]);
+  verify_and_erase_values(sessions_[0], "tenant", 100);
+}
+
+TEST_F(PlausibleWordTest, TakeoverKeepsCopiesBeyondAShortenedPrefix) {
+  write_values(sessions_[0], "tenant", 50);
+  wait_until_all_closed();
+  Member& member = get_member(1);
+  SegmentCleaner cleaner(member.port, member.layout, member.runtime, member.segments,
+                         member.membership.get_sections(), member.damage);
+  const SegmentState victim = member.segments.load_state(list_used_segments().at(0).id);
+  ASSERT_TRUE(cleaner.clean_segment(victim, [] { return true; }).retired);
+  for (const Segment& segment : list_used_segments()) {
+    const PoolOffset offset = layout_.geometry.get_permission_offset(segment.id);
+    if (segment.permission.is_writable) write_word(offset, shorten_prefix(read_word(offset)));
+  }
+  fail_and_recover_node();
+  reuse_free_segments(sessions_[0]);
+  verify_and_erase_values(sessions_[0], "tenant", 50);
+}
 
 }  // namespace
 }  // namespace rackpool::test
