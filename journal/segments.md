@@ -109,6 +109,25 @@ two cache misses. The prefetches were removed again.
 **A survey for each claim** cost 112 to 158 µs at 262,144 segments, for 448 cold lines. A large pool now
 reuses one survey for up to 16 claims.
 
+## Well-formed stray words
+
+A review asked of each control word whether anything confirms it before it decides about reuse. The
+tests had stored into closed segments only, and had restored each slot before a cleaner ran. Four
+words were trusted, and `PlausibleWordTest` lost saved values through each:
+
+| Stray store | Effect | Fix |
+|---|---|---|
+| A smaller size class in a slot | The cleaner copied too few lines. The next walk followed the header's size past another key's copy, and freed it | Copies take their size from the header, which also repairs the slot |
+| The kind of a page in a value's slot | The audit erased it as a damaged page, so the key read as absent | The audit also tries the header as a value's |
+| A permission word that says retired, by a node that then fails | The takeover freed a live segment | Retiring marks the summary, at one more round trip for each cleaned segment |
+| A shorter prefix in a cleaner's open segment | The takeover closed it there and wrote a summary to match. The next writer overwrote the copies | The summary follows each sealing of copies, in the same round trip |
+
+Auditing every orphan would be simpler. But a clean leave would then cost an index scan, and an audited
+segment cannot be reopened, although a failed cleaner's may be the only room for copies.
+
+By reading, one case remains: a value's slot that a stray store turns into a page's or a tentative one
+reads as `corrupt` only until an insert or a rollback clears it.
+
 ## Simulator campaigns
 
 | Commit | Seeds | Violations, all since fixed |
