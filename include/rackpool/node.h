@@ -17,7 +17,7 @@ struct NodeEvent {
     joined,       // This node attached as `incarnation`.
     fenced,       // This node's `incarnation` was fenced.
     fenced_peer,  // This node revoked `incarnation`.
-    recovered,    // This node adopted the segments of fenced incarnations.
+    recovered,    // This node rolled back the writes in progress of fenced incarnations.
     pool_replaced,
     // This node found a checksum mismatch in the `size` bytes at `pool_offset`.
     damage_detected,

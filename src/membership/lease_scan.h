@@ -43,12 +43,6 @@ class EpochHistory {
   return (to_integer(port.incarnation) >> kNodeIdBits) - (port.state == PortState::revoked ? 0 : 1);
 }
 
-[[nodiscard]] inline std::uint64_t count_revoked_incarnations(std::span<const PortWord> ports) {
-  std::uint64_t count = 0;
-  for (const PortWord& port : ports) count += count_revoked_incarnations(port);
-  return count;
-}
-
 struct ExpiredLease {
   Incarnation incarnation;
   std::string reason;

@@ -4,17 +4,17 @@
 
 namespace rackpool {
 
-SectionTable::Slot* SectionTable::claim_slot() {
+SectionTable::Slot& SectionTable::claim_slot() {
   const std::lock_guard lock(slots_mutex_);
   if (!free_slots_.empty()) {
     Slot& slot = *free_slots_.back();
     free_slots_.pop_back();
-    return &slot;
+    return slot;
   }
   Slot& slot = slots_.emplace_back();
   slot.previous = last_slot_.load();
   last_slot_.store(&slot);
-  return &slot;
+  return slot;
 }
 
 void SectionTable::release_slot(Slot& slot) {

@@ -35,7 +35,7 @@ class SectionTable {
       : node_epoch_(epoch), port_(port), quiescent_epoch_(epoch) {}
 
   // Both are thread-safe. The table grows to the largest number of slots claimed at a time.
-  [[nodiscard]] Slot* claim_slot();
+  [[nodiscard]] Slot& claim_slot();
   void release_slot(Slot& slot);
 
   [[nodiscard]] Port& get_port() const { return port_; }

@@ -62,7 +62,7 @@ void Node::leave() { state_->leave(); }
 
 Result<Session> Node::open_session(Duration timeout) {
   RACKPOOL_ASSIGN(member, state_->wait_for_member(timeout));
-  SectionTable::Slot& slot = *member->membership.get_sections().claim_slot();
+  SectionTable::Slot& slot = member->membership.get_sections().claim_slot();
   return detail::Access::make_session(
       std::make_unique<detail::SessionState>(std::move(member), slot));
 }

@@ -200,8 +200,7 @@ class SourceReader {
 
   void start_load(Session& reading_session, Slot& slot, std::uint64_t extent_index, LoadLock lock) {
     const std::shared_ptr<Member>& member = Access::get_state(reading_session).share_member();
-    SectionTable::Slot* const section_slot = member->membership.get_sections().claim_slot();
-    if (section_slot == nullptr) return;
+    SectionTable::Slot& section_slot = member->membership.get_sections().claim_slot();
     RACKPOOL_EVENT(read_ahead_started);
     const MutableBytes buffer = prepare_slot(slot, extent_index);
     slot.is_loading.store(true);
@@ -209,9 +208,9 @@ class SourceReader {
     const auto shared_lock = std::make_shared<std::optional<LoadLock>>(std::move(lock));
     slot.thread = member->runtime.start_thread(
         "pool-read-ahead", ThreadPriority::normal,
-        [this, &slot, buffer, shared_lock, member, section_slot] {
+        [this, &slot, buffer, shared_lock, member, &section_slot] {
           Session session =
-              Access::make_session(std::make_unique<detail::SessionState>(member, *section_slot));
+              Access::make_session(std::make_unique<detail::SessionState>(member, section_slot));
           slot.range = SourcePages(session, source_)
                            .load_extent(session, slot.extent_index, buffer, 0, 0)
                            .value_or(LoadedRange{});

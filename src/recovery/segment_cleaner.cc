@@ -22,7 +22,7 @@ SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtim
       runtime_(runtime),
       table_(table),
       section_table_(sections),
-      sections_(sections, *sections.claim_slot()),
+      sections_(sections, sections.claim_slot()),
       damage_(damage),
       walker_(port, layout) {}
 

@@ -129,7 +129,7 @@ TEST_F(TcpTest, QueueingDelayPostponesReadSections) {
   const std::unique_ptr<Port> port = create_port(fabric->attach({.node_count = 2000}).value(),
                                                  geometry_, runtime_, CacheMode::fast, 16384);
   SectionTable sections(Epoch{1}, *port);
-  SectionStack stack(sections, *sections.claim_slot());
+  SectionStack stack(sections, sections.claim_slot());
   ASSERT_TRUE(fabric->inject_fault(NodeId{0}, LinkFault::delay, 70ms));
   for (int count = 0; count < 12; ++count) EXPECT_EQ(port->load_word(control_), 0);
 
