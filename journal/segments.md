@@ -135,6 +135,7 @@ reads as `corrupt` only until an insert or a rollback clears it.
 | `cf4d63c` | 200,000 from 100,000 | A stray store into a recovery word hid segments from the takeover. A joining node's first lease was ahead of its first epoch |
 | `4f23b1a` | 400,000 from 1,000,000 | That first lease again. Three leaked segments: an empty destination, and twice the audit's unordered load |
 | `b0c6ab4` | 30,000 from 2,000,000 | None |
+| `7a50557` | 20,000 from 3,000,000 | None |
 
 ## Measurements
 
@@ -186,6 +187,11 @@ put was refused in any:
 The aim was 0.8, and values alone miss it at 50 ms. The spare segments grow with the pool and the rate of
 cleaning does not, so by the arithmetic a pool of 4 TB is far from this limit. That was not measured. The
 healthy rate at 95% is 0.35M to 1.0M puts/s on five nodes, where slabs did 1.3M to 2M.
+
+A prototype let a slow node renew in one round trip instead of two, so that it acknowledges sooner. It
+gained nothing measurable and was dropped. At 4 GiB and 50 ms, with both builds running at once on the
+busy machine, the worst seconds were 0.59, 0.45 and 0.34 with it, and 0.47, 0.54 and 0.43 without. The
+slow node's own commits hold a section for three round trips either way.
 
 ## Left undone
 
