@@ -123,3 +123,82 @@ time back to sections, but costs a tick more where ticks are slow, which is wher
 
 The benchmark of the final code gave 3.31 cores for 1,000 idle daemons, against 1.77 before. Alternating runs gave 3.33, 3.67 and 1.91 for the old
 code, and 6.71, 2.11 and 1.97 for the new, so the machine's noise exceeds any difference. `up` took 3.5 to 4.1 s before and 4.8 to 7.8 s after, with its 8 GiB populated.
+
+## Using the slack
+
+This part was measured with append-only segments and atomic publishes in the load. `slow_network.py` ran on 8-core virtual machines, whose
+cores it nearly saturates. A preloaded library again counted each thread's round trips.
+
+**First design: one later deadline.** Large racks renewed at a fixed 250 µs per node, and a record expired at 1.4 s instead of 1 s.
+
+| Run | False fences | Slowest fence, rollback (ms) | Result |
+|---|---|---|---|
+| Defaults, on a busy 32-core machine | 0 | 1,625, **7,166** | Failed: the rollback took round trips for each segment. It was then batched |
+| Defaults | **29** | 1,385, 1,713 | Failed, with a call of 20 s too |
+| Defaults | 0 | 1,460, **2,112** | Failed |
+| Defaults, traced | 0 | 1,360, 1,622 | Passed |
+| Defaults, traced | 0 | 1,542, **2,672** | Failed |
+| Defaults | 0 | 1,591, 1,998 | Passed |
+| Defaults, traced | 0 | 1,568, 1,764 | Passed |
+| Defaults | 0 | 1,564, **2,034** | Failed |
+| Dips to 12,000 | 0 | **2,044**, **3,851** | Failed |
+| 200 nodes at 4,800, three times | 0 | **2,292**, **5,185**; **2,015**, **4,346**; 1,961, **3,907** | Failed |
+
+A later deadline for everybody only moved the failure to the rollback. The fixed rate was wrong too: 200 nodes on a slow link need the
+renewals to give way. The trace showed a standing queue of 20 ms, and a rollback that read 6 to 14 MB.
+
+**Second design.** These were made together, and not measured apart, except where a figure is given.
+
+- **Two deadlines.** A record also holds the node's latest epoch. A silent node expires by that at 1.125 s, and a node that renews by its
+  oldest section at 1.5 s. Failures of many nodes need the slack for the rollback; slow sections need it for themselves. Grace periods ignore the new word.
+- **Pacing saturates at 15 ms of delay, not 25.** The agents' round trips fell from about 20 to 10 ms, at the same throughput.
+- **The sparse encoding had silently stopped working for the index,** whose empty words now depend on their position. It knows that pattern now.
+- **Only the attaching connection is probed every 3 s.** The pool process holds about 7,000, and most are idle.
+- Renewals slow down under congestion again, in racks of more than 64 nodes.
+
+Rejected on paper: holding a renewal's response until just before the next request, so that the request carries its acknowledgement. That
+moves the bare acknowledgement to the other direction and saves no packet.
+
+The deadlines then held in all runs, which exposed two defects of batch lookups. A batch that meets atomic publishes repeats until two passes agree.
+
+| Runs | Result | Cause |
+|---|---|---|
+| Defaults twice, dips, 200 nodes | All four failed with calls of over 20 s; one had 4 false fences. Slowest rollback 1,579 ms | Each pass paused for seconds, so no two agreed |
+| Defaults, 4 runs | 3 passed. In one, no deadline check was exercised | Probably the script itself got no processor, so its partitions were shorter than a lease. A later run showed one of 3 s instead of 8 s |
+| Defaults, 6 runs of `9cfec58` | All passed; slowest rollback 1,381 ms. Two more were stopped unfinished for the next fix | |
+| Separate machines, 2 runs of `9cfec58` | **1 false fence each**; slowest rollback 994 and 1,128 ms | A batch pauses atomic publishes for two epochs from its section's epoch. Nodes of a large rack differ by more, and the section's epoch ages, so the passes never ended. Inferred from the first run's history |
+
+**With both fixed** (`fd1314e`), `slow_network.py` with its defaults ran ten times in a row on each of three machines. All 30 runs passed.
+
+| Machine | Slowest fence/rollback of each run, in ms |
+|---|---|
+| 1 | 1198/1295, 1250/1406, 1129/1219, 1145/1240, 1224/1326, 1210/1541, 1137/1254, 1171/1275, 1160/1262, 1079/1193 |
+| 2 | 1317/1557, 1188/1273, 1255/1399, 1369/1578, 1064/1202, 1116/1216, 1272/1405, 1408/1415, 1153/1255, 1047/1174 |
+| 3 | 1113/1270, 1198/1365, 1171/1304, 1153/1304, 1123/1249, 1210/1339, 1169/1275, 1195/1276, 1157/1305, 1182/1299 |
+
+These are all other runs of that code.
+
+| Run | Segments/s into the pool's machine, steal | False fences | Slowest fence, rollback (ms) | Result |
+|---|---|---|---|---|
+| Separate machines | 43,400, 11% | 0 | 1,102, 1,188 | Passed |
+| Separate machines | 46,700, 10% | 0 | 960, 1,254 | Passed |
+| Separate machines | 45,200, 11% | 0 | 976, 1,115 | Passed |
+| Separate machines, overload | 50,400, 7% | **52** | 1,055, 1,191 | **Failed**, with 26 records of calls over 20 s |
+| 200 nodes at 4,800 | | 0 | 1,017, 1,087 | Passed |
+| 32 nodes x 32 threads at 8,000 | | 0 | 1,141, 1,272 | Passed |
+| Dips to 12,000, twice | | **2**, **5** | 991, 1,068; 1,264, 1,271 | **Failed** |
+
+The overload run had passed with the slab heap and the earlier load, so this is a regression, and it is not fixed. Its median load from a view rose to 150 ms, and
+the victims were in open sections. So the pacing was saturated. Two causes are likely, and neither is confirmed: a contended commit retries after 200 ms at most,
+and 1,000 writers need about 3,000 segments where this pool has 2,048, which showed as 104 refusals. One run with dips exercised only 250 of its 500 fences, as did two of the first design.
+
+## Containers on separate machines
+
+At `5442302`, 32 nodes on the same machines ran `rackpool run` at once on a cold image of 158 MB (58 MB compressed, 9,442 files in `/usr`), through
+`bench/machines/containers.py`. The registry sent 1.0005 times the image. The cold start took 10.8 to 11.6 s, and a second start 103 to 361 ms. Each container then
+hashed every file correctly in 92 to 162 s, while two machines were cut off for 6 s. Only those two were fenced.
+
+The checked history of 32 nodes used `--pool-size 512MiB --pool-file FILE` and `--threads 6 --operations-per-s 4000 --bulk-lookups-per-s 50000
+--bulk-updates-per-s 500 --bulk-keys 20000`. Its faults were two-way and both one-way partitions, a quarter cut off, 50 to 100 ms of delay, 10% loss, a pause, a power loss,
+clocks stepped by +3 h and -2 days, a killed pool process and a replaced machine. "Overload" adds `--bulk-keys 100000 --bulk-lookups-per-s 20e6
+--bulk-updates-per-s 2e6` to the flags for 1,000 nodes.

@@ -45,7 +45,7 @@ Status synchronise_progress(PoolProgress& progress) {
 
 // Fails if another user has created the directory, who could then forge witnesses.
 Result<fs::path> create_volatile_directory() {
-  const fs::path directory = concatenate("/dev/shm/.rackpool-progress-", geteuid());
+  fs::path directory = concatenate("/dev/shm/.rackpool-progress-", geteuid());
   struct stat status = {};
   if ((mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) ||
       lstat(directory.c_str(), &status) != 0) {
