@@ -47,6 +47,9 @@ machine, with a third of the pool process's time at the fences. Its commits are 
 encoding of responses between non-temporal stores, so a batch is now encoded first. The gain of that by
 itself was lost in the noise.
 
+A pool process on a new host first flushed all control words, which took over 20 s for the 16 GiB of a
+4 TiB pool. It now flushes each 64 KiB at its first access.
+
 ## Who may serve, and who may confirm
 
 A lease for the pool process is unsafe, because a paused one resumes its stores. So the claim has no
@@ -75,3 +78,13 @@ dead owner for ever.
 
 `torture` failed once, because it expected a restart of the pool process to cut every link, as over TCP.
 On a native pool it now requires that a restart fences nobody.
+
+## A thousand nodes
+
+These runs of `torture` shared 32 cores with several hundred other runnable threads.
+
+| Version | Result |
+|---|---|
+| The pool process at nice -15 | Failed: fences took up to 4.0 s, and 74 healthy nodes were fenced. The real-time lease threads spun while the thread that they waited for had no core |
+| Its thread at a real-time priority above theirs | Fences within 1.13 s, but its restart fenced all 1,000 nodes. Every waiting thread polled each 2 ms, which left the new process no processor time |
+| Waiters sleep for a quarter of their wait so far, up to 50 ms | Passed, with the failed seed and with a new one. Recovery took at most 1.16 s |

@@ -63,3 +63,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Containers on {{ $labels.instance }} got EIO from their image"
+      - alert: RackPoolNodeQuarantined
+        expr: max by (job) (rackpool_pool_quarantined_nodes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A failed host may still write to the pool; cut it off and run rackpool fence"

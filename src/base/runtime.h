@@ -32,10 +32,12 @@ class Thread {
 
 enum class ThreadPriority {
   normal,
-  // These two have deadlines. Each runs ahead of the ones above where the process is permitted to
+  // The others have deadlines. Each runs ahead of the ones above where the process is permitted to
   // ask for that.
   recovery,
   lease,
+  // The thread of a native pool process, for which every lease thread waits.
+  mailbox_server,
 };
 
 // Thread-safe.

@@ -189,9 +189,9 @@ TEST_P(PrivateMemoryTest, DoesNotGrowWithTheKeysOrAfterRestart) {
   }
 }
 
-// A native pool process flushes every control word when it starts, which would allocate the index.
 INSTANTIATE_TEST_SUITE_P(, LargePoolTest,
-                         testing::Values(daemon::Transport::file, daemon::Transport::tcp),
+                         testing::Values(daemon::Transport::file, daemon::Transport::tcp,
+                                         daemon::Transport::native),
                          testing::PrintToStringParamName());
 RACKPOOL_TEST_ON_EVERY_TRANSPORT(FullPoolTest);
 RACKPOOL_TEST_ON_MAPPED_FILE(BackgroundWorkTest);

@@ -7,7 +7,8 @@ using namespace std::chrono_literals;
 
 // A loaded pool process answers within this time. A sleep lasts at least 50 us.
 constexpr Duration kSpinDuration = 40us;
-constexpr Duration kMaxSleepDuration = 2ms;
+// Thousands of waiting threads must leave the processors to a pool process that is starting.
+constexpr Duration kMaxSleepDuration = 50ms;
 
 std::uint64_t count_request_lines(std::size_t operation_count) {
   return round_up(operation_count, kOperationsPerLine) / kOperationsPerLine;
@@ -87,7 +88,7 @@ bool Mailbox::wait_for_responses(std::uint64_t end) {
     const Duration elapsed = runtime_.get_time() - start;
     if (elapsed < kSpinDuration) continue;
     if (elapsed >= timeout_ || !is_attached_()) return false;
-    runtime_.sleep_for(std::min(elapsed / 2, kMaxSleepDuration));
+    runtime_.sleep_for(std::min(elapsed / 4, kMaxSleepDuration));
   }
 }
 

@@ -24,6 +24,9 @@ constexpr std::size_t kIdlePortsPerPoll = 4;
 // The server spins for this long after a request, and then sleeps between its polls.
 constexpr Duration kSpinDuration = 100us;
 constexpr Duration kMaxSleepDuration = 200us;
+// A real-time thread that never sleeps would starve the kernel threads of its core.
+constexpr std::uint64_t kRoundsPerYield = 1024;
+constexpr Duration kYieldDuration = 10us;
 constexpr Duration kQuarantineCheckInterval = 50ms;
 
 }  // namespace
@@ -36,7 +39,8 @@ MailboxServer::MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_p
       layout_(fabric_->get_layout()),
       device_(mapping_->for_loads + layout_.address_space, fabric_->get_geometry()),
       log_(*mapping_, layout_),
-      round_(device_.get_address(PoolOffset{0})),
+      round_({device_.get_address(PoolOffset{0}),
+              to_integer(fabric_->get_geometry().get_end_offset())}),
       clients_(fabric_->get_geometry().port_count),
       server_(fabric_->get_runtime()),
       quarantine_monitor_(fabric_->get_runtime()) {}
@@ -45,7 +49,6 @@ Result<std::unique_ptr<MailboxServer>> MailboxServer::start(const std::shared_pt
   RACKPOOL_ASSIGN(fabric, NativeFabric::open(host));
   RACKPOOL_ASSIGN(mapping, host->map_pool_for_server());
   const ServerClaim claim(*mapping, fabric->get_layout(), host->get_id());
-  const bool is_new_host = !claim.is_held();
   if (!claim.try_acquire()) {
     return make_error(
         ErrorCode::conflict,
@@ -55,8 +58,8 @@ Result<std::unique_ptr<MailboxServer>> MailboxServer::start(const std::shared_pt
   std::unique_ptr<MailboxServer> server(
       new MailboxServer(std::move(fabric), std::move(mapping), host->get_id()));
   MailboxServer& self = *server;
-  self.recover_state(is_new_host);
-  self.server_.start("pool-mailboxes", ThreadPriority::normal,
+  self.recover_state();
+  self.server_.start("pool-mailboxes", ThreadPriority::mailbox_server,
                      [&self] { return self.serve_round(); });
   self.quarantine_monitor_.start("pool-quarantine", ThreadPriority::normal, [&self] {
     self.fabric_->release_unmapped_incarnations();
@@ -79,13 +82,8 @@ Status MailboxServer::shut_down() {
   return mapping_->persist();
 }
 
-void MailboxServer::recover_state(bool is_new_host) {
-  const Geometry& geometry = device_.get_geometry();
-  // From here on this host is the only writer of the words, so its cached copies stay current.
-  if (is_new_host && !RACKPOOL_MUTANT(serve_from_stale_cache)) {
-    invalidate_range(device_.get_address(PoolOffset{0}),
-                     to_integer(geometry.get_control_offset()) + geometry.control_bytes);
-  }
+void MailboxServer::recover_state() {
+  invalidate_range(device_.get_address(PoolOffset{0}), clients_.size() * kLineBytes);
   log_.recover_round();
   for (std::uint32_t id = 0; id < clients_.size(); ++id) {
     Client& client = clients_[id];
@@ -144,7 +142,7 @@ Duration MailboxServer::serve_round() {
     log_.commit_round(round_.finish_round(), responses_);
     mapping_->record_progress();
     idle_start_.reset();
-    return Duration::zero();
+    return ++round_count_ % kRoundsPerYield == 0 ? kYieldDuration : Duration::zero();
   }
   const TimePoint now = fabric_->get_runtime().get_time();
   const Duration idle_duration = now - idle_start_.value_or(now);

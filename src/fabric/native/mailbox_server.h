@@ -42,7 +42,7 @@ class MailboxServer {
   MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
                 const HostId& host);
 
-  void recover_state(bool is_new_host);
+  void recover_state();
   // Returns how long to sleep before the next one.
   Duration serve_round();
   void select_ports(bool should_poll_all);
@@ -73,6 +73,7 @@ class MailboxServer {
   std::array<std::uint64_t, kHostRequestLineCount> served_nonces_{};
 
   std::uint64_t poll_count_ = 0;
+  std::uint64_t round_count_ = 0;
   // Set while no request has arrived since then.
   std::optional<TimePoint> idle_start_;
   bool has_slept_ = false;

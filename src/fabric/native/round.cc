@@ -2,6 +2,17 @@
 
 namespace rackpool::native {
 
+std::uint64_t Round::load_current_word(PoolOffset offset) {
+  const std::uint64_t region = to_integer(offset) / kRegionBytes;
+  if (region >= is_flushed_.size()) is_flushed_.resize(region + 1);
+  if (!is_flushed_[region] && !RACKPOOL_MUTANT(serve_from_stale_cache)) {
+    const Bytes rest = memory_.subspan(region * kRegionBytes);
+    invalidate_range(rest.data(), std::min(rest.size(), kRegionBytes));
+    is_flushed_[region] = true;
+  }
+  return load_cached_word(&memory_[to_integer(offset)]);
+}
+
 Round::Word& Round::find_word(PoolOffset offset) {
   for (std::size_t index = reduce_to_range(to_integer(offset) * 0x9e3779b97f4a7c15, kMaxWordCount);;
        index = (index + 1) % kMaxWordCount) {
@@ -9,7 +20,7 @@ Round::Word& Round::find_word(PoolOffset offset) {
     if (word.offset == offset) return word;
     if (word.offset != PoolOffset{kAllOnes}) continue;
     used_words_.push_back(&word);
-    return word = {offset, load_cached_word(memory_ + to_integer(offset))};
+    return word = {offset, load_current_word(offset)};
   }
 }
 

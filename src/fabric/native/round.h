@@ -16,8 +16,8 @@ class Round {
   // A round accesses fewer words than this.
   static constexpr std::size_t kMaxWordCount = 4096;
 
-  // `memory` is the address of offset 0. This host's cached copies of its words are current.
-  explicit Round(const std::byte* memory) : memory_(memory) {}
+  // `memory` is the pool's address space.
+  explicit Round(Bytes memory) : memory_(memory) {}
 
   // The next access does not have to follow the previous one.
   void begin_batch() { next_stage_ = first_open_stage_; }
@@ -45,6 +45,7 @@ class Round {
 
  private:
   static constexpr std::uint32_t kNoStage = UINT32_MAX;
+  static constexpr std::uint64_t kRegionBytes = 64 << 10;
 
   struct Word {
     // kAllOnes in an unused entry.
@@ -61,9 +62,13 @@ class Round {
   };
 
   [[nodiscard]] Word& find_word(PoolOffset offset);
+  [[nodiscard]] std::uint64_t load_current_word(PoolOffset offset);
   void add_write(Word& word);
 
-  const std::byte* memory_;
+  Bytes memory_;
+  // By region. This host may have cached a word while another served the pool. After one flush its
+  // copies stay current, because it is the only writer.
+  std::vector<bool> is_flushed_;
   // A hash table with linear probing.
   std::vector<Word> words_ = std::vector<Word>(kMaxWordCount);
   std::vector<Word*> used_words_;
