@@ -30,3 +30,21 @@ Mappings are now aligned to 2 MiB.
 
 The development machine has no protection keys. That path has run only under QEMU's emulation, so its
 cost is not measured.
+
+## False fences at 1,000 nodes: not the seals
+
+`replay` of `correlated_failures` with 1,000 nodes on a busy machine fenced healthy nodes. Kernel stacks
+showed the sealers queued in `mprotect` on the file's `i_mmap` lock, so that was the first guess.
+
+| Version | Healthy nodes fenced, by run | Page faults |
+|---|---|---|
+| The slabs, with no seals | 0, 1, 0 | 2.3M |
+| `mprotect` for each seal | 4, 2, 0, 2 | 4.4M |
+| `userfaultfd` write protection for each seal | 713, 5, 16 | |
+| Also for each close: 40,000 `mprotect` calls instead of 107,000 | 0, 14, 112 | 4.6M |
+| That, and the huge pages mapped at attach | 0, 0, 0 | 1.9M |
+| **`mprotect`, and the huge pages mapped at attach** | 0, 0, 0 | 1.7M |
+
+The likely cause is the readers' faults. Hot values now move through ever new segments, so all nodes
+fault on the same huge pages, and a fault holds its page's lock while its thread is preempted.
+`userfaultfd` was removed again.

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <list>
-#include <random>
 #include <thread>
 
 #include "fabric/child_process.h"
@@ -54,15 +53,16 @@ class NativeTest : public testing::Test {
   [[nodiscard]] std::shared_ptr<Host> make_other_host() const {
     return std::make_shared<OtherHost>(pool_.get_path(), HostId{2, 3, 4});
   }
-  // It must be called while this process has one thread.
-  [[nodiscard]] std::unique_ptr<ChildProcess> spawn_restarting_server() const {
-    return std::make_unique<ChildProcess>([this] {
-      for (std::mt19937 generator(1);;) {  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-        const ChildProcess server([this] {
-          const auto running = start_server().value();
-          return pause();
-        });
-        std::this_thread::sleep_for(1us * (5000 + generator() % 20000));
+  // Starts pool processes that are each killed after a random time around `mean_lifetime`. It must
+  // be called while this process has one thread.
+  [[nodiscard]] std::unique_ptr<ChildProcess> spawn_servers(Duration mean_lifetime) const {
+    return std::make_unique<ChildProcess>([=, this] {
+      for (std::uint64_t index = 1;; ++index) {
+        ChildProcess([&] {
+          const auto server = start_server().value();
+          std::this_thread::sleep_for(mean_lifetime * (500 + mix_bits(index) % 1000) / 1000);
+          return raise(SIGKILL);
+        }).wait_for_exit();
       }
       return 0;
     });
@@ -76,7 +76,7 @@ class NativeTest : public testing::Test {
 };
 
 TEST_F(NativeTest, KilledPoolProcessLosesAndRepeatsNoOperation) {
-  const auto servers = spawn_restarting_server();
+  const auto servers = spawn_servers(15ms);
   TestPort port(*fabric_, runtime_, 0);
   const TimePoint end_time = runtime_.get_time() + 2s;
   std::atomic<std::uint64_t> total_count{0};
@@ -170,7 +170,7 @@ TEST_F(NativeTest, OtherHostIsQuarantinedUntilAnOperatorConfirms) {
 }
 
 TEST_F(NativeTest, OnlyTheRequestLinesAndTheUnsealedTailAreWritable) {
-  const auto servers = spawn_restarting_server();
+  const auto servers = spawn_servers(1h);
   TestPort port(*fabric_, runtime_, 2);
   const Incarnation self = port.get_incarnation();
   const std::uint64_t sealed_bytes = geometry_.get_segment_bytes() - kSealBytes;

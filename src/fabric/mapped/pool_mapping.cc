@@ -153,6 +153,18 @@ Result<MutableBytes> map_file(const PoolFile& file, std::uint64_t size, int prot
   return MutableBytes(address, size);
 }
 
+// A fault inside a read section waits for its huge page's lock, which a preempted thread of another
+// node may hold for longer than a lease. So existing huge pages are mapped at once, up to about
+// 50 ms worth of them.
+void map_huge_pages(const PoolFile& file, MutableBytes mapping) {
+  constexpr std::uint64_t kMaxBytes = std::uint64_t{64} << 30;
+  struct stat status = {};
+  if (fstat(file.get_descriptor(), &status) == 0 && status.st_blksize == 2 << 20 &&
+      status.st_blocks * 512 >= status.st_size) {
+    madvise(mapping.data(), std::min(mapping.size(), kMaxBytes), MADV_POPULATE_READ);
+  }
+}
+
 }  // namespace
 
 PoolMapping::PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
@@ -207,6 +219,7 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
                    pkey_mprotect(words, word_bytes, kReadWrite, key) == 0;
   }
   if (!is_protected) return make_system_error("cannot set the page protection of the pool mapping");
+  if (access == Access::node) map_huge_pages(file, whole);
   if (!MappingRegistry::add(mapping.get())) {
     return make_error(ErrorCode::full,
                       concatenate("this process already has ", MappingRegistry::entries.size(),
