@@ -3,8 +3,9 @@
 // An origin page records that a blob was fetched from a repository and verified. A tenant may use
 // the pool's copy only if the registry has just authorised that tenant for a repository with an
 // origin page of the blob. A grant page stands in for an origin page, for one tenant that has
-// proved this through another repository. A source page names one repository of a registry that has
-// an origin page of the blob, or from which a node is loading it.
+// proved this through another repository, or that has fetched the blob with its credentials for the
+// target of a redirect. A source page names one repository of a registry that has an origin page of
+// the blob, or from which a node is loading it.
 #pragma once
 
 #include "image/image_record.h"

@@ -72,6 +72,13 @@ struct Client::State {
     return tl::unexpected(std::move(last_error));
   }
 
+  bool has_used_redirect_credentials(const std::string& registry, const Keychain& keychain) const {
+    return std::ranges::any_of(keychain.get_entries(), [&](const auto& entry) {
+      return entry.second.is_for_redirect ||
+             endpoint_client.has_redirected(registry, entry.first, entry.second);
+    });
+  }
+
   Result<std::string> fetch_document(const Reference& reference, const Keychain& keychain,
                                      const std::string& resource, DocumentDownload::Options limits,
                                      const std::stop_token& stop_token,
@@ -88,7 +95,9 @@ struct Client::State {
     metadata_bytes += download.get_received_bytes();
     RACKPOOL_TRY(status);
     std::string text = download.take_text();
-    if (cache_key) cache->store_document(*cache_key, text);
+    if (cache_key && !has_used_redirect_credentials(reference.repository.registry, keychain)) {
+      cache->store_document(*cache_key, text);
+    }
     return text;
   }
 
@@ -228,6 +237,11 @@ Keychain Client::select_credentials(const std::string& registry, const Keychain&
                              keychain.get_credentials(endpoint.credentials_host));
   }
   return selected;
+}
+
+bool Client::has_used_redirect_credentials(const std::string& registry,
+                                           const Keychain& keychain) const {
+  return state_->has_used_redirect_credentials(registry, keychain);
 }
 
 ClientCounters Client::get_counters() const {

@@ -90,6 +90,11 @@ class Client {
   // of the registry, of its mirrors, and of the hosts that it has redirected to.
   [[nodiscard]] Keychain select_credentials(const std::string& registry,
                                             const Keychain& keychain) const;
+  // Whether `registry` has redirected to another host that required credentials of `keychain`.
+  // Bytes that were fetched with it may then be unavailable to others who can read the same
+  // repository.
+  [[nodiscard]] bool has_used_redirect_credentials(const std::string& registry,
+                                                   const Keychain& keychain) const;
 
   [[nodiscard]] ClientCounters get_counters() const;
 

@@ -44,10 +44,9 @@ class TestRegistry {
   // Returns the bytes of layers that were sent since the last call.
   std::uint64_t take_layer_bytes() { return layer_bytes_.exchange(0); }
   std::size_t count_requests() { return server_.list_requests().size(); }
-
- private:
   MockResponse handle_request(const MockRequest& request);
 
+ private:
   std::mutex mutex_;
   // By request target.
   std::map<std::string, std::string> documents_;
