@@ -179,9 +179,16 @@ bool Catalog::is_obsolete(const ImageRecord& record) const {
          (record.pin.empty() && latest->manifest_digest != record.manifest_digest);
 }
 
-// A chain of the image's lower layers needs the record only if it has no other.
+// The image's own chain needs one record from each repository. A chain of its lower layers needs
+// the record only if it has no other.
 bool Catalog::is_needed(const ImageRecord& record, const ChainPredicate& is_chain_open) const {
-  return is_chain_open(record.tenant, get_chain_id(record.layers)) ||
+  const Digest chain_id = get_chain_id(record.layers);
+  const auto is_replacement = [&](const RecordPointer& other) {
+    return other->sequence > record.sequence && get_chain_id(other->layers) == chain_id &&
+           other->reference.repository == record.reference.repository;
+  };
+  return (is_chain_open(record.tenant, chain_id) &&
+          std::ranges::none_of(search_index(record.tenant, chain_id), is_replacement)) ||
          std::ranges::any_of(record.layers, [&](const ImageLayer& layer) {
            const auto has_chain = [&](auto& other) { return !!other->find_chain(layer.chain_id); };
            return is_chain_open(record.tenant, layer.chain_id) &&

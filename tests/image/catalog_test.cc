@@ -197,5 +197,19 @@ TEST_F(CatalogTest, ListOfAnotherNodeIsCompleteWhileItChanges) {
   }
 }
 
+TEST_F(CatalogTest, VersionsWithTheLayersOfAnOpenChainLeaveOneRecord) {
+  start_rack(1);
+  std::vector<Chain> chains;
+  TestLayer layer = base_;
+  const std::string frame = compress_zstd(build_tar(layer.entries));
+  // An empty frame changes the blob and the manifest, but not the chain id.
+  for (layer.set_blob(frame); chains.size() < 5; layer.set_blob(layer.blob + compress_zstd(""))) {
+    chains.push_back(mount_image(0, registry_.push_image("app", {layer})).value());
+  }
+  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 1; }));
+  evict_all_pages();
+  EXPECT_THAT(verify_files(chains[0], base_), IsOk());
+}
+
 }  // namespace
 }  // namespace rackpool::image::testing
