@@ -10,7 +10,7 @@ from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, USERS, build_data_image, expect_rpc_error, hash_data,
     start_cluster)
 from image_builder import build_image, build_layer
-from rack_driver import EXIT_OTHER, EXIT_USAGE, needs_root, wait_until
+from rack_driver import EXIT_OTHER, EXIT_USAGE, list_processes, needs_root, wait_until
 
 pytestmark = needs_root
 for_each_version = pytest.mark.parametrize("version", VERSIONS)
@@ -128,6 +128,16 @@ def test_down_refuses_under_running_containers(cluster, version):
     containerd.start_process()
     rack.run_command("down", "--force", reap_timeout=0)
     wait_until(lambda: containerd.has_exited(container_id))
+
+
+def test_forced_down_leaves_no_shim(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="2")
+    for pod in [containerd.run_pod() for _ in range(3)] * 3:
+        containerd.start_container(pod, cluster.sandbox_image, SLEEP)
+    assert len(list_processes(str(containerd.socket_path))) == 3
+    rack.run_command("down", "--force", reap_timeout=0)
+    wait_until(lambda: not list_processes(str(containerd.socket_path)))
 
 
 @for_each_version
