@@ -42,6 +42,22 @@ void print_image_table(const Message& images) {
       format_size(total_shared_bytes), format_size(copy_bytes));
 }
 
+// Adds the list of one node to `images`.
+void merge_images(Message& images, const Message& node_images) {
+  images.insert(images.end(), node_images.begin(), node_images.end());
+  std::map<std::array<std::string, 3>, Message> images_by_key;
+  for (const Message& image : images) {
+    const std::array<std::string, 3> key{image.at("tenant"), image.at("image"), image.at("digest")};
+    Message& merged = images_by_key.try_emplace(key, image).first->second;
+    auto node_ids = merged.at("nodes").get<std::set<NodeId>>();
+    node_ids.merge(image.at("nodes").get<std::set<NodeId>>());
+    merged["nodes"] = node_ids;
+    if (image.at("is_mounted")) merged["is_mounted"] = true;
+  }
+  images.clear();
+  for (auto& [key, image] : images_by_key) images.push_back(std::move(image));
+}
+
 class ImagesCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
@@ -53,15 +69,28 @@ class ImagesCommand : public Command {
   Result<int> run_command(const GlobalOptions& options) override {
     Message request{{"operation", "list_images"}, {"is_for_rack", !options.has_explicit_node}};
     if (!lists_all_tenants_) request["tenant"] = options.tenant;
-    RACKPOOL_ASSIGN(images, options.has_explicit_node
-                                ? request_list(options, options.node_id, request)
-                                : query_rack_images(options, request));
+    const auto make_reply = [](Message list) { return RackReply{std::move(list)}; };
+    RACKPOOL_ASSIGN(reply, options.has_explicit_node
+                               ? request_list(options, options.node_id, request).map(make_reply)
+                               : query_rack_images(options, request));
+    Message& images = reply.entries;
+    // A node on this machine can be asked without the pool.
+    request["is_for_rack"] = false;
+    std::erase_if(reply.omitted_node_ids, [&](NodeId node_id) {
+      const Result<Message> node_images = request_list(options, node_id, request);
+      if (node_images) merge_images(images, *node_images);
+      return node_images.has_value();
+    });
     if (prints_json_) {
       std::cout << images.dump(2, ' ', false, Message::error_handler_t::replace) << '\n';
     } else {
       print_image_table(images);
     }
-    return 0;
+    std::ranges::for_each(reply.omitted_node_ids, report_omitted_node);
+    if (reply.omitted_node_ids.empty()) return 0;
+    return make_error(
+        ErrorCode::full,
+        "the list is incomplete; run 'rackpool images --node N' on each omitted node's machine");
   }
 
  private:

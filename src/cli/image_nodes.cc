@@ -12,6 +12,18 @@ namespace {
 // Each paused node occupies a thread until its timeout.
 constexpr std::size_t kMaxThreadCount = 32;
 
+RackReply parse_rack_reply(daemon::Message list) {
+  RackReply reply;
+  for (daemon::Message& element : list) {
+    if (element.is_number()) {
+      reply.omitted_node_ids.push_back(element.get<NodeId>());
+    } else {
+      reply.entries.push_back(std::move(element));
+    }
+  }
+  return reply;
+}
+
 }  // namespace
 
 Result<std::vector<NodeReply>> call_image_nodes(const GlobalOptions& options,
@@ -54,27 +66,30 @@ Result<daemon::Message> request_list(const GlobalOptions& options, NodeId node_i
   return std::move(list);
 }
 
-Result<daemon::Message> query_rack_images(const GlobalOptions& options,
-                                          const daemon::Message& request) {
+void report_omitted_node(NodeId node_id) {
+  std::cerr << "rackpool: the images of node " << static_cast<std::uint32_t>(node_id)
+            << " are omitted, because values leave no space in the pool for their list\n";
+}
+
+Result<RackReply> query_rack_images(const GlobalOptions& options, const daemon::Message& request) {
   const daemon::RackLayout rack{options.rack_directory};
   RACKPOOL_ASSIGN(replies, call_image_nodes(options, {{"operation", "publish_images"}}));
   // A node without images is asked last, because it would have to open its store.
   std::vector<NodeId> node_ids = rack::list_local_nodes(rack);
   for (const NodeReply& reply : replies) {
-    if (!reply.result) {
+    const bool is_available = reply.result || has_error(reply.result, ErrorCode::full);
+    if (!is_available) {
       std::cerr << "rackpool: the list may omit the images of node "
                 << static_cast<std::uint32_t>(reply.node_id) << ": "
                 << reply.result.error().describe() << '\n';
     }
     std::erase(node_ids, reply.node_id);
-    if (reply.result || has_error(reply.result, ErrorCode::full)) {
-      node_ids.insert(node_ids.begin(), reply.node_id);
-    }
+    if (is_available) node_ids.insert(node_ids.begin(), reply.node_id);
   }
   for (const NodeId node_id : node_ids) {
     Result<daemon::Message> reply = request_list(options, node_id, request);
     if (!has_error(reply, ErrorCode::unavailable) && !has_error(reply, ErrorCode::fenced)) {
-      return reply;
+      return std::move(reply).map(parse_rack_reply);
     }
   }
   return make_error(ErrorCode::unavailable, "no node on this machine is available");

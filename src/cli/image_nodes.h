@@ -20,9 +20,18 @@ struct NodeReply {
 [[nodiscard]] Result<daemon::Message> request_list(const GlobalOptions& options, NodeId node_id,
                                                    const daemon::Message& request);
 
+struct RackReply {
+  daemon::Message entries = daemon::Message::array();
+  // The nodes whose lists of images have no space in the pool.
+  std::vector<NodeId> omitted_node_ids;
+};
+
+// Names `node_id`, one of RackReply::omitted_node_ids, on standard error.
+void report_omitted_node(NodeId node_id);
+
 // Has the nodes on this machine publish their images, and requests a list from one that is
 // available. Names each node whose images may be out of date on standard error.
-[[nodiscard]] Result<daemon::Message> query_rack_images(const GlobalOptions& options,
-                                                        const daemon::Message& request);
+[[nodiscard]] Result<RackReply> query_rack_images(const GlobalOptions& options,
+                                                  const daemon::Message& request);
 
 }  // namespace rackpool::cli

@@ -131,7 +131,8 @@ class TenantsCommand : public Command {
     RACKPOOL_ASSIGN(usage_by_tenant, count_values(node));
     RACKPOOL_ASSIGN(image_tenants,
                     query_rack_images(options, {{"operation", "list_image_tenants"}}));
-    for (const daemon::Message& entry : image_tenants) {
+    std::ranges::for_each(image_tenants.omitted_node_ids, report_omitted_node);
+    for (const daemon::Message& entry : image_tenants.entries) {
       usage_by_tenant[entry.at("tenant")].image_bytes = entry.at("resident_bytes");
     }
     Tenants tenants(usage_by_tenant.begin(), usage_by_tenant.end());

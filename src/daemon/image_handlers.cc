@@ -100,8 +100,11 @@ Result<Message> handle_mount(ImageServices& services, const Message& request,
 }
 
 // Sends `list` in parts, because a message has a size limit. The last reply is an empty array.
-Result<Message> send_list(const Message& list, Connection& connection) {
+// `omitted_node_ids` follow the list's objects, as numbers.
+Result<Message> send_list(Message list, std::span<const NodeId> omitted_node_ids,
+                          Connection& connection) {
   constexpr std::ptrdiff_t kPartSize = 256;
+  std::copy(omitted_node_ids.begin(), omitted_node_ids.end(), std::back_inserter(list));
   for (auto part = list.begin(); part != list.end();) {
     const auto end = part + std::min(kPartSize, list.end() - part);
     RACKPOOL_TRY(connection.send_reply(Message(std::exchange(part, end), end)));
@@ -114,7 +117,8 @@ Result<Message> list_images(ImageServices& services, const Message& request,
   std::optional<std::string_view> tenant;
   if (request.contains("tenant")) tenant = get_tenant(request);
   const auto scope = request.at("is_for_rack") ? image::ListScope::rack : image::ListScope::node;
-  RACKPOOL_ASSIGN(images, services.store->list_images(tenant, scope));
+  std::vector<NodeId> omitted_node_ids;
+  RACKPOOL_ASSIGN(images, services.store->list_images(tenant, scope, &omitted_node_ids));
   Message list = Message::array();
   for (const image::ImageUsage& image : images) {
     list.push_back({{"tenant", image.tenant},
@@ -128,12 +132,13 @@ Result<Message> list_images(ImageServices& services, const Message& request,
                     {"is_mounted", image.is_mounted},
                     {"nodes", image.node_ids}});
   }
-  return send_list(list, connection);
+  return send_list(std::move(list), omitted_node_ids, connection);
 }
 
 Result<Message> list_image_tenants(ImageServices& services, const Message&,
                                    Connection& connection) {
-  RACKPOOL_ASSIGN(tenants, services.store->list_tenants());
+  std::vector<NodeId> omitted_node_ids;
+  RACKPOOL_ASSIGN(tenants, services.store->list_tenants(&omitted_node_ids));
   Message list = Message::array();
   for (const auto& [tenant, usage] : tenants) {
     list.push_back({{"tenant", tenant},
@@ -141,7 +146,7 @@ Result<Message> list_image_tenants(ImageServices& services, const Message&,
                     {"size_bytes", usage.size_bytes},
                     {"resident_bytes", usage.resident_bytes}});
   }
-  return send_list(list, connection);
+  return send_list(std::move(list), omitted_node_ids, connection);
 }
 
 Result<Message> publish_images(ImageServices& services, const Message&, Connection&) {

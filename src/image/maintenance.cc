@@ -18,7 +18,8 @@ Maintenance::Maintenance(Context& context, Refetcher& refetcher)
     : context_(context),
       refetcher_(refetcher),
       reopen_deadline_(Clock::now() + context.options.retry_timeout),
-      images_(context.pool, make_name("images", {}), context.options.protection_interval) {
+      images_(context.pool, make_name("images", {}), context.options.protection_interval,
+              /*uses_marker=*/true) {
   thread_ = std::jthread([this] { run_steps(context_.stop_source.get_token()); });
 }
 
@@ -86,7 +87,8 @@ void Maintenance::run_steps(const std::stop_token& stop_token) {
   }
 }
 
-Result<std::vector<ListedImage>> Maintenance::list_images(ListScope scope) const {
+Result<std::vector<ListedImage>> Maintenance::list_images(
+    ListScope scope, std::vector<NodeId>* omitted_node_ids) const {
   std::vector<ListedImage> images;
   for (const RecordPointer& record : context_.catalog.list_records()) {
     if (record->is_removed) continue;
@@ -96,9 +98,13 @@ Result<std::vector<ListedImage>> Maintenance::list_images(ListScope scope) const
   if (scope == ListScope::node) return images;
   // The caller can ask another node instead of waiting for a rejoin.
   RACKPOOL_TRY(context_.pool.run_once(&Session::check_attached));
-  RACKPOOL_TRY(images_.read_entries([&](NodeId node_id, std::string_view entry) {
+  const auto add_image = [&](NodeId node_id, std::string_view entry) {
     if (auto image = decode_listed_image(node_id, entry)) images.push_back(std::move(*image));
-  }));
+  };
+  // A node restores an evicted list in its next step.
+  const Duration timeout = 2 * context_.options.protection_interval / kStepsPerInterval;
+  RACKPOOL_ASSIGN(node_ids, images_.read_entries(add_image, timeout));
+  if (omitted_node_ids != nullptr) *omitted_node_ids = std::move(node_ids);
   return images;
 }
 

@@ -22,7 +22,8 @@ class Maintenance {
   // Returns `chain`, or an equal chain that another thread has added first.
   [[nodiscard]] ChainPointer add_chain(const ChainPointer& chain);
 
-  [[nodiscard]] Result<std::vector<ListedImage>> list_images(ListScope scope) const;
+  [[nodiscard]] Result<std::vector<ListedImage>> list_images(
+      ListScope scope, std::vector<NodeId>* omitted_node_ids = nullptr) const;
   // Updates this node's entries in the rack's list of images.
   [[nodiscard]] Status publish_images();
 

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "base/waiting.h"
 
 namespace rackpool::image {
 namespace {
@@ -15,6 +16,7 @@ constexpr std::size_t kAverageChunkBytes = 32 << 10;
 constexpr std::size_t kChunkIdLength = 32;
 // A reader starts again if the node replaces a chunk meanwhile.
 constexpr int kMaxReadAttemptCount = 3;
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 
 // Returns each page whole, or empty if it is absent.
 Result<std::vector<std::string>> read_pages(PoolAccess& pool, std::span<const std::string> names) {
@@ -59,9 +61,34 @@ void RackList::set_entries(std::span<const std::string> entries) {
   if (std::exchange(head_, head) != head && std::exchange(is_published_, false)) head_slot_ ^= 1;
 }
 
+Result<std::optional<LoadLock>> RackList::try_acquire_marker(Incarnation incarnation) const {
+  const std::string name = make_page_name(incarnation, "marker");
+  std::optional<LoadLock> marker;
+  RACKPOOL_TRY(pool_.run_once([&](Session& session) {
+    return LoadLockWaiter(make_shared_key(name), Duration::max())
+        .try_acquire(session)
+        .map([&](auto acquired) { marker = std::move(acquired); });
+  }));
+  return marker;
+}
+
+Result<bool> RackList::is_marker_held(Incarnation incarnation) const {
+  return try_acquire_marker(incarnation).map([](const auto& marker) { return !marker; });
+}
+
+// A fence releases the marker, and so does a takeover in a full lock table.
+Status RackList::update_marker(Incarnation incarnation) {
+  RACKPOOL_ASSIGN(is_held, is_marker_held(incarnation));
+  if (is_held) return {};
+  marker_.reset();
+  return try_acquire_marker(incarnation).map([&](auto marker) { marker_ = std::move(marker); });
+}
+
 Status RackList::publish_entries() {
+  if (chunks_.empty()) marker_.reset();
   if (chunks_.empty() && published_names_.empty()) return {};
   RACKPOOL_ASSIGN(incarnation, pool_.get_incarnation());
+  if (uses_marker_ && !chunks_.empty()) RACKPOOL_TRY(update_marker(incarnation));
   // The head is last, so that a reader who finds it also finds its chunks.
   std::vector<std::string> names;
   for (std::size_t offset = 0; offset < head_.size(); offset += kChunkIdLength) {
@@ -94,6 +121,10 @@ Result<std::optional<std::string>> RackList::read_chunks(Incarnation incarnation
                               make_page_name(incarnation, "0")};
   RACKPOOL_ASSIGN(heads, read_pages(pool_, head_names));
   const std::string head = std::ranges::max(heads);
+  if (uses_marker_ && head.empty()) {
+    RACKPOOL_ASSIGN(has_entries, is_marker_held(incarnation));
+    if (has_entries) return std::nullopt;
+  }
   std::vector<std::string> names;
   for (std::size_t offset = 0; offset < head.size(); offset += kChunkIdLength) {
     names.push_back(make_page_name(incarnation, head.substr(offset, kChunkIdLength)));
@@ -107,15 +138,23 @@ Result<std::optional<std::string>> RackList::read_chunks(Incarnation incarnation
   return bytes;
 }
 
-Status RackList::read_entries(const std::function<void(NodeId, std::string_view)>& visit) const {
+Result<std::vector<NodeId>> RackList::read_entries(
+    const std::function<void(NodeId, std::string_view)>& visit, Duration timeout) const {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  std::vector<NodeId> omitted_node_ids;
   RACKPOOL_ASSIGN(nodes, pool_.list_attached_nodes());
   for (const auto& [node_id, incarnation] : nodes) {
     if (node_id == pool_.get_node_id()) continue;
     std::optional<std::string> bytes;
-    for (int attempt = 0; attempt < kMaxReadAttemptCount && !bytes; ++attempt) {
+    for (int attempt = 0; !bytes; ++attempt) {
+      if (attempt >= kMaxReadAttemptCount) {
+        if (std::chrono::steady_clock::now() >= deadline) break;
+        sleep_unless_stopped(kPollInterval, {});
+      }
       RACKPOOL_ASSIGN(chunks, read_chunks(incarnation));
       bytes = std::move(chunks);
     }
+    if (!bytes) omitted_node_ids.push_back(node_id);
     for (std::size_t offset = 0; bytes && offset + sizeof(EntrySize) <= bytes->size();) {
       EntrySize size = 0;
       std::memcpy(&size, bytes->data() + offset, sizeof size);
@@ -123,7 +162,7 @@ Status RackList::read_entries(const std::function<void(NodeId, std::string_view)
       offset += sizeof size + size;
     }
   }
-  return {};
+  return omitted_node_ids;
 }
 
 }  // namespace rackpool::image

@@ -107,15 +107,17 @@ Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id)
 }
 
 Result<std::vector<ImageUsage>> Store::list_images(std::optional<std::string_view> tenant,
-                                                   ListScope scope) {
-  RACKPOOL_ASSIGN(images, state_->maintenance.list_images(scope));
+                                                   ListScope scope,
+                                                   std::vector<NodeId>* omitted_node_ids) {
+  RACKPOOL_ASSIGN(images, state_->maintenance.list_images(scope, omitted_node_ids));
   std::erase_if(images,
                 [&](const auto& image) { return tenant && image.record->tenant != tenant; });
   return measure_images(state_->context, images);
 }
 
-Result<std::map<std::string, TenantImageUsage>> Store::list_tenants() {
-  RACKPOOL_ASSIGN(images, state_->maintenance.list_images(ListScope::rack));
+Result<std::map<std::string, TenantImageUsage>> Store::list_tenants(
+    std::vector<NodeId>* omitted_node_ids) {
+  RACKPOOL_ASSIGN(images, state_->maintenance.list_images(ListScope::rack, omitted_node_ids));
   return measure_tenants(state_->context, images);
 }
 

@@ -241,11 +241,14 @@ class Store {
   [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id);
 
   // Lists the images of `tenant`, or all if it is nullopt. Those of another node are as it last
-  // published them, which it does within a second of a change.
-  [[nodiscard]] Result<std::vector<ImageUsage>> list_images(std::optional<std::string_view> tenant,
-                                                            ListScope scope = ListScope::node);
+  // published them, which it does within a second of a change. `omitted_node_ids`, unless null,
+  // receives the nodes whose lists have no space in the pool.
+  [[nodiscard]] Result<std::vector<ImageUsage>> list_images(
+      std::optional<std::string_view> tenant, ListScope scope = ListScope::node,
+      std::vector<NodeId>* omitted_node_ids = nullptr);
   // Returns the images of the whole rack, summed by tenant.
-  [[nodiscard]] Result<std::map<std::string, TenantImageUsage>> list_tenants();
+  [[nodiscard]] Result<std::map<std::string, TenantImageUsage>> list_tenants(
+      std::vector<NodeId>* omitted_node_ids = nullptr);
   // Publishes this node's list of images now.
   [[nodiscard]] Status publish_images();
 

@@ -76,6 +76,32 @@ def test_moving_tag_leaves_one_version_and_remove_leaves_none(make_rack, registr
     wait_until(lambda: rack.get_metrics()["rackpool_mount_trees"] + count_node_files(rack) == 0)
 
 
+def test_images_are_listed_or_their_node_is_named_while_values_fill_the_index(make_rack, registry):
+    rack = make_rack(nodes=2, pool_size="32MiB", index_capacity=16)
+    # Node 1's list has more pages than the few index entries that values leave free.
+    image = build_image([build_layer({"file": b""})] * 200)
+    common, *others = (registry.push_image(f"app:{tag}", image) for tag in range(24))
+    for node, reference in [(0, common), (1, common), *((1, other) for other in others)]:
+        rack.run_command("pull", reference, node=node)
+    exit_codes = [rack.run_command("put", str(key), input=b"value", check=False).returncode
+                  for key in range(40)]
+    assert exit_codes[-1] == EXIT_FULL
+    entries = json.loads(rack.run_command("images", "--json").stdout)
+    assert {entry["image"]: entry["nodes"] for entry in entries} == {
+        common: [0, 1], **{other: [1] for other in others}}
+
+    # Without its socket, a node is as unreachable as one on another machine.
+    socket_path = rack.directory / "nodes/1/control.sock"
+    hidden_path = socket_path.rename(rack.directory / "hidden")
+    try:
+        images, tenants = (rack.run_command(name, check=False) for name in ("images", "tenants"))
+    finally:
+        hidden_path.rename(socket_path)
+    assert (images.returncode, tenants.returncode) == (EXIT_FULL, 0)
+    assert common.encode() in images.stdout
+    assert "node 1 are omitted" in images.stderr and "node 1 are omitted" in tenants.stderr
+
+
 def test_refetch_uses_the_rotated_password_and_no_other_is_stored(make_rack, tmp_path):
     rack = make_rack(nodes=1, pool_size="32MiB")
     auth_file = tmp_path / "config.json"
