@@ -9,7 +9,7 @@
 
 #include "base/errors.h"
 #include "daemon/client.h"
-#include "daemon/request_admission.h"
+#include "image/request_admission.h"
 
 namespace rackpool::daemon {
 namespace {
@@ -46,12 +46,12 @@ Result<Message> dispatch_request(const Message& request, Connection& connection,
 }
 
 void serve_connection(Connection& connection, const HandlerTable& handlers,
-                      RequestAdmission& admission) {
+                      image::RequestAdmission& admission) {
   ::pthread_setname_np(::pthread_self(), "control");
   connection.check_client();
   Result<Message> message = connection.receive_request();
   if (has_error(message, ErrorCode::timeout)) return connection.send_busy();
-  RequestAdmission::Ticket ticket;
+  image::RequestAdmission::Ticket ticket;
   if (message) {
     ticket = admission.try_admit(
         get_text_field(*message, "operation"), get_text_field(*message, "tenant"),
@@ -64,7 +64,7 @@ void serve_connection(Connection& connection, const HandlerTable& handlers,
 
 void accept_connection(int listener, std::vector<std::weak_ptr<Connection>>& connections,
                        const HandlerTable& handlers,
-                       const std::shared_ptr<RequestAdmission>& admission) {
+                       const std::shared_ptr<image::RequestAdmission>& admission) {
   FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   if (!socket || !set_socket_timeout(socket.get(), SO_RCVTIMEO, kSilenceTimeout)) {
     spdlog::warn(make_system_error("cannot accept a control connection").value().message);
@@ -146,7 +146,8 @@ void serve_control_socket(int listener, int stop_descriptor, const HandlerTable&
   constexpr int kPollTimeoutMs = kHeartbeatInterval / std::chrono::milliseconds(1);
   std::vector<std::weak_ptr<Connection>> connections;
   // A fifth of the connections is left for requests that have not been read yet.
-  const auto admission = std::make_shared<RequestAdmission>(get_max_connection_count() * 4 / 5);
+  const auto admission =
+      std::make_shared<image::RequestAdmission>(get_max_connection_count() * 4 / 5);
   Clock::time_point next_heartbeat_time;
   while (true) {
     std::array<pollfd, 2> sources{{{stop_descriptor, POLLIN}, {listener, POLLIN}}};

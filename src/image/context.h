@@ -31,6 +31,7 @@ struct Context {
   TableStore tables;
   Catalog catalog;
   LoadLimiter load_limiter{options.limits.max_load_memory_bytes};
+  MemoryBudget refetch_memory_budget{options.limits.max_refetch_memory_bytes};
   // A merge holds its tree in memory. It waits for no registry, so tenants share the permits.
   std::counting_semaphore<> merge_permits{kMaxConcurrentMergeCount};
 

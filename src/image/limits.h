@@ -40,6 +40,9 @@ struct ImageLimits {
   // For the tables and zstd windows of all loads of a node together. It holds one layer at the
   // limits.
   std::uint64_t max_load_memory_bytes = std::uint64_t{1280} << 20;
+  // For the zstd windows of all refetches of a node together. It is separate, so that no pull can
+  // fail the read of a running container.
+  std::uint64_t max_refetch_memory_bytes = std::uint64_t{1280} << 20;
 
   // Returns the limits for an image whose blobs have `compressed_bytes`. A few kilobytes can encode
   // gigabytes of names or holes, which would cost the node far more than they cost the tenant.

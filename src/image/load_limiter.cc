@@ -1,12 +1,9 @@
 #include "image/load_limiter.h"
 
-#include "base/errors.h"
-
 namespace rackpool::image {
 
 LoadLimiter::Permit::~Permit() {
   const std::lock_guard lock(limiter_.mutex_);
-  limiter_.charged_bytes_ -= charged_bytes_;
   if (is_shared()) {
     --limiter_.shared_count_;
   } else {
@@ -19,21 +16,6 @@ LoadLimiter::Permit::~Permit() {
     waiter.granted.notify_one();
     break;
   }
-}
-
-Status LoadLimiter::Permit::charge_memory(std::uint64_t size) {
-  const std::uint64_t excess_bytes = size - std::min(size, kGuaranteedMemoryBytes);
-  const std::lock_guard lock(limiter_.mutex_);
-  // A refused load is about to free its memory, and must not get another one refused.
-  limiter_.charged_bytes_ -= std::exchange(charged_bytes_, 0);
-  if (limiter_.charged_bytes_ + excess_bytes > limiter_.memory_budget_bytes_) {
-    return make_error(ErrorCode::full,
-                      concatenate("the load needs ", size, " bytes of memory, but other loads use ",
-                                  limiter_.charged_bytes_, " of the node's budget of ",
-                                  limiter_.memory_budget_bytes_));
-  }
-  limiter_.charged_bytes_ += charged_bytes_ = excess_bytes;
-  return {};
 }
 
 std::unique_ptr<LoadLimiter::Permit> LoadLimiter::try_acquire(const std::string& tenant) {

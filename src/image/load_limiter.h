@@ -1,8 +1,7 @@
 // Bounds the layer loads of one node, and with them its memory.
 //
 // All tenants compete for the shared permits, which a slow registry can hold for long. So a tenant
-// can also get one reserved permit, for a load with smaller buffers. In the same way, each load
-// has kGuaranteedMemoryBytes for its table and its decoder, and all share a budget for the rest.
+// can also get one reserved permit, for a load with smaller buffers.
 #pragma once
 
 #include <condition_variable>
@@ -12,7 +11,7 @@
 #include <set>
 #include <string>
 
-#include "rackpool/result.h"
+#include "image/memory_budget.h"
 
 namespace rackpool::image {
 
@@ -21,29 +20,25 @@ class LoadLimiter {
  public:
   static constexpr std::size_t kSharedPermitCount = 8;
   static constexpr std::size_t kReservedPermitCount = 56;
-  static constexpr std::uint64_t kGuaranteedMemoryBytes = 16 << 20;
 
   explicit LoadLimiter(std::uint64_t memory_budget_bytes = 0)
-      : memory_budget_bytes_(memory_budget_bytes) {}
+      : memory_budget_(memory_budget_bytes) {}
 
-  class Permit {
+  class Permit : public MemoryBudget::Charge {
    public:
     Permit(const Permit&) = delete;
     ~Permit();
 
     [[nodiscard]] bool is_shared() const { return tenant_.empty(); }
-    // Sets the load's memory to `size`, or fails with `full` if the budget does not allow that.
-    [[nodiscard]] Status charge_memory(std::uint64_t size);
 
    private:
     friend class LoadLimiter;
     Permit(LoadLimiter& limiter, std::string tenant)
-        : limiter_(limiter), tenant_(std::move(tenant)) {}
+        : Charge(limiter.memory_budget_), limiter_(limiter), tenant_(std::move(tenant)) {}
 
     LoadLimiter& limiter_;
     // Whose reserved permit this is, or empty.
     std::string tenant_;
-    std::uint64_t charged_bytes_ = 0;
   };
 
   // Returns null if no permit is free for `tenant`, which is not empty.
@@ -63,9 +58,8 @@ class LoadLimiter {
   // Requires `mutex_`.
   [[nodiscard]] std::unique_ptr<Permit> take_permit(const std::string& tenant);
 
-  const std::uint64_t memory_budget_bytes_;
+  MemoryBudget memory_budget_;
   std::mutex mutex_;
-  std::uint64_t charged_bytes_ = 0;
   std::size_t shared_count_ = 0;
   std::set<std::string> reserving_tenants_;
   std::list<Waiter> waiters_;

@@ -74,6 +74,9 @@ Result<bool> Refetcher::advance_read(const Request& request) {
   FetchState best_state = FetchState::refused;
   Error best_error{ErrorCode::not_found, "the image has been removed"};
   std::shared_ptr<Source> best_source;
+  // As many further sources are asked as have been late, so that thousands take only seconds.
+  std::size_t late_count = 0;
+  std::size_t on_time_count = 0;
   for (const std::string& tenant : request.tenants) {
     for (const LayerSource& origin :
          list_layer_sources(context_.catalog, tenant, request.diff_id)) {
@@ -87,14 +90,15 @@ Result<bool> Refetcher::advance_read(const Request& request) {
       }
       Error error{ErrorCode::io_error, origin.get_name() + " does not respond"};
       const FetchState state = advance_candidate(request, candidate, error);
-      if (state == FetchState::on_time) return false;
+      if (state == FetchState::on_time && ++on_time_count >= late_count) return false;
+      if (state == FetchState::failing || state == FetchState::slow) ++late_count;
       if (state >= best_state) {
         std::tie(best_state, best_error, best_source) = std::tie(state, error, candidate.source);
       }
     }
   }
   if (best_state == FetchState::refused) return tl::unexpected(best_error);
-  if (best_state == FetchState::slow || !best_source->timeout.has_expired(request.arrival_time)) {
+  if (best_state >= FetchState::slow || !best_source->timeout.has_expired(request.arrival_time)) {
     return false;
   }
   best_source->timeout.record_expiry();
@@ -148,10 +152,12 @@ Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
     source.failures.clear();
   }
   const bool is_fetching = source.fetches.contains(candidate.span_index);
+  bool has_failed_since_arrival = false;
   for (const std::size_t span_index : {kWholeBlob, candidate.span_index}) {
     if (!source.failures.contains(span_index)) continue;
     const Failure& failure = source.failures[span_index];
     error = failure.error;
+    has_failed_since_arrival |= failure.time >= request.arrival_time;
     // Only a transient failure is worth a second attempt for the same read.
     const bool is_final =
         failure.time >= request.arrival_time &&
@@ -173,11 +179,17 @@ Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
   const Fetch& fetch = (entry != source.fetches.end() ? entry : source.fetches.begin())->second;
   const bool has_stalled = now - fetch.progress_time.load() > kStallInterval;
   source.is_degraded |= has_stalled || now > fetch.due_time;
-  if (has_stalled) return FetchState::failing;
+  // Of many failing sources, one has always just begun its next attempt, which is no progress.
+  if (has_stalled || (has_failed_since_arrival && !fetch.has_bytes)) return FetchState::failing;
   return source.is_degraded ? FetchState::slow : FetchState::on_time;
 }
 
 void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index) try {
+  const ImageRecord& record = *candidate.origin.record;
+  RequestAdmission::Ticket ticket =
+      admission_.try_admit(record.reference.repository.registry,
+                           candidate.origin.layer->blob.digest.to_hex(), record.tenant);
+  if (!ticket) return;
   join_ended_threads();
   const std::uint64_t size =
       candidate.fetcher ? candidate.fetcher->get_reader().get_span_bytes(candidate.span_index)
@@ -186,22 +198,23 @@ void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index
   fetch.due_time = Clock::now() + kStallInterval + (size >> 20) * kDurationPerMebibyte;
   fetch.progress_time = Clock::now();
   fetch.is_retry = !candidate.source->failures.empty();
+  fetch.ticket = std::move(ticket);
   threads_.push_back(std::async(std::launch::async, [this, candidate, page_index, &fetch] {
-    finish_fetch(candidate, candidate.fetcher ? fetch_span(candidate, page_index, fetch)
-                                              : load_table(candidate.origin, fetch));
+    if (candidate.fetcher) return fetch_span(candidate, page_index, fetch);
+    finish_fetch(candidate, load_table(candidate.origin, fetch));
   }));
 } catch (const std::system_error&) {
   // The process is at its thread limit. The read tries again at its next poll.
   candidate.source->fetches.erase(candidate.span_index);
 }
 
-Status Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch) {
+void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch) {
   const LayerSource& origin = candidate.origin;
   const std::stop_token stop_token = context_.stop_source.get_token();
   const auto fetch_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
     // An attempt with other credentials continues after the bytes that the sink has.
     const auto forward_bytes = [&](Bytes bytes) {
-      fetch.progress_time = Clock::now();
+      fetch.record_bytes();
       range = {range.offset + bytes.size(), range.length - bytes.size()};
       return sink(bytes);
     };
@@ -215,12 +228,21 @@ Status Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_inde
   const auto record_progress = [&](Duration stall_duration) {
     if (!fetch.is_retry) fetch.progress_time = Clock::now() - stall_duration;
   };
-  return candidate.fetcher->fetch_page({.source_name = origin.get_name(),
-                                        .fetch_range = fetch_range,
-                                        .page_index = page_index,
-                                        .on_page = std::bind_front(&Refetcher::deliver_page, this),
-                                        .on_wait = record_progress,
-                                        .stop_token = stop_token});
+  // Serving can last for as long as the image runs, so it does not count as a fetch.
+  bool is_serving = false;
+  const auto begin_serving = [&] {
+    is_serving = true;
+    finish_fetch(candidate, {});
+  };
+  const Status status =
+      candidate.fetcher->fetch_page({.source_name = origin.get_name(),
+                                     .fetch_range = fetch_range,
+                                     .page_index = page_index,
+                                     .on_page = std::bind_front(&Refetcher::deliver_page, this),
+                                     .on_wait = record_progress,
+                                     .on_serve = begin_serving,
+                                     .stop_token = stop_token});
+  if (!is_serving) finish_fetch(candidate, status);
 }
 
 Status Refetcher::load_table(const LayerSource& origin, Fetch& fetch) {
@@ -228,7 +250,7 @@ Status Refetcher::load_table(const LayerSource& origin, Fetch& fetch) {
     ImageRecord record = *origin.record;
     record.keychain = keychain;
     return LayerProvider(context_, record, {})
-        .open_layer(*origin.layer, [&] { fetch.progress_time = Clock::now(); })
+        .open_layer(*origin.layer, [&] { fetch.record_bytes(); })
         .map([&](const OpenLayer& table) { std::ignore = add_fetcher(*origin.layer, table); });
   });
 }

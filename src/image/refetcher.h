@@ -9,6 +9,7 @@
 #include <condition_variable>
 
 #include "image/layer_source.h"
+#include "image/request_admission.h"
 #include "image/span_fetcher.h"
 
 namespace rackpool::image {
@@ -43,6 +44,8 @@ class Refetcher {
  private:
   // Stands for the layer table in `Source::fetches`, and for all spans in `Source::failures`.
   static constexpr std::size_t kWholeBlob = SIZE_MAX;
+  // Of the node. Beyond it, a fetch starts only if its registry has no other.
+  static constexpr std::int64_t kMaxFetchCount = 256;
 
   struct Read {
     const Request& request;
@@ -54,6 +57,13 @@ class Refetcher {
     TimePoint due_time;
     std::atomic<TimePoint> progress_time;
     bool is_retry = false;
+    RequestAdmission::Ticket ticket;
+    std::atomic<bool> has_bytes{false};
+
+    void record_bytes() {
+      progress_time = std::chrono::steady_clock::now();
+      has_bytes = true;
+    }
   };
   struct Failure {
     Error error{};
@@ -104,13 +114,14 @@ class Refetcher {
   void join_ended_threads();
 
   // These run on the thread of a fetch.
-  [[nodiscard]] Status fetch_span(const Candidate& candidate, std::uint32_t page_index,
-                                  Fetch& fetch);
+  void fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch);
   [[nodiscard]] Status load_table(const LayerSource& origin, Fetch& fetch);
   void deliver_page(const Digest& digest, Bytes page);
   void finish_fetch(const Candidate& candidate, const Status& status);
 
   Context& context_;
+  // By registry, blob and tenant, so that one that stalls leaves fetches for the others.
+  RequestAdmission admission_{kMaxFetchCount};
   std::mutex mutex_;
   std::condition_variable_any fetch_ended_;
   std::uint64_t ended_fetch_count_ = 0;

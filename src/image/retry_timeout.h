@@ -5,6 +5,8 @@
 // expired one has expired too.
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <mutex>
 
 #include "base/runtime.h"
@@ -21,24 +23,34 @@ class RetryTimeout {
   [[nodiscard]] bool has_expired(TimePoint arrival_time) const {
     const std::lock_guard lock(mutex_);
     return std::chrono::steady_clock::now() - arrival_time >= timeout_ ||
-           (arrival_time >= repeat_start_time_ && arrival_time < repeat_end_time_);
+           std::ranges::any_of(repeat_intervals_, [&](const Interval& interval) {
+             return arrival_time >= interval.start_time && arrival_time < interval.end_time;
+           });
   }
 
   // Records that a read fails because it has expired.
   void record_expiry() {
     const std::lock_guard lock(mutex_);
     const TimePoint now = std::chrono::steady_clock::now();
-    if (now >= repeat_end_time_) repeat_start_time_ = now;
-    repeat_end_time_ = now + kRepeatInterval;
+    if (repeat_intervals_.empty() || now >= repeat_intervals_.back().end_time) {
+      repeat_intervals_.push_back({.start_time = now});
+    }
+    repeat_intervals_.back().end_time = now + kRepeatInterval;
+    while (now - repeat_intervals_.front().end_time > timeout_) repeat_intervals_.pop_front();
   }
 
  private:
   static constexpr Duration kRepeatInterval = std::chrono::milliseconds(500);
 
+  struct Interval {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   const Duration timeout_;
   mutable std::mutex mutex_;
-  TimePoint repeat_start_time_;
-  TimePoint repeat_end_time_;
+  // A repeat may still be waiting for its one attempt when a later interval begins.
+  std::deque<Interval> repeat_intervals_;
 };
 
 }  // namespace rackpool::image

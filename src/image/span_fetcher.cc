@@ -83,8 +83,9 @@ Status SpanFetcher::fetch_page(const Request& request) {
     };
     RACKPOOL_ASSIGN(is_spilled,
                     download_span(request, span_index, should_insert, report_and_answer));
-    return is_large && is_spilled ? serve_span(name, request.stop_token, report_progress)
-                                  : Status{};
+    if (!is_large || !is_spilled) return {};
+    request.on_serve();
+    return serve_span(name, request.stop_token, report_progress);
   };
   return context_.pool.run_single_flight({.name = name,
                                           .is_loaded = read_page,
@@ -118,7 +119,9 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
     return {};
   };
   ++context_.refetch_count;
-  RACKPOOL_TRY(reader_.read_span(span_index, fetch_range, store_page));
+  MemoryBudget::Charge window(context_.refetch_memory_budget);
+  RACKPOOL_TRY(reader_.read_span(span_index, fetch_range, store_page,
+                                 [&](std::uint64_t size) { return window.charge_memory(size); }));
   RACKPOOL_ASSIGN(uncached_count, inserter.finish());
   context_.uncached_page_count += uncached_count;
   lock.lock();

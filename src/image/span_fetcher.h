@@ -37,6 +37,9 @@ class SpanFetcher {
     std::function<void(const Digest&, Bytes page)> on_page;
     // Called while another node's fetch of the span is awaited, with the time since its progress.
     std::function<void(Duration stall_duration)> on_wait;
+    // Called when the download has ended and the call goes on to serve the span. No other function
+    // of the request is called afterwards.
+    std::function<void()> on_serve;
     std::stop_token stop_token;
   };
   // After it has spilled a large span, it returns only once no node has asked for a page of it for

@@ -100,7 +100,8 @@ std::optional<std::size_t> SpanReader::find_span(std::uint32_t page_index) const
 }
 
 Status SpanReader::read_span(std::size_t span_index, const RangeSource& source,
-                             const RecoveredPageSink& sink) const {
+                             const RecoveredPageSink& sink,
+                             const std::function<Status(std::uint64_t)>& check_memory) const {
   BufferPool buffers(kOutputBlockBytes);
   DecoderOptions options{.buffers = &buffers};
   if (span_index > 0) {
@@ -108,8 +109,17 @@ Status SpanReader::read_span(std::size_t span_index, const RangeSource& source,
     if (!table_.windows.empty()) options.start_window = table_.windows[span_index - 1];
   }
   PageAssembler assembler(*this, span_index, options.start.stream_offset, sink);
-  options.on_output = [&](const Block& block) { return assembler.add_bytes(block.get_bytes()); };
-  const auto decoder = create_decoder(table_.summary.compression, options);
+  std::unique_ptr<Decoder> decoder;
+  std::uint64_t output_bytes = 0;
+  options.on_output = [&](const Block& block) -> Status {
+    // The window occupies memory only as far as it has been written.
+    output_bytes += block.size;
+    if (check_memory) {
+      RACKPOOL_TRY(check_memory(std::min(decoder->get_window_bytes(), output_bytes)));
+    }
+    return assembler.add_bytes(block.get_bytes());
+  };
+  decoder = create_decoder(table_.summary.compression, options);
   const auto decode_bytes = [&](Bytes bytes) {
     return assembler.is_done() ? Status{} : decoder->decode(bytes);
   };

@@ -29,8 +29,10 @@ class SpanReader {
   // Returns nullopt for a page of zeros that lies wholly in a hole of a sparse file.
   [[nodiscard]] std::optional<std::size_t> find_span(std::uint32_t page_index) const;
   // Passes every page of the span to `sink`. Fails with `corrupt` if one has another digest.
-  [[nodiscard]] Status read_span(std::size_t span_index, const RangeSource& source,
-                                 const RecoveredPageSink& sink) const;
+  // `check_memory`, if set, receives the size of the decoder's window; an error ends the call.
+  [[nodiscard]] Status read_span(
+      std::size_t span_index, const RangeSource& source, const RecoveredPageSink& sink,
+      const std::function<Status(std::uint64_t)>& check_memory = {}) const;
 
  private:
   class PageAssembler;

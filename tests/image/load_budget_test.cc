@@ -56,7 +56,7 @@ TEST_F(LoadBudgetTest, LoadBeyondTheMemoryBudgetIsRefusedAndASmallOneIsNot) {
 }
 
 TEST(LoadLimiterTest, LoadsShareOneMemoryBudgetAboveTheirGuarantee) {
-  constexpr std::uint64_t kGuaranteedBytes = LoadLimiter::kGuaranteedMemoryBytes;
+  constexpr std::uint64_t kGuaranteedBytes = MemoryBudget::kGuaranteedBytes;
   LoadLimiter limiter(100);
   auto first = limiter.try_acquire("a");
   const auto second = limiter.try_acquire("b");

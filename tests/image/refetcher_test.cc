@@ -2,6 +2,7 @@
 #include <future>
 
 #include "base/errors.h"
+#include "image/retry_timeout.h"
 #include "image/store_fixture.h"
 
 namespace rackpool::image::testing {
@@ -161,6 +162,81 @@ TEST_F(RefetcherTest, FrameLargerThanThePoolIsFetchedOnceInTheRack) {
   }
   for (auto& read : reads) EXPECT_THAT(read.get(), IsOk());
   EXPECT_EQ(registry_.take_layer_bytes(), layer.blob.size());
+}
+
+TEST_F(RefetcherTest, SpansThatTheNodeServesToTheRackDoNotBlockOtherFetches) {
+  constexpr std::size_t kFrameBytes = 128 << 10;
+  options_.checkpoint_interval_bytes = kFrameBytes / 8;
+  options_.retry_timeout = 10s;
+  start_rack(1);
+  TestLayer layer = layer_;
+  const std::string tar = build_tar(layer.entries);
+  std::string frames;
+  for (std::size_t offset = 0; offset < tar.size(); offset += kFrameBytes) {
+    frames += compress_zstd(tar.substr(offset, kFrameBytes));
+  }
+  layer.set_blob(frames);
+  const Chain chain = mount_image(0, registry_.push_image("frames", {layer})).value();
+  // The second fetch of a span spills it.
+  for (int pass = 0; pass < 2; ++pass) {
+    evict_all_pages();
+    registry_.take_layer_bytes();
+    EXPECT_THAT(verify_files(chain, layer), IsOk());
+    EXPECT_GE(registry_.take_layer_bytes(), frames.size());
+  }
+}
+
+TEST_F(RefetcherTest, StalledLayerOfManyTenantsGetsBoundedFetchesAndBlocksNoOther) {
+  options_.retry_timeout = 3s;
+  options_.stall_timeout = 1h;
+  start_rack(1);
+  std::vector<std::string> tenants(600);
+  for (std::size_t index = 0; index < tenants.size(); ++index) {
+    tenants[index] = std::to_string(index);
+    ASSERT_THAT(get_store().pull({tenants[index], reference_}), IsOk());
+  }
+  const Chain chain = mount_image(0, reference_).value();
+  const TestLayer healthy_layer = make_layer("healthy", 1);
+  const Chain healthy_chain =
+      mount_image(0, registry_.push_image("healthy", {healthy_layer})).value();
+  evict_all_pages();
+  stall_repository("production");
+  std::vector<std::byte> image(chain.get_tree().layers[0].get_image_bytes());
+  EXPECT_THAT(chain.read({.output = image}, Clock::now(), tenants), FailsWith(ErrorCode::io_error));
+  const std::filesystem::directory_iterator threads("/proc/self/task");
+  EXPECT_LT(std::distance(begin(threads), end(threads)), tenants.size() / 2);
+  EXPECT_THAT(verify_files(healthy_chain, healthy_layer), IsOk());
+}
+
+TEST_F(RefetcherTest, LargeZstdWindowWaitsForTheMemoryBudgetAndOtherLayersDoNot) {
+  options_.retry_timeout = 1s;
+  options_.limits.max_refetch_memory_bytes = 1 << 20;
+  start_rack(1);
+  TestLayer layer({make_file("zeros", std::string(24 << 20, '\0') + "end")});
+  const std::string tar = build_tar(layer.entries);
+  // Replaces the window descriptor, which follows the magic number and one byte of flags.
+  std::string frame = compress_zstd(tar);
+  frame[5] = (25 - 10) << 3;  // 32 MiB
+  layer.set_blob(frame);
+  const Chain large_chain = mount_image(0, registry_.push_image("large", {layer})).value();
+  const Chain chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  EXPECT_THAT(verify_files(large_chain, layer), FailsWith(ErrorCode::full, "budget"));
+  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+}
+
+TEST(RetryTimeoutTest, RepeatStaysExpiredAfterALaterExpiry) {
+  RetryTimeout timeout(1h);
+  TimePoint arrival_time;
+  do {  // The thread may be descheduled for longer than the interval of repeats.
+    timeout.record_expiry();
+    arrival_time = Clock::now();
+  } while (!timeout.has_expired(arrival_time));
+  std::this_thread::sleep_for(600ms);
+  const TimePoint later_arrival_time = Clock::now() - 1ms;
+  timeout.record_expiry();
+  EXPECT_TRUE(timeout.has_expired(arrival_time));
+  EXPECT_FALSE(timeout.has_expired(later_arrival_time));
 }
 
 }  // namespace

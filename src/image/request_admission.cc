@@ -1,6 +1,6 @@
-#include "daemon/request_admission.h"
+#include "image/request_admission.h"
 
-namespace rackpool::daemon {
+namespace rackpool::image {
 
 std::int64_t RequestAdmission::count_requests(const Group& group) const {
   const auto entry = request_counts_.find(group);
@@ -34,4 +34,4 @@ RequestAdmission::Ticket RequestAdmission::try_admit(const std::string& operatio
           }};
 }
 
-}  // namespace rackpool::daemon
+}  // namespace rackpool::image

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-namespace rackpool::daemon {
+namespace rackpool::image {
 
 // The requests of one operation, and those of one tenant among them, may each hold a fixed multiple
 // of the slots that are still free. A group that is full thus leaves slots for the others.
@@ -36,4 +36,4 @@ class RequestAdmission {
   std::map<Group, std::int64_t> request_counts_;
 };
 
-}  // namespace rackpool::daemon
+}  // namespace rackpool::image
