@@ -17,6 +17,7 @@
 #include "fabric/tcp/protocol.h"
 #include "fabric/tcp/sparse_lines.h"
 #include "fabric/temporary_pool.h"
+#include "membership/lease_timing.h"
 #include "membership/section_table.h"
 
 namespace rackpool::tcp {
@@ -123,15 +124,19 @@ class TcpTest : public testing::Test {
   std::optional<ChildProcess> process_;
 };
 
-TEST_F(TcpTest, QueueingDelayPostponesReadSections) {
+TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
   start_server();
   const auto fabric = connect_fabric().value();
   const std::unique_ptr<Port> port = create_port(fabric->attach({.node_count = 2000}).value(),
                                                  geometry_, runtime_, CacheMode::fast, 16384);
   SectionTable sections(Epoch{1}, *port);
   SectionStack stack(sections, sections.claim_slot());
+  const LeaseTiming timing({.node_count = 200, .renew_deadline = 1s, .tick_interval = 50ms},
+                           port->get_renewal_cost());
+  EXPECT_EQ(timing.compute_renewal_interval(port->get_renewal_cost()), 50ms);
   ASSERT_TRUE(fabric->inject_fault(NodeId{0}, LinkFault::delay, 70ms));
   for (int count = 0; count < 12; ++count) EXPECT_EQ(port->load_word(control_), 0);
+  EXPECT_EQ(timing.compute_renewal_interval(port->get_renewal_cost()), 250ms);
 
   const TimePoint start = runtime_.get_time();
   const SectionGuard section(stack);
