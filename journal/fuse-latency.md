@@ -1,5 +1,8 @@
 # Container start and file walks through FUSE
 
+The FUSE tree that this entry tunes was replaced by [layer mounts](layer-mounts.md). The spinning and
+the read-ahead across files remain.
+
 ## Problem
 
 A container from an image in the pool is to start within 1.5x of runc on a warm local directory. The

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <deque>
 #include <thread>
 
 #include "base/errors.h"
@@ -25,7 +26,7 @@ using image::erofs::kBlockBytes;
 
 // A thread waits for its batch before it takes the next. The batch size and the thread count thus
 // bound what is queued ahead of a container's own request.
-constexpr std::uint32_t kMaxBatchBlockCount = 256;
+constexpr std::uint32_t kMaxBatchBlockCount = 1024;
 constexpr std::uint32_t kMaxRangeBlockCount = 512;
 constexpr std::size_t kMaxBatchRangeCount = 32;
 constexpr unsigned kMaxThreadCount = 16;
@@ -42,38 +43,54 @@ FileDescriptor open_file(const FileDescriptor& roots, const std::string& path) {
   return FileDescriptor(::syscall(SYS_openat2, roots.get(), path.c_str(), &how, sizeof how));
 }
 
+struct OpenRange {
+  FileDescriptor file;
+  off_t start = 0;
+  off_t end = 0;
+  // The bytes before it have arrived.
+  off_t offset = start;
+};
+
+// Requests the next part of `range`, and returns whether that was the last.
+//
 // POSIX_FADV_WILLNEED reads single pages, which cost more to cache, to map and to free than the
-// large folios that the kernel gives a sequential reader. So this acts as one. It stops two windows
-// early, so that the kernel's read-ahead ends inside the range.
-void read_large_folios(const FileDescriptor& file, off_t start, off_t end) {
+// large folios that the kernel gives a sequential reader. So this acts as one, from a single page
+// on. It stops two windows early, so that the kernel's read-ahead ends inside the range.
+bool advance_range(OpenRange& range) {
   static const FileDescriptor null_device(::open("/dev/null", O_WRONLY));
-  const off_t read_end = end - 2 * kWindowBytes;
-  if (read_end <= start) return;
-  // Two single pages start the smallest window, and only the first window has single pages.
-  for (const off_t size : {off_t{kBlockBytes}, off_t{kBlockBytes}, read_end}) {
-    ::sendfile(null_device.get(), file.get(), &start, std::min(size, read_end - start));
+  const off_t size =
+      std::min(std::clamp<off_t>(range.offset - range.start, kBlockBytes, kWindowBytes),
+               range.end - range.offset - 2 * kWindowBytes);
+  if (size > 0 && ::sendfile(null_device.get(), range.file.get(), &range.offset, size) > 0) {
+    return false;
   }
+  // The kernel limits each call to one window.
+  for (off_t offset = range.offset; offset < range.end; offset += kWindowBytes) {
+    ::posix_fadvise(range.file.get(), offset, std::min(kWindowBytes, range.end - offset),
+                    POSIX_FADV_WILLNEED);
+  }
+  return true;
 }
 
 // A batch has "<first block> <block count> <path>" and a zero byte for each range.
 void read_batch(const FileDescriptor& roots, std::istringstream batch) {
-  FileDescriptor file;
-  std::string open_path;
-  off_t end = 0;
+  std::deque<OpenRange> ranges;
   for (PrefetchRange range; std::getline(batch >> range.first_block >> range.block_count >> std::ws,
                                          range.path, '\0');) {
-    if (range.path != open_path) file = open_file(roots, open_path = range.path);
     const off_t start = off_t{range.first_block} * kBlockBytes;
-    end = start + off_t{range.block_count} * kBlockBytes;
-    read_large_folios(file, start, end);
-    // The kernel limits each call to one window.
-    for (off_t offset = start; offset < end; offset += kWindowBytes) {
-      ::posix_fadvise(file.get(), offset, std::min(kWindowBytes, end - offset),
-                      POSIX_FADV_WILLNEED);
+    ranges.push_back(
+        {open_file(roots, range.path), start, start + off_t{range.block_count} * kBlockBytes});
+  }
+  // The ranges take turns, so that a part has usually arrived by the next turn of its range.
+  while (!ranges.empty()) {
+    OpenRange range = std::move(ranges.front());
+    ranges.pop_front();
+    if (!advance_range(range)) {
+      ranges.push_back(std::move(range));
+    } else if (char last_byte = 0; ranges.empty()) {
+      std::ignore = ::pread(range.file.get(), &last_byte, 1, range.end - kBlockBytes);
     }
   }
-  char last_byte = 0;
-  std::ignore = ::pread(file.get(), &last_byte, 1, end - kBlockBytes);
 }
 
 void read_batches(const FileDescriptor& roots) {
