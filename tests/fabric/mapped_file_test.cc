@@ -7,6 +7,7 @@
 
 #include "fabric/contract_suite.h"
 #include "fabric/mapped/pool_file.h"
+#include "fabric/sanitizers.h"
 #include "fabric/temporary_pool.h"
 
 namespace rackpool {
@@ -128,7 +129,7 @@ TEST(PoolGeometry, FourTerabytesAreSparseAndAddressable) {
   const TemporaryPool pool(geometry);
   const auto fabric = pool.open_pool();
 #ifdef RACKPOOL_THREAD_SANITIZER
-  if (!fabric) GTEST_SKIP() << "the thread sanitizer leaves no 4 TB of address space";
+  GTEST_SKIP() << "the thread sanitizer leaves no 4 TB of address space";
 #endif
   TestPort writer(*fabric.value(), get_system_runtime(), 1047);
   TestPort reader(*fabric.value(), get_system_runtime(), 0);

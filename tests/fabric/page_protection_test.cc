@@ -3,6 +3,7 @@
 #include "fabric/mapped/pool_file.h"
 #include "fabric/process_mappings.h"
 #include "fabric/protection_key.h"
+#include "fabric/sanitizers.h"
 #include "fabric/temporary_pool.h"
 
 namespace rackpool {
@@ -83,6 +84,9 @@ std::uint64_t get_page_table_bytes() {
 }
 
 TEST(PageTables, DoNotGrowWithTheSegmentsThatANodeHasWritten) {
+#ifdef RACKPOOL_THREAD_SANITIZER
+  GTEST_SKIP() << "the page tables of the sanitizer's shadow memory grow";
+#endif
   const Geometry geometry{
       .pool_id = 1, .port_count = 1, .segment_count = 6144, .segment_shift = 21};
   // A file system on a disk would read ahead at each fault.
