@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <atomic>
+#include <csignal>
 #include <iostream>
 
 #include "base/file_descriptor.h"
@@ -17,6 +18,20 @@ namespace fs = std::filesystem;
 
 using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
+// A signal that ends the process from now on deletes `path` first. Ignored signals stay ignored.
+void delete_on_signal(const std::string& path) {
+  static std::array<char, PATH_MAX> deleted_path{};
+  path.copy(deleted_path.data(), deleted_path.size() - 1);
+  const auto handle_signal = [](int number) {
+    ::unlink(deleted_path.data());
+    ::signal(number, SIG_DFL);
+    ::raise(number);
+  };
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGXFSZ}) {
+    if (::signal(number, handle_signal) == SIG_IGN) ::signal(number, SIG_IGN);
+  }
+}
+
 // Replaces a regular file only once `write` has succeeded and its bytes are durable.
 Status write_file_atomically(fs::path path, const std::function<Status(std::FILE*)>& write) {
   if (fs::exists(path) && !fs::is_regular_file(path)) {
@@ -27,6 +42,7 @@ Status write_file_atomically(fs::path path, const std::function<Status(std::FILE
   std::string partial_path = path.native() + ".partial-XXXXXX";
   const int descriptor = ::mkostemp(partial_path.data(), O_CLOEXEC);
   if (descriptor < 0) return make_system_error("cannot create " + path.native());
+  delete_on_signal(partial_path);
   const File file(::fdopen(descriptor, "w"), std::fclose);
   const FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   Status status = write(file.get());

@@ -2,6 +2,7 @@
 
 import json
 import random
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -174,3 +175,10 @@ def test_an_export_beside_writers_has_every_key_once(rack, make_rack):
     target.run_command("import", "-", input=exports[2].stdout)
     values = read_all_values(target)["default"].values()
     assert [(len(value), len(set(value))) for value in values] == [(100_000, 1)] * 20
+
+
+def test_an_export_that_a_signal_ends_leaves_no_file(source, tmp_path):
+    command = source.build_command("export", tmp_path / "backup", tenant="red")
+    result = subprocess.run(["prlimit", "--fsize=100000", "--core=0", *command])
+    assert result.returncode == -signal.SIGXFSZ
+    assert list(tmp_path.glob("backup*")) == []
