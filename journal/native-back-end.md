@@ -88,3 +88,16 @@ These runs of `torture` shared 32 cores with several hundred other runnable thre
 | The pool process at nice -15 | Failed: fences took up to 4.0 s, and 74 healthy nodes were fenced. The real-time lease threads spun while the thread that they waited for had no core |
 | Its thread at a real-time priority above theirs | Fences within 1.13 s, but its restart fenced all 1,000 nodes. Every waiting thread polled each 2 ms, which left the new process no processor time |
 | Waiters sleep for a quarter of their wait so far, up to 50 ms | Passed, with the failed seed and with a new one. Recovery took at most 1.16 s |
+
+On an idle machine that version passed two runs of three. In the third, healthy nodes were fenced in
+their first incarnation. The suspected cause is page faults, as in [sealed-prefixes.md](sealed-prefixes.md),
+so a native node now maps its request ring and the existing huge pages when it attaches.
+
+## A million seeds
+
+The native simulator passed 1,000,000 seeds. The rack simulator failed 9 of 1,000,000 on the native
+device. In four, a joining node's first lease was one epoch ahead of its first section, because the two
+read the replicated epoch differently; that is fixed. Four leaked a closed segment, and in one an
+allocation waited for too long. Those five were not traced to a cause, and pass on later code.
+
+Prefetching a put's buckets, to warm their address translations, gained nothing: 3.3 us against 3.2 us.

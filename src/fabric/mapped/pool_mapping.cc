@@ -210,7 +210,7 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
     }
   }
   bool is_protected = true;
-  if (access == Access::none) {
+  if (access == Access::none || access == Access::native_node) {
     is_protected = pkey_mprotect(stores->data(), stores->size(), PROT_READ, key) == 0;
   } else if (is_restricted) {
     std::byte* const words = mapping->get_memory(layout.address_space).for_word_stores;
@@ -219,7 +219,7 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
                    pkey_mprotect(words, word_bytes, kReadWrite, key) == 0;
   }
   if (!is_protected) return make_system_error("cannot set the page protection of the pool mapping");
-  if (access == Access::node) map_huge_pages(file, whole);
+  if (access == Access::node || access == Access::native_node) map_huge_pages(file, whole);
   if (!MappingRegistry::add(mapping.get())) {
     return make_error(ErrorCode::full,
                       concatenate("this process already has ", MappingRegistry::entries.size(),

@@ -26,6 +26,8 @@ class PoolMapping {
     node,
     // Only what `set_writable` allows.
     none,
+    // The same, for a node of a native pool.
+    native_node,
   };
 
   // Unless `access` is `all`, words are writable only inside Device, if the processor has

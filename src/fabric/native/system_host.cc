@@ -24,7 +24,13 @@ class SystemMapping final : public Mapping {
 
   [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size,
                                   bool is_writable) override {
-    return mapping_->set_writable(position, size, is_writable);
+    if (!mapping_->set_writable(position, size, is_writable)) return false;
+    // The lease must not wait for a page fault in the request ring.
+    if (is_writable && size == MailboxLayout::kRingBytes) {
+      const ProtectionKeyScope scope(protection_key);
+      madvise(for_stores + position, size, MADV_POPULATE_WRITE);
+    }
+    return true;
   }
 
   void close() override {
@@ -96,7 +102,9 @@ class SystemHost final : public Host {
     if (incarnation != Incarnation::none && !locked_file.try_lock_incarnation(incarnation)) {
       return make_port_conflict_error(get_node_id(incarnation));
     }
-    return map_file(std::move(locked_file), PoolMapping::Access::none);
+    return map_file(std::move(locked_file), incarnation == Incarnation::none
+                                                ? PoolMapping::Access::none
+                                                : PoolMapping::Access::native_node);
   }
 
   [[nodiscard]] bool is_locked(Incarnation incarnation) const override {
