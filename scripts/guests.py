@@ -23,7 +23,8 @@ from typing import Any
 CACHE_DIRECTORY = Path.home() / ".cache/rackpool/guests"
 KERNEL_PACKAGE = "linux-image-6.12-amd64"
 MODULES = ("crc32c_generic", "virtio_pci", "virtio_console", "virtio_net", "9pnet_virtio", "9p",
-           "overlay", "fuse", "erofs", "loop", "nfit", "nd_pmem", "dax_pmem", "device_dax")
+           "overlay", "fuse", "erofs", "loop", "nfit", "nd_pmem", "dax_pmem", "device_dax",
+           "dm_mod")
 INIT_SCRIPT = Path(__file__).with_name("guest_init.sh")
 HOST_ADDRESS = "10.0.2.2"
 BOOT_TIMEOUT_S = 600
@@ -87,10 +88,12 @@ class Guest:
         arguments = f"""
             -nodefaults -no-reboot -display none -machine q35,nvdimm=on -accel tcg,thread=multi
             -cpu max,la57=off -smp {core_count}
-            -m {memory_mib}M,slots=2,maxmem={memory_mib + 2 * (device_bytes >> 20)}M
+            -m {memory_mib}M,slots=2,maxmem={memory_mib + 4 * (device_bytes >> 20)}M
             -kernel kernel -initrd initramfs.cpio -serial file:{self.console_file.name}
             -object memory-backend-file,id=pool,share=on,mem-path=device,size={device_bytes}
             -device nvdimm,memdev=pool
+            -object memory-backend-file,id=alias,share=on,mem-path=device,size={device_bytes}
+            -device nvdimm,memdev=alias
             -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap
             -virtfs local,path=shared,mount_tag=shared,security_model=none
             -nic user,model=virtio-net-pci,ipv6=off

@@ -85,8 +85,11 @@ struct NodeStatus {
   std::uint64_t page_miss_count = 0;
   // Whether the node is fenced, but its host may still write to a native pool.
   bool is_quarantined = false;
-  // Bytes of the segments that cannot be reused meanwhile.
+  // Bytes of the segments that cannot be reused meanwhile, plus `pinned_bytes` unless the node is
+  // live.
   std::uint64_t quarantined_bytes = 0;
+  // Of the segments that containers on the node's host may have mapped.
+  std::uint64_t pinned_bytes = 0;
 };
 
 struct PoolStatus {
@@ -109,6 +112,8 @@ struct PoolStatus {
   std::uint64_t unrecovered_segment_count = 0;
   // Ids below `options.node_count`, then the application ids that are in use.
   std::vector<NodeStatus> nodes;
+  // Of the segments that at least one node has pinned.
+  std::uint64_t pinned_bytes = 0;
 };
 
 // Both count against PoolOptions::index_capacity. In a full index, a value displaces a page.

@@ -33,6 +33,7 @@ Json make_node_json(const daemon::RackLayout& rack, const NodeStatus& node) {
           {"is_revoked", node.is_revoked},
           {"is_quarantined", node.is_quarantined},
           {"quarantined_bytes", node.quarantined_bytes},
+          {"pinned_bytes", node.pinned_bytes},
           {"lag_epochs", node.lag_epochs},
           {"owned_bytes", node.owned_bytes},
           {"exposed_bytes", node.exposed_bytes},
@@ -53,6 +54,7 @@ Json make_pool_json(const daemon::RackLayout& rack, const PoolStatus& status) {
           {"free_segment_bytes", status.free_segment_bytes},
           {"unrecovered_segment_count", status.unrecovered_segment_count},
           {"quarantined_bytes", daemon::PoolTotals(status).quarantined_bytes},
+          {"pinned_bytes", status.pinned_bytes},
           {"is_native", options.is_native},
           {"epoch", status.epoch},
           {"safe_epoch", status.safe_epoch},
@@ -97,7 +99,8 @@ std::string format_pool_summary(const PoolStatus& status) {
       status.capacity_bytes - std::min(status.free_bytes, status.capacity_bytes);
   const std::string quarantine =
       status.options.is_native
-          ? fmt::format(", {} quarantined", format_size(totals.quarantined_bytes))
+          ? fmt::format(", {} pinned, {} quarantined", format_size(status.pinned_bytes),
+                        format_size(totals.quarantined_bytes))
           : "";
   return format_table(
       {{"Nodes:",

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
+#include "base/rack_directory.h"
 #include "daemon/pool_status.h"
 #include "mount/containerd_containers.h"
 
@@ -26,9 +27,14 @@ Result<ImageServices*> LazyImageServices::open_services() {
     if (container_count != 0)
       spdlog::error("killed {} containers whose mount was lost", container_count);
   };
+  if (!settings_.fsdax_device.empty()) {
+    services->dax_layers = std::make_unique<mount::DaxLayers>(
+        node_, resolve_rack_directory(location_.rack_directory) / "pool", settings_.fsdax_device);
+  }
   const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
                                           .idle_timeout = settings_.mount_idle_timeout,
-                                          .on_new_mount = kill_containers};
+                                          .on_new_mount = kill_containers,
+                                          .dax_layers = services->dax_layers.get()};
   RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
   services->mounts = std::move(mounts);
   services_ = std::move(services);

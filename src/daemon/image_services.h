@@ -7,6 +7,7 @@
 #include "daemon/layout.h"
 #include "daemon/settings.h"
 #include "image/store.h"
+#include "mount/dax_layers.h"
 #include "mount/mount_server.h"
 
 namespace rackpool::daemon {
@@ -17,6 +18,8 @@ struct ImageServices {
 
   registry::Client client;
   std::unique_ptr<image::Store> store;
+  // Null without Settings::fsdax_device.
+  std::unique_ptr<mount::DaxLayers> dax_layers;
   std::unique_ptr<mount::MountServer> mounts;
 };
 

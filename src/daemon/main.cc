@@ -133,8 +133,9 @@ class Daemon {
 
   // Returns when `stop_signal` is readable, or if a service cannot start.
   Status serve_requests(const FileDescriptor& stop_signal) {
-    // Containers may be waiting for the replies to their reads.
-    if (std::filesystem::exists(layout_.get_mount_directory())) {
+    // Containers may be waiting for the replies to their reads, and an earlier boot may have left
+    // pins.
+    if (std::filesystem::exists(layout_.get_mount_directory()) || !settings_.fsdax_device.empty()) {
       RACKPOOL_TRY(image_services_.open_services());
     }
     RACKPOOL_TRY(start_snapshotter());

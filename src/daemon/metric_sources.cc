@@ -51,7 +51,9 @@ void write_pool_status(const PoolStatus& status, MetricWriter& writer) {
                    status.pending_reclaim_bytes);
   writer.add_gauge("pool_unrecovered_segments", "Segments of fenced nodes that await recovery.",
                    status.unrecovered_segment_count);
-  writer.add_gauge("pool_quarantined_bytes", "Bytes that fenced hosts may still write to.",
+  writer.add_gauge("pool_pinned_bytes", "Bytes of the segments that containers may have mapped.",
+                   status.pinned_bytes);
+  writer.add_gauge("pool_quarantined_bytes", "Bytes that fenced hosts may still write to or map.",
                    totals.quarantined_bytes);
   writer.add_gauge("pool_quarantined_nodes", "Fenced nodes whose hosts may still write.",
                    totals.quarantined_node_count);
@@ -142,6 +144,9 @@ void write_image_metrics(const LazyImageServices& lazy_services, MetricWriter& w
   write_store_counters(services ? services->store->get_counters() : image::StoreCounters(), writer);
   write_registry_counters(services ? services->client.get_counters() : registry::ClientCounters(),
                           writer);
+  writer.add_counter(
+      "mount_dax_fallback_layers_total", "Layers mounted without DAX despite images.fsdax_device.",
+      services && services->dax_layers ? services->dax_layers->get_fallback_count() : 0);
   write_mount_counters(services ? services->mounts->get_counters() : mount::MountCounters(),
                        writer);
 }

@@ -117,6 +117,8 @@ void add_node_fields(std::vector<SettingField>& fields, Settings& settings) {
        {"images.retry_timeout", &settings.image_retry_timeout, "--retry-timeout", kScopes,
         "How long an image read waits for the pool or the registry before EIO (default: 120s)"},
        {"images.idle_timeout", &settings.mount_idle_timeout},
+       {"images.fsdax_device", &settings.fsdax_device, "--fsdax-device", kNodeScope,
+        "A block device with the memory of a native pool, which containers then map"},
        {"snapshotter.containerd_socket", &settings.snapshotter.containerd_socket},
        {"snapshotter.tenant", &settings.snapshotter.tenant},
        {"snapshotter.tenant_from_namespace", &settings.snapshotter.tenant_from_namespace},

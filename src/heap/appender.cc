@@ -43,7 +43,8 @@ Appender::~Appender() {
   move_report_to(heap_.orphaned_report_);
 }
 
-std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t bytes) {
+std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t bytes,
+                                                  std::uint64_t aligned_position) {
   PoolRange block;
   const bool is_value = kind == ObjectKind::value;
   const std::uint64_t chunk_bytes = std::min(recent_bytes_ / kChunkDivisor, kMaxChunkBytes);
@@ -58,8 +59,13 @@ std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t
     block = {chunk_.offset, bytes};
     chunk_ = {chunk_.offset + bytes, chunk_.size - bytes};
   } else {
-    block = heap_.reserve_range(kind, bytes, bytes);
+    block = heap_.reserve_range(kind, bytes, bytes, aligned_position);
     if (block.size == 0) return std::nullopt;
+    if (aligned_position != 0) {
+      bytes -= kSealBytes;
+      report_.add_gap(heap_.layout_, kind, {block.offset, block.size - bytes});
+      block = {block.offset + (block.size - bytes), bytes};
+    }
   }
   RACKPOOL_EVENT(block_allocated, to_integer(block.offset), bytes,
                  to_integer(heap_.port_.get_incarnation()));

@@ -26,10 +26,15 @@ bool Heap::has_room(ObjectKind kind, std::uint64_t bytes) {
   return find_room(kind, bytes) != nullptr;
 }
 
-PoolRange Heap::reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes) {
+PoolRange Heap::reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes,
+                              std::uint64_t aligned_position) {
   const std::lock_guard lock(segments_mutex_);
   OpenSegment* const segment = find_room(kind, min_bytes);
   if (segment == nullptr) return {};
+  if (aligned_position != 0) {
+    const std::uint64_t padding_bytes = -(segment->cursor + aligned_position) % kSealBytes;
+    max_bytes -= kSealBytes - padding_bytes;
+  }
   const PoolRange range{
       layout_.get_segment_offset(segment->id) + segment->cursor,
       std::min(max_bytes, layout_.geometry.get_segment_bytes() - segment->cursor)};

@@ -48,12 +48,14 @@ class Appender {
 
   // Reserves `bytes` for one block or for several adjacent ones, and calls `write(offset)`, which
   // must store and flush each of them without waiting for anything else. Returns nullopt if the
-  // heap needs another segment.
+  // heap needs another segment. Unless `aligned_position` is zero, that byte of the block lands on
+  // a multiple of kSealBytes, and `bytes` includes kSealBytes for the padding.
   template <typename Write>
   [[nodiscard]] std::optional<PoolOffset> try_append(ObjectKind kind, std::uint64_t bytes,
+                                                     std::uint64_t aligned_position,
                                                      const Write& write) {
     const std::lock_guard lock(mutex_);
-    const std::optional<PoolOffset> offset = reserve_bytes(kind, bytes);
+    const std::optional<PoolOffset> offset = reserve_bytes(kind, bytes, aligned_position);
     if (offset) write(*offset);
     return offset;
   }
@@ -68,7 +70,8 @@ class Appender {
  private:
   friend class Heap;
 
-  std::optional<PoolOffset> reserve_bytes(ObjectKind kind, std::uint64_t bytes);
+  std::optional<PoolOffset> reserve_bytes(ObjectKind kind, std::uint64_t bytes,
+                                          std::uint64_t aligned_position);
   void release_chunk();
   void move_report_to(AppendReport& report);
 
@@ -124,8 +127,10 @@ class Heap {
   };
 
   OpenSegment* find_room(ObjectKind kind, std::uint64_t bytes);
-  // Reserves from `min_bytes` to `max_bytes`, or returns an empty range.
-  PoolRange reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes);
+  // Reserves from `min_bytes` to `max_bytes`, or returns an empty range. With an
+  // `aligned_position`, as for `try_append`, it omits the padding that is not needed.
+  PoolRange reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes,
+                          std::uint64_t aligned_position = 0);
   void extend_window(OpenSegment& segment);
   // Returns the position of the first block of `segment` that `report_` lists as uncommitted.
   [[nodiscard]] std::optional<std::uint64_t> find_uncommitted(SegmentId segment) const;

@@ -114,6 +114,8 @@ struct SegmentState : Segment {
   UsageWords usage;
   // Decoded from `words`, and at most the sealed prefix.
   std::uint64_t garbage_bytes;
+  // Whether it is a page segment that some host may have mapped.
+  bool is_pinned;
 
   [[nodiscard]] SegmentSummary get_summary() const {
     return std::bit_cast<SegmentSummary>(words.summary);
@@ -127,9 +129,10 @@ struct SegmentState : Segment {
   // Whether the segment is cleaned although no space is needed. Moving up to an eighth of a segment
   // is cheap, and keeps a writer from touching all memory of a pool that is mostly empty.
   [[nodiscard]] bool is_due(std::uint64_t segment_bytes) const {
-    return is_closed() && (get_live_bytes() == 0 || is_marked() ||
-                           (get_kind() == ObjectKind::value &&
-                            garbage_bytes >= segment_bytes / 8 * 7 && garbage_bytes > kSealBytes));
+    return is_closed() && !is_pinned &&
+           (get_live_bytes() == 0 || is_marked() ||
+            (get_kind() == ObjectKind::value && garbage_bytes >= segment_bytes / 8 * 7 &&
+             garbage_bytes > kSealBytes));
   }
   // The bytes that a node could append after reopening the segment.
   [[nodiscard]] std::uint64_t get_tail_bytes(std::uint64_t segment_bytes) const {

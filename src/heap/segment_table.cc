@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "heap/pin_table.h"
+
 namespace rackpool {
 namespace {
 
@@ -64,11 +66,14 @@ SegmentState SegmentTable::load_state(SegmentId id) {
   port_.execute(loads);
   std::array<std::uint64_t, loads.size()> words{};
   std::ranges::transform(loads, words.begin(), &WordOperation::result);
-  return decode_state(id, words[0], &words[1], &words[kUsageIndex]);
+  SegmentState state = decode_state(id, words[0], &words[1], &words[kUsageIndex]);
+  state.is_pinned = state.get_kind() == ObjectKind::page && PinTable(port_, layout_).is_pinned(id);
+  return state;
 }
 
 std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_t> groups) {
   std::vector<PoolOffset> lines;
+  const std::uint64_t plane_count = layout_.parameters.pin_plane_count;
   for (const std::uint64_t group : groups) {
     const SegmentId first{static_cast<std::uint32_t>(group * kWordsPerLine)};
     lines.push_back(layout_.geometry.get_permission_offset(first));
@@ -76,6 +81,8 @@ std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_
       lines.push_back(get_word_offset(first, index * kLineBytes));
     for (std::size_t index = 0; index < kUsageWordCount; ++index)
       lines.push_back(layout_.get_usage_offset(first) + index * kLineBytes);
+    for (std::uint64_t plane = 0; plane < plane_count; ++plane)
+      lines.push_back(PinTable(port_, layout_).get_word_offset(plane, first));
   }
   std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
   port_.load_word_lines(lines, words);
@@ -86,14 +93,19 @@ std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_
   for (const std::uint64_t group : groups) {
     const std::uint64_t* segment_words = permissions + kWordsPerLine;
     const std::uint64_t* usage = segment_words + kSegmentWordCount * kWordsPerLine;
+    const std::uint64_t* pins = usage + kUsageWordCount * kWordsPerLine;
     for (std::size_t index = 0; index < kWordsPerLine; ++index) {
       const auto id = static_cast<std::uint32_t>(group * kWordsPerLine + index);
       if (id == layout_.geometry.segment_count) break;
       states.push_back(decode_state(SegmentId{id}, permissions[index],
                                     segment_words + index * kSegmentWordCount,
                                     usage + index * kUsageWordCount));
+      SegmentState& state = states.back();
+      for (std::uint64_t plane = 0; plane < plane_count && state.get_kind() == ObjectKind::page;
+           ++plane)
+        state.is_pinned |= pins[plane * kWordsPerLine + index] != 0;
     }
-    permissions = usage + kUsageWordCount * kWordsPerLine;
+    permissions = pins + plane_count * kWordsPerLine;
   }
   return states;
 }

@@ -27,6 +27,10 @@ std::uint64_t count_buckets(std::uint64_t capacity) {
   return std::max<std::uint64_t>(2, round_up(capacity, kKeysPerBucket) / kKeysPerBucket);
 }
 
+std::uint64_t count_pin_planes(std::uint64_t node_count) {
+  return round_up(node_count, kNodesPerPinPlane) / kNodesPerPinPlane;
+}
+
 template <typename T>
 T apply_default(T requested, T default_value) {
   return requested == T{} ? default_value : requested;
@@ -64,6 +68,7 @@ PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_
           apply_default(options.lease_duration, std::max<Duration>(2 * renew_deadline, 2s)),
       .tick_interval = apply_default(options.tick_interval, std::min(tick, renew_deadline / 16)),
       .empty_slot_word = tuning.empty_slot_word,
+      .pin_plane_count = options.is_native || tuning.has_pins ? count_pin_planes(node_count) : 0,
   };
 }
 
@@ -91,6 +96,10 @@ Status check_parameters(const Geometry& geometry, const PoolParameters& paramete
   RACKPOOL_TRY(check_range("empty_slot_word", parameters.empty_slot_word, 0, kEmptySlotWord));
   RACKPOOL_TRY(check_range("tenant_quota_percent", parameters.tenant_quota_percent, 1, 100));
   RACKPOOL_TRY(check_range("incoherence_bound", parameters.incoherence_bound, 0, 1024));
+  if (parameters.pin_plane_count != 0) {
+    const std::uint64_t expected = count_pin_planes(parameters.node_count);
+    RACKPOOL_TRY(check_range("pin_plane_count", parameters.pin_plane_count, expected, expected));
+  }
   const Duration deadline = parameters.renew_deadline;
   RACKPOOL_TRY(check_range("renew_deadline", deadline, 1ms, 120s));
   RACKPOOL_TRY(check_range("lease_duration", parameters.lease_duration, deadline * 3 / 2, 1h));
@@ -128,6 +137,9 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   layout.recovery_words = reserve_bytes(geometry.port_count * kWordBytes);
   layout.transactions =
       reserve_bytes(geometry.port_count * kTransactionsPerPort * kTransactionBytes);
+  layout.pin_hosts = reserve_bytes(parameters.pin_plane_count * kNodesPerPinPlane * kWordBytes);
+  layout.pin_planes = reserve_bytes(parameters.pin_plane_count *
+                                    round_up(geometry.segment_count * kWordBytes, kLineBytes));
   // A migrated pool keeps its larger control region, so that neither its index nor its segments
   // move.
   const std::uint64_t needed_bytes =

@@ -12,6 +12,7 @@ namespace rackpool {
 inline constexpr std::uint64_t kTokenStripeCount = 64;
 inline constexpr std::uint64_t kSegmentWordCount = 4;
 inline constexpr std::uint64_t kUsageWordCount = 2;
+inline constexpr std::uint64_t kNodesPerPinPlane = 64;
 // A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
 inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;
 
@@ -37,6 +38,8 @@ struct PoolParameters {
   Duration tick_interval;
   // BucketArray::empty_word of the index: kEmptySlotWord, 1 in format 2, or zero in a sparse pool.
   std::uint64_t empty_slot_word;
+  // Zero unless hosts can map the pool's pages; see heap/pin_table.h.
+  std::uint64_t pin_plane_count;
 };
 
 // Counters that any node increments to notify all others. They share one line.
@@ -54,6 +57,8 @@ enum class Signal : std::uint64_t {
 struct FormatTuning {
   std::uint64_t fingerprint_bits = 16;
   std::uint64_t empty_slot_word = kEmptySlotWord;
+  // A native pool always has pins.
+  bool has_pins = false;
 };
 
 // Resolves the defaults of `options` and validates them.
@@ -139,6 +144,9 @@ struct Layout {
   PoolOffset recovery_words;
   // The descriptors of index/transaction_table.h.
   PoolOffset transactions;
+  // The words of heap/pin_table.h.
+  PoolOffset pin_hosts;
+  PoolOffset pin_planes;
   BucketArray index;
   PoolOffset data_begin;
   PoolOffset data_end;

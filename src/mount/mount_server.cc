@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/units.h"
 #include "base/waiting.h"
+#include "mount/dax_layers.h"
 #include "mount/fuse_mount.h"
 #include "mount/layer_mounts.h"
 #include "mount/mount_helper.h"
@@ -71,15 +72,16 @@ class MountServer::State {
   }
 
   Result<fs::path> attach(const TreeKey& key, Holder holder) {
-    // Outside the lock, because opening a chain can take long.
+    // Outside the lock, because opening a chain and pinning its pages can take long.
     RACKPOOL_ASSIGN(chain, store_.open_chain(key.tenant, key.chain_id));
+    const auto dax_devices = provide_dax_devices(chain);
     const std::scoped_lock lock(mutex_);
     RACKPOOL_TRY(start_serving());
     if (!attachments_.contains(key)) {
       Tree tree{allocate_number(), key.tenant, std::move(chain)};
       RACKPOOL_TRY(TreeRecord(get_layout(tree.number).get_record()).write_key(key));
       RACKPOOL_TRY(assign_layer_numbers(tree));
-      insert_tree(std::move(tree));
+      mount_dax_devices(insert_tree(std::move(tree)), dax_devices);
     }
     Attachment& attachment = attachments_.at(key);
     RACKPOOL_TRY(ensure_mounted(attachment));
@@ -183,6 +185,26 @@ class MountServer::State {
     RACKPOOL_TRY(mount_.ensure_serving());
     for (auto& [key, attachment] : attachments_) restore_mounts(attachment);
     return {};
+  }
+
+  std::map<std::uint32_t, OpenDevice> provide_dax_devices(const image::Chain& chain) const {
+    if (options_.dax_layers == nullptr) return {};
+    std::vector<std::uint32_t> indexes = chain.get_tree().list_mounted_layers();
+    std::erase_if(indexes, [&](std::uint32_t index) {
+      return file_system_.layers.find_number(chain.get_tree().layers[index].get_identity()) != 0;
+    });
+    return options_.dax_layers->provide_devices(chain, indexes);
+  }
+
+  // The helper mounts the other layers. A DAX layer has no cache for a trace to fill.
+  void mount_dax_devices(Attachment& attachment,
+                         const std::map<std::uint32_t, OpenDevice>& devices) const {
+    for (const auto& [index, device] : devices) {
+      const std::string name = std::to_string(attachment.tree->layer_numbers[index]);
+      if (options_.dax_layers->mount_device(device,
+                                            attachment.layout.get_layers_directory() / name))
+        attachment.was_layer_cold->at(index) = false;
+    }
   }
 
   // Other holders attach the tree again before they use it.

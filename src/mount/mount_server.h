@@ -18,6 +18,8 @@
 
 namespace rackpool::mount {
 
+class DaxLayers;
+
 struct MountOptions {
   // Holds the mount points and the list of attached trees. Created, accessible to its owner only,
   // by the first attach.
@@ -28,6 +30,8 @@ struct MountOptions {
   Duration idle_timeout = std::chrono::minutes(5);
   // Called before a new mount is created. Any container of an earlier one has lost its files.
   std::function<void()> on_new_mount = [] {};
+  // If not null, it provides the layers that it can, and must outlive the server.
+  DaxLayers* dax_layers = nullptr;
 };
 
 // Who needs a tree. A tree stays attached, across restarts too, while it has any holder.

@@ -18,6 +18,8 @@ struct AllocationRequest {
   std::string_view tenant;
   // False inside a read section, which would hold back the grace period that the wait depends on.
   bool may_wait;
+  // As for Appender::try_append.
+  std::uint64_t aligned_position = 0;
 };
 
 // Thread-safe.
@@ -30,7 +32,8 @@ class Allocator {
   [[nodiscard]] Result<PoolOffset> append(Appender& appender, const AllocationRequest& request,
                                           const Write& write) {
     while (true) {
-      if (const auto offset = appender.try_append(request.kind, request.bytes, write)) [[likely]] {
+      if (const auto offset = appender.try_append(request.kind, request.bytes,
+                                                  request.aligned_position, write)) [[likely]] {
         if (request.kind == ObjectKind::value && table_.has_tenant_sample(*offset, request.bytes))
           table_.record_tenant(*offset, request.bytes, request.tenant);
         return *offset;

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "fabric/mapped/mapped_fabric.h"
 #include "fabric/mapped/pool_file.h"
+#include "heap/pin_table.h"
 #include "heap/segment_table.h"
 #include "index/lock_grants.h"
 #include "index/slot.h"
@@ -85,7 +86,9 @@ void count_segment(const SegmentState& segment, const RecoveryState& recovery,
   const std::uint64_t live_bytes =
       std::min(segment.get_live_bytes(), segment_bytes - pending_bytes);
   status.pending_reclaim_bytes += pending_bytes;
-  if (!is_quarantined) status.free_bytes += segment_bytes - pending_bytes - live_bytes;
+  if (segment.is_pinned) status.pinned_bytes += segment_bytes;
+  if (!is_quarantined && !segment.is_pinned)
+    status.free_bytes += segment_bytes - pending_bytes - live_bytes;
 
   const bool is_owned = owner.state == NodeState::live && owner.incarnation == permission.owner;
   if (is_owned) {
@@ -117,6 +120,9 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
     NodeRecord record;
     std::memcpy(static_cast<void*>(&record), &words[id * kRecordBytes / kWordBytes], sizeof record);
     nodes[id] = describe_node(NodeId{id}, recovery.get_ports()[id], record, Epoch{status.epoch});
+    nodes[id].pinned_bytes =
+        PinTable(port, layout).list_pins(NodeId{id}).size() * geometry.get_segment_bytes();
+    if (nodes[id].state != NodeState::live) nodes[id].quarantined_bytes = nodes[id].pinned_bytes;
     if (record.takeover_epoch > takeover_epoch && record.takeover_epoch <= status.epoch) {
       takeover_epoch = record.takeover_epoch;
       status.ticking_node = NodeId{id};

@@ -102,6 +102,13 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
     }
     request.bytes += next.object.get_block_bytes();
   }
+  // A host can map a page only if its bytes start at a multiple of the processor's page size.
+  if (request.kind == ObjectKind::page && member_.layout.parameters.pin_plane_count != 0 &&
+      publishes[0].header.is_large() &&
+      request.bytes + kSealBytes <= member_.layout.geometry.get_segment_bytes()) {
+    request.aligned_position = publishes[0].header.get_value_position();
+    request.bytes += kSealBytes;
+  }
   const auto write_objects = [&](PoolOffset offset) {
     for (Publish& publish : publishes.first(count)) {
       Slot& object = publish.commit.object;

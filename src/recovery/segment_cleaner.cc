@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "heap/pin_table.h"
 #include "index/index_scan.h"
 #include "index/transaction_table.h"
 
@@ -98,7 +99,10 @@ bool SegmentCleaner::check_claim() {
       {{.offset = layout_.geometry.get_permission_offset(victim_.id)},
        {.offset = table_.get_word_offset(victim_.id, kCleanerField)}}};
   port_.execute(loads);
-  return loads[0].result == victim_.permission.encode() && loads[1].result == claim_;
+  if (loads[0].result != victim_.permission.encode() || loads[1].result != claim_) return false;
+  return victim_.get_kind() != ObjectKind::page ||
+         RACKPOOL_MUTANT(check_pins_only_before_cleaning) ||
+         !PinTable(port_, layout_).is_pinned(victim_.id);
 }
 
 bool SegmentCleaner::remove_pending() {

@@ -56,7 +56,7 @@ class SegmentCleaner {
 
  private:
   bool claim_victim(const SegmentState& victim);
-  // Returns whether the victim is still closed and claimed by this cleaner.
+  // Returns whether the victim is still closed, claimed by this cleaner and not pinned.
   bool check_claim();
   // Each returns whether the victim no longer holds any of the objects.
   bool remove_pending();

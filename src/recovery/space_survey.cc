@@ -43,6 +43,8 @@ SpaceSurvey::SpaceSurvey(const Layout& layout, SegmentTable& table, std::uint64_
     if (holds_values(state)) {
       value_garbage_count_ += static_cast<double>(state.garbage_bytes) / segment_bytes_;
       max_value_tail_bytes_ = std::max(max_value_tail_bytes_, state.get_tail_bytes(segment_bytes_));
+    } else if (state.is_pinned) {
+      ++pinned_count_;
     } else {
       ++(state.is_free() ? free_count_ : state.is_retired() ? retired_count_ : page_count_);
     }
@@ -73,7 +75,7 @@ bool SpaceSurvey::can_compact() const {
 }
 
 double SpaceSurvey::get_quota_count() const {
-  const auto count = static_cast<double>(sample_.size());
+  const double count = static_cast<double>(sample_.size()) - pinned_count_;
   // At least one segment is left for the other tenants.
   return std::max(1.0, std::min(std::floor(count * layout_.parameters.tenant_quota_percent / 100),
                                 count - reserved_count_ - 1));
@@ -103,7 +105,8 @@ double SpaceSurvey::get_quota_headroom(std::string_view tenant) const {
 }
 
 std::uint64_t SpaceSurvey::estimate_bytes_for_values() const {
-  double bytes = (static_cast<double>(sample_.size()) - reserved_count_) * segment_bytes_;
+  double bytes =
+      (static_cast<double>(sample_.size()) - reserved_count_ - pinned_count_) * segment_bytes_;
   for (const SegmentState& state : sample_)
     bytes -= holds_values(state) ? state.get_live_bytes() : 0;
   return scale_count(std::max(bytes, 0.0));
@@ -119,7 +122,7 @@ SpaceSurvey::Victim SpaceSurvey::choose_victim(
   const SegmentState* sparsest = nullptr;
   std::vector<const SegmentState*> pages;
   for (const SegmentState& state : sample_) {
-    if (!state.is_closed()) continue;
+    if (!state.is_closed() || state.is_pinned) continue;
     const bool is_page = state.get_kind() == ObjectKind::page;
     if (is_claimed(state)) {
       evicted_count += is_page ? 1 : 0;

@@ -43,6 +43,10 @@ class SpaceSurvey {
   [[nodiscard]] bool permits_value_segments(double count) const {
     return get_spare_count() >= reserved_count_ + count;
   }
+  // Pins may take half of the segments that hold no values, and never the reserve.
+  [[nodiscard]] bool permits_pins() const {
+    return get_spare_count() >= std::max(pinned_count_, reserved_count_);
+  }
   [[nodiscard]] bool is_near_value_limit() const {
     return get_spare_count() <= sample_.size() / 2.0;
   }
@@ -90,6 +94,8 @@ class SpaceSurvey {
   double free_count_ = 0;
   double retired_count_ = 0;
   double page_count_ = 0;
+  // These do not count as page segments, because they cannot be evicted.
+  double pinned_count_ = 0;
   double value_garbage_count_ = 0;
   std::uint64_t max_value_tail_bytes_ = 0;
 };

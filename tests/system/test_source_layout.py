@@ -39,8 +39,9 @@ def test_a_layer_includes_only_earlier_layers():
 def test_only_the_core_can_reach_pool_memory():
     layers = read_layers()
     first_tool_index = layers.index(FIRST_TOOL_LAYER)
-    # Wild stores for fault injection, and the address and credentials of the pool process.
-    permitted = {"node/access.h", "fabric/tcp/endpoint.h", "fabric/tcp/credentials.h"}
+    # Wild stores for fault injection, the pool process's address and credentials, and DAX mounts.
+    permitted = {"node/access.h", "fabric/tcp/endpoint.h", "fabric/tcp/credentials.h",
+                 "fabric/native/device_alias.h", "page_cache/page_pins.h"}
     violations = [
         f"{path} includes {header}"
         for layer in layers[first_tool_index:]

@@ -47,6 +47,8 @@ class Client {
   void stream_pages(std::uint32_t source_index);
   // Inserts, reads, erases or protects a single page, or evicts all pages.
   void change_pages(std::uint32_t source_index);
+  // Pins and maps a page, unmaps pages and releases their pins, or evicts all pages.
+  void change_pins(std::uint32_t source_index);
 
  private:
   static constexpr std::byte kUnwrittenByte{0x5c};
@@ -71,6 +73,8 @@ class Client {
   template <typename Read>
   bool check_page_read(std::uint32_t source_index, std::size_t offset, std::size_t size,
                        const bool& has_loader_failed, const Read& read);
+  void map_page(std::uint32_t source_index, std::uint64_t host_token);
+  void unmap_pages(std::uint64_t host_token);
   bool store_range(Draft& draft, ValueId value, std::size_t begin, std::size_t end);
 
   World& world_;

@@ -49,6 +49,7 @@ void draw_pool(Random& random, Configuration& configuration) {
   if (configuration.links.is_remote && configuration.seed % 3 == 0)
     configuration.links.queueing_delay = 15ms;
   configuration.links.is_native = !configuration.links.is_remote && configuration.seed % 3 == 1;
+  configuration.format.has_pins = configuration.links.is_native && configuration.seed % 9 == 1;
   configuration.links.max_host_delay = 2 * pool.lease_duration;
   configuration.links.max_revocation_time = pool.tick_interval * random.draw_below(3);
 }
@@ -177,6 +178,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
   features.emplace_back(configuration.has_damage() ? "damage" : "no_damage");
   if (configuration.links.is_remote) features.emplace_back("remote");
   if (configuration.links.is_native) features.emplace_back("native");
+  if (configuration.format.has_pins) features.emplace_back("pins");
   if (configuration.pool.node_count == 1) features.emplace_back("one_node");
   append_frequent_kinds(configuration.workload.operations, kOperationNames, features);
   if (configuration.fault_count != 0)

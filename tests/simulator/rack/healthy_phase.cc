@@ -1,6 +1,7 @@
 #include "simulator/rack/healthy_phase.h"
 
 #include "index/slot.h"
+#include "page_cache/page_pins.h"
 #include "simulator/rack/client.h"
 
 namespace rackpool::simulation {
@@ -13,6 +14,7 @@ class HealthyPhase {
 
   void run() {
     wait_for_renewals();
+    if (world_.configuration.format.has_pins) release_all_pins();
     if (world_.random.draw_percent(20)) stall_machine();
     for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id) {
       run_client(NodeId{id}, [&](Client& client) { read_everything(client, id); });
@@ -50,6 +52,17 @@ class HealthyPhase {
   NodeId draw_node() { return NodeId(world_.random.draw_below(rack_.get_node_count())); }
   [[nodiscard]] std::uint64_t load_word(PoolOffset offset) const {
     return world_.pool.get_device().get_word(offset);
+  }
+
+  void release_all_pins() {
+    world_.pins.check_bytes();
+    world_.pins.mappings.clear();
+    for (std::uint32_t id = 0; id < rack_.get_node_count(); ++id) {
+      run_client(NodeId{id}, [&](Client& client) {
+        require_condition(page_cache::release_pins(client.get_session(), std::nullopt).has_value(),
+                          "release its pins");
+      });
+    }
   }
 
   void require_condition(bool has_succeeded, const char* operation) {

@@ -28,7 +28,11 @@ class Workload {
   void run_burst() {
     for (std::uint32_t index = 0; index < options_.burst_size; ++index) {
       if (!client_.ensure_session(pool_.renew_deadline / 4)) return;
-      run_operation(options_.operations.draw_kind(random_));
+      if (world_.configuration.format.has_pins && random_.draw_percent(30)) {
+        client_.change_pins(draw_index(options_.page_source_count));
+      } else {
+        run_operation(options_.operations.draw_kind(random_));
+      }
     }
   }
 

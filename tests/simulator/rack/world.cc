@@ -46,6 +46,7 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
   set_event_handler([this](std::string_view name, const EventArguments& arguments) {
     RACKPOOL_TRACE(recorder, name, "(", format_hex(arguments[0]), ", ", arguments[1], ")");
     blocks.handle_event(name, arguments);
+    if (name == "segment_freed") pins.check_bytes();
     if (name == "load_taken_over") pages.allow_concurrent_loads();
   });
 

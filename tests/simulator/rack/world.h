@@ -5,6 +5,7 @@
 #include "simulator/checkers/deadline_checker.h"
 #include "simulator/checkers/lock_checker.h"
 #include "simulator/checkers/page_checker.h"
+#include "simulator/checkers/pin_checker.h"
 #include "simulator/checkers/value_checker.h"
 #include "simulator/rack/configuration.h"
 
@@ -40,6 +41,7 @@ struct World {
   PageChecker pages;
   DeadlineChecker deadlines;
   BlockChecker blocks;
+  PinChecker pins{pool, recorder, layout};
 };
 
 }  // namespace rackpool::simulation

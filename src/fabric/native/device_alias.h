@@ -1,0 +1,32 @@
+// What a host needs to read a native pool through an alias: a second range of physical addresses
+// for the same memory. The processor caches the two ranges independently.
+#pragma once
+
+#include <filesystem>
+
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool::native {
+
+// Positions are byte offsets in the device.
+struct DeviceDescription {
+  std::uint64_t pool_id = 0;
+  // Not zero, and the same for all boots of this host.
+  std::uint64_t host_token = 0;
+  // Of pool offset 0.
+  std::uint64_t address_space_position = 0;
+  std::uint64_t end_position = 0;
+  // Of a 4 KiB page that is zero in a new pool, and that only `write_spare_page` writes.
+  std::uint64_t spare_page_position = 0;
+};
+
+// Both fail with `invalid_argument` unless `path` is a DAX device.
+[[nodiscard]] Result<DeviceDescription> describe_device(const std::filesystem::path& path);
+// Every host must write the same `bytes`, so that a stale line of the page is zero or current.
+[[nodiscard]] Status write_spare_page(const std::filesystem::path& path, Bytes bytes);
+
+// Later loads of `mapped_bytes` on this host return what the pool holds now.
+void invalidate_alias(Bytes mapped_bytes);
+
+}  // namespace rackpool::native

@@ -1,0 +1,43 @@
+// Keeping pages at their offsets in a native pool, so that the node's host can map them.
+//
+// Pins last until they are released: a fence or the end of the process does not release them. A
+// `host_token` is not zero, and is the same for all boots of one host. A node must not release pins
+// while it pins.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "rackpool/session.h"
+
+namespace rackpool::page_cache {
+
+// One thread uses it at a time. It is invalid after the node's next `release_pins`.
+class PagePinner {
+ public:
+  PagePinner(Session& session, std::uint64_t host_token)
+      : session_(session), host_token_(host_token) {}
+
+  // Pins the page's segment, fills `output` with the page's first bytes, and returns their pool
+  // offset. No node can write to them any more. Fails with `not_found` if the page is absent or
+  // shorter, with `full` at the limit on pins, and with `conflict` if another host has this node's
+  // pins. Any call may leave further segments pinned.
+  [[nodiscard]] Result<std::uint64_t> pin_page(Key key, MutableBytes output);
+
+ private:
+  [[nodiscard]] Status pin_segment(std::uint32_t segment_index);
+
+  Session& session_;
+  std::uint64_t host_token_;
+  // By pinned segment: a lower bound of its sealed prefix.
+  std::map<std::uint32_t, std::uint64_t> sealed_bytes_;
+};
+
+// Releases the node's pins, except those of the segments that contain `retained_offsets`. It leaves
+// the pins of another host alone. Without `host_token`, the caller states that their host is cut
+// off.
+[[nodiscard]] Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
+                                  std::span<const std::uint64_t> retained_offsets = {});
+
+}  // namespace rackpool::page_cache

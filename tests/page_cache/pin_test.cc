@@ -1,0 +1,133 @@
+#include "core/rack_fixture.h"
+#include "fabric/native/mailbox_server.h"
+#include "page_cache/page_pins.h"
+#include "rackpool/page_cache.h"
+
+#include <fstream>
+
+namespace rackpool::test {
+namespace {
+
+using page_cache::PagePinner;
+using page_cache::release_pins;
+
+constexpr std::uint64_t kHost = 1;
+constexpr std::uint64_t kOtherHost = 2;
+constexpr std::size_t kPageBytes = 64 << 10;
+// It is in the second plane of the pin table.
+constexpr std::uint32_t kLastNode = 65;
+
+class PinTest : public RackFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte,
+                                                  .node_count = kLastNode + 1,
+                                                  .renew_deadline = 10s,
+                                                  .is_native = true}),
+                IsOk());
+    const auto host = get_or_throw(native::open_system_host(directory_ / "pool"));
+    address_space_position_ = PoolFileLayout(host->get_geometry()).address_space;
+    server_ = get_or_throw(native::MailboxServer::start(host));
+  }
+
+  static void insert_page(Session& session, std::uint64_t seed, std::size_t size = kPageBytes) {
+    std::string page = make_value(seed, size);
+    get_or_throw(
+        page_cache::insert_page(session, {"t", std::to_string(seed)}, to_mutable_bytes(page)));
+  }
+
+  static Result<std::uint64_t> insert_and_pin(Session& session, std::uint64_t host,
+                                              std::uint64_t seed, std::size_t size = kPageBytes) {
+    insert_page(session, seed, size);
+    std::string output(size, '\0');
+    return PagePinner(session, host)
+        .pin_page({"t", std::to_string(seed)}, to_mutable_bytes(output));
+  }
+
+  [[nodiscard]] bool has_page_at(std::uint64_t offset, std::uint64_t seed,
+                                 std::size_t size = kPageBytes) const {
+    std::string bytes(size, '\0');
+    std::ifstream(directory_ / "pool")
+        .seekg(static_cast<std::streamoff>(address_space_position_ + offset))
+        .read(bytes.data(), std::ssize(bytes));
+    return bytes == make_value(seed, size);
+  }
+
+  std::uint64_t address_space_position_ = 0;
+  std::unique_ptr<native::MailboxServer> server_;
+};
+
+TEST_F(PinTest, LargePagesAreAlignedAndFullPagesNeedNoPadding) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  for (const std::size_t size : {4097, 100, 8192, 40'000, 65'536, 4096, 1 << 20}) {
+    const std::uint64_t offset = get_or_throw(insert_and_pin(session, kHost, size, size));
+    EXPECT_TRUE(has_page_at(offset, size, size)) << size;
+    EXPECT_TRUE(size <= 4096 || offset % 4096 == 0) << size;
+  }
+  // A sealing or a segment's end may separate two neighbours, but not all of them.
+  for (std::uint64_t seed = 1000; seed < 1100; ++seed) insert_page(session, seed);
+  std::vector<std::uint64_t> distances;
+  for (std::uint64_t seed = 1000, previous = 0; seed < 1100; ++seed) {
+    const std::uint64_t offset = get_or_throw(insert_and_pin(session, kHost, seed));
+    distances.push_back(offset - std::exchange(previous, offset));
+  }
+  EXPECT_THAT(distances, testing::Contains(68 << 10));
+  expect_consistent();
+}
+
+TEST_F(PinTest, PinOutlivesItsNodeAndOnlyItsHostOrAnOperatorReleasesIt) {
+  Node node = join_node(kLastNode);
+  Session session = get_or_throw(node.open_session());
+  const std::uint64_t offset = get_or_throw(insert_and_pin(session, kHost, 0));
+  node.leave();
+  EXPECT_EQ(get_status().nodes[kLastNode].quarantined_bytes, 2 * kMebibyte);
+
+  Node successor = join_node(kLastNode);
+  session = get_or_throw(successor.open_session());
+  EXPECT_TRUE(has_error(insert_and_pin(session, kOtherHost, 0), ErrorCode::conflict));
+  ASSERT_THAT(release_pins(session, kOtherHost), IsOk());
+  ASSERT_THAT(release_pins(session, kHost, {&offset, 1}), IsOk());
+  ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
+  for (std::uint64_t seed = 1; seed < 2000; ++seed) insert_page(session, seed);
+  EXPECT_TRUE(has_page_at(offset, 0));
+  EXPECT_TRUE(get_or_throw(page_cache::contains_page(session, {"t", "0"})));
+  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+
+  ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
+  ASSERT_THAT(release_pins(session, std::nullopt), IsOk());
+  expect_all_free();
+  EXPECT_THAT(insert_and_pin(session, kOtherHost, 0), IsOk());
+}
+
+TEST_F(PinTest, DamagedPageIsRefusedAndCanBeReplaced) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const std::uint64_t offset = get_or_throw(insert_and_pin(session, kHost, 0));
+  std::fstream(directory_ / "pool")
+          .seekp(static_cast<std::streamoff>(address_space_position_ + offset + 30'000))
+      << "damage";
+  EXPECT_TRUE(has_error(insert_and_pin(session, kHost, 0), ErrorCode::not_found));
+  EXPECT_TRUE(has_page_at(get_or_throw(insert_and_pin(session, kHost, 0)), 0));
+}
+
+TEST_F(PinTest, PinsLeaveHalfOfThePoolToValues) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  std::vector<std::uint64_t> offsets;
+  Result<std::uint64_t> offset;
+  while ((offset = insert_and_pin(session, kHost, offsets.size(), kMebibyte)))
+    offsets.push_back(*offset);
+  EXPECT_TRUE(has_error(offset, ErrorCode::full));
+  ASSERT_THAT(release_pins(session, kHost, offsets), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 32 * kMebibyte);
+
+  std::string value = make_value(0, 60'000);
+  for (int index = 0; index < 2000; ++index)
+    ASSERT_THAT(session.put({"t", std::to_string(index % 350)}, to_mutable_bytes(value)), IsOk());
+  for (std::size_t seed = 0; seed < offsets.size(); ++seed)
+    EXPECT_TRUE(has_page_at(offsets[seed], seed, kMebibyte));
+}
+
+}  // namespace
+}  // namespace rackpool::test
