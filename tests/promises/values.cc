@@ -1,5 +1,7 @@
 #include "promises/values.h"
 
+#include <deque>
+
 #include "base/errors.h"
 
 namespace rackpool::promises {
@@ -25,6 +27,30 @@ Result<Version> put_value(Session& session, std::uint32_t key, std::uint64_t id,
 Result<std::uint64_t> get_value_id(Session& session, std::uint32_t key) {
   RACKPOOL_ASSIGN(value, session.get_string(torture::KeyName(key).get_key()));
   return verify_bytes(key, to_bytes(value));
+}
+
+std::vector<Result<std::uint64_t>> get_value_ids(Session& session,
+                                                 std::span<const std::uint32_t> keys) {
+  std::deque<torture::KeyName> names;
+  // One byte more, so that a longer value fails the verification.
+  std::deque<std::array<std::byte, kDefaultValueBytes + 1>> buffers;
+  std::vector<Lookup> lookups;
+  lookups.reserve(keys.size());
+  for (const std::uint32_t key : keys) {
+    lookups.push_back({names.emplace_back(key).get_key(), buffers.emplace_back()});
+  }
+  if (const Status status = session.get_batch(lookups); !status) {
+    throw std::runtime_error(status.error().describe());
+  }
+  std::vector<Result<std::uint64_t>> ids;
+  ids.reserve(keys.size());
+  for (const Lookup& lookup : lookups) {
+    ids.push_back(lookup.result.map([&](const ValueInfo& info) {
+      return verify_bytes(keys[ids.size()],
+                          lookup.output.first(std::min(info.size, lookup.output.size())));
+    }));
+  }
+  return ids;
 }
 
 Status erase_value(Session& session, std::uint32_t key) {

@@ -16,6 +16,9 @@ inline constexpr std::size_t kDefaultValueBytes = 200;
                                         std::size_t size = kDefaultValueBytes);
 // Returns the id of the key's value. Throws if any byte of it is wrong.
 [[nodiscard]] Result<std::uint64_t> get_value_id(Session& session, std::uint32_t key);
+// As get_value_id for each of `keys`, whose values have kDefaultValueBytes, in one batch.
+[[nodiscard]] std::vector<Result<std::uint64_t>> get_value_ids(Session& session,
+                                                               std::span<const std::uint32_t> keys);
 [[nodiscard]] Status erase_value(Session& session, std::uint32_t key);
 // As get_value_id. A failed load must zero its output.
 [[nodiscard]] Result<std::uint64_t> load_value_id(const ObjectView& view, std::uint32_t key);

@@ -78,19 +78,31 @@ std::jthread start_writer(NodeContext& context, Role role) {
   });
 }
 
-// Adds the damaged keys to `damaged_keys`. Only the offender's recent ones may be new.
+// Adds the damaged ones of `keys` to `damaged_keys`. Only the offender's recent ones may be new.
+void check_keys(NodeContext& context, Role role, std::span<const std::uint32_t> keys,
+                std::set<std::uint32_t>& damaged_keys) {
+  for (auto key = keys.begin();
+       const Result<std::uint64_t>& id : get_value_ids(*context.session, keys)) {
+    const bool was_exposed =
+        role == kOffender && *key >= get_key(role, context.shared.counters[kProtectedCount]);
+    if (has_error(id, ErrorCode::corrupt) && (was_exposed || damaged_keys.contains(*key))) {
+      damaged_keys.insert(*key);
+    } else {
+      ASSERT_EQ(id.value_or(0), *key + 1) << "key " << *key << ": " << get_outcome(id);
+    }
+    ++key;
+  }
+}
+
+// Reads in batches. Single lookups over TCP can be slower than the writers, so that each round
+// takes longer than the last, until the pool is full.
 void check_saved_keys(NodeContext& context, std::set<std::uint32_t>& damaged_keys) {
+  constexpr std::size_t kBatchSize = 128;
   for (const Role role : {kOffender, kBystander}) {
+    std::vector<std::uint32_t> keys;
     for (std::uint64_t index = context.shared.counters[role]; index-- > 0;) {
-      const std::uint32_t key = get_key(role, index);
-      const Result<std::uint64_t> id = get_value_id(*context.session, key);
-      const bool was_exposed =
-          role == kOffender && index >= context.shared.counters[kProtectedCount];
-      if (has_error(id, ErrorCode::corrupt) && (was_exposed || damaged_keys.contains(key))) {
-        damaged_keys.insert(key);
-      } else {
-        ASSERT_EQ(id.value_or(0), key + 1) << "key " << key << ": " << get_outcome(id);
-      }
+      keys.push_back(get_key(role, index));
+      if (index % kBatchSize == 0) check_keys(context, role, std::exchange(keys, {}), damaged_keys);
     }
   }
 }
