@@ -1,5 +1,6 @@
 #include "simulator/rack/fault_injector.h"
 
+#include "index/slot.h"
 #include "node/access.h"
 #include "simulator/rack/plausible_damage.h"
 
@@ -44,7 +45,12 @@ void FaultInjector::handle_port_change(Incarnation incarnation, PortState state,
 }
 
 void FaultInjector::handle_word_change(Incarnation issuer, const WordOperation& operation,
-                                       std::uint64_t previous, std::uint64_t) {
+                                       std::uint64_t previous, std::uint64_t current) {
+  const BucketArray& index = world_.layout.index;
+  if (const Slot slot(current); operation.offset - index.offset < index.bucket_count * kLineBytes &&
+                                slot.is_committed() && slot.get_kind() == ObjectKind::page) {
+    last_page_ = {issuer, slot.get_offset()};
+  }
   const Incarnation previous_owner = Permission::decode(previous).owner;
   if (operation.offset == world_.layout.epoch) ticker_ = get_node_id(issuer);
   if (operation.offset < world_.pool.get_geometry().get_record_offset({}) &&
@@ -263,6 +269,16 @@ void FaultInjector::damage_next_copy(NodeId id) {
   overwrite_line(world_, last_copy_->first, last_copy_->second);
 }
 
+// A page is writable only until its next sealing, so a store at a random time rarely hits one.
+void FaultInjector::damage_next_page(NodeId id) {
+  last_page_.reset();
+  const auto has_linked = [&](const Task&, std::uint32_t, bool) {
+    return last_page_ && get_node_id(last_page_->first) == id;
+  };
+  if (world_.policy.wait_for_step(has_linked, options_.lease_duration) == nullptr) return;
+  overwrite_line(world_, last_page_->first, last_page_->second);
+}
+
 void FaultInjector::damage_node(FaultKind kind, NodeId id, Duration duration) {
   rack_.run_on_node(id, [&](Node& node) {
     world_.fences.mark_task_wild();
@@ -271,6 +287,7 @@ void FaultInjector::damage_node(FaultKind kind, NodeId id, Duration duration) {
       return inject_plausible_damage(world_, id, random_);
     }
     const std::uint64_t seed = random_.draw_bits();
+    if (seed % 4 == 0) damage_next_page(id);
     detail::Access::inject_wild_stores(node, seed, random_.draw_logarithmic(1, 32));
   });
   // A node that fails now leaves its damaged record in place.

@@ -40,6 +40,7 @@ class FaultInjector final : public PoolObserver {
   void advance_epoch();
   void block_reader(NodeId id, Duration duration);
   void damage_next_copy(NodeId id);
+  void damage_next_page(NodeId id);
   void damage_node(FaultKind kind, NodeId id, Duration duration);
 
   World& world_;
@@ -55,6 +56,8 @@ class FaultInjector final : public PoolObserver {
   const Task* recovering_task_ = nullptr;
   // The line that an evacuation wrote last, and its writer.
   std::optional<std::pair<Incarnation, PoolOffset>> last_copy_;
+  // The page that was linked last, and its writer.
+  std::optional<std::pair<Incarnation, PoolOffset>> last_page_;
 };
 
 }  // namespace rackpool::simulation
