@@ -11,10 +11,19 @@ from report.plots import draw_plot
 from report.projection import format_projection
 from report.results import Json, format_cell, format_table, load_result
 
-TITLES = {"replay": "Starts, index load and faults", "page_cache": "Page cache and roofline",
+TITLES = {"replay": "Library reads, index load and faults", "page_cache": "Page cache and roofline",
           "space": "Space", "index": "Index", "starts": "Container starts",
           "images": "Image pulls", "tcp": "TCP transport",
           "commands": "Daemons and commands", "scale": "Fill, failures and costs at scale"}
+
+NOTES = {
+    "starts": "A real container reads 384 MB of a 6 GB image. The limit is the same container on "
+              "overlayfs over cached local files ([method](../bench/README.md#container-starts)).",
+    "replay": "A start here is a read through the library, without a container or a mount. Its "
+              "`memcpy` peer also verifies the bytes.",
+    "index": "RackPool's and Boost's batches prefetch. Those of libcuckoo and of liburcu's "
+             "`cds_lfht` are plain loops.",
+    "images": "The registry is on loopback, unless a row gives its speed."}
 
 INTRODUCTION = """\
 # Performance
@@ -80,6 +89,8 @@ def list_blocks(topics: list[str], results_directory: Path,
         yield f"### {TITLES[topic]}"
         if not results[topic, ""].get("targets"):
             yield "Not measured."
+        elif commit := results[topic, ""].get("run", {}).get("commit"):
+            yield f"Measured at commit `{commit}`. {NOTES.get(topic, '')}".strip()
         yield partial(format_targets, [results[topic, ""], results[topic, "soak"]],
                       results[topic, "baseline"])
     for topic in topics:
