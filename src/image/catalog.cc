@@ -205,8 +205,7 @@ bool Catalog::delete_obsolete_records(const ChainPredicate& is_chain_open,
   std::erase_if(obsolete_names_, [&](const std::string& name) {
     const Entry entry = entries_.at(name);
     if (!is_obsolete(*entry.record)) return true;
-    const bool is_held = !entry.record->is_removed && !entry.hold.expired();
-    if (is_held || is_needed(*entry.record, is_chain_open)) return false;
+    if (!entry.hold.expired() || is_needed(*entry.record, is_chain_open)) return false;
     if (::unlink((directory_ / name).c_str()) != 0 && errno != ENOENT) return false;
     set_record(name, nullptr);
     inherited_names_.erase(name);

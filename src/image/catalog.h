@@ -19,7 +19,7 @@ class Catalog {
   Catalog(std::filesystem::path directory, const registry::Client& client);
 
   // Adds or replaces the record, and gives its credentials to the tenant's other records of the
-  // same repository. While the result exists, a later version does not make the record obsolete.
+  // same repository. While the result exists, the record is not deleted, even if it is obsolete.
   [[nodiscard]] Result<std::shared_ptr<const void>> add_record(ImageRecord record);
   [[nodiscard]] Status mark_removed(const ImageRecord& record);
   // Deletes the obsolete records that no open chain needs, and returns whether there was any. A

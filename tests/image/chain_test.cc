@@ -294,11 +294,20 @@ TEST_F(ChainTest, RemovalAffectsNeitherOpenChainsNorImagesThatShareLayers) {
       wait_until([&] { return count_files(0, "tables") + count_files(0, "records") == 0; }));
 }
 
+TEST_F(ChainTest, RemovalBetweenAPullAndItsOpenWaitsForThePull) {
+  start_rack(1);
+  Image image = get_store().pull({.tenant = "a", .reference = reference_}).value();
+  ASSERT_THAT(get_store().remove_image("a", reference_), IsOk());
+  EXPECT_THAT(get_store().open_chain("a", image.chain_id), IsOk());
+  image.hold.reset();
+  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 0; }));
+}
+
 TEST_F(ChainTest, PinnedImageOutlivesRemoval) {
   options_.protection_interval = 100ms;
   start_rack(1);
-  const Image image =
-      get_store().pull({.tenant = "a", .reference = reference_, .pin = "user"}).value();
+  Image image = get_store().pull({.tenant = "a", .reference = reference_, .pin = "user"}).value();
+  image.hold.reset();
   EXPECT_THAT(get_store().remove_image("a", reference_), FailsWith(ErrorCode::not_found, ""));
   restart_store(0);
   ASSERT_THAT(get_store().open_chain("a", image.chain_id), IsOk());
