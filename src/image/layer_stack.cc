@@ -301,6 +301,10 @@ StackInode& LayerStack::create_inode(std::uint32_t mode) {
 
 Status LayerStack::link_inode(StackInode& parent, std::string_view name, StackInode& inode) {
   RACKPOOL_TRY(check_limit("a file name length", name.size(), kMaxNameBytes));
+  // A zero byte ends the last name of an EROFS directory block.
+  if (name.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::corrupt, "a file name contains a zero byte");
+  }
   RACKPOOL_TRY(check_limit("the image's entry count", ++entry_count_, limits_.max_entry_count));
   if (!parent.children.emplace(name, &inode).second) {
     return make_error(ErrorCode::corrupt, "the hard link names itself");
