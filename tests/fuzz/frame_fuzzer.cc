@@ -29,8 +29,10 @@ PoolService& get_service() {
 // Resets the pool, and returns a bystander that owns segment 0.
 Incarnation reset_pool(PoolService& service) {
   const Device& device = service.get_device();
-  std::fill(device.get_address(PoolOffset{0}), device.get_address(kGeometry.get_end_offset()),
-            std::byte{0});
+  // The progress counter stays, because the service refuses a pool that went back in time.
+  std::byte* const permissions = device.get_address(kGeometry.get_permission_offset(SegmentId{0}));
+  std::fill(device.get_address(PoolOffset{0}), permissions - sizeof(PoolProgress), std::byte{0});
+  std::fill(permissions, device.get_address(kGeometry.get_end_offset()), std::byte{0});
   for (const NodeId node_id : {NodeId{0}, NodeId{1}}) {
     service.get_mapping().get_fault_state(node_id).word.store(0);
   }
