@@ -199,3 +199,15 @@ slow node's own commits hold a section for three round trips either way.
 - Victims are chosen by garbage alone. Weighing their age was not tried.
 - The heap did not get shorter: about 4,000 lines replace 3,600. Commit windows, the validation of
   control words and the audit are new.
+
+## Open failures of the simulator
+
+`rackpool-simulator --first-seed 5000000 --seed-count 300000` at 3402d6e had 8 failures. None returned a
+wrong byte or reused a block early. They are not diagnosed.
+
+| Seeds | Failure |
+|---|---|
+| 5126193, 5193820, 5274775 | A segment is not free although the pool is empty |
+| 5127285, 5184747, 5198387 | The final fill of the pool is refused early |
+| 5118489 | A failed node still owns a segment at the deadline |
+| 5252064 | A call keeps waiting for space in a pool of 9 segments, beyond the checker's limit |

@@ -27,3 +27,13 @@ has run for a while has no such pages, so `--touch-memory` uses them once before
 
 500 random layers, with directories, link targets and attributes that end within two bytes of a block
 boundary, passed `fsck.erofs` and read back through a real mount.
+
+## The first full result
+
+At a79cfd0 the p99 under load was 3.53x, 5.37x and 7.38x the limit in three runs of 20 s. One run of 9 s
+during tuning had given 2.7x. A first start on an idle rack was 1.73x on 15 nodes that had never served an
+image, against 1.27x during tuning, which reused two nodes. The difference was not profiled. The likely cause
+is what a node does only once: opening its store, mounting FUSE and starting its helper processes.
+
+Under load the median is already 3x the limit. A start costs 1.27 processor seconds, so 11.1 starts/s take
+14 of the 32 cores, beside the index load and the removal of each image.
