@@ -3,6 +3,7 @@
 
 #include "base/errors.h"
 #include "image/chain_state.h"
+#include "image/store.h"
 
 namespace rackpool::image {
 namespace {

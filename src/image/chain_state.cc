@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "image/store.h"
 
 namespace rackpool::image {
 namespace {

@@ -8,7 +8,7 @@
 #include "image/catalog.h"
 #include "image/load_limiter.h"
 #include "image/pool_access.h"
-#include "image/store.h"
+#include "image/types.h"
 #include "image/table_store.h"
 
 namespace rackpool::image {

@@ -2,7 +2,7 @@
 // image's chains here without asking the registry again.
 #pragma once
 
-#include "image/store.h"
+#include "image/types.h"
 
 namespace rackpool::image {
 

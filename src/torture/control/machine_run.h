@@ -2,7 +2,7 @@
 #pragma once
 
 #include "torture/control/live_checker.h"
-#include "torture/torture.h"
+#include "torture/control/run_options.h"
 
 namespace rackpool::torture {
 
