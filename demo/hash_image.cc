@@ -7,9 +7,9 @@
 #include <csignal>
 #include <iostream>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "image/merged_tree.h"
-#include "image/store.h"
+#include "services/image/store.h"
 
 namespace rackpool {
 namespace {

@@ -1,4 +1,4 @@
-/* Epochs, stamps and fencing: src/membership, src/index/stamp_table.h and src/recovery/reclaimer.cc.
+/* Epochs, stamps and fencing: src/core/membership, src/core/index/stamp_table.h and src/recovery/reclaimer.cc.
  *
  * An owner unlinks, retires, reuses and relinks one block. Another node has two reading threads, an
  * agent, and a cache that may refill the block's line at any time. The ticker may revoke that node.

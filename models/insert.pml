@@ -1,4 +1,4 @@
-/* The insert protocol of src/index/tentative_insert.h.
+/* The insert protocol of src/core/index/tentative_insert.h.
  *
  * Three inserters share one fingerprint; two of them have the same key. An eraser removes committed
  * slots, so that inserters see different empty slots. A crash is a process that is never scheduled

@@ -1,4 +1,4 @@
-/* Locks: src/index/lock_table.cc and src/node/lock.cc.
+/* Locks: src/core/locks/lock_table.cc and src/core/node/lock.cc.
  *
  * Two threads of node 1 and one of node 2 take the same lock, whose word names only the node. Node
  * 1 may be revoked at any step, and its operations still land while it is `revoking`. Invariants:

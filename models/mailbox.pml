@@ -1,4 +1,4 @@
-/* The rounds of a native pool's pool process: src/fabric/native/redo_log.cc.
+/* The rounds of a native pool's pool process: src/core/fabric/native/redo_log.cc.
  *
  * A node sends two requests. Each increments the word `first`, then `second`, then `first` again.
  * The stores between two fences land in any order. The pool process may fail twice, at any step,

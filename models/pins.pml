@@ -1,5 +1,5 @@
-/* A page that a host maps: src/page_cache/page_pins.cc, src/recovery/segment_cleaner.cc and
- * src/mount/dax_layers.cc.
+/* A page that a host maps: src/core/page_cache/page_pins.cc, src/core/reclamation/segment_cleaner.cc and
+ * src/services/mount/dax/dax_layers.cc.
  *
  * The page's writer may damage it until it is sealed. A cleaner unlinks it and reuses its segment.
  * The host's cache of the alias starts with a line of the segment's previous use. The node process

@@ -1,4 +1,4 @@
-/* A segment on a device that checks no store: src/fabric/native/native_link.cc and native_fabric.cc.
+/* A segment on a device that checks no store: src/core/fabric/native/native_link.cc and native_fabric.cc.
  *
  * A node owns the segment and has it mapped writable. At any time it may make a line dirty, which
  * its host writes back at any later time, even after the node has died. The node seals the segment,

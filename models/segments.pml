@@ -1,4 +1,4 @@
-/* The life cycle of a segment: src/heap/segment_table.h and src/recovery/segment_cleaner.cc.
+/* The life cycle of a segment: src/core/heap/segment_table.h and src/core/reclamation/segment_cleaner.cc.
  *
  * The segment has one block, and the index one slot. Node 1 writes the first version and may be
  * revoked at any step; its operations still land while it is `revoking`, and its wild store may

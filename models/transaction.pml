@@ -1,4 +1,4 @@
-/* Atomic publishes, as in src/index/transaction_table.h and SessionState::confirm_batch.
+/* Atomic publishes, as in src/core/index/transaction_table.h and SessionState::confirm_batch.
  *
  * An owner runs two transactions over the same two keys, with one descriptor. It may crash at any
  * step, and is then recovered. Beside it runs a reader, which reads both keys in one batch, a cleaner,

@@ -9,9 +9,9 @@
 #include <iostream>
 #include <random>
 
-#include "fabric/mapped/mapped_fabric.h"
-#include "fabric/mapped/pool_mapping.h"
-#include "fabric/port.h"
+#include "core/fabric/mapped/mapped_fabric.h"
+#include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/port.h"
 
 namespace rackpool {
 namespace {

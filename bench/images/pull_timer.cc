@@ -8,11 +8,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/errors.h"
-#include "image/decoder.h"
+#include "core/base/errors.h"
 #include "image/merged_tree.h"
-#include "image/store.h"
-#include "rack/memory_pool.h"
+#include "services/image/decode/decoder.h"
+#include "services/image/store.h"
+#include "tools/rack/memory_pool.h"
 
 namespace rackpool::image {
 namespace {

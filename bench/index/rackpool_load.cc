@@ -5,11 +5,11 @@
 #include <csignal>
 #include <iostream>
 
-#include "node/access.h"
-#include "node/session_state.h"
-#include "rack/memory_pool.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "rackpool_clients.h"
 #include "support/get_or_throw.h"
+#include "tools/rack/memory_pool.h"
 #include "workload.h"
 
 namespace rackpool::bench {

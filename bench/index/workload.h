@@ -11,9 +11,9 @@
 #include <thread>
 #include <vector>
 
-#include "base/hash.h"
-#include "replay/shared_array.h"
-#include "replay/zipf.h"
+#include "core/base/hash.h"
+#include "tools/replay/shared_array.h"
+#include "tools/replay/zipf.h"
 
 namespace rackpool::bench {
 

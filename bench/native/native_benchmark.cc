@@ -5,11 +5,11 @@
 #include <random>
 #include <thread>
 
-#include "fabric/native/instructions.h"
-#include "node/access.h"
-#include "node/session_state.h"
+#include "core/fabric/instructions.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "rackpool/node.h"
-#include "replay/private_rack.h"
+#include "tools/replay/private_rack.h"
 
 namespace rackpool {
 namespace {

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
-#include "node/access.h"
-#include "replay/private_rack.h"
-#include "replay/shared_state.h"
+#include "core/node/access.h"
 #include "support/get_or_throw.h"
+#include "tools/replay/private_rack.h"
+#include "tools/replay/shared_state.h"
 
 namespace rackpool::bench {
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "benchmark.h"
-#include "replay/zipf.h"
+#include "tools/replay/zipf.h"
 
 namespace rackpool::bench {
 namespace {

@@ -4,9 +4,9 @@
 #include <iostream>
 #include <thread>
 
-#include "base/errors.h"
 #include "benchmark.h"
-#include "node/session_state.h"
+#include "core/base/errors.h"
+#include "core/node/session_state.h"
 
 namespace rackpool::bench {
 

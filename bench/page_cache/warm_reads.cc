@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/cores.h"
-#include "base/errors.h"
-#include "base/hash.h"
 #include "benchmark.h"
-#include "replay/memcpy_peer.h"
-#include "replay/zipf.h"
+#include "core/base/cores.h"
+#include "core/base/errors.h"
+#include "core/base/hash.h"
+#include "tools/replay/memcpy_peer.h"
+#include "tools/replay/zipf.h"
 
 namespace rackpool::bench {
 namespace {

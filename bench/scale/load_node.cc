@@ -8,8 +8,8 @@
 
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
-#include "replay/zipf.h"
 #include "support/get_or_throw.h"
+#include "tools/replay/zipf.h"
 
 namespace rackpool::bench {
 namespace {

@@ -6,10 +6,10 @@
 #include <fstream>
 #include <thread>
 
-#include "rack/launcher.h"
-#include "rack/memory_pool.h"
-#include "rack/teardown.h"
 #include "support/get_or_throw.h"
+#include "tools/rack/launcher.h"
+#include "tools/rack/memory_pool.h"
+#include "tools/rack/teardown.h"
 
 namespace rackpool::bench {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "load_node.h"
 #include "rackpool/pool.h"
-#include "replay/shared_array.h"
 #include "support/temporary_directory.h"
+#include "tools/replay/shared_array.h"
 
 namespace rackpool::bench {
 

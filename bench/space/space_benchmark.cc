@@ -8,10 +8,10 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "rackpool/node.h"
-#include "replay/index_worker.h"
-#include "replay/private_rack.h"
+#include "tools/replay/index_worker.h"
+#include "tools/replay/private_rack.h"
 
 namespace rackpool::replay {
 namespace {

@@ -7,10 +7,10 @@
 #include <latch>
 #include <thread>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "rackpool/node.h"
-#include "replay/content.h"
-#include "replay/zipf.h"
+#include "tools/replay/content.h"
+#include "tools/replay/zipf.h"
 
 namespace rackpool::replay {
 namespace {

@@ -11,9 +11,9 @@
 #include <future>
 #include <thread>
 
-#include "base/errors.h"
-#include "base/file_descriptor.h"
-#include "rack/process.h"
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "tools/rack/process.h"
 
 namespace rackpool::tcp_benchmark {
 namespace {

@@ -8,7 +8,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "systems.h"
 
 namespace rackpool::tcp_benchmark {

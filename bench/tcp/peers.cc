@@ -6,7 +6,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "systems.h"
 
 namespace rackpool::tcp_benchmark {

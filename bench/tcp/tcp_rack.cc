@@ -1,12 +1,12 @@
 #include <future>
 
-#include "base/errors.h"
-#include "fabric/tcp/credentials.h"
-#include "rack/memory_pool.h"
-#include "rack/process.h"
+#include "core/base/errors.h"
+#include "core/fabric/tcp/credentials.h"
 #include "rackpool/page_cache.h"
 #include "rackpool/pool.h"
 #include "systems.h"
+#include "tools/rack/memory_pool.h"
+#include "tools/rack/process.h"
 
 namespace rackpool::tcp_benchmark {
 namespace {

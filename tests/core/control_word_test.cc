@@ -2,11 +2,11 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/membership/replicated_counter.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "core/rack_fixture.h"
-#include "fabric/mapped/pool_file.h"
-#include "membership/replicated_counter.h"
-#include "node/access.h"
-#include "node/session_state.h"
 
 namespace rackpool::test {
 namespace {

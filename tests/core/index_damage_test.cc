@@ -4,10 +4,10 @@
 
 #include <random>
 
+#include "core/fabric/link.h"
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/index/bucket_check.h"
 #include "core/rack_fixture.h"
-#include "fabric/link.h"
-#include "fabric/mapped/pool_file.h"
-#include "index/bucket_check.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {

@@ -1,8 +1,8 @@
 // Work on many objects is batched, so that it stays feasible where round trips cross a network.
+#include "core/node/access.h"
+#include "core/node/session_state.h"
+#include "core/pool/consistency_check.h"
 #include "core/rack_fixture.h"
-#include "node/access.h"
-#include "node/session_state.h"
-#include "recovery/consistency_check.h"
 
 namespace rackpool::test {
 namespace {

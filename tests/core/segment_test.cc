@@ -1,12 +1,12 @@
 // The life cycle of segments: sealing, sharing, cleaning, and damage to the words that steer them.
 #include <fcntl.h>
 
+#include "core/fabric/link.h"
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/heap/segment_state.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "core/rack_fixture.h"
-#include "fabric/link.h"
-#include "fabric/mapped/pool_file.h"
-#include "heap/segment_state.h"
-#include "node/access.h"
-#include "node/session_state.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "base/hash.h"
+#include "core/base/hash.h"
 
 namespace rackpool {
 namespace {

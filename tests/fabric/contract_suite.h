@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "fabric/port.h"
+#include "core/fabric/port.h"
 
 namespace rackpool {
 

@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "base/file_descriptor.h"
-#include "base/runtime.h"
+#include "core/base/file_descriptor.h"
+#include "core/base/runtime.h"
 
 namespace rackpool {
 namespace {

@@ -5,9 +5,9 @@
 
 #include <fstream>
 
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/sanitizers.h"
 #include "fabric/contract_suite.h"
-#include "fabric/mapped/pool_file.h"
-#include "fabric/sanitizers.h"
 #include "fabric/temporary_pool.h"
 
 namespace rackpool {

@@ -5,9 +5,9 @@
 #include <list>
 #include <thread>
 
+#include "core/fabric/native/mailbox_server.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
-#include "fabric/native/mailbox_server.h"
 #include "fabric/process_mappings.h"
 #include "fabric/temporary_pool.h"
 #include "support/wait_until.h"

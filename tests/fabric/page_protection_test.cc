@@ -1,9 +1,9 @@
 // The page tables of a node on the mapped file.
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/protection_key.h"
+#include "core/fabric/sanitizers.h"
 #include "fabric/contract_suite.h"
-#include "fabric/mapped/pool_file.h"
 #include "fabric/process_mappings.h"
-#include "fabric/protection_key.h"
-#include "fabric/sanitizers.h"
 #include "fabric/temporary_pool.h"
 
 namespace rackpool {

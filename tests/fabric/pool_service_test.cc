@@ -1,5 +1,5 @@
 // The locks between a revocation and a direct send from pool memory.
-#include "fabric/pool_process/pool_service.h"
+#include "services/pool_process/pool_service.h"
 
 #include <future>
 

@@ -5,8 +5,8 @@
 #include <latch>
 #include <sstream>
 
-#include "base/runtime.h"
-#include "fabric/sequence_lock.h"
+#include "core/base/runtime.h"
+#include "core/fabric/cache/sequence_lock.h"
 #include "support/wait_until.h"
 
 namespace rackpool {

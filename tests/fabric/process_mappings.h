@@ -10,8 +10,8 @@
 #include <sstream>
 #include <vector>
 
-#include "base/errors.h"
-#include "base/file_descriptor.h"
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
 
 namespace rackpool {
 

@@ -6,10 +6,10 @@
 #include <list>
 #include <thread>
 
+#include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/sanitizers.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
-#include "fabric/mapped/pool_mapping.h"
-#include "fabric/sanitizers.h"
 #include "fabric/temporary_pool.h"
 
 namespace rackpool {

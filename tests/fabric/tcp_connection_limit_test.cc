@@ -3,7 +3,7 @@
 #include <latch>
 
 #include "core/rack_fixture.h"
-#include "fabric/pool_process/pool_server.h"
+#include "services/pool_process/pool_server.h"
 
 namespace rackpool::test {
 namespace {

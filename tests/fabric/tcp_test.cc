@@ -7,18 +7,18 @@
 #include <list>
 #include <thread>
 
-#include "base/file_descriptor.h"
+#include "core/base/file_descriptor.h"
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/tcp/byte_queue.h"
+#include "core/fabric/tcp/credentials.h"
+#include "core/fabric/tcp/protocol.h"
+#include "core/fabric/tcp/sparse_lines.h"
+#include "core/membership/lease_timing.h"
+#include "core/membership/section_table.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
-#include "fabric/mapped/pool_file.h"
-#include "fabric/pool_process/pool_server.h"
-#include "fabric/tcp/byte_queue.h"
-#include "fabric/tcp/credentials.h"
-#include "fabric/tcp/protocol.h"
-#include "fabric/tcp/sparse_lines.h"
 #include "fabric/temporary_pool.h"
-#include "membership/lease_timing.h"
-#include "membership/section_table.h"
+#include "services/pool_process/pool_server.h"
 
 namespace rackpool::tcp {
 namespace {

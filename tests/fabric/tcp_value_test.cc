@@ -1,11 +1,11 @@
 // Lookups over TCP, where a batch of a few large values is loaded in whole blocks.
 #include <fstream>
 
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "core/rack_fixture.h"
-#include "fabric/mapped/pool_file.h"
-#include "fabric/pool_process/pool_server.h"
-#include "node/access.h"
-#include "node/session_state.h"
+#include "services/pool_process/pool_server.h"
 
 namespace rackpool::test {
 namespace {

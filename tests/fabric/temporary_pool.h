@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "fabric/link.h"
+#include "core/fabric/link.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/errors.h"
-#include "fabric/link.h"
-#include "fabric/pool_process/client_session.h"
+#include "core/base/errors.h"
+#include "core/fabric/link.h"
+#include "services/pool_process/client_session.h"
 
 namespace rackpool::tcp {
 namespace {

@@ -6,8 +6,8 @@
 #include <cstring>
 #include <fstream>
 
-#include "base/errors.h"
-#include "fabric/mapped/pool_file.h"
+#include "core/base/errors.h"
+#include "core/fabric/pool_file/pool_file.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
 #include "rackpool/pool.h"

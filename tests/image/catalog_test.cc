@@ -2,9 +2,9 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "image/store_fixture.h"
-#include "registry/base64.h"
+#include "services/registry/base64.h"
 
 namespace rackpool::image::testing {
 namespace {

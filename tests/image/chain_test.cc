@@ -1,7 +1,7 @@
 #include <fstream>
 #include <future>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "image/merged_tree.h"
 #include "image/store_fixture.h"
 #include "rackpool/page_cache.h"

@@ -2,11 +2,11 @@
 
 #include <random>
 
-#include "image/gzip_decoder.h"
 #include "image/layer_builder.h"
 #include "image/merged_tree.h"
 #include "image/offline_image.h"
 #include "registry/client_fixture.h"
+#include "services/image/decode/gzip_decoder.h"
 
 namespace rackpool::image::testing {
 namespace {

@@ -8,7 +8,7 @@
 #include <numeric>
 #include <random>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 
 namespace rackpool::image::testing {
 namespace {

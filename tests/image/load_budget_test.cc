@@ -1,7 +1,7 @@
 // Small images that expand to large tables.
-#include "base/errors.h"
-#include "image/load_limiter.h"
+#include "core/base/errors.h"
 #include "image/store_fixture.h"
+#include "services/image/catalog/load_limiter.h"
 
 namespace rackpool::image::testing {
 namespace {

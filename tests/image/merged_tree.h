@@ -8,10 +8,10 @@
 #include <deque>
 #include <map>
 
-#include "base/errors.h"
-#include "image/erofs_format.h"
-#include "image/file_tree.h"
-#include "image/path.h"
+#include "core/base/errors.h"
+#include "services/image/format/erofs_format.h"
+#include "services/image/format/file_tree.h"
+#include "services/image/format/path.h"
 
 namespace rackpool::image {
 

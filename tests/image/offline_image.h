@@ -7,11 +7,11 @@
 #include <map>
 #include <mutex>
 
-#include "base/errors.h"
-#include "image/layer_loader.h"
+#include "core/base/errors.h"
 #include "image/merged_tree.h"
-#include "image/span_reader.h"
-#include "image/tree_builder.h"
+#include "services/image/erofs/tree_builder.h"
+#include "services/image/unpack/layer_loader.h"
+#include "services/image/unpack/span_reader.h"
 
 namespace rackpool::image::testing {
 

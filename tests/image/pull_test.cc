@@ -1,11 +1,11 @@
 #include <fstream>
 #include <future>
 
-#include "base/errors.h"
-#include "image/load_limiter.h"
+#include "core/base/errors.h"
 #include "image/merged_tree.h"
-#include "image/pool_access.h"
 #include "image/store_fixture.h"
+#include "services/image/catalog/load_limiter.h"
+#include "services/image/storage/pool_access.h"
 
 namespace rackpool::image::testing {
 namespace {

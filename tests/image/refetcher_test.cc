@@ -1,9 +1,9 @@
 #include <fstream>
 #include <future>
 
-#include "base/errors.h"
-#include "image/retry_timeout.h"
+#include "core/base/errors.h"
 #include "image/store_fixture.h"
+#include "services/support/retry_timeout.h"
 
 namespace rackpool::image::testing {
 namespace {

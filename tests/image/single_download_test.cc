@@ -1,7 +1,7 @@
 // An image is downloaded once, at any number of tenants, images, repositories and waiters.
 #include <future>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "image/store_fixture.h"
 
 namespace rackpool::image::testing {

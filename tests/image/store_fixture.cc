@@ -3,12 +3,12 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "image/merged_tree.h"
-#include "node/access.h"
-#include "node/session_state.h"
 #include "rackpool/page_cache.h"
-#include "registry/base64.h"
+#include "services/registry/base64.h"
 #include "support/wait_until.h"
 
 namespace rackpool::image::testing {

@@ -4,9 +4,9 @@
 #include <deque>
 
 #include "image/layer_builder.h"
-#include "image/store.h"
 #include "rackpool/pool.h"
 #include "registry/client_fixture.h"
+#include "services/image/store.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool::image::testing {

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <future>
 
-#include "base/file_descriptor.h"
+#include "core/base/file_descriptor.h"
 #include "core/rack_fixture.h"
 #include "migration/fixture_contents.h"
 #include "rackpool/page_cache.h"

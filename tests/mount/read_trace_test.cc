@@ -1,5 +1,5 @@
 // How a trace follows the starts of an image, and what a damaged one decodes to.
-#include "mount/read_trace.h"
+#include "services/mount/prefetch/read_trace.h"
 
 #include <gmock/gmock.h>
 

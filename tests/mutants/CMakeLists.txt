@@ -3,7 +3,8 @@
 
 if(NOT RACKPOOL_SANITIZER)
   find_package(CLI11 REQUIRED)
-  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/index/*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/core/index/*.cc
+       ${PROJECT_SOURCE_DIR}/src/core/locks/*.cc)
   add_executable(rackpool_mutant ${sources} $<TARGET_OBJECTS:rackpool_cli>)
   target_compile_options(rackpool_mutant PRIVATE
                          -include ${CMAKE_CURRENT_SOURCE_DIR}/environment_mutants.h)

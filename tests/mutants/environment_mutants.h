@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <string_view>
 
-#include "base/simulation.h"
+#include "core/base/simulation.h"
 
 namespace rackpool {
 

@@ -2,7 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "base/cores.h"
+#include "core/base/cores.h"
 #include "native_simulator/native_rack.h"
 #include "simulator/campaign.h"
 #include "simulator/engine/hooks.h"

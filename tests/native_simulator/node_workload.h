@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "fabric/port.h"
+#include "core/fabric/port.h"
 #include "native_simulator/device_checker.h"
 
 namespace rackpool::simulation {

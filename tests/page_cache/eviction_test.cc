@@ -1,5 +1,5 @@
-#include "fabric/link.h"
-#include "membership/layout.h"
+#include "core/fabric/link.h"
+#include "core/layout/layout.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {

@@ -1,6 +1,6 @@
+#include "core/fabric/native/mailbox_server.h"
+#include "core/page_cache/page_pins.h"
 #include "core/rack_fixture.h"
-#include "fabric/native/mailbox_server.h"
-#include "page_cache/page_pins.h"
 #include "rackpool/page_cache.h"
 
 #include <fstream>

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/errors.h"
-#include "fabric/mapped/pool_file.h"
-#include "membership/replicated_counter.h"
-#include "node/access.h"
+#include "core/base/errors.h"
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/membership/replicated_counter.h"
+#include "core/node/access.h"
 #include "promises/pool_memory.h"
 #include "promises/rack_test.h"
 #include "rackpool/page_cache.h"

@@ -7,7 +7,7 @@
 
 #include <csignal>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 
 namespace rackpool::promises {
 namespace {

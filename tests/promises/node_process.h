@@ -8,7 +8,7 @@
 #include <bit>
 #include <optional>
 
-#include "base/file_descriptor.h"
+#include "core/base/file_descriptor.h"
 #include "rackpool/node.h"
 #include "support/get_or_throw.h"
 

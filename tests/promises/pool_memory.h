@@ -4,8 +4,8 @@
 
 #include <cstring>
 
-#include "base/errors.h"
-#include "fabric/mapped/pool_file.h"
+#include "core/base/errors.h"
+#include "core/fabric/pool_file/pool_file.h"
 #include "promises/values.h"
 
 namespace rackpool::promises {

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
-#include "base/errors.h"
-#include "rack/launcher.h"
-#include "rack/teardown.h"
+#include "core/base/errors.h"
+#include "tools/rack/launcher.h"
+#include "tools/rack/teardown.h"
 
 namespace rackpool {
 

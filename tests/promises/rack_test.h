@@ -6,10 +6,10 @@
 #include <functional>
 #include <thread>
 
-#include "daemon/settings.h"
 #include "promises/node_process.h"
 #include "promises/values.h"
 #include "rackpool/pool.h"
+#include "services/daemon/settings.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool::daemon {

@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "promises/rack_test.h"
-#include "torture/load/random.h"
+#include "tools/torture/load/random.h"
 
 namespace rackpool::promises {
 namespace {

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <random>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "promises/rack_test.h"
 
 namespace rackpool::promises {

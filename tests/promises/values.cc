@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 
 namespace rackpool::promises {
 namespace {

@@ -7,7 +7,7 @@
 #include <random>
 #include <set>
 
-#include "node/access.h"
+#include "core/node/access.h"
 #include "promises/pool_memory.h"
 #include "promises/rack_test.h"
 

@@ -1,5 +1,5 @@
-#include "registry/authorization.h"
 #include "registry/client_fixture.h"
+#include "services/registry/authorization.h"
 
 namespace rackpool::registry::testing {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "registry/client.h"
 #include "registry/mock_server.h"
+#include "services/registry/client.h"
 #include "support/result_matchers.h"
 
 namespace rackpool::registry::testing {

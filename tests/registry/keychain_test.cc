@@ -1,7 +1,7 @@
 #include <fstream>
 
 #include "registry/client_fixture.h"
-#include "registry/credential_helper.h"
+#include "services/registry/credential_helper.h"
 #include "support/temporary_directory.h"
 
 namespace rackpool::registry::testing {

@@ -7,8 +7,8 @@
 #include <optional>
 #include <sstream>
 
-#include "base/errors.h"
-#include "registry/text.h"
+#include "core/base/errors.h"
+#include "services/registry/text.h"
 
 namespace rackpool::registry::testing {
 namespace {

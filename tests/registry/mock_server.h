@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/file_descriptor.h"
+#include "core/base/file_descriptor.h"
 
 namespace rackpool::registry::testing {
 

@@ -1,7 +1,7 @@
 // The proxy variables of the environment.
 #include <cstdlib>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "registry/client_fixture.h"
 
 namespace rackpool::registry::testing {

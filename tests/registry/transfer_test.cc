@@ -2,7 +2,7 @@
 #include <future>
 
 #include "registry/client_fixture.h"
-#include "registry/host_policy.h"
+#include "services/registry/host_policy.h"
 
 namespace rackpool::registry::testing {
 namespace {

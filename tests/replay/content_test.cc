@@ -1,4 +1,4 @@
-#include "replay/content.h"
+#include "tools/replay/content.h"
 
 #include <gtest/gtest.h>
 #include <zstd.h>
@@ -6,8 +6,8 @@
 #include <cmath>
 #include <vector>
 
-#include "replay/latency_histogram.h"
-#include "replay/zipf.h"
+#include "tools/replay/latency_histogram.h"
+#include "tools/replay/zipf.h"
 
 namespace rackpool::replay {
 namespace {

@@ -1,4 +1,4 @@
-#include "replay/fault_tracker.h"
+#include "tools/replay/fault_tracker.h"
 
 #include <gtest/gtest.h>
 

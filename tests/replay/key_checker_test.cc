@@ -1,11 +1,11 @@
-#include "replay/key_checker.h"
+#include "tools/replay/key_checker.h"
 
 #include <gtest/gtest.h>
 
 #include <mutex>
 #include <thread>
 
-#include "replay/zipf.h"
+#include "tools/replay/zipf.h"
 
 namespace rackpool::replay {
 namespace {

@@ -1,4 +1,4 @@
-#include "replay/workload.h"
+#include "tools/replay/workload.h"
 
 #include <gmock/gmock.h>
 

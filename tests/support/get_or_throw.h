@@ -3,7 +3,7 @@
 #include <stdexcept>
 #include <type_traits>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 
 namespace rackpool {
 

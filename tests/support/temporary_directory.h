@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 
 namespace rackpool {
 

@@ -1,28 +1,38 @@
-"""The includes of the source tree follow the layer order of docs/architecture.md."""
+"""The includes of the source tree follow the layer order of src/README.md."""
 
+import collections
+import graphlib
+import posixpath
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SOURCE = ROOT / "src"
-FIRST_TOOL_LAYER = "c_api"
 
 
 def read_layers():
-    text = (ROOT / "docs/architecture.md").read_text()
-    table = text.split("## Layers")[1].split("\n## ")[0]
-    return re.findall(r"^\| `(\w+)` \|", table, re.MULTILINE)
+    return re.findall(r"^\| `(\w+/\w+)` \|", (SOURCE / "README.md").read_text(), re.MULTILINE)
+
+
+def get_layer(header):
+    return "/".join(header.split("/")[:2])
+
+
+def list_sources(directory):
+    paths = [path for path in sorted(directory.rglob("*")) if path.suffix in (".h", ".cc")]
+    assert paths, directory
+    return paths
 
 
 def list_includes(directory):
-    for path in sorted(directory.rglob("*")):
-        if path.suffix in (".h", ".cc"):
-            for header in re.findall(r'^#include "(.+)"', path.read_text(), re.MULTILINE):
-                yield path.relative_to(ROOT), header
+    for path in list_sources(directory):
+        for header in re.findall(r'^#include "(.+)"', path.read_text(), re.MULTILINE):
+            yield path.relative_to(ROOT), header
 
 
-def test_the_manual_lists_every_layer():
-    assert sorted(read_layers()) == sorted(path.name for path in SOURCE.iterdir() if path.is_dir())
+def test_the_readme_lists_every_layer():
+    directories = [str(path.relative_to(SOURCE)) for path in SOURCE.glob("*/*") if path.is_dir()]
+    assert sorted(read_layers()) == sorted(directories)
 
 
 def test_a_layer_includes_only_earlier_layers():
@@ -31,40 +41,53 @@ def test_a_layer_includes_only_earlier_layers():
         f"{path} includes {header}"
         for index, layer in enumerate(layers)
         for path, header in list_includes(SOURCE / layer)
-        if header.split("/")[0] in layers[index + 1:]
+        if get_layer(header) in layers[index + 1:]
     ]
     assert violations == []
+
+
+def test_subdirectories_have_no_include_cycle():
+    dependencies = collections.defaultdict(set)
+    for path, header in list_includes(SOURCE):
+        directory = str(path.parent.relative_to("src"))
+        dependencies[directory] |= {posixpath.dirname(header)} - {directory}
+    order = list(graphlib.TopologicalSorter(dependencies).static_order())
+    assert order.index("services/image/format") < order.index("services/image")
 
 
 def test_only_the_core_can_reach_pool_memory():
-    layers = read_layers()
-    first_tool_index = layers.index(FIRST_TOOL_LAYER)
     # Wild stores for fault injection, the pool process's address and credentials, and DAX mounts.
-    permitted = {"node/access.h", "fabric/tcp/endpoint.h", "fabric/tcp/credentials.h",
-                 "fabric/native/device_alias.h", "page_cache/page_pins.h"}
+    permitted = {"core/node/access.h", "core/fabric/tcp/endpoint.h",
+                 "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
+                 "core/page_cache/page_pins.h"}
+    layers = read_layers()
+    # The pool process is the other end of the fabric.
+    clients = set(layers[layers.index("core/c_api"):]) - {"services/pool_process"}
     violations = [
         f"{path} includes {header}"
-        for layer in layers[first_tool_index:]
+        for layer in sorted(clients)
         for path, header in list_includes(SOURCE / layer)
-        if header.split("/")[0] in layers[1:first_tool_index] and header not in permitted
+        if header.startswith("core/") and get_layer(header) != "core/base"
+        and header not in permitted
     ]
     assert violations == []
 
 
-def test_the_core_knows_only_the_fabric_interface():
+def test_the_protocol_knows_only_the_fabric_interface():
     layers = read_layers()
-    core = [SOURCE / layer
-            for layer in layers[layers.index("fabric") + 1:layers.index(FIRST_TOOL_LAYER)]]
-    interface = {"fabric/port.h", "fabric/link.h", "fabric/geometry.h", "fabric/operations.h"}
+    # core/pool creates, opens and converts pools, and takes no part in the protocol.
+    protocol = [SOURCE / layer
+                for layer in layers[layers.index("core/fabric") + 1:layers.index("core/c_api")]
+                if layer != "core/pool"]
+    interface = {f"core/fabric/{name}.h" for name in ("port", "link", "geometry", "operations")}
     back_end_name = re.compile(r"is_remote|is_native|Pacer|queueing|loss_flag|get_link|"
                                r"direct_(access|loads)|\bDevice\b|\b(tcp|native)::")
-    # These create, convert or describe a pool, and take no part in the protocol.
-    exempt = {"src/node/pool.cc", "src/node/pool_restore.cc", "src/membership/layout.cc",
-              "src/recovery/pool_migration.cc"}
-    violations = [(str(path), header) for layer in core for path, header in list_includes(layer)
-                  if header.startswith("fabric/") and header not in interface]
+    # These create or describe a pool.
+    exempt = {"src/core/node/pool.cc", "src/core/layout/layout.cc"}
+    violations = [(str(path), header) for layer in protocol for path, header in list_includes(layer)
+                  if get_layer(header) == "core/fabric" and header not in interface]
     violations += [(str(path.relative_to(ROOT)), match[0])
-                   for layer in core for path in layer.glob("*.[hc]*")
+                   for layer in protocol for path in list_sources(layer)
                    for match in back_end_name.finditer(path.read_text())]
     assert [violation for violation in violations if violation[0] not in exempt] == []
 

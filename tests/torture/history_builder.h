@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "torture/checks/history_checker.h"
+#include "tools/torture/checks/history_checker.h"
 
 namespace rackpool::torture {
 

@@ -7,12 +7,12 @@
 #include <csignal>
 #include <fstream>
 
-#include "base/errors.h"
-#include "rack/process.h"
+#include "core/base/errors.h"
 #include "support/get_or_throw.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
-#include "torture/control/child_process.h"
+#include "tools/rack/process.h"
+#include "tools/torture/control/child_process.h"
 
 namespace rackpool::torture {
 namespace {

@@ -1,4 +1,4 @@
-#include "torture/load/payload.h"
+#include "tools/torture/load/payload.h"
 
 #include <gtest/gtest.h>
 

@@ -3,8 +3,8 @@
 #include <csignal>
 #include <iostream>
 
-#include "base/errors.h"
-#include "registry/client.h"
+#include "core/base/errors.h"
+#include "services/registry/client.h"
 
 namespace rackpool::registry {
 namespace {

@@ -5,7 +5,7 @@
 // incarnation that first published its object, until it is sealed, and in no other.
 #pragma once
 
-#include "membership/layout.h"
+#include "core/layout/layout.h"
 #include "simulator/checkers/deadline_checker.h"
 #include "simulator/checkers/value_checker.h"
 #include "simulator/engine/hooks.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "simulator/engine/random.h"
 
 namespace rackpool::simulation {

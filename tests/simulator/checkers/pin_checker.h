@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <set>
 
-#include "membership/layout.h"
+#include "core/layout/layout.h"
 #include "simulator/engine/simulated_pool.h"
 
 namespace rackpool::simulation {

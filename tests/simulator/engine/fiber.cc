@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 
 #if __has_feature(address_sanitizer) || defined(__SANITIZE_ADDRESS__)
 #define RACKPOOL_IF_ADDRESS_SANITIZER(statement) statement

@@ -3,7 +3,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "base/simulation.h"
+#include "core/base/simulation.h"
 #include "simulator/engine/recorder.h"
 
 namespace rackpool::simulation {

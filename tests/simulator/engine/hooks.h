@@ -1,4 +1,4 @@
-// The simulator's side of base/simulation.h.
+// The simulator's side of core/base/simulation.h.
 #pragma once
 
 #include <array>

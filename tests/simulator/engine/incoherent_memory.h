@@ -1,5 +1,5 @@
 // A device with no atomics, permissions or revocation, under hosts whose caches are not coherent.
-// It defines the functions of fabric/native/instructions.h, with all the freedom that the processor
+// It defines the functions of core/fabric/instructions.h, with all the freedom that the processor
 // manuals leave:
 //
 // - A line may be filled again right after any flush, and then stays cached for any time.
@@ -12,8 +12,8 @@
 #include <map>
 #include <unordered_map>
 
-#include "base/file_descriptor.h"
-#include "fabric/native/host.h"
+#include "core/base/file_descriptor.h"
+#include "core/fabric/native/host.h"
 #include "simulator/engine/random.h"
 #include "simulator/engine/recorder.h"
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 #include "simulator/engine/scheduler.h"
 
 namespace rackpool::simulation {

@@ -1,6 +1,6 @@
 #include "simulator/engine/scheduler.h"
 
-#include "base/errors.h"
+#include "core/base/errors.h"
 
 namespace rackpool::simulation {
 namespace {

@@ -1,11 +1,11 @@
-// The simulator's back end: the device rules of fabric/device.h over private memory, with steps,
-// link faults and timeouts around them.
+// The simulator's back end: the device rules of core/fabric/device.h over private memory, with
+// steps, link faults and timeouts around them.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "fabric/link.h"
+#include "core/fabric/link.h"
 #include "simulator/engine/random.h"
 #include "simulator/engine/recorder.h"
 

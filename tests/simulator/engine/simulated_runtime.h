@@ -1,7 +1,7 @@
 // The clock, threads and randomness of one simulated process.
 #pragma once
 
-#include "base/runtime.h"
+#include "core/base/runtime.h"
 #include "simulator/engine/random.h"
 #include "simulator/engine/scheduler.h"
 

@@ -1,5 +1,5 @@
 // The pin operations of Client.
-#include "page_cache/page_pins.h"
+#include "core/page_cache/page_pins.h"
 #include "simulator/checkers/value_pattern.h"
 #include "simulator/rack/client.h"
 

@@ -6,8 +6,8 @@
 #include <numeric>
 #include <string>
 
-#include "membership/layout.h"
-#include "node/tuning.h"
+#include "core/layout/layout.h"
+#include "core/node/tuning.h"
 #include "simulator/engine/simulated_pool.h"
 #include "simulator/engine/step_policy.h"
 

@@ -1,7 +1,7 @@
 #include "simulator/rack/fault_injector.h"
 
-#include "index/slot.h"
-#include "node/access.h"
+#include "core/index/slot.h"
+#include "core/node/access.h"
 #include "simulator/rack/plausible_damage.h"
 
 namespace rackpool::simulation {

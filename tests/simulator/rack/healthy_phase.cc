@@ -1,7 +1,7 @@
 #include "simulator/rack/healthy_phase.h"
 
-#include "index/slot.h"
-#include "page_cache/page_pins.h"
+#include "core/index/slot.h"
+#include "core/page_cache/page_pins.h"
 #include "simulator/rack/client.h"
 
 namespace rackpool::simulation {

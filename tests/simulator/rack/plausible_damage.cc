@@ -2,9 +2,9 @@
 
 #include <cstring>
 
-#include "heap/segment_state.h"
-#include "index/object_format.h"
-#include "membership/node_record.h"
+#include "core/heap/segment_state.h"
+#include "core/index/object_format.h"
+#include "core/layout/node_record.h"
 #include "simulator/engine/simulated_link.h"
 
 namespace rackpool::simulation {

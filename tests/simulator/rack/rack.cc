@@ -1,6 +1,6 @@
 #include "simulator/rack/rack.h"
 
-#include "node/access.h"
+#include "core/node/access.h"
 
 namespace rackpool::simulation {
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "index/slot.h"
+#include "core/index/slot.h"
 
 namespace rackpool::simulation {
 namespace {

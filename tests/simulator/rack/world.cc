@@ -1,8 +1,8 @@
 #include "simulator/rack/world.h"
 
-#include "membership/replicated_counter.h"
+#include "core/membership/replicated_counter.h"
 
-#include "node/access.h"
+#include "core/node/access.h"
 #include "simulator/engine/hooks.h"
 #include "simulator/engine/simulated_runtime.h"
 

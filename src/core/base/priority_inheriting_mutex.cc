@@ -1,0 +1,61 @@
+#include "core/base/priority_inheriting_mutex.h"
+
+#include <linux/futex.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <tuple>
+
+#include "core/base/errors.h"
+
+namespace rackpool {
+namespace {
+
+// A few microseconds, which is less than a sleep and a wake-up cost.
+constexpr int kSpinCount = 100;
+// A sleeper can be given real-time priority meanwhile, and notices that after this timeout.
+constexpr timespec kSleepTimeout{.tv_sec = 0, .tv_nsec = 20'000'000};
+
+}  // namespace
+
+bool has_real_time_priority() {
+  sched_param parameters{};
+  return sched_getparam(0, &parameters) == 0 && parameters.sched_priority > 0;
+}
+
+void PriorityInheritingMutex::lock_contended() {
+  for (int attempt = 0; attempt < kSpinCount; ++attempt) {
+    if (owner_.load(std::memory_order_relaxed) == 0 && try_lock()) return;
+#ifdef __x86_64__
+    __builtin_ia32_pause();
+#endif
+  }
+  while (true) {
+    // A woken thread sets it again, so that its `unlock` wakes the next sleeper.
+    may_have_sleepers_.store(1);
+    if (try_lock()) return;
+    if (has_real_time_priority() &&
+        syscall(SYS_futex, &owner_, FUTEX_LOCK_PI_PRIVATE, 0, nullptr) == 0) {
+      // Acquires the previous holder's stores.
+      std::ignore = owner_.load();
+      return;
+    }
+    syscall(SYS_futex, &may_have_sleepers_, FUTEX_WAIT_PRIVATE, 1, &kSleepTimeout);
+  }
+}
+
+void PriorityInheritingMutex::transfer_to_real_time_waiter() {
+  // Releases this thread's stores, which the failed compare-and-swap did not.
+  owner_.fetch_or(0);
+  const bool is_released = syscall(SYS_futex, &owner_, FUTEX_UNLOCK_PI_PRIVATE) == 0;
+  RACKPOOL_ASSERT(is_released);
+}
+
+void PriorityInheritingMutex::wake_sleeper() {
+  if (may_have_sleepers_.exchange(0) != 0) {
+    syscall(SYS_futex, &may_have_sleepers_, FUTEX_WAKE_PRIVATE, 1);
+  }
+}
+
+}  // namespace rackpool

@@ -1,0 +1,86 @@
+#include <linux/futex.h>
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+#include <random>
+#include <thread>
+
+#include "core/base/runtime.h"
+
+namespace rackpool {
+namespace {
+
+std::mt19937_64 make_generator() {
+  std::random_device device;
+  std::seed_seq seeds{device(), device(), device(), device()};
+  return std::mt19937_64(seeds);
+}
+
+std::mt19937_64& get_generator() {
+  // A child of fork would otherwise repeat its parent's pool ids and claims.
+  [[maybe_unused]] static const int kRegistration =
+      pthread_atfork(nullptr, nullptr, [] { get_generator() = make_generator(); });
+  thread_local std::mt19937_64 generator = make_generator();
+  return generator;
+}
+
+constinit thread_local ThreadPriority current_priority = ThreadPriority::normal;
+
+class SystemThread final : public Thread {
+ public:
+  SystemThread(const char* name, ThreadPriority priority, std::function<void()> body)
+      : thread_([priority, run = std::move(body)] {
+          current_priority = priority;
+          run();
+        }) {
+    pthread_setname_np(thread_.native_handle(), name);
+    // Set explicitly for normal threads too, since a thread inherits its creator's policy. Without
+    // CAP_SYS_NICE or RLIMIT_RTPRIO the call fails and the thread keeps normal priority.
+    const sched_param parameters{.sched_priority = static_cast<int>(priority)};
+    pthread_setschedparam(thread_.native_handle(),
+                          priority == ThreadPriority::normal ? SCHED_OTHER : SCHED_RR, &parameters);
+  }
+
+ private:
+  std::jthread thread_;
+};
+
+class SystemRuntime final : public Runtime {
+ public:
+  TimePoint get_time() override { return std::chrono::steady_clock::now(); }
+
+  std::uint64_t get_random() override { return get_generator()(); }
+
+  std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,
+                                       std::function<void()> body) override {
+    return std::make_unique<SystemThread>(name, priority, std::move(body));
+  }
+
+  void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected,
+            Duration timeout) override {
+    if (timeout <= Duration::zero()) return;
+    const timespec relative{.tv_sec = timeout.count() / std::nano::den,
+                            .tv_nsec = timeout.count() % std::nano::den};
+    syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, expected, &relative);
+  }
+
+  void wake_all(const std::atomic<std::uint32_t>& word) override {
+    syscall(SYS_futex, &word, FUTEX_WAKE_PRIVATE, INT_MAX);
+  }
+
+  void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
+};
+
+}  // namespace
+
+bool is_lease_thread() { return current_priority == ThreadPriority::lease; }
+
+Runtime& get_system_runtime() {
+  // Never destroyed: a node with static storage duration may outlive any static runtime.
+  static auto* const runtime = new SystemRuntime;
+  return *runtime;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,45 @@
+// The cache's hot path: fast mode on a pool that is mapped into this process. Fills and write-backs
+// are copies under the group lock, and flushes and invalidations complete at once.
+#pragma once
+
+#include <span>
+
+#include "core/fabric/cache/cache_storage.h"
+#include "core/fabric/device.h"
+
+namespace rackpool {
+
+// Thread-safe. A call returns false if it met a write-back that is in flight on the link, or found
+// the port detached. The caller then repeats the whole operation through LinkCache.
+class DirectCache {
+ public:
+  DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation);
+
+  // Also returns false if a range lies outside the pool.
+  [[nodiscard]] bool load_batch(std::span<const CachedLoad> loads) const {
+    return load_batch_(*this, loads);
+  }
+  [[nodiscard]] bool store(PoolOffset offset, Bytes bytes) const;
+  [[nodiscard]] bool flush(PoolOffset offset, std::uint64_t size, bool should_invalidate) const;
+
+ private:
+  // Defined in direct_cache.cc, once for each vector width.
+  template <std::size_t kVectorBytes>
+  friend struct DirectLoader;
+  using LoadBatchFunction = bool (*)(const DirectCache&, std::span<const CachedLoad>);
+
+  [[nodiscard]] bool is_attached() const { return port_word_.load() == attached_word_; }
+  // Writes back the dirty lines among `mask`. The caller holds the group's lock.
+  [[nodiscard]] bool write_back(const CacheChunk& chunk, std::uint64_t mask) const;
+
+  CacheStorage& storage_;
+  const Device& device_;
+  const std::byte* memory_;
+  PoolOffset end_offset_;
+  Incarnation incarnation_;
+  std::atomic_ref<std::uint64_t> port_word_;
+  std::uint64_t attached_word_;
+  LoadBatchFunction load_batch_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,228 @@
+#include "core/fabric/cache/emulated_port.h"
+
+#include <mutex>
+
+#include "core/base/errors.h"
+#include "core/fabric/line_copy.h"
+#include "core/fabric/load_hashing.h"
+#include "core/fabric/sanitizers.h"
+
+namespace rackpool {
+namespace {
+
+constinit const std::atomic<std::uint64_t> kNoDirectAccess{1};
+
+struct DeferredFlush {
+  const EmulatedPort* port = nullptr;
+  PoolRange range;
+};
+constinit thread_local DeferredFlush deferred_flush;
+
+}  // namespace
+
+EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
+                           CacheMode cache_mode, std::size_t cache_bytes)
+    : Port(std::move(link), geometry),
+      fault_word_(&kNoDirectAccess),
+      end_offset_(geometry.get_end_offset()),
+      loss_flag_(get_link().get_loss_flag()),
+      storage_(cache_bytes, end_offset_),
+      metered_link_(get_link()),
+      link_cache_(storage_, metered_link_, runtime, geometry, cache_mode) {
+  get_link().set_dirty_line_source([this] { return storage_.list_dirty_lines(); });
+  const DirectAccess direct = get_link().get_direct_access();
+  if (direct.device == nullptr) return;
+  device_ = direct.device;
+  fault_word_ = direct.fault_word;
+  memory_ = device_->get_address(PoolOffset{0});
+  port_word_ = reinterpret_cast<std::uint64_t*>(
+      device_->get_address(Geometry::get_port_offset(get_node_id(get_incarnation()))));
+  attached_word_ = PortWord{get_incarnation(), PortState::attached}.encode();
+  if (cache_mode == CacheMode::fast) direct_cache_.emplace(storage_, *device_, get_incarnation());
+}
+
+void EmulatedPort::load_batch(std::span<const CachedLoad> loads) {
+  if (direct_cache_ && is_direct() && direct_cache_->load_batch(loads)) [[likely]] {
+    return;
+  }
+  load_batch_through_link(loads);
+}
+
+void EmulatedPort::load_batch_through_link(std::span<const CachedLoad> loads,
+                                           const LoadObserver& observer) {
+  RACKPOOL_SCHEDULE_POINT();
+  const bool is_in_range = std::ranges::all_of(loads, [&](const CachedLoad& load) {
+    return is_range_below(load.offset, load.output.size(), end_offset_);
+  });
+  if (is_in_range) return link_cache_.load_batch(loads, observer);
+  detach();
+  for (const CachedLoad& load : loads) std::ranges::fill(load.output, std::byte{0xff});
+}
+
+void EmulatedPort::load_and_hash(std::span<const CachedLoad> loads,
+                                 std::span<std::uint64_t> hashes) {
+  struct Progress {
+    std::span<const CachedLoad> loads;
+    std::uint64_t* next_hash;
+    std::size_t hashed_count = 0;
+  } progress{loads, hashes.data()};
+  if (direct_cache_ && is_direct()) {
+    for (const CachedLoad& load : loads) {
+      progress.next_hash = stream_and_hash(memory_, load, progress.next_hash,
+                                           [&](const CachedLoad& part) { load_batch({&part, 1}); });
+    }
+    return;
+  }
+  const auto hash_first_loads = [&progress](std::size_t count) {
+    while (progress.hashed_count < count) {
+      progress.next_hash =
+          hash_chunks(progress.loads[progress.hashed_count++].output, progress.next_hash);
+    }
+  };
+  load_batch_through_link(loads, hash_first_loads);
+  // A lost link overwrites outputs that were already hashed.
+  if (progress.hashed_count != 0 && !confirm_round_trips()) progress = {loads, hashes.data()};
+  hash_first_loads(loads.size());
+}
+
+void EmulatedPort::store(PoolOffset offset, Bytes bytes) {
+  RACKPOOL_SCHEDULE_POINT();
+  RACKPOOL_ASSERT((to_integer(offset) | bytes.size()) % kLineBytes == 0);
+  if (!is_range_below(offset, bytes.size(), end_offset_)) return detach();
+  if (direct_cache_ && is_direct() && direct_cache_->store(offset, bytes)) return;
+  link_cache_.store(offset, bytes);
+}
+
+// A thread's latest flush waits for its barrier, so that a missing barrier shows in fast mode too.
+void EmulatedPort::flush(PoolOffset offset, std::uint64_t size) {
+  if (!direct_cache_ || !is_range_below(offset, size, end_offset_) ||
+      (deferred_flush.port != nullptr && deferred_flush.port != this)) {
+    return flush_range({offset, size}, false);
+  }
+  const DeferredFlush earlier = std::exchange(deferred_flush, {this, {offset, size}});
+  if (earlier.port != nullptr) flush_range(earlier.range, false);
+}
+
+void EmulatedPort::flush_range(PoolRange range, bool should_invalidate) {
+  RACKPOOL_SCHEDULE_POINT();
+  if (!is_range_below(range.offset, range.size, end_offset_)) return detach();
+  if (direct_cache_ && is_direct() &&
+      direct_cache_->flush(range.offset, range.size, should_invalidate)) {
+    return;
+  }
+  link_cache_.flush(range, should_invalidate);
+}
+
+void EmulatedPort::store_and_flush(std::span<const LineWrite> writes) {
+  for (const LineWrite& write : writes) {
+    store(write.offset, write.bytes);
+    flush(write.offset, write.bytes.size());
+  }
+}
+
+void EmulatedPort::barrier() {
+  RACKPOOL_SCHEDULE_POINT();
+  if (direct_cache_ && deferred_flush.port == this)
+    flush_range(std::exchange(deferred_flush, {}).range, false);
+  if (link_cache_.has_pending_flushes()) link_cache_.barrier();
+}
+
+void EmulatedPort::store_wild_line(const LineWrite& write) {
+  std::unique_lock lock(permission_mutex_, std::defer_lock);
+  if (device_ != nullptr) lock.lock();
+  metered_link_.write_lines({&write, 1});
+}
+
+std::size_t EmulatedPort::execute_directly(std::span<WordOperation> operations) {
+  std::size_t count = 0;
+  for (WordOperation& operation : operations) {
+    if (operation.kind == WordOperation::Kind::store || !device_->is_control_word(operation.offset))
+      break;
+    const std::uint64_t previous = device_->apply_operation(operation);
+    ++count;
+    operation.result = is_mapping_attached() ? previous : kAllOnes;
+    if (operation.result == kAllOnes) break;
+  }
+  return count;
+}
+
+void EmulatedPort::execute(std::span<WordOperation> operations) {
+  if (is_direct()) operations = operations.subspan(execute_directly(operations));
+  if (operations.empty()) return;
+  // The link also changes the page tables.
+  if (device_ != nullptr && std::ranges::any_of(operations, [&](const WordOperation& operation) {
+        return device_->is_permission_change(operation);
+      })) {
+    const std::scoped_lock lock(permission_mutex_);
+    return is_direct() ? get_link().execute(operations) : metered_link_.execute(operations);
+  }
+  if (!is_direct()) return metered_link_.execute(operations);
+  for (WordOperation& operation : operations) device_->execute(get_incarnation(), operation);
+}
+
+std::uint64_t EmulatedPort::load_word(PoolOffset offset) {
+  if (!is_direct() || !device_->is_word(offset)) return Port::load_word(offset);
+  const std::uint64_t value = device_->get_word(offset).load();
+  return is_mapping_attached() ? value : kAllOnes;
+}
+
+std::uint64_t EmulatedPort::compare_exchange(PoolOffset offset, std::uint64_t expected,
+                                             std::uint64_t desired) {
+  if (!is_direct() || !device_->is_control_word(offset)) {
+    return Port::compare_exchange(offset, expected, desired);
+  }
+  device_->modify_word(offset, [&](auto word) { word.compare_exchange_strong(expected, desired); });
+  return is_mapping_attached() ? expected : kAllOnes;
+}
+
+std::uint64_t EmulatedPort::fetch_add(PoolOffset offset, std::uint64_t addend) {
+  if (!is_direct() || !device_->is_control_word(offset)) return Port::fetch_add(offset, addend);
+  const std::uint64_t previous =
+      device_->modify_word(offset, [&](auto word) { return word.fetch_add(addend); });
+  return is_mapping_attached() ? previous : kAllOnes;
+}
+
+void EmulatedPort::load_word_lines(std::span<const PoolOffset> lines,
+                                   std::span<std::uint64_t> words) {
+  if (is_direct()) [[likely]] {
+    [[maybe_unused]] const IgnoredRaceScope ignored_races;
+    const std::byte* const memory = memory_;
+    const PoolOffset end_offset = end_offset_;
+    prefetch_lines(lines);
+    auto* output = reinterpret_cast<std::byte*>(words.data());
+    for (const PoolOffset line : lines) {
+      if (line >= end_offset || to_integer(line) % kLineBytes != 0) [[unlikely]] {
+        detach();
+        break;
+      }
+      copy_line<16>(memory + to_integer(line), output);
+      output += kLineBytes;
+    }
+    if (is_mapping_attached()) [[likely]] {
+      return;
+    }
+  }
+  load_word_lines_through_link(lines, words);
+}
+
+void EmulatedPort::load_word_lines_through_link(std::span<const PoolOffset> lines,
+                                                std::span<std::uint64_t> words) {
+  if (lines.empty()) return;
+  const MutableBytes output = std::as_writable_bytes(words);
+  std::vector<LineRead> reads(lines.size());
+  for (std::size_t index = 0; index < lines.size(); ++index) {
+    reads[index] = {lines[index], output.subspan(index * kLineBytes, kLineBytes)};
+  }
+  metered_link_.read_lines(reads);
+}
+
+void EmulatedPort::prefetch_lines(std::span<const PoolOffset> lines) const {
+  if (memory_ == nullptr) return;
+  for (const PoolOffset line : lines) __builtin_prefetch(memory_ + to_integer(line));
+}
+
+void EmulatedPort::read_lines(const LineRead& read) {
+  is_direct() ? device_->read_lines(get_incarnation(), read) : metered_link_.read_lines({&read, 1});
+}
+
+}  // namespace rackpool

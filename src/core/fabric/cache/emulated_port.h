@@ -1,0 +1,93 @@
+// The port of the simulated fabric: a private, incoherent software cache in front of a link.
+#pragma once
+
+#include <optional>
+
+#include "core/fabric/cache/direct_cache.h"
+#include "core/fabric/cache/link_cache.h"
+#include "core/fabric/cache/metered_link.h"
+#include "core/fabric/port.h"
+
+namespace rackpool {
+
+class EmulatedPort final : public Port {
+ public:
+  EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
+               CacheMode cache_mode, std::size_t cache_bytes);
+
+  [[nodiscard]] std::uint64_t get_round_trip_bytes() const override {
+    return is_direct() ? 0 : get_link().get_round_trip_bytes();
+  }
+  [[nodiscard]] bool exposes_control_words() const override {
+    return device_ != nullptr && get_protection_key() == kNoProtectionKey;
+  }
+  [[nodiscard]] FabricCounters get_counters() const override {
+    return metered_link_.get_counters();
+  }
+
+  void load_batch(std::span<const CachedLoad> loads) override;
+  void load_and_hash(std::span<const CachedLoad> loads, std::span<std::uint64_t> hashes) override;
+  void store(PoolOffset offset, Bytes bytes) override;
+  void flush(PoolOffset offset, std::uint64_t size) override;
+  void invalidate(PoolOffset offset, std::uint64_t size) override {
+    flush_range({offset, size}, true);
+  }
+  void store_and_flush(std::span<const LineWrite> writes) override;
+  void barrier() override;
+
+  void execute(std::span<WordOperation> operations) override;
+  [[nodiscard]] std::uint64_t load_word(PoolOffset offset) override;
+  [[nodiscard]] std::uint64_t compare_exchange(PoolOffset offset, std::uint64_t expected,
+                                               std::uint64_t desired) override;
+  std::uint64_t fetch_add(PoolOffset offset, std::uint64_t addend) override;
+  void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
+  void prefetch_lines(std::span<const PoolOffset> lines) const override;
+
+  [[nodiscard]] bool is_attached() override { return is_direct() || Port::is_attached(); }
+  // A link that acknowledges its round trips needs no further one: the port was attached during the
+  // call, and nothing that the cache holds was read from the pool after a detachment.
+  [[nodiscard]] bool confirm_round_trips() override {
+    return loss_flag_ != nullptr ? !loss_flag_->load() : is_attached();
+  }
+
+ private:
+  void read_lines(const LineRead& read) override;
+  void store_wild_line(const LineWrite& write) override;
+
+  // Whether the pool is mapped, the port is attached, and no fault or latency profile is active.
+  [[nodiscard]] bool is_direct() const {
+    return fault_word_->load(std::memory_order_relaxed) == 0 && is_mapping_attached();
+  }
+  // A direct access ends with this check, because revocation may replace the mapping at any time.
+  [[nodiscard]] bool is_mapping_attached() const {
+    order_loads();
+    return std::atomic_ref(*port_word_).load() == attached_word_;
+  }
+
+  void load_batch_through_link(std::span<const CachedLoad> loads,
+                               const LoadObserver& observer = {});
+  void load_word_lines_through_link(std::span<const PoolOffset> lines,
+                                    std::span<std::uint64_t> words);
+  // Executes the leading loads and atomics on control words, and returns their count.
+  std::size_t execute_directly(std::span<WordOperation> operations);
+  void flush_range(PoolRange range, bool should_invalidate);
+
+  // The hot path reads these. Without direct access, `fault_word_` points to a non-zero constant.
+  const std::atomic<std::uint64_t>* fault_word_;
+  std::uint64_t* port_word_ = nullptr;
+  std::uint64_t attached_word_ = 0;
+  const std::byte* memory_ = nullptr;
+  const Device* device_ = nullptr;
+  PoolOffset end_offset_;
+  const std::atomic<bool>* loss_flag_;
+  CacheStorage storage_;
+  std::optional<DirectCache> direct_cache_;
+
+  MeteredLink metered_link_;
+  LinkCache link_cache_;
+  // On a mapped pool, the permission check and the store are two steps. A wild store holds this
+  // across both, so that the node cannot release the segment between them.
+  Mutex permission_mutex_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,65 @@
+// Injected link faults and the latency profile. Both structures live in the pool file, start as
+// zeros and are shared by all processes that map it.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <span>
+
+#include "core/base/runtime.h"
+#include "core/fabric/device.h"
+#include "rackpool/pool.h"
+
+namespace rackpool {
+
+// One port's faults, which outlast its incarnations. Thread-safe.
+struct alignas(kLineBytes) FaultState {
+  static constexpr std::uint64_t kStalled = 1;
+  static constexpr std::uint64_t kCut = 2;
+  static constexpr std::uint64_t kLatencyProfile = 4;
+  static constexpr int kDelayShift = 8;
+
+  // The flags, below the delay in nanoseconds. Zero means that nothing is active.
+  std::atomic<std::uint64_t> word;
+
+  [[nodiscard]] bool is_stalled() const { return (word.load() & kStalled) != 0; }
+  [[nodiscard]] bool is_cut() const { return (word.load() & kCut) != 0; }
+  [[nodiscard]] Duration get_delay() const { return Duration(word.load() >> kDelayShift); }
+
+  void set_latency_profile(bool is_enabled) { word.fetch_or(is_enabled ? kLatencyProfile : 0); }
+  [[nodiscard]] Status apply_fault(LinkFault fault, Duration amount);
+  // Applies `fault` to this state, which is that of `node_id`, and to its port.
+  [[nodiscard]] Status inject(const Device& device, NodeId node_id, LinkFault fault,
+                              Duration amount);
+  // Fails with `unavailable` while the link is cut or stalled.
+  [[nodiscard]] Status check_attachable(NodeId node_id) const;
+};
+
+// Waits until `arrival` plus the link's delay, and while the link is stalled. `load_faults` returns
+// the current word of its FaultState. Returns false if the link is cut, or after a non-zero
+// `timeout`.
+[[nodiscard]] bool wait_for_faults(Runtime& runtime, TimePoint arrival, Duration timeout,
+                                   const std::function<std::uint64_t()>& load_faults);
+
+// The latency profile's model of the device's atomic engine, which serves one atomic per line at a
+// time. Lines share a queue when their hashes collide. Thread-safe.
+class LineQueues {
+ public:
+  // Returns when a batch that is issued at `now` completes. Without the profile, that is `now`.
+  [[nodiscard]] TimePoint reserve_round_trip(const Geometry& geometry,
+                                             std::span<const WordOperation> operations,
+                                             TimePoint now);
+  [[nodiscard]] std::uint64_t count_busiest_line_atomics() const;
+
+ private:
+  static constexpr int kQueueBits = 16;
+
+  struct Queue {
+    std::atomic<TimePoint> idle_time;
+    std::atomic<std::uint64_t> atomic_count;
+  };
+  std::array<Queue, std::size_t{1} << kQueueBits> queues_;
+};
+
+}  // namespace rackpool

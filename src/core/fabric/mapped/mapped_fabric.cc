@@ -1,0 +1,230 @@
+#include "core/fabric/mapped/mapped_fabric.h"
+
+#include <mutex>
+
+#include "core/base/errors.h"
+#include "core/base/runtime.h"
+#include "core/fabric/mapped/revocation.h"
+#include "core/fabric/native/native_fabric.h"
+
+namespace rackpool {
+namespace {
+
+// The file and a mapping that belongs to no incarnation. Only port state transitions, which are
+// safe at any time, and fault injection write through it.
+struct SharedPool {
+  std::filesystem::path path;
+  PoolFile file;
+  std::unique_ptr<PoolMapping> mapping;
+};
+
+class MappedLink final : public Link {
+ public:
+  MappedLink(std::shared_ptr<SharedPool> pool, std::unique_ptr<PoolMapping> mapping,
+             Incarnation incarnation, Duration timeout)
+      : pool_(std::move(pool)),
+        mapping_(std::move(mapping)),
+        device_(mapping_->get_device()),
+        faults_(mapping_->get_fault_state(get_node_id(incarnation))),
+        incarnation_(incarnation),
+        timeout_(timeout) {}
+
+  ~MappedLink() override {
+    if (!mapping_->is_in_this_process()) return;
+    mapping_->record_progress();
+    MappedLink::detach();
+  }
+
+  [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
+
+  void execute(std::span<WordOperation> operations) override {
+    wait_for_round_trip(operations);
+    for (WordOperation& operation : operations) {
+      device_.is_permission_change(operation) ? mapping_->change_permission(operation)
+                                              : device_.execute(incarnation_, operation);
+    }
+  }
+
+  void read_lines(std::span<const LineRead> reads) override {
+    for (const LineRead& read : reads) {
+      __builtin_prefetch(device_.get_address(PoolOffset{0}) + to_integer(read.offset));
+    }
+    wait_for_round_trip({});
+    for (const LineRead& read : reads) device_.read_lines(incarnation_, read);
+  }
+
+  void write_lines(std::span<const LineWrite> writes) override {
+    wait_for_round_trip({});
+    for (const LineWrite& write : writes) device_.write_lines(incarnation_, write);
+  }
+
+  void revoke(std::span<const Incarnation> incarnations) override {
+    wait_for_round_trip({});
+    bool includes_self = false;
+    for (const Incarnation incarnation : incarnations) {
+      if (incarnation == incarnation_) {
+        includes_self = true;
+      } else if (device_.is_attached(incarnation_)) {
+        device_.begin_revocation(incarnation);
+      }
+    }
+    if (includes_self && device_.is_attached(incarnation_)) device_.begin_revocation(incarnation_);
+    if (!complete_revocations(pool_->file, *pool_->mapping, incarnations)) detach();
+  }
+
+  void detach() override { device_.detach(incarnation_); }
+  void record_progress() override { mapping_->record_progress(); }
+
+  [[nodiscard]] DirectAccess get_direct_access() override { return {&device_, &faults_.word}; }
+
+  void register_thread() override {
+    const std::scoped_lock lock(registration_mutex_);
+    if (!register_for_revocation(mapping_->get_thread_table(get_node_id(incarnation_)),
+                                 incarnation_)) {
+      detach();
+    }
+  }
+
+  [[nodiscard]] std::uint64_t count_busiest_line_atomics() override {
+    return pool_->mapping->get_line_queues().count_busiest_line_atomics();
+  }
+
+ private:
+  // Waits out injected faults and the latency profile. Returns early once the link is detached.
+  void wait_for_round_trip(std::span<const WordOperation> operations) {
+    if (faults_.word.load() == 0) return;
+    Runtime& runtime = get_system_runtime();
+    const TimePoint arrival = mapping_->get_line_queues().reserve_round_trip(
+        device_.get_geometry(), operations, runtime.get_time());
+    const auto load_faults = [this] {
+      return device_.is_attached(incarnation_) ? faults_.word.load() : FaultState::kCut;
+    };
+    if (!wait_for_faults(runtime, arrival, timeout_, load_faults)) detach();
+  }
+
+  std::shared_ptr<SharedPool> pool_;
+  std::unique_ptr<PoolMapping> mapping_;
+  const Device& device_;
+  const FaultState& faults_;
+  Incarnation incarnation_;
+  Duration timeout_;
+  PriorityInheritingMutex registration_mutex_;
+};
+
+class MappedInspectionLink final : public Link {
+ public:
+  explicit MappedInspectionLink(std::shared_ptr<SharedPool> pool) : pool_(std::move(pool)) {}
+
+  [[nodiscard]] Incarnation get_incarnation() const override { return Incarnation::none; }
+
+  void execute(std::span<WordOperation> operations) override {
+    for (WordOperation& operation : operations) {
+      pool_->mapping->get_device().execute(Incarnation::none, operation);
+      if (!is_usable()) operation.result = kAllOnes;
+    }
+  }
+
+  void read_lines(std::span<const LineRead> reads) override {
+    for (const LineRead& read : reads) {
+      pool_->mapping->get_device().read_lines(Incarnation::none, read);
+      if (!is_usable()) std::ranges::fill(read.bytes, std::byte{0xff});
+    }
+  }
+
+  void write_lines(std::span<const LineWrite> /*writes*/) override {}
+  void revoke(std::span<const Incarnation> /*incarnations*/) override {}
+  void detach() override { is_detached_.store(true); }
+
+  [[nodiscard]] std::uint64_t count_busiest_line_atomics() override {
+    return pool_->mapping->get_line_queues().count_busiest_line_atomics();
+  }
+
+ private:
+  [[nodiscard]] bool is_usable() const {
+    return !is_detached_.load() && pool_->mapping->is_intact();
+  }
+
+  std::shared_ptr<SharedPool> pool_;
+  std::atomic<bool> is_detached_{false};
+};
+
+class MappedFabric final : public Fabric {
+ public:
+  explicit MappedFabric(std::shared_ptr<SharedPool> pool)
+      : pool_(std::move(pool)), device_(pool_->mapping->get_device()) {}
+
+  [[nodiscard]] const Geometry& get_geometry() const override { return device_.get_geometry(); }
+
+  [[nodiscard]] Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
+    // The mapping keeps the description, and with it the locks, after the descriptor is closed.
+    // So an incarnation's lock is held for exactly as long as it could reach the pool.
+    RACKPOOL_ASSIGN(file, reopen_file());
+    RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(options.node_id));
+    FaultState& faults = pool_->mapping->get_fault_state(options.node_id);
+    RACKPOOL_TRY(faults.check_attachable(options.node_id));
+    RACKPOOL_TRY(file.lock_for_mapped_node());
+    if (!file.try_lock_incarnation(incarnation) ||
+        device_.get_next_incarnation(options.node_id).value_or(Incarnation::none) != incarnation ||
+        !revoke_previous(options)) {
+      return make_port_conflict_error(options.node_id);
+    }
+    RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::node));
+    RACKPOOL_TRY(prepare_for_revocation(mapping->get_thread_table(options.node_id)));
+    faults.set_latency_profile(get_geometry().round_trip_latency_ns != 0);
+    RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
+    RACKPOOL_TRY(mapping->get_device().attach(options.node_id, first_record_word));
+    mapping->bind_to(incarnation);
+    return std::make_unique<MappedLink>(pool_, std::move(mapping), incarnation,
+                                        options.link_timeout);
+  }
+
+  [[nodiscard]] Result<std::unique_ptr<Link>> open_inspection_link() override {
+    RACKPOOL_TRY(reopen_file());
+    return std::make_unique<MappedInspectionLink>(pool_);
+  }
+
+  [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
+    RACKPOOL_TRY(device_.check_node_id(node_id));
+    return pool_->mapping->get_fault_state(node_id).inject(device_, node_id, fault, amount);
+  }
+
+ private:
+  // Fails unless the path still names the pool that this fabric opened.
+  [[nodiscard]] Result<PoolFile> reopen_file() const {
+    RACKPOOL_ASSIGN(file, PoolFile::open(pool_->path));
+    if (!file.is_same_file(pool_->file) || !pool_->mapping->is_intact()) {
+      return make_error(ErrorCode::corrupt,
+                        concatenate("pool file ", pool_->path, " was replaced or lost its memory"));
+    }
+    return std::move(file);
+  }
+
+  // Returns whether the port is free afterwards.
+  [[nodiscard]] bool revoke_previous(const AttachOptions& options) const {
+    const PortWord port = device_.load_port(options.node_id);
+    if (port.state == PortState::attached && port.incarnation != options.predecessor &&
+        pool_->file.is_incarnation_locked(port.incarnation) &&
+        !has_process_exited(pool_->mapping->get_thread_table(options.node_id))) {
+      return false;
+    }
+    device_.begin_revocation(port.incarnation);
+    return complete_revocations(pool_->file, *pool_->mapping, {&port.incarnation, 1});
+  }
+
+  std::shared_ptr<SharedPool> pool_;
+  const Device& device_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, PoolFile::open(path));
+  if (file.get_geometry().is_native != 0) {
+    return native::open_system_host(path).and_then(native::NativeFabric::open);
+  }
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
+  return std::make_shared<MappedFabric>(
+      std::make_shared<SharedPool>(SharedPool{path, std::move(file), std::move(mapping)}));
+}
+
+}  // namespace rackpool

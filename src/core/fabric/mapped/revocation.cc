@@ -1,0 +1,120 @@
+#include "core/fabric/mapped/revocation.h"
+
+#include <linux/membarrier.h>
+#include <sys/syscall.h>
+
+#include <cerrno>
+#include <csignal>
+#include <vector>
+
+#include "core/base/errors.h"
+#include "core/base/waiting.h"
+
+namespace rackpool {
+namespace {
+
+// A slot holds an incarnation above a thread id, and is free for every later incarnation. Slots
+// only grow, so a stale thread cannot overwrite a successor's, and an incarnation's slots are a
+// prefix of the table.
+constexpr int kThreadIdBits = 64 - kIncarnationBits;
+
+Incarnation get_incarnation(std::uint64_t slot) { return Incarnation{slot >> kThreadIdBits}; }
+
+pid_t get_thread_id(std::uint64_t slot) {
+  return static_cast<pid_t>(slot & ((std::uint64_t{1} << kThreadIdBits) - 1));
+}
+
+// A listing can skip a thread while another one exits, so there are two.
+void append_all_threads(pid_t process_id, std::vector<pid_t>& thread_ids) {
+  for (int pass = 0; pass < 2; ++pass) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(concatenate("/proc/", process_id, "/task"),
+                                                   error);
+         entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      thread_ids.push_back(std::stoi(entry->path().filename()));
+    }
+  }
+}
+
+// Returns false if the kernel refused to signal a thread.
+bool signal_threads(const ThreadTable& table, Incarnation incarnation) {
+  const auto process_id = static_cast<pid_t>(table.process_id.load());
+  std::vector<pid_t> thread_ids;
+  for (const auto& slot : table.slots) {
+    const std::uint64_t value = slot.load();
+    if (get_incarnation(value) != incarnation) break;
+    thread_ids.push_back(get_thread_id(value));
+  }
+  if (thread_ids.size() == table.slots.size()) append_all_threads(process_id, thread_ids);
+  return std::ranges::count_if(thread_ids, [&](pid_t thread_id) {
+           return tgkill(process_id, thread_id, SIGURG) != 0 && errno != ESRCH;
+         }) == 0;
+}
+
+}  // namespace
+
+Status prepare_for_revocation(ThreadTable& table) {
+  if (syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED, 0, 0) != 0) {
+    return make_system_error("cannot register for membarrier, which revocation needs");
+  }
+  table.process_id.store(getpid());
+  return {};
+}
+
+bool register_for_revocation(ThreadTable& table, Incarnation incarnation) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGURG);
+  sigaddset(&signals, SIGBUS);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+
+  const std::uint64_t own = to_integer(incarnation) << kThreadIdBits | gettid();
+  for (auto& slot : table.slots) {
+    std::uint64_t value = slot.load();
+    while (get_incarnation(value) < incarnation) {
+      if (slot.compare_exchange_strong(value, own)) return true;
+    }
+    if (value == own) return true;
+    if (get_incarnation(value) > incarnation) return false;
+  }
+  for (auto& slot : table.slots) {
+    std::uint64_t value = slot.load();
+    if (get_incarnation(value) == incarnation && tgkill(getpid(), get_thread_id(value), 0) != 0 &&
+        slot.compare_exchange_strong(value, own)) {
+      return true;
+    }
+  }
+  // A full table makes the revoker signal every thread of the process.
+  return true;
+}
+
+bool has_process_exited(const ThreadTable& table) {
+  const FileDescriptor process = open_process(static_cast<pid_t>(table.process_id.load()));
+  return process ? wait_until_readable(process, Duration::zero()) : errno == ESRCH;
+}
+
+bool complete_revocations(const PoolFile& file, const PoolMapping& mapping,
+                          std::span<const Incarnation> incarnations) {
+  const Device& device = mapping.get_device();
+  std::vector<Incarnation> signalled;
+  bool is_complete = true;
+  for (const Incarnation incarnation : incarnations) {
+    const NodeId node_id = get_node_id(incarnation);
+    if (to_integer(node_id) >= device.get_geometry().port_count) continue;
+    const PortWord port = device.load_port(node_id);
+    if (port.incarnation != incarnation || port.state != PortState::revoking) continue;
+    // A refusal is harmless if the node's mapping is gone and another user has reused its pid.
+    if (signal_threads(mapping.get_thread_table(node_id), incarnation) ||
+        !file.is_incarnation_locked(incarnation)) {
+      signalled.push_back(incarnation);
+    } else {
+      is_complete = false;
+    }
+  }
+  if (signalled.empty()) return is_complete;
+  if (syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL_EXPEDITED, 0, 0) != 0) return false;
+  for (const Incarnation incarnation : signalled) device.finish_revocation(incarnation);
+  return is_complete;
+}
+
+}  // namespace rackpool

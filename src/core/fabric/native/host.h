@@ -1,0 +1,57 @@
+// What the native back end needs from the operating system, so that the simulator can replace it.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/base/runtime.h"
+#include "core/fabric/native/messages.h"
+#include "core/fabric/protection_key.h"
+
+namespace rackpool::native {
+
+// A process's view of the whole pool file. Thread-safe.
+class Mapping {
+ public:
+  virtual ~Mapping() = default;
+
+  // Changes the page tables of `for_stores`. Returns false if the kernel refuses.
+  [[nodiscard]] virtual bool set_writable(std::uint64_t position, std::uint64_t size,
+                                          bool is_writable) = 0;
+  // Afterwards no store through this mapping reaches the pool, loads return zeros, and the
+  // mapping's file lock is free.
+  virtual void close() = 0;
+  // For the pool process: makes every earlier copy of a pool file recognisable as older.
+  virtual void record_progress() {}
+  // For the pool process, after its last store: lets a pool in a file survive a restart of the
+  // host.
+  [[nodiscard]] virtual Status persist() { return {}; }
+
+  // The addresses of the file's first byte.
+  std::byte* for_loads = nullptr;
+  std::byte* for_stores = nullptr;
+  // The key of the pages at `for_stores`.
+  int protection_key = kNoProtectionKey;
+};
+
+// Thread-safe.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  [[nodiscard]] virtual const Geometry& get_geometry() const = 0;
+  [[nodiscard]] virtual HostId get_id() const = 0;
+  [[nodiscard]] virtual Runtime& get_runtime() const = 0;
+  // Returns a read-only mapping. It holds the file lock of `incarnation`, unless that is none.
+  // Fails with `conflict` if a process of this host holds that lock, and with `corrupt` if the pool
+  // was replaced or has lost its memory.
+  [[nodiscard]] virtual Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) = 0;
+  [[nodiscard]] virtual bool is_locked(Incarnation incarnation) const = 0;
+  // Returns a writable mapping. Fails with `conflict` while a process of this host has one.
+  [[nodiscard]] virtual Result<std::unique_ptr<Mapping>> map_pool_for_server() = 0;
+};
+
+// `path` names a native pool in a file or a DAX device.
+[[nodiscard]] Result<std::shared_ptr<Host>> open_system_host(const std::filesystem::path& path);
+
+}  // namespace rackpool::native

@@ -1,0 +1,309 @@
+#include "core/fabric/native/mailbox_server.h"
+
+#include "core/base/errors.h"
+#include "core/fabric/native/server_claim.h"
+
+namespace rackpool::native {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxRoundLineCount = 1024;
+// An attach writes a record and a port's line. No operation accesses or writes more than one word.
+constexpr std::size_t kMaxRoundWordCount =
+    kMaxRoundLineCount * kOperationsPerLine +
+    kHostRequestLineCount * (kRecordBytes + kLineBytes) / kWordBytes;
+static_assert(kMaxRoundWordCount < Round::kMaxWordCount);
+static_assert(kMaxRoundWordCount * sizeof(WordWrite) + kMaxRoundLineCount * sizeof(Response) <
+              MailboxLayout::kLogBytes - 2 * kLineBytes);
+
+// Each polled line lengthens a poll by about 30 ns. So a port is polled every time only for this
+// many polls after a request, and the others take turns.
+constexpr std::uint64_t kActivePollCount = 64;
+constexpr std::size_t kIdlePortsPerPoll = 4;
+// The server spins for this long after a request, and then sleeps between its polls.
+constexpr Duration kSpinDuration = 100us;
+constexpr Duration kMaxSleepDuration = 200us;
+// A real-time thread that never sleeps would starve the kernel threads of its core.
+constexpr std::uint64_t kRoundsPerYield = 1024;
+constexpr Duration kYieldDuration = 10us;
+constexpr Duration kQuarantineCheckInterval = 50ms;
+
+}  // namespace
+
+MailboxServer::MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
+                             const HostId& host)
+    : fabric_(std::move(fabric)),
+      mapping_(std::move(mapping)),
+      host_(host),
+      layout_(fabric_->get_layout()),
+      device_(mapping_->for_loads + layout_.address_space, fabric_->get_geometry()),
+      log_(*mapping_, layout_),
+      round_({device_.get_address(PoolOffset{0}),
+              to_integer(fabric_->get_geometry().get_end_offset())}),
+      clients_(fabric_->get_geometry().port_count),
+      server_(fabric_->get_runtime()),
+      quarantine_monitor_(fabric_->get_runtime()) {}
+
+Result<std::unique_ptr<MailboxServer>> MailboxServer::start(const std::shared_ptr<Host>& host) {
+  RACKPOOL_ASSIGN(fabric, NativeFabric::open(host));
+  RACKPOOL_ASSIGN(mapping, host->map_pool_for_server());
+  const ServerClaim claim(*mapping, fabric->get_layout(), host->get_id());
+  if (!claim.try_acquire()) {
+    return make_error(
+        ErrorCode::conflict,
+        "a pool process on another host may still serve the pool. Stop it, or cut its "
+        "host off and run 'rackpool fence --pool-process'");
+  }
+  std::unique_ptr<MailboxServer> server(
+      new MailboxServer(std::move(fabric), std::move(mapping), host->get_id()));
+  MailboxServer& self = *server;
+  self.recover_state();
+  self.server_.start("pool-mailboxes", ThreadPriority::mailbox_server,
+                     [&self] { return self.serve_round(); });
+  self.quarantine_monitor_.start("pool-quarantine", ThreadPriority::normal, [&self] {
+    self.fabric_->release_unmapped_incarnations();
+    return kQuarantineCheckInterval;
+  });
+  return server;
+}
+
+Status MailboxServer::check_pool() const {
+  const std::byte* const pool_id = mapping_->for_loads + offsetof(PoolHeader, geometry.pool_id);
+  invalidate_range(pool_id, kWordBytes);
+  if (load_cached_word(pool_id) == device_.get_geometry().pool_id) return {};
+  return make_error(ErrorCode::corrupt, "the pool was overwritten or has lost its memory");
+}
+
+Status MailboxServer::shut_down() {
+  quarantine_monitor_.stop();
+  server_.stop();
+  ServerClaim(*mapping_, layout_, host_).release();
+  return mapping_->persist();
+}
+
+void MailboxServer::recover_state() {
+  invalidate_range(device_.get_address(PoolOffset{0}), clients_.size() * kLineBytes);
+  log_.recover_round();
+  for (std::uint32_t id = 0; id < clients_.size(); ++id) {
+    Client& client = clients_[id];
+    client.port = PortWord::decode(
+        load_cached_word(device_.get_address(Geometry::get_port_offset(NodeId{id}))));
+    if (client.port.state != PortState::attached) continue;
+    const std::byte* const ring = mapping_->for_loads + layout_.get_response(NodeId{id}, 0);
+    invalidate_range(ring, MailboxLayout::kRingBytes);
+    for (std::uint64_t line = 0; line < kRingLineCount; ++line) {
+      const auto response = load_cached_message<Response>(ring + line * kLineBytes);
+      if (!response || response->incarnation != client.port.incarnation) continue;
+      client.next_sequence = std::max(client.next_sequence, response->sequence + 1);
+    }
+    client.first_cached_sequence = client.next_sequence;
+  }
+  // A sender that still waits repeats its request.
+  invalidate_range(get_host_request_line(0), kHostRequestLineCount * kLineBytes);
+  for (std::size_t index = 0; index < kHostRequestLineCount; ++index) {
+    const auto request = load_cached_message<HostRequest>(get_host_request_line(index));
+    if (request) served_nonces_[index] = request->nonce;
+  }
+}
+
+Duration MailboxServer::serve_round() {
+  const bool should_poll_all = std::exchange(has_slept_, false);
+  select_ports(should_poll_all);
+  const std::size_t first_host_line = should_poll_all ? 0 : poll_count_ % kHostRequestLineCount;
+  const std::size_t host_line_count = should_poll_all ? kHostRequestLineCount : 1;
+  // No fence precedes these flushes: a stale line is only a request that is noticed later.
+  for (const NodeId id : polled_ids_) {
+    Client& client = clients_[to_integer(id)];
+    for (auto sequence = client.first_cached_sequence;
+         sequence < client.next_sequence + client.prefetched_line_count; ++sequence) {
+      flush_line(get_request_line(id, sequence));
+    }
+    client.first_cached_sequence = client.next_sequence;
+  }
+  flush_range(get_host_request_line(first_host_line), host_line_count * kLineBytes);
+  fence_memory();
+  __builtin_prefetch(get_host_request_line(first_host_line));
+  receive_requests();
+
+  responses_.clear();
+  for (const auto& [request, issuer, sequence] : requests_) {
+    Response& response = responses_.emplace_back(Response{issuer, sequence, {}});
+    for (std::size_t index = 0; index < kOperationsPerLine; ++index) {
+      const Request::Operation& operation = request.operations[index];
+      if (operation.is_present != 0) response.results[index] = execute_operation(issuer, operation);
+    }
+  }
+  bool has_request = !requests_.empty();
+  for (std::size_t index = 0; index < host_line_count; ++index) {
+    has_request |= serve_host_request(first_host_line + index);
+  }
+  if (has_request) {
+    log_.commit_round(round_.finish_round(), responses_);
+    mapping_->record_progress();
+    idle_start_.reset();
+    return ++round_count_ % kRoundsPerYield == 0 ? kYieldDuration : Duration::zero();
+  }
+  const TimePoint now = fabric_->get_runtime().get_time();
+  const Duration idle_duration = now - idle_start_.value_or(now);
+  idle_start_ = now - idle_duration;
+  has_slept_ = idle_duration >= kSpinDuration;
+  return has_slept_ ? std::min(idle_duration / 16, kMaxSleepDuration) : Duration::zero();
+}
+
+void MailboxServer::select_ports(bool should_poll_all) {
+  ++poll_count_;
+  std::erase_if(active_ids_, [this](NodeId id) {
+    Client& client = clients_[to_integer(id)];
+    if (client.last_active_poll < poll_count_) client.last_active_poll = 0;
+    return client.last_active_poll == 0;
+  });
+  polled_ids_.clear();
+  const std::size_t idle_count =
+      should_poll_all ? clients_.size() : kIdlePortsPerPoll + clients_.size() / 64;
+  for (std::size_t count = 0; count < clients_.size() && polled_ids_.size() < idle_count; ++count) {
+    next_idle_id_ = next_idle_id_ + 1 == clients_.size() ? 0 : next_idle_id_ + 1;
+    const Client& client = clients_[next_idle_id_];
+    if (client.port.state == PortState::attached && client.last_active_poll == 0) {
+      polled_ids_.push_back(NodeId{next_idle_id_});
+    }
+  }
+  // A full round leaves out the last ports, so their order rotates.
+  if (!active_ids_.empty()) {
+    const auto first = static_cast<std::ptrdiff_t>(poll_count_ % active_ids_.size());
+    std::ranges::rotate_copy(active_ids_, active_ids_.begin() + first,
+                             std::back_inserter(polled_ids_));
+  }
+}
+
+std::optional<Request> MailboxServer::load_request(NodeId node_id) const {
+  const Client& client = clients_[to_integer(node_id)];
+  const std::byte* const line = get_request_line(node_id, client.next_sequence);
+  const std::uint64_t tag = Request::make_tag(client.port.incarnation, client.next_sequence);
+  if (load_cached_word(line) != tag) return std::nullopt;
+  const std::optional<Request> request = load_cached_message<Request>(line);
+  return request && request->tag == tag ? request : std::nullopt;
+}
+
+// Three passes, so that the misses of all ports overlap: the first lines, the rest of their
+// batches, and the words. Consumed lines were flushed, so a line after the first is usually
+// current.
+void MailboxServer::receive_requests() {
+  const auto prefetch_lines = [this](NodeId id, std::uint64_t first, std::uint64_t count) {
+    const std::uint64_t sequence = clients_[to_integer(id)].next_sequence + first;
+    for (std::uint64_t line = 0; line < std::min(count, kRingLineCount); ++line) {
+      __builtin_prefetch(get_request_line(id, sequence + line));
+    }
+  };
+  for (const NodeId id : polled_ids_) prefetch_lines(id, 0, 1);
+  std::erase_if(polled_ids_, [&](NodeId id) {
+    const std::optional<Request> request = load_request(id);
+    if (request) prefetch_lines(id, 1, request->operations[0].following_line_count + 1);
+    return !request;
+  });
+  requests_.clear();
+  for (const NodeId id : polled_ids_) {
+    Client& client = clients_[to_integer(id)];
+    if (std::exchange(client.last_active_poll, poll_count_ + kActivePollCount) == 0) {
+      active_ids_.push_back(id);
+    }
+    while (requests_.size() < kMaxRoundLineCount) {
+      const std::optional<Request> request = load_request(id);
+      if (!request) break;
+      requests_.push_back({*request, client.port.incarnation, client.next_sequence++});
+      client.prefetched_line_count = request->operations[0].following_line_count + 1U;
+      for (const Request::Operation& operation : request->operations) {
+        __builtin_prefetch(device_.get_address(PoolOffset{0}) + operation.offset);
+      }
+    }
+  }
+}
+
+std::uint64_t MailboxServer::execute_operation(Incarnation issuer,
+                                               const Request::Operation& encoded) {
+  if (clients_[to_integer(get_node_id(issuer))].port.state != PortState::attached &&
+      !RACKPOOL_MUTANT(serve_revoked_port)) {
+    return kAllOnes;
+  }
+  const WordOperation operation{static_cast<WordOperation::Kind>(encoded.kind),
+                                PoolOffset{encoded.offset}, encoded.operand, encoded.expected};
+  if (operation.kind == kRevokeKind) {
+    const Incarnation victim{operation.operand};
+    const std::size_t id = to_integer(get_node_id(victim));
+    if (victim != Incarnation::none && id < clients_.size() &&
+        clients_[id].port.incarnation == victim && clients_[id].port.state != PortState::revoked) {
+      change_port({victim, PortState::revoked, !RACKPOOL_MUTANT(revoke_without_quarantine)});
+    }
+    return 0;
+  }
+  if (!device_.is_allowed(issuer, operation)) {
+    change_port({issuer, PortState::detached});
+    return kAllOnes;
+  }
+  if (encoded.is_ordered == 0) round_.begin_batch();
+  return round_.update_word(operation.offset,
+                            [&](std::uint64_t word) { return operation.apply_to(word); });
+}
+
+// Whoever sees the new state sees all that the port did before, and its record.
+void MailboxServer::change_port(const PortWord& port) {
+  const NodeId node_id = get_node_id(port.incarnation);
+  RACKPOOL_MUTANT(change_port_without_barrier) ? round_.begin_batch() : round_.add_barrier();
+  round_.store_word(Geometry::get_port_offset(node_id), port.encode());
+  round_.add_barrier();
+  clients_[to_integer(node_id)].port = port;
+}
+
+bool MailboxServer::serve_host_request(std::size_t index) {
+  const auto request = load_cached_message<HostRequest>(get_host_request_line(index));
+  if (!request || std::exchange(served_nonces_[index], request->nonce) == request->nonce ||
+      to_integer(request->node_id) >= clients_.size()) {
+    return false;
+  }
+  const PortWord port = clients_[to_integer(request->node_id)].port;
+  switch (request->kind) {
+    case HostRequest::Kind::attach:
+      if (port.is_free() && request->incarnation > port.incarnation) attach_incarnation(*request);
+      break;
+    case HostRequest::Kind::release:
+      if (port.incarnation == request->incarnation)
+        change_port({port.incarnation, PortState::revoked});
+      break;
+    case HostRequest::Kind::set_faults:
+      if (FaultState{request->operand}.is_cut() && port.state == PortState::attached) {
+        change_port({port.incarnation, PortState::detached});
+      }
+      round_.store_word(Geometry::get_port_offset(request->node_id) + offsetof(PortLine, faults),
+                        request->operand);
+      break;
+  }
+  return true;
+}
+
+void MailboxServer::attach_incarnation(const HostRequest& request) {
+  const Geometry& geometry = device_.get_geometry();
+  const PoolOffset line = Geometry::get_port_offset(request.node_id);
+  if (!FaultState{round_.load_word(line + offsetof(PortLine, faults))}.check_attachable(
+          request.node_id)) {
+    return;
+  }
+  // The host changes only while the port reads as free.
+  round_.add_barrier();
+  const auto store_word = [this](PoolOffset offset, std::uint64_t value) {
+    round_.begin_batch();
+    round_.store_word(offset, value);
+  };
+  for (std::uint64_t position = 0; position < kRecordBytes; position += kWordBytes) {
+    store_word(geometry.get_record_offset(request.node_id) + position,
+               position == 0 ? request.operand : 0);
+  }
+  store_word(line + offsetof(PortLine, pool_id), geometry.pool_id);
+  store_word(line + offsetof(PortLine, host.machine), request.host.machine);
+  store_word(line + offsetof(PortLine, host.boot), request.host.boot);
+  store_word(line + offsetof(PortLine, host.inode), request.host.inode);
+  change_port({request.incarnation, PortState::attached});
+  Client& client = clients_[to_integer(request.node_id)];
+  client.next_sequence = client.first_cached_sequence = 0;
+}
+
+}  // namespace rackpool::native

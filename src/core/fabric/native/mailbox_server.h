@@ -1,0 +1,90 @@
+// The pool process of a native pool: the only writer of its words. It polls the mailboxes, applies
+// the device's rules to each request, and keeps all its state in the pool, so that nodes notice a
+// restart only as a delay.
+#pragma once
+
+#include "core/base/worker.h"
+#include "core/fabric/native/native_fabric.h"
+#include "core/fabric/native/round.h"
+
+namespace rackpool::native {
+
+class MailboxServer {
+ public:
+  // Serves the pool on a thread of its own until it is destroyed. Fails with `conflict` if another
+  // pool process may still be running.
+  [[nodiscard]] static Result<std::unique_ptr<MailboxServer>> start(
+      const std::shared_ptr<Host>& host);
+
+  // Fails with `corrupt` once the pool's file was truncated or overwritten.
+  [[nodiscard]] Status check_pool() const;
+  // Stops serving, and lets any host start the next pool process.
+  [[nodiscard]] Status shut_down();
+
+ private:
+  struct Client {
+    // As of the current round.
+    PortWord port;
+    std::uint64_t next_sequence = 0;
+    // The lines from this one to `next_sequence` are consumed, but still in this host's cache.
+    std::uint64_t first_cached_sequence = 0;
+    // How many lines from `next_sequence` on may have been prefetched before they were written.
+    std::uint64_t prefetched_line_count = 1;
+    // The poll until which the port stays in `active_ids_`, or 0 if it is not in it.
+    std::uint64_t last_active_poll = 0;
+  };
+  struct ReceivedRequest {
+    Request request;
+    Incarnation issuer;
+    std::uint64_t sequence;
+  };
+
+  MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
+                const HostId& host);
+
+  void recover_state();
+  // Returns how long to sleep before the next one.
+  Duration serve_round();
+  void select_ports(bool should_poll_all);
+  [[nodiscard]] const std::byte* get_request_line(NodeId node_id, std::uint64_t sequence) const {
+    return mapping_->for_loads + layout_.get_request(node_id, sequence);
+  }
+  [[nodiscard]] const std::byte* get_host_request_line(std::size_t index) const {
+    return mapping_->for_loads + layout_.host_requests + index * kLineBytes;
+  }
+  // Returns nullopt if the port's next line has not arrived.
+  [[nodiscard]] std::optional<Request> load_request(NodeId node_id) const;
+  void receive_requests();
+  [[nodiscard]] std::uint64_t execute_operation(Incarnation issuer,
+                                                const Request::Operation& encoded);
+  // Returns whether the line held a new request.
+  bool serve_host_request(std::size_t index);
+  void attach_incarnation(const HostRequest& request);
+  void change_port(const PortWord& port);
+
+  std::shared_ptr<NativeFabric> fabric_;
+  std::unique_ptr<Mapping> mapping_;
+  HostId host_;
+  const MailboxLayout& layout_;
+  Device device_;
+  RedoLog log_;
+  Round round_;
+  std::vector<Client> clients_;
+  std::array<std::uint64_t, kHostRequestLineCount> served_nonces_{};
+
+  std::uint64_t poll_count_ = 0;
+  std::uint64_t round_count_ = 0;
+  // Set while no request has arrived since then.
+  std::optional<TimePoint> idle_start_;
+  bool has_slept_ = false;
+  std::uint32_t next_idle_id_ = 0;
+  std::vector<NodeId> active_ids_;
+  std::vector<NodeId> polled_ids_;
+  std::vector<ReceivedRequest> requests_;
+  std::vector<Response> responses_;
+
+  Worker server_;
+  Worker quarantine_monitor_;
+};
+
+}  // namespace rackpool::native

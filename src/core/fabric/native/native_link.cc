@@ -1,0 +1,175 @@
+#include "core/fabric/native/native_link.h"
+
+#include "core/fabric/page_protection.h"
+
+namespace rackpool::native {
+
+NativeLink::NativeLink(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
+                       Incarnation incarnation, Duration timeout)
+    : fabric_(std::move(fabric)),
+      mapping_(std::move(mapping)),
+      layout_(fabric_->get_layout()),
+      incarnation_(incarnation),
+      port_word_(mapping_->for_loads + offsetof(PoolHeader, magic)),
+      pool_id_word_(mapping_->for_loads + offsetof(PoolHeader, geometry.pool_id)),
+      // A native pool leaves the fault states zero.
+      fault_word_(mapping_->for_loads + layout_.fault_states),
+      device_(mapping_->for_loads + layout_.address_space, fabric_->get_geometry()),
+      timeout_(timeout),
+      mailbox_(*mapping_, layout_, fabric_->get_runtime(), incarnation, timeout,
+               [this] { return is_attached(); }),
+      quarantine_monitor_(fabric_->get_runtime()) {
+  if (incarnation == Incarnation::none) return;
+  port_word_ = device_.get_address(Geometry::get_port_offset(get_node_id(incarnation)));
+  attached_word_ = PortWord{incarnation, PortState::attached}.encode();
+  pool_id_word_ = port_word_ + offsetof(PortLine, pool_id);
+  fault_word_ = port_word_ + offsetof(PortLine, faults);
+  // The pool process does this for its own host.
+  quarantine_monitor_.start("pool-quarantine", ThreadPriority::normal, [this]() -> Duration {
+    if (!fabric_->is_served_by_this_host()) fabric_->release_unmapped_incarnations();
+    return std::chrono::seconds(1);
+  });
+}
+
+NativeLink::~NativeLink() {
+  quarantine_monitor_.stop();
+  mapping_->close();
+  // After a failure, another process of this host or the port's next attach releases it.
+  constexpr Duration kReleaseTimeout = std::chrono::milliseconds(100);
+  if (incarnation_ != Incarnation::none) {
+    std::ignore = fabric_->release_incarnations({&incarnation_, 1}, kReleaseTimeout);
+  }
+}
+
+void NativeLink::detach() { mapping_->close(); }
+
+void NativeLink::wait_for_faulty_link() {
+  Runtime& runtime = fabric_->get_runtime();
+  const auto load_faults = [this] {
+    return is_attached() ? load_cached_word(fault_word_) : FaultState::kCut;
+  };
+  if (!wait_for_faults(runtime, runtime.get_time(), timeout_, load_faults)) detach();
+}
+
+void NativeLink::execute_batch(std::span<WordOperation> operations, bool is_ordered) {
+  wait_for_link();
+  bool has_change = false;
+  for (WordOperation& operation : operations) {
+    operation.result = kAllOnes;
+    has_change |= operation.kind != WordOperation::Kind::load;
+    if (!device_.is_word(operation.offset)) detach();
+  }
+  if (!appears_attached()) return;
+  if (!has_change) return execute_loads(operations);
+  while (!operations.empty()) {
+    const auto change = std::ranges::find_if(operations, [this](const WordOperation& operation) {
+      return device_.is_permission_change(operation);
+    });
+    execute_in_pool_process({operations.begin(), change}, is_ordered);
+    if (change == operations.end()) return;
+    change_permission(*change);
+    operations = {change + 1, operations.end()};
+  }
+}
+
+// Each flush follows the previous load. Otherwise a line could be filled before that load.
+void NativeLink::execute_loads(std::span<WordOperation> operations) {
+  const auto invalidate_word = [this](const WordOperation& operation) {
+    invalidate_range(device_.get_address(operation.offset), kWordBytes);
+  };
+  if (RACKPOOL_MUTANT(flush_ordered_loads_at_once))
+    std::ranges::for_each(operations, invalidate_word);
+  for (WordOperation& operation : operations) {
+    if (!RACKPOOL_MUTANT(flush_ordered_loads_at_once)) invalidate_word(operation);
+    const std::uint64_t value = load_cached_word(device_.get_address(operation.offset));
+    if (!appears_attached()) return;
+    operation.result = value;
+  }
+}
+
+void NativeLink::execute_in_pool_process(std::span<WordOperation> operations, bool is_ordered) {
+  if (operations.empty() || incarnation_ == Incarnation::none || !appears_attached()) return;
+  // From a denied operation on, the pool process answers with all-ones.
+  if (!mailbox_.execute(operations, is_ordered) ||
+      (operations.back().result == kAllOnes && !is_attached())) {
+    detach();
+  }
+}
+
+void NativeLink::change_permission(WordOperation& operation) {
+  const std::scoped_lock lock(permission_mutex_);
+  const AccessChange change(device_.get_geometry(), incarnation_, operation);
+  const auto set_writable = [this](PoolRange range, bool is_writable) {
+    if (!mapping_->set_writable(layout_.get_position(range.offset), range.size, is_writable)) {
+      detach();
+    }
+  };
+  // While the word names this incarnation, this host's copy of it is current.
+  const std::byte* const word = device_.get_address(operation.offset);
+  const bool loses_access = change.lost.size != 0 && load_cached_word(word) == operation.expected;
+  // A line that a wild store has made dirty must land before the range is verified or reused.
+  const auto remove_access = [&] {
+    set_writable(change.lost, false);
+    if (!RACKPOOL_MUTANT(seal_without_flush)) {
+      invalidate_range(device_.get_address(change.lost.offset), change.lost.size);
+    }
+  };
+  if (loses_access && !RACKPOOL_MUTANT(protect_after_seal)) remove_access();
+  execute_in_pool_process({&operation, 1});
+  if (loses_access && RACKPOOL_MUTANT(protect_after_seal)) remove_access();
+  invalidate_range(word, kWordBytes);
+  if (operation.result == operation.expected) set_writable(change.gained, true);
+}
+
+void NativeLink::read_lines(std::span<const LineRead> reads) {
+  wait_for_link();
+  for (const LineRead& read : reads) {
+    if (device_.is_line_range(read.offset, read.bytes.size())) {
+      invalidate_range(device_.get_address(read.offset), read.bytes.size());
+      load_cached_lines(device_.get_address(read.offset), read.bytes);
+    } else {
+      detach();
+    }
+    if (!appears_attached()) std::ranges::fill(read.bytes, std::byte{0xff});
+  }
+}
+
+bool NativeLink::check_writable(const LineWrite& write) {
+  if (device_.can_write_lines(incarnation_, write)) return true;
+  if (incarnation_ != Incarnation::none) detach();
+  return false;
+}
+
+void NativeLink::write_lines(std::span<const LineWrite> writes) {
+  const ProtectionKeyScope scope(mapping_->protection_key);
+  for (const LineWrite& write : writes) {
+    if (!appears_attached() || !check_writable(write)) break;
+    native::stream_lines(mapping_->for_stores + layout_.get_position(write.offset), write.bytes);
+  }
+  // The request that publishes the lines is a later store.
+  if (!RACKPOOL_MUTANT(skip_fence_after_stores)) fence_stores();
+}
+
+void NativeLink::store_wild_line(const LineWrite& write) {
+  const std::scoped_lock lock(permission_mutex_);
+  const ProtectionKeyScope scope(mapping_->protection_key);
+  if (check_writable(write)) {
+    store_cached_lines(mapping_->for_stores + layout_.get_position(write.offset), write.bytes);
+  }
+}
+
+void NativeLink::revoke(std::span<const Incarnation> incarnations) {
+  wait_for_link();
+  std::vector<WordOperation> operations;
+  for (const Incarnation incarnation : incarnations) {
+    operations.push_back({.kind = kRevokeKind, .operand = to_integer(incarnation)});
+  }
+  // The pool process refuses whatever follows this link's own revocation.
+  const bool includes_self = !std::ranges::partition(operations, [this](const auto& operation) {
+                                return operation.operand != to_integer(incarnation_);
+                              }).empty();
+  execute_in_pool_process(operations);
+  if (includes_self && incarnation_ != Incarnation::none) detach();
+}
+
+}  // namespace rackpool::native

@@ -1,0 +1,77 @@
+// One incarnation's link to a native pool. Loads and line stores go straight to the memory, and
+// every change of a word goes to the pool process.
+#pragma once
+
+#include "core/base/worker.h"
+#include "core/fabric/native/mailbox.h"
+#include "core/fabric/native/native_fabric.h"
+
+namespace rackpool::native {
+
+// Nothing stops a revoked link from loading. It returns what the pool holds until this host next
+// reads the port's line from the device, and all-ones from then on.
+class NativeLink final : public Link {
+ public:
+  // With Incarnation::none it is an inspection link.
+  NativeLink(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
+             Incarnation incarnation, Duration timeout);
+  ~NativeLink() override;
+
+  [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
+  void execute(std::span<WordOperation> operations) override {
+    execute_batch(operations, /*is_ordered=*/true);
+  }
+  void read_lines(std::span<const LineRead> reads) override;
+  void write_lines(std::span<const LineWrite> writes) override;
+  void revoke(std::span<const Incarnation> incarnations) override;
+  void detach() override;
+
+  // The rest is for NativePort.
+  void execute_batch(std::span<WordOperation> operations, bool is_ordered);
+  [[nodiscard]] const Device& get_device() const { return device_; }
+  // Waits out injected faults. It precedes each access.
+  void wait_for_link() {
+    if (load_cached_word(fault_word_) != 0) [[unlikely]] {
+      wait_for_faulty_link();
+    }
+  }
+  // As of when this host last read the port's line. A load ends with this check, because a
+  // detachment replaces the mapping with zeros.
+  [[nodiscard]] bool appears_attached() const {
+    order_loads();
+    return load_cached_word(port_word_) == attached_word_ &&
+           load_cached_word(pool_id_word_) == device_.get_geometry().pool_id;
+  }
+  // Reads the port's line from the device, after every earlier access of the calling thread.
+  [[nodiscard]] bool is_attached() const {
+    if (!RACKPOOL_MUTANT(trust_cached_port_word)) invalidate_range(port_word_, kWordBytes);
+    return appears_attached();
+  }
+  void store_wild_line(const LineWrite& write);
+
+ private:
+  void wait_for_faulty_link();
+  // Detaches the link unless `write` lies in its writable ranges.
+  [[nodiscard]] bool check_writable(const LineWrite& write);
+  void execute_loads(std::span<WordOperation> operations);
+  void execute_in_pool_process(std::span<WordOperation> operations, bool is_ordered = true);
+  void change_permission(WordOperation& operation);
+
+  std::shared_ptr<NativeFabric> fabric_;
+  std::unique_ptr<Mapping> mapping_;
+  const MailboxLayout& layout_;
+  Incarnation incarnation_;
+  // An inspection link has no port, and checks words of the pool's header instead.
+  const std::byte* port_word_;
+  std::uint64_t attached_word_ = PoolHeader::kMagic;
+  const std::byte* pool_id_word_;
+  const std::byte* fault_word_;
+  Device device_;
+  Duration timeout_;
+  Mailbox mailbox_;
+  // Held from a check or change of a permission word to the store or the change of the page tables.
+  Mutex permission_mutex_;
+  Worker quarantine_monitor_;
+};
+
+}  // namespace rackpool::native

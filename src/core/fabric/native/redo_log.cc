@@ -1,0 +1,71 @@
+#include "core/fabric/native/redo_log.h"
+
+#include "core/base/errors.h"
+
+namespace rackpool::native {
+
+void RedoLog::commit_round(std::span<const WordWrite> writes, std::span<const Response> responses) {
+  const std::size_t size = writes.size_bytes() + responses.size_bytes();
+  RACKPOOL_ASSERT(size <= body_.size());
+  std::ranges::copy(std::as_bytes(responses),
+                    std::ranges::copy(std::as_bytes(writes), body_.begin()).out);
+  const MessageLine header = encode_message(
+      Header{++round_, writes.size(), responses.size(), hash_bytes(std::span(body_).first(size))});
+  encode_responses(responses);
+  stream_lines(body_lines_, std::span(body_).first(round_up(size, kLineBytes)));
+  stream_message(header_line_, header);
+  if (!RACKPOOL_MUTANT(write_words_before_log)) fence_stores();
+  apply_round(writes, 0, responses);
+}
+
+void RedoLog::encode_responses(std::span<const Response> responses) {
+  response_lines_.clear();
+  for (const Response& response : responses) response_lines_.push_back(encode_message(response));
+}
+
+void RedoLog::apply_round(std::span<const WordWrite> writes, std::size_t first_index,
+                          std::span<const Response> responses) const {
+  for (std::size_t index = first_index; index < writes.size(); ++index) {
+    const WordWrite& write = writes[index];
+    if (write.starts_stage != 0 && !RACKPOOL_MUTANT(skip_stage_fence)) fence_stores();
+    if (write.starts_checkpoint != 0 && !RACKPOOL_MUTANT(skip_log_checkpoint)) {
+      // One word, so that a failure leaves the old checkpoint or the new one.
+      stream_word(checkpoint_line_, round_ << kIndexBits | index);
+      fence_stores();
+    }
+    stream_word(memory_ + layout_.get_position(PoolOffset{write.offset}), write.value);
+  }
+  if (!RACKPOOL_MUTANT(respond_before_words)) fence_stores();
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    const Response& response = responses[index];
+    stream_message(
+        memory_ + layout_.get_response(get_node_id(response.incarnation), response.sequence),
+        response_lines_[index]);
+  }
+  // The responses are the only record of this round once the next one has overwritten the log.
+  fence_stores();
+}
+
+void RedoLog::recover_round() {
+  invalidate_range(checkpoint_line_, 2 * kLineBytes);
+  const std::uint64_t checkpoint = load_cached_word(checkpoint_line_);
+  round_ = checkpoint >> kIndexBits;
+  const std::optional<Header> header = load_cached_message<Header>(header_line_);
+  if (!header || RACKPOOL_MUTANT(skip_log_recovery)) return;
+  std::vector<WordWrite> writes(header->write_count);
+  std::vector<Response> responses(header->response_count);
+  const MutableBytes write_bytes = std::as_writable_bytes(std::span(writes));
+  const MutableBytes response_bytes = std::as_writable_bytes(std::span(responses));
+  const MutableBytes body = std::span(body_).first(write_bytes.size() + response_bytes.size());
+  invalidate_range(body_lines_, body.size());
+  load_cached_bytes(body_lines_, body);
+  if (hash_bytes(body) != header->body_checksum) return;
+  std::ranges::copy(body.first(write_bytes.size()), write_bytes.begin());
+  std::ranges::copy(body.last(response_bytes.size()), response_bytes.begin());
+  const std::size_t first_index = header->round == round_ ? checkpoint % (1U << kIndexBits) : 0;
+  round_ = header->round;
+  encode_responses(responses);
+  apply_round(writes, first_index, responses);
+}
+
+}  // namespace rackpool::native

@@ -1,0 +1,150 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "core/base/errors.h"
+#include "core/fabric/native/host.h"
+#include "core/fabric/pool_file/pool_mapping.h"
+
+namespace rackpool::native {
+namespace {
+
+// The lock has a file description of its own. A mapping would keep it until the kernel has released
+// a dead process's address space, which can be after its successor has started.
+class SystemMapping final : public Mapping {
+ public:
+  SystemMapping(PoolFile locked_file, std::unique_ptr<PoolMapping> mapping)
+      : locked_file_(std::move(locked_file)), mapping_(std::move(mapping)) {
+    const DeviceMemory memory = mapping_->get_file_memory();
+    for_loads = memory.for_loads;
+    for_stores = memory.for_line_stores;
+    protection_key = memory.protection_key;
+  }
+
+  [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size,
+                                  bool is_writable) override {
+    if (!mapping_->set_writable(position, size, is_writable)) return false;
+    // The lease must not wait for a page fault in the request ring.
+    if (is_writable && size == MailboxLayout::kRingBytes) {
+      const ProtectionKeyScope scope(protection_key);
+      madvise(for_stores + position, size, MADV_POPULATE_WRITE);
+    }
+    return true;
+  }
+
+  void close() override {
+    if (!mapping_->is_in_this_process()) return;
+    const std::scoped_lock lock(mutex_);
+    if (locked_file_) mapping_->replace();
+    locked_file_.reset();
+  }
+
+  void record_progress() override { mapping_->record_progress(); }
+
+  [[nodiscard]] Status persist() override {
+    return locked_file_ ? locked_file_->mark_synchronised() : Status{};
+  }
+
+ private:
+  PriorityInheritingMutex mutex_;
+  std::optional<PoolFile> locked_file_;
+  std::unique_ptr<PoolMapping> mapping_;
+};
+
+std::string read_first_line(const std::filesystem::path& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
+// Machines that were installed from one image can share their name and their machine id, so the
+// token is created on first use. It is empty if this user can neither read nor create it.
+std::string provide_host_token() {
+  const std::filesystem::path path = "/var/lib/rackpool-host/token";
+  std::error_code error;
+  create_directories(path.parent_path(), error);
+  if (const FileDescriptor file{
+          ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_SYNC | O_CLOEXEC, 0644)}) {
+    dprintf(file.get(), "%016lx\n", get_system_runtime().get_random());
+  }
+  return read_first_line(path);
+}
+
+Result<HostId> identify_host(const std::filesystem::path& path, const PoolFile& file) {
+  struct stat status = {};
+  if (fstat(file.get_descriptor(), &status) != 0) {
+    return make_system_error(concatenate("cannot identify pool file ", path));
+  }
+  // PoolFile admits one boot of one machine to a regular file at a time.
+  if (!S_ISCHR(status.st_mode)) return HostId{1, 1, 1};
+  const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
+  if (boot_id.empty()) return make_system_error("cannot read /proc/sys/kernel/random/boot_id");
+  // Without a token, this host does not recognise its earlier boots.
+  const std::string token = provide_host_token();
+  return HostId{
+      hash_text((token.empty() ? boot_id : token) + read_first_line("/proc/sys/kernel/hostname"),
+                0),
+      hash_text(boot_id, 0), mix_bits(status.st_dev) ^ status.st_ino};
+}
+
+class SystemHost final : public Host {
+ public:
+  SystemHost(std::filesystem::path path, PoolFile file, const HostId& id)
+      : path_(std::move(path)), file_(std::move(file)), id_(id) {}
+
+  [[nodiscard]] const Geometry& get_geometry() const override { return file_.get_geometry(); }
+  [[nodiscard]] HostId get_id() const override { return id_; }
+  [[nodiscard]] Runtime& get_runtime() const override { return get_system_runtime(); }
+
+  [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) override {
+    RACKPOOL_ASSIGN(locked_file, reopen_file());
+    if (incarnation != Incarnation::none && !locked_file.try_lock_incarnation(incarnation)) {
+      return make_port_conflict_error(get_node_id(incarnation));
+    }
+    return map_file(std::move(locked_file), incarnation == Incarnation::none
+                                                ? PoolMapping::Access::none
+                                                : PoolMapping::Access::native_node);
+  }
+
+  [[nodiscard]] bool is_locked(Incarnation incarnation) const override {
+    return file_.is_incarnation_locked(incarnation);
+  }
+
+  [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
+    RACKPOOL_ASSIGN(locked_file, reopen_file());
+    RACKPOOL_TRY(locked_file.lock_for_pool_process());
+    return map_file(std::move(locked_file), PoolMapping::Access::all);
+  }
+
+ private:
+  [[nodiscard]] Result<PoolFile> reopen_file() const {
+    RACKPOOL_ASSIGN(file, PoolFile::open(path_));
+    if (file.is_same_file(file_)) return std::move(file);
+    return make_error(ErrorCode::corrupt, concatenate("pool file ", path_, " was replaced"));
+  }
+
+  [[nodiscard]] Result<std::unique_ptr<Mapping>> map_file(PoolFile locked_file,
+                                                          PoolMapping::Access access) const {
+    RACKPOOL_ASSIGN(mapping, PoolMapping::create(file_, access));
+    return std::make_unique<SystemMapping>(std::move(locked_file), std::move(mapping));
+  }
+
+  std::filesystem::path path_;
+  PoolFile file_;
+  HostId id_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<Host>> open_system_host(const std::filesystem::path& path) {
+  if (!__builtin_cpu_supports("clflushopt")) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a native pool needs the instruction CLFLUSHOPT, which this processor lacks");
+  }
+  RACKPOOL_ASSIGN(file, PoolFile::open(path));
+  RACKPOOL_ASSIGN(id, identify_host(path, file));
+  return std::make_shared<SystemHost>(path, std::move(file), id);
+}
+
+}  // namespace rackpool::native

@@ -1,0 +1,72 @@
+// The operations that travel between a port and the pool device.
+#pragma once
+
+#include <cstdint>
+
+#include "core/fabric/geometry.h"
+
+namespace rackpool {
+
+// One uncached operation on an aligned word. A denied operation is dropped and detaches the port.
+struct WordOperation {
+  enum class Kind : std::uint8_t {
+    load,
+    // On the node's own record only.
+    store,
+    // On control words only.
+    fetch_add,
+    // On control words, and on permission words. A permission changes only if `expected` names no
+    // owner or this incarnation, or its owner's port allows a takeover, and `operand` names no
+    // owner or this incarnation.
+    compare_exchange,
+  };
+  Kind kind = Kind::load;
+  PoolOffset offset{};
+  std::uint64_t operand = 0;
+  std::uint64_t expected = 0;
+  // Set by the call: the word's previous value, or kAllOnes if the port is detached.
+  std::uint64_t result = 0;
+
+  [[nodiscard]] bool is_atomic() const { return kind >= Kind::fetch_add; }
+  // Returns the value that the operation leaves in a word that held `word`.
+  [[nodiscard]] std::uint64_t apply_to(std::uint64_t word) const {
+    if (kind == Kind::fetch_add) return word + operand;
+    return kind == Kind::store || (kind == Kind::compare_exchange && word == expected) ? operand
+                                                                                       : word;
+  }
+};
+
+// Whole lines: `offset` and the size of `bytes` are multiples of kLineBytes.
+struct LineRead {
+  PoolOffset offset;
+  MutableBytes bytes;
+};
+struct LineWrite {
+  PoolOffset offset;
+  Bytes bytes;
+};
+
+// Returns the number of lines in `transfers`, which are LineReads or LineWrites.
+template <typename Transfer>
+[[nodiscard]] std::uint64_t count_lines(std::span<const Transfer> transfers) {
+  std::uint64_t total_bytes = 0;
+  for (const Transfer& transfer : transfers) total_bytes += transfer.bytes.size();
+  return total_bytes / kLineBytes;
+}
+
+struct PoolRange {
+  PoolOffset offset{};
+  std::uint64_t size = 0;
+};
+
+// One cached load of a batch. The range may be unaligned.
+struct CachedLoad {
+  PoolOffset offset;
+  MutableBytes output;
+  // Whether `invalidate` and `barrier` on the range precede the load.
+  bool invalidate_first = false;
+  // A hint that the bytes after the range will be loaded next.
+  bool is_continued = false;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,384 @@
+#include "core/fabric/pool_file/pool_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <cstring>
+#include <fstream>
+#include <vector>
+
+#include "core/base/errors.h"
+#include "core/fabric/link.h"
+
+namespace rackpool {
+namespace {
+
+constexpr std::uint64_t kHeaderBytes = 4096;
+constexpr std::uint64_t kHugePageBytes = std::uint64_t{2} << 20;
+
+// Lock ranges are names, not file contents. Byte `i` below kIncarnationMask stands for incarnation
+// `i`, and byte kNamespaceLocks + `n` for the pid namespace with inode number `n`.
+constexpr off_t kNamespaceLocks = off_t{1} << 40;
+constexpr off_t kNamespaceLockCount = off_t{1} << 33;
+
+bool try_lock_range(int descriptor, short type, off_t start, off_t length) {
+  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+  return fcntl(descriptor, F_OFD_SETLK, &range) == 0;
+}
+
+bool is_range_locked(int descriptor, off_t start, off_t length) {
+  struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+  return fcntl(descriptor, F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
+}
+
+// The kernel's UUID as text. All zeros in a file that holds no unsynchronised write.
+using BootId = std::array<char, 36>;
+
+constexpr BootId kRestoringBootId{"restoring"};
+
+BootId get_current_boot_id() {
+  BootId id{};
+  std::ifstream("/proc/sys/kernel/random/boot_id").read(id.data(), id.size());
+  return id;
+}
+
+BootId read_boot_id(int descriptor) {
+  BootId id{};
+  return pread(descriptor, &id, sizeof id, kBootIdOffset) == sizeof id ? id : BootId{};
+}
+
+bool write_boot_id(int descriptor, const BootId& id) {
+  return pwrite(descriptor, &id, sizeof id, kBootIdOffset) == sizeof id &&
+         fdatasync(descriptor) == 0;
+}
+
+// A file or a DAX device.
+struct Storage {
+  int descriptor;
+  std::uint64_t size = 0;
+  std::optional<DaxDevice> device;
+
+  [[nodiscard]] static Result<Storage> open(const std::filesystem::path& path, int descriptor) {
+    struct stat status = {};
+    if (descriptor < 0 || fstat(descriptor, &status) != 0) {
+      return make_system_error(concatenate("cannot open pool file ", path));
+    }
+    if (!S_ISCHR(status.st_mode))
+      return Storage{descriptor, static_cast<std::uint64_t>(status.st_size)};
+    RACKPOOL_ASSIGN(device, DaxDevice::open(path, descriptor));
+    return Storage{descriptor, device.get_size(), device};
+  }
+  // A file that ends inside the header fills a part of it.
+  [[nodiscard]] bool read_header(std::uint64_t position, PoolHeader& header) const {
+    return device ? device->read_bytes(position, std::as_writable_bytes(std::span(&header, 1)))
+                  : pread(descriptor, &header, sizeof header, static_cast<off_t>(position)) ==
+                        sizeof header;
+  }
+  [[nodiscard]] bool write_bytes(std::uint64_t position, Bytes bytes) const {
+    return device ? device->write_bytes(position, bytes)
+                  : pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(position)) ==
+                        std::ssize(bytes);
+  }
+};
+
+std::uint64_t compute_checksum(const PoolHeader& header) {
+  return XXH3_64bits(&header, offsetof(PoolHeader, checksum));
+}
+
+// Writes `get_word(position)` to each word of a range of the file.
+template <typename WordSource>
+Status write_words(const Storage& storage, std::uint64_t begin, std::uint64_t size,
+                   WordSource get_word) {
+  std::vector<std::uint64_t> words;
+  for (std::uint64_t position = 0; position < size; position += kHugePageBytes) {
+    words.resize(std::min(kHugePageBytes, size - position) / kWordBytes);
+    for (std::size_t index = 0; index < words.size(); ++index) {
+      words[index] = get_word(position + index * kWordBytes);
+    }
+    if (!storage.write_bytes(begin + position, std::as_bytes(std::span(words)))) {
+      return make_system_error(concatenate("cannot initialise ", size, " bytes of the pool"));
+    }
+  }
+  return {};
+}
+
+Status size_file(int descriptor, const PoolFileLayout& layout, const WordFill& fill) {
+  if (ftruncate(descriptor, static_cast<off_t>(layout.file_bytes)) != 0) {
+    return make_system_error(
+        concatenate("cannot size the pool file to ", layout.file_bytes, " bytes"));
+  }
+  if (fill.bytes == 0) return {};
+  // Some kernels choose a page's size by the call that allocates it, so whole ones come first.
+  const std::uint64_t begin = layout.get_position(fill.offset);
+  const std::uint64_t first_page = begin / kHugePageBytes * kHugePageBytes;
+  const std::uint64_t end = std::min(round_up(begin + fill.bytes, kHugePageBytes), layout.trailer);
+  errno = posix_fallocate(descriptor, static_cast<off_t>(first_page),
+                          static_cast<off_t>(end - first_page));
+  if (errno == 0) return {};
+  return make_system_error(concatenate("cannot initialise ", fill.bytes, " bytes of the pool"));
+}
+
+// Zeroes all before the segments, if the device is large enough and does not start with data.
+Status clear_device(const std::filesystem::path& path, const Storage& storage,
+                    const Geometry& geometry) {
+  const PoolFileLayout layout(geometry);
+  // Wide enough for the superblock of any file system.
+  std::vector<std::byte> start(kHugePageBytes);
+  if (!storage.device->read_bytes(0, start))
+    return make_system_error(concatenate("cannot map ", path));
+  if (start != std::vector<std::byte>(start.size())) {
+    return make_error(ErrorCode::conflict,
+                      concatenate(path, " holds data; zero its first 2 MiB to give it up"));
+  }
+  if (storage.size < layout.file_bytes) {
+    return make_error(ErrorCode::full, concatenate("the pool needs ", layout.file_bytes,
+                                                   " bytes, but ", path, " has ", storage.size));
+  }
+  if (geometry.get_segment_bytes() < storage.device->get_page_bytes()) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("segment_bytes is ", geometry.get_segment_bytes(), ", but ", path,
+                                  " has an alignment of ", storage.device->get_page_bytes()));
+  }
+  return write_words(storage, 0, layout.get_position(geometry.get_segment_offset(SegmentId{0})),
+                     [](std::uint64_t) { return std::uint64_t{0}; });
+}
+
+Status write_headers(const Storage& storage, PoolHeader header) {
+  header.checksum = compute_checksum(header);
+  for (const std::uint64_t position : {PoolFileLayout(header.geometry).trailer, std::uint64_t{0}}) {
+    if (!storage.write_bytes(position, std::as_bytes(std::span(&header, 1)))) {
+      return make_system_error("cannot write the pool header");
+    }
+  }
+  return {};
+}
+
+// The header comes last, so that no other process opens a pool that is half formatted.
+Status format_storage(const Storage& storage, const Geometry& geometry, const WordFill& fill) {
+  RACKPOOL_TRY(
+      write_words(storage, PoolFileLayout(geometry).get_position(fill.offset), fill.bytes,
+                  [&](std::uint64_t position) { return fill.get_word(fill.offset + position); }));
+  return write_headers(storage, {.geometry = geometry});
+}
+
+// Returns the cause for refusing the file, or an empty string.
+std::string find_header_problem(const Storage& storage, std::uint64_t format_version,
+                                PoolHeader& header) {
+  const std::uint64_t file_bytes = storage.size;
+  header.magic = 0;
+  const bool is_header_whole = storage.read_header(0, header);
+  if (file_bytes == 0) return "is empty: it was truncated or its memory was lost";
+  if (header.magic == 0 && is_header_whole && header.checksum == 0) {
+    return "has a zeroed header: its memory was lost, or it was never formatted";
+  }
+  if (header.magic != PoolHeader::kMagic) return "is not a RackPool pool (wrong magic number)";
+  if (!is_header_whole) return "is truncated inside its header";
+  if (header.format_version != format_version) {
+    return concatenate("has format version ", header.format_version,
+                       ", but this build reads version ", format_version);
+  }
+  if (header.checksum != compute_checksum(header) || !validate_geometry(header.geometry)) {
+    return "has a damaged header (wrong checksum or geometry)";
+  }
+  const PoolFileLayout layout(header.geometry);
+  if (file_bytes < layout.file_bytes) {
+    return concatenate("is truncated: it has ", file_bytes, " of ", layout.file_bytes, " bytes");
+  }
+  return {};
+}
+
+// The same for a file whose `header` is valid.
+std::string find_memory_problem(const Storage& storage, const PoolHeader& header) {
+  const PoolFileLayout layout(header.geometry);
+  // The copy is the newer of the two if `write_header` was interrupted.
+  PoolHeader trailer;
+  if (!storage.read_header(layout.trailer, trailer) ||
+      trailer.checksum != compute_checksum(trailer) ||
+      trailer.geometry.pool_id != header.geometry.pool_id) {
+    return "does not end with a copy of its header: part of its memory was lost";
+  }
+  if (storage.device)
+    return header.geometry.is_native != 0 ? "" : "is a DAX device with a pool that is not native";
+  const BootId id = read_boot_id(storage.descriptor);
+  if (id == kRestoringBootId) return "is partly restored; run 'rackpool restore' again";
+  if (id != BootId{} && id != get_current_boot_id()) {
+    return "was in use when the machine restarted: part of its memory was lost";
+  }
+  return {};
+}
+
+tl::unexpected<Error> make_in_use_error(const std::filesystem::path& path) {
+  return make_error(ErrorCode::conflict,
+                    concatenate("pool file ", path, " is in use by nodes or another pool process"));
+}
+
+Status check_no_problem(const std::filesystem::path& path, const std::string& problem) {
+  if (problem.empty()) return {};
+  return make_error(ErrorCode::corrupt, concatenate("pool file ", path, " ", problem));
+}
+
+}  // namespace
+
+PoolFileLayout::PoolFileLayout(const Geometry& geometry)
+    : fault_states(kHeaderBytes),
+      line_queues(fault_states + geometry.port_count * sizeof(FaultState)),
+      thread_tables(round_up(line_queues + sizeof(LineQueues), kHeaderBytes)),
+      address_space(
+          round_up(thread_tables + geometry.port_count * sizeof(ThreadTable), kHugePageBytes)),
+      trailer(address_space + round_up(to_integer(geometry.get_end_offset()), kHeaderBytes)),
+      // A DAX device is mapped in whole huge pages.
+      file_bytes(round_up(trailer + kHeaderBytes, geometry.is_native != 0 ? kHugePageBytes : 1)) {}
+
+Status validate_geometry(const Geometry& geometry) {
+  // The last 4 KiB frame has no cache tag.
+  constexpr std::uint64_t kMaxBytes = (std::uint64_t{1} << kOffsetBits) - 2 * kHeaderBytes;
+  const bool is_valid =
+      geometry.pool_id != 0 && geometry.port_count >= 1 && geometry.port_count <= kMaxNodeCount &&
+      geometry.segment_shift >= 6 && geometry.segment_shift <= 31 && geometry.segment_count >= 1 &&
+      geometry.segment_count < std::uint64_t{1} << 32 && geometry.control_bytes < kMaxBytes &&
+      to_integer(geometry.get_end_offset()) <= kMaxBytes;
+  if (is_valid) return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      concatenate("invalid pool geometry: port_count ", geometry.port_count, " (1 to ",
+                  kMaxNodeCount, "), segment_count ", geometry.segment_count, ", segment_shift ",
+                  geometry.segment_shift, ", control_bytes ", geometry.control_bytes,
+                  " (less than 16 TiB in total)"));
+}
+
+Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
+                        const WordFill& fill) {
+  RACKPOOL_TRY(validate_geometry(geometry));
+  if (std::error_code error; geometry.is_native != 0 && is_character_file(path, error)) {
+    const FileDescriptor device(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+    RACKPOOL_ASSIGN(storage, Storage::open(path, device.get()));
+    RACKPOOL_TRY(clear_device(path, storage, geometry));
+    return format_storage(storage, geometry, fill);
+  }
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file) return make_system_error(concatenate("cannot create pool file ", path));
+  Status status = size_file(file.get(), PoolFileLayout(geometry), fill).and_then([&] {
+    return format_storage({file.get()}, geometry, fill);
+  });
+  if (!status) unlink(path.c_str());
+  return status;
+}
+
+PoolFile::PoolFile(std::filesystem::path path, FileDescriptor descriptor,
+                   const std::optional<DaxDevice>& device, const Geometry& geometry)
+    : path_(std::move(path)),
+      descriptor_(std::move(descriptor)),
+      device_(device),
+      geometry_(geometry) {}
+
+std::uint64_t PoolFile::read_format_version(const std::filesystem::path& path) {
+  PoolHeader header{.magic = 0};
+  if (std::error_code error; is_regular_file(path, error)) {
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    std::ignore = Storage{file.get()}.read_header(0, header);
+  }
+  return header.magic == PoolHeader::kMagic ? header.format_version : 0;
+}
+
+Result<PoolFile> PoolFile::open(const std::filesystem::path& path, std::uint64_t format_version) {
+  FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
+  PoolHeader header;
+  RACKPOOL_TRY(check_no_problem(path, find_header_problem(storage, format_version, header)));
+  RACKPOOL_TRY(check_no_problem(path, find_memory_problem(storage, header)));
+  return PoolFile(path, std::move(descriptor), storage.device, header.geometry);
+}
+
+Result<PoolFile> PoolFile::begin_restore(const std::filesystem::path& path, std::uint64_t pool_id) {
+  FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
+  if (storage.device)
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate(path, " is a DAX device, which other hosts may be using"));
+  PoolHeader header;
+  RACKPOOL_TRY(check_no_problem(path, find_header_problem(storage, kPoolFormatVersion, header)));
+  header.geometry.pool_id = pool_id;
+  PoolFile file(path, std::move(descriptor), std::nullopt, header.geometry);
+  if (!file.try_lock_exclusively()) return make_in_use_error(path);
+  if (!write_boot_id(file.get_descriptor(), kRestoringBootId))
+    return make_system_error(concatenate("cannot write to pool file ", path));
+  RACKPOOL_TRY(file.write_header(header));
+  return file;
+}
+
+bool PoolFile::is_same_file(const PoolFile& other) const {
+  struct stat own_status = {};
+  struct stat other_status = {};
+  return fstat(get_descriptor(), &own_status) == 0 &&
+         fstat(other.get_descriptor(), &other_status) == 0 &&
+         own_status.st_dev == other_status.st_dev && own_status.st_ino == other_status.st_ino &&
+         geometry_.pool_id == other.geometry_.pool_id;
+}
+
+bool PoolFile::try_lock_incarnation(Incarnation incarnation) const {
+  return try_lock_range(get_descriptor(), F_WRLCK, static_cast<off_t>(incarnation), 1);
+}
+
+bool PoolFile::is_incarnation_locked(Incarnation incarnation) const {
+  return is_range_locked(get_descriptor(), static_cast<off_t>(incarnation), 1);
+}
+
+Status PoolFile::mark_in_use() const {
+  const BootId id = get_current_boot_id();
+  // A device's memory does not depend on any host's boot.
+  if (device_ || read_boot_id(get_descriptor()) == id || write_boot_id(get_descriptor(), id))
+    return {};
+  return make_system_error(concatenate("cannot write to pool file ", path_));
+}
+
+Status PoolFile::mark_synchronised() const {
+  if (device_ || (fdatasync(get_descriptor()) == 0 && write_boot_id(get_descriptor(), {})))
+    return {};
+  return make_system_error(concatenate("cannot synchronise pool file ", path_));
+}
+
+Status PoolFile::lock_for_mapped_node() const {
+  struct stat file_status = {};
+  struct stat namespace_status = {};
+  if (fstat(get_descriptor(), &file_status) != 0 ||
+      stat("/proc/self/ns/pid", &namespace_status) != 0) {
+    return make_system_error("cannot identify the pid namespace (/proc/self/ns/pid)");
+  }
+  if (file_status.st_uid != geteuid()) {
+    return make_error(ErrorCode::access_denied,
+                      concatenate("pool file ", path_, " belongs to user ", file_status.st_uid,
+                                  ", whose nodes could not revoke a node of user ", geteuid()));
+  }
+  const off_t own = kNamespaceLocks + 1 + static_cast<std::uint32_t>(namespace_status.st_ino);
+  if (!try_lock_range(get_descriptor(), F_RDLCK, own, 1)) {
+    return make_error(ErrorCode::access_denied,
+                      concatenate("pool file ", path_, " is served by a pool process"));
+  }
+  if (is_range_locked(get_descriptor(), kNamespaceLocks, own - kNamespaceLocks) ||
+      is_range_locked(get_descriptor(), own + 1, kNamespaceLockCount)) {
+    return make_error(ErrorCode::access_denied,
+                      concatenate("pool file ", path_, " has nodes in another pid namespace, ",
+                                  "which could not revoke this one"));
+  }
+  return mark_in_use();
+}
+
+bool PoolFile::try_lock_exclusively() const {
+  return try_lock_range(get_descriptor(), F_WRLCK, kNamespaceLocks, kNamespaceLockCount);
+}
+
+Status PoolFile::write_header(const PoolHeader& header) const {
+  if (fdatasync(get_descriptor()) == 0) {
+    RACKPOOL_TRY(write_headers({get_descriptor()}, header));
+    if (fdatasync(get_descriptor()) == 0) return {};
+  }
+  return make_system_error(concatenate("cannot synchronise pool file ", path_));
+}
+
+Status PoolFile::lock_for_pool_process() const {
+  if (try_lock_exclusively()) return mark_in_use();
+  return make_in_use_error(path_);
+}
+
+}  // namespace rackpool

@@ -1,0 +1,106 @@
+// A shared mapping of the pool file that a signal handler can replace with anonymous zero pages.
+//
+// SIGURG replaces every mapping of this process whose incarnation is no longer attached. SIGBUS
+// replaces the mapping that faulted, because the file was truncated or its file system is full.
+// A replaced mapping reads as an unused port, so its owner finds itself detached.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "core/fabric/device.h"
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/pool_file/progress_witness.h"
+
+namespace rackpool {
+
+// Thread-safe. A child process does not inherit the mapping. Its addresses must never be passed to
+// a system call, which could access them after a revocation.
+class PoolMapping {
+ public:
+  // The part of the file that the page tables let this process write.
+  enum class Access {
+    all,
+    port_words,
+    // All words, and the segment ranges that `change_permission` has gained.
+    node,
+    // Only what `set_writable` allows.
+    none,
+    // The same, for a node of a native pool.
+    native_node,
+  };
+
+  // Unless `access` is `all`, words are writable only inside Device, if the processor has
+  // protection keys.
+  [[nodiscard]] static Result<std::unique_ptr<PoolMapping>> create(const PoolFile& file,
+                                                                   Access access = Access::all);
+
+  PoolMapping(const PoolMapping&) = delete;
+  PoolMapping& operator=(const PoolMapping&) = delete;
+  ~PoolMapping();
+
+  [[nodiscard]] const Device& get_device() const { return device_; }
+  [[nodiscard]] FaultState& get_fault_state(NodeId node_id) const {
+    return reinterpret_cast<FaultState*>(address_ + layout_.fault_states)[to_integer(node_id)];
+  }
+  [[nodiscard]] LineQueues& get_line_queues() const {
+    return *reinterpret_cast<LineQueues*>(address_ + layout_.line_queues);
+  }
+  [[nodiscard]] ThreadTable& get_thread_table(NodeId node_id) const {
+    return reinterpret_cast<ThreadTable*>(address_ + layout_.thread_tables)[to_integer(node_id)];
+  }
+  // False once the file was truncated, zeroed or reformatted, or the mapping was replaced.
+  [[nodiscard]] bool is_intact() const;
+  // False in a child process of the one that created the mapping.
+  [[nodiscard]] bool is_in_this_process() const;
+
+  // Makes every earlier copy of the file recognisable as older. If the file has gone back in time,
+  // it replaces the mapping instead. It needs Access::all or Access::node.
+  void record_progress();
+
+  // From now on, SIGURG replaces the mapping unless `incarnation` is attached.
+  void bind_to(Incarnation incarnation) { incarnation_.store(incarnation); }
+  // Executes a compare-exchange of a permission word as the bound incarnation, and makes the page
+  // tables follow it. Calls must not overlap.
+  void change_permission(WordOperation& operation);
+  // The addresses of the file's first byte.
+  [[nodiscard]] DeviceMemory get_file_memory() const { return get_memory(0); }
+  // Changes the page tables of `for_line_stores` for a range of the file. A page that holds the end
+  // of the range stays or becomes writable. Returns false if the kernel refuses. Calls must not
+  // overlap.
+  [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size, bool is_writable);
+  // Replaces the mapping with anonymous zero pages. Async-signal-safe.
+  void replace();
+
+ private:
+  friend struct MappingRegistry;
+  PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
+              const PoolFile& file);
+
+  [[nodiscard]] PoolProgress& get_progress(std::byte* address_space) const;
+  [[nodiscard]] Status open_witness(const PoolFile& file, Access access);
+  [[nodiscard]] DeviceMemory get_memory(std::uint64_t position) const;
+  // Maps a range of `store_mapping_` afresh and read-only, which frees its page tables.
+  [[nodiscard]] bool remap_range(std::uint64_t position, std::uint64_t size) const;
+  // Async-signal-safe.
+  [[nodiscard]] std::array<MutableBytes, 2> list_ranges() const;
+
+  std::byte* address_;
+  // A second mapping, from the start of the file; see core/fabric/page_protection.h. Empty with
+  // Access::all.
+  MutableBytes store_mapping_;
+  FileDescriptor descriptor_;
+  // The ends of the segments whose page tables `store_mapping_` keeps for their next use.
+  std::set<std::uint64_t> retained_segments_;
+  int protection_key_;
+  std::uint64_t page_bytes_;
+  PoolFileLayout layout_;
+  Device device_;
+  pid_t process_id_;
+  std::unique_ptr<ProgressWitness> witness_;
+  std::atomic<Incarnation> incarnation_{Incarnation::none};
+  // Set only after the replacement is complete, so a handler that sees it has nothing to wait for.
+  std::atomic<bool> is_replaced_{false};
+};
+
+}  // namespace rackpool

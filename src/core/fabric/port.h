@@ -1,0 +1,155 @@
+// A node's view of the pool: the operations that hardware offers. Every access of the layers above
+// goes through this interface, with one virtual call for each call or batch.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "core/base/runtime.h"
+#include "core/fabric/link.h"
+
+namespace rackpool {
+
+// Totals of one port with a simulated cache. Direct accesses to the mapped file are not counted;
+// the latency profile turns them off, so a round-trip latency of 1 ns counts everything.
+struct FabricCounters {
+  std::uint64_t round_trip_count = 0;
+  std::uint64_t flushed_line_count = 0;
+  std::uint64_t atomic_count = 0;
+  // Over all nodes since the pool was created. Needs the latency profile.
+  std::uint64_t busiest_line_atomic_count = 0;
+};
+
+// Thread-safe. A detached port is silent: uncached operations return all-ones, cached loads return
+// all-ones or what the cache holds, and stores may be lost. Only `is_attached` reports it. An
+// access outside the pool is denied, which detaches the port.
+class Port {
+ public:
+  static constexpr std::size_t kHashChunkBytes = 4096;
+
+  Port(const Port&) = delete;
+  Port& operator=(const Port&) = delete;
+  virtual ~Port() = default;
+
+  [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
+  [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
+  // How many bytes can be transferred in the fixed time of one round trip. Callers size batches and
+  // speculative loads by it. Zero means that batching saves nothing.
+  [[nodiscard]] virtual std::uint64_t get_round_trip_bytes() const = 0;
+  // Whether a store through an invalid pointer in this process can reach the control words.
+  [[nodiscard]] virtual bool exposes_control_words() const { return false; }
+  [[nodiscard]] virtual FabricCounters get_counters() const { return {}; }
+
+  // For PoolStatus only.
+  [[nodiscard]] bool is_remote() const { return link_->get_loss_flag() != nullptr; }
+
+  // A thread calls this before its first access. Later calls cost one comparison.
+  void register_thread();
+  [[nodiscard]] Duration get_renewal_cost() const { return link_->get_renewal_cost(); }
+  void record_progress() { link_->record_progress(); }
+  void reserve_lease_channel() { link_->reserve_lease_channel(); }
+  // Blocks while the fabric is overloaded, for at most `timeout`. It is called outside any read
+  // section: once for each call of the library, and between the attempts of a polling loop.
+  void wait_for_admission(Duration timeout = Duration::max()) {
+    link_->wait_for_admission(timeout);
+  }
+
+  // Cached access to segments. A batch of loads takes at most one round trip, and its outputs
+  // must not overlap.
+  void load(PoolOffset offset, MutableBytes output) { load_batch({{CachedLoad{offset, output}}}); }
+  virtual void load_batch(std::span<const CachedLoad> loads) = 0;
+  // As `load_batch`, and overlaps the transfer with hashing. `hashes` receives, for each output in
+  // turn, the `hash_bytes` of each kHashChunkBytes of it and of the remainder.
+  virtual void load_and_hash(std::span<const CachedLoad> loads,
+                             std::span<std::uint64_t> hashes) = 0;
+  // `offset` and the size of `bytes` are multiples of kLineBytes.
+  virtual void store(PoolOffset offset, Bytes bytes) = 0;
+  // These three are complete only after the calling thread's next `barrier`.
+  virtual void flush(PoolOffset offset, std::uint64_t size) = 0;
+  virtual void invalidate(PoolOffset offset, std::uint64_t size) = 0;
+  virtual void store_and_flush(std::span<const LineWrite> writes) = 0;
+  virtual void barrier() = 0;
+
+  // Uncached, sequentially consistent access to words. Each call is one round trip.
+  virtual void execute(std::span<WordOperation> operations) = 0;
+  // As `execute`, but only operations on the same word keep their order.
+  virtual void execute_unordered(std::span<WordOperation> operations) { execute(operations); }
+  [[nodiscard]] virtual std::uint64_t load_word(PoolOffset offset) {
+    return execute_one({WordOperation::Kind::load, offset});
+  }
+  void store_word(PoolOffset offset, std::uint64_t value) {
+    execute_one({WordOperation::Kind::store, offset, value});
+  }
+  // Both return the previous value.
+  [[nodiscard]] virtual std::uint64_t compare_exchange(PoolOffset offset, std::uint64_t expected,
+                                                       std::uint64_t desired) {
+    return execute_one({WordOperation::Kind::compare_exchange, offset, desired, expected});
+  }
+  virtual std::uint64_t fetch_add(PoolOffset offset, std::uint64_t addend) {
+    return execute_one({WordOperation::Kind::fetch_add, offset, addend});
+  }
+  // Loads `words.size()` consecutive words, in no particular order.
+  void load_words(PoolOffset offset, std::span<std::uint64_t> words);
+  // Loads the 8 words of each of the `lines` into `words`, in no particular order.
+  virtual void load_word_lines(std::span<const PoolOffset> lines,
+                               std::span<std::uint64_t> words) = 0;
+  // Announces uncached accesses to `lines`. It has no effect on what any operation returns.
+  virtual void prefetch_lines(std::span<const PoolOffset> /*lines*/) const {}
+
+  // One round trip, ordered after every earlier access of the calling thread. If it returns true,
+  // none of those accesses was lost.
+  [[nodiscard]] virtual bool is_attached();
+  // As `is_attached`, for a call that has already made a round trip, which may have proved as much.
+  [[nodiscard]] virtual bool confirm_round_trips() { return is_attached(); }
+  void revoke(std::span<const Incarnation> incarnations) { link_->revoke(incarnations); }
+  void detach() { link_->detach(); }
+
+  // Issues `count` random stores through this port, inside its fault box and, for the last quarter
+  // of them, outside it. `before_line_store`, if set, gets the offset of each store into a segment.
+  void inject_wild_stores(std::uint64_t seed, std::uint32_t count,
+                          const std::function<void(PoolOffset)>& before_line_store = {});
+
+ protected:
+  Port(std::unique_ptr<Link> link, const Geometry& geometry);
+
+  [[nodiscard]] Link& get_link() const { return *link_; }
+  // Bypasses the cache.
+  virtual void read_lines(const LineRead& read) = 0;
+  // Stores a line as an invalid pointer would: at any time, and with no flush to follow.
+  virtual void store_wild_line(const LineWrite& write) = 0;
+
+ private:
+  // Each thread remembers the ports that it has registered with, by serial number.
+  static constexpr std::size_t kRegistrationSlotCount = 16;
+  static inline constinit thread_local std::array<std::uint64_t, kRegistrationSlotCount>
+      registered_serials{};
+
+  std::uint64_t execute_one(WordOperation operation) {
+    execute({&operation, 1});
+    return operation.result;
+  }
+
+  // Unique in the process.
+  [[maybe_unused]] std::uint64_t serial_;
+  Incarnation incarnation_;
+  std::unique_ptr<Link> link_;
+  Geometry geometry_;
+};
+
+// Returns the port of `link`. A back end that simulates the cache gives it `cache_bytes`: a power
+// of two, and at least 4 KiB if the pool exceeds 256 GiB.
+[[nodiscard]] std::unique_ptr<Port> create_port(std::unique_ptr<Link> link,
+                                                const Geometry& geometry, Runtime& runtime,
+                                                CacheMode cache_mode, std::size_t cache_bytes);
+
+inline void Port::register_thread() {
+#ifndef RACKPOOL_SIMULATION
+  std::uint64_t& registered = registered_serials[serial_ % kRegistrationSlotCount];
+  if (registered != serial_) [[unlikely]] {
+    link_->register_thread();
+    registered = serial_;
+  }
+#endif
+}
+
+}  // namespace rackpool

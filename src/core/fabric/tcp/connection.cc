@@ -1,0 +1,294 @@
+#include "core/fabric/tcp/connection.h"
+
+#include <poll.h>
+
+#include "core/base/errors.h"
+#include "core/fabric/tcp/endpoint.h"
+#include "core/fabric/tcp/spin_policy.h"
+#include "core/fabric/tcp/tls_engine.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ssl/error.hpp>
+#include <mutex>
+#include <optional>
+
+namespace rackpool::tcp {
+
+struct Dialer {
+  std::string address;
+  std::vector<Endpoint> endpoints;
+  // Null without TLS.
+  std::unique_ptr<asio::ssl::context> tls_context;
+  // Sockets need one, but nothing runs it: all operations are synchronous.
+  asio::io_context io_context;
+};
+
+namespace {
+
+// A read of at least this size goes straight to its destination.
+constexpr std::size_t kInputBufferBytes = 16384;
+constexpr std::size_t kMaxCiphertextBytes = std::size_t{128} << 10;
+constexpr std::size_t kMaxPacketBytes = 65536;
+constexpr Duration kMaxExtension = std::chrono::seconds(10);
+
+// A synchronous stream whose operations end at a deadline, which Asio's own do not.
+class DeadlineSocket : public Socket {
+ public:
+  using Socket::Socket;
+
+  void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension) {
+    deadline_ = deadline;
+    extension_ = extension;
+  }
+
+  // About `expected_bytes` are on their way.
+  std::size_t receive_some(MutableBytes bytes, std::size_t expected_bytes, SystemError& error) {
+    std::size_t size = 0;
+    const auto try_read = [&] {
+      size = read_some(asio::buffer(bytes.data(), bytes.size()), error);
+      return error != asio::error::would_block;
+    };
+    // After a request, the response cannot have arrived yet.
+    if (!std::exchange(has_written_, false) && try_read()) return size;
+    // A read saves a call of `poll`, but takes the socket's lock, which delays a stream of packets.
+    pollfd request{.fd = native_handle(), .events = POLLIN};
+    const bool is_one_packet = expected_bytes <= kMaxPacketBytes;
+    spin_policy_.wait([&] { return (is_one_packet || poll(&request, 1, 0) > 0) && try_read(); },
+                      [&] {
+                        while (wait_until_ready(POLLIN, error) && !try_read()) {
+                        }
+                      });
+    return size;
+  }
+
+  void send_all(ByteQueue& queue, SystemError& error) {
+    has_written_ = true;
+    while (queue.get_size() != 0 && !error) {
+      queue.consume(write_some(to_buffer(queue.get_bytes()), error));
+      if (error == asio::error::would_block) wait_until_ready(POLLOUT, error);
+    }
+  }
+
+  bool wait_until_ready(short events, SystemError& error) {
+    pollfd request{.fd = native_handle(), .events = events};
+    while (true) {
+      const TimePoint deadline =
+          extension_ == nullptr
+              ? deadline_
+              : std::clamp(extension_->load(), deadline_, add_saturating(deadline_, kMaxExtension));
+      const Duration remaining = std::max(deadline - get_system_runtime().get_time(), Duration{});
+      const timespec timeout{.tv_sec = remaining.count() / std::nano::den,
+                             .tv_nsec = remaining.count() % std::nano::den};
+      const bool is_ready = ppoll(&request, 1, &timeout, nullptr) > 0;
+      error = is_ready ? SystemError() : asio::error::timed_out;
+      if (is_ready || remaining == Duration::zero()) return is_ready;
+    }
+  }
+
+ private:
+  TimePoint deadline_;
+  const std::atomic<TimePoint>* extension_ = nullptr;
+  // Long enough for a response that is queued behind the page reads of other nodes.
+  SpinPolicy spin_policy_{std::chrono::milliseconds(1)};
+  bool has_written_ = false;
+};
+
+}  // namespace
+
+struct Connection::Transport {
+  explicit Transport(Dialer& dialer) : socket(dialer.io_context) {}
+
+  // Asio would create a descriptor that child programs inherit, and keep open after a crash.
+  bool start_connect(const Endpoint& endpoint) {
+    const std::scoped_lock lock(mutex);
+    socket.close(error);
+    error = asio::error::operation_aborted;
+    if (is_shut_down) return false;
+    const int descriptor =
+        ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+    if (descriptor >= 0) {
+      socket.assign(endpoint.protocol(), descriptor, error);
+      socket.non_blocking(true, error);
+      socket.set_option(asio::ip::tcp::no_delay(true), error);
+      if (::connect(descriptor, endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS) {
+        return true;
+      }
+    }
+    error.assign(errno, boost::system::system_category());
+    return false;
+  }
+
+  bool connect(const Endpoint& endpoint) {
+    if (!start_connect(endpoint) || !socket.wait_until_ready(POLLOUT, error)) return false;
+    int result = 0;
+    socklen_t size = sizeof result;
+    getsockopt(socket.native_handle(), SOL_SOCKET, SO_ERROR, &result, &size);
+    error.assign(result, boost::system::system_category());
+    return !error;
+  }
+
+  bool complete_handshake() {
+    while (true) {
+      tls->continue_handshake(error);
+      SystemError send_error;
+      socket.send_all(tls->get_output(), send_error);
+      if (!error) error = send_error;
+      if (error || tls->is_established()) return !error;
+      receive_ciphertext();
+      if (error) return false;
+    }
+  }
+
+  void receive_ciphertext() {
+    ByteQueue& input = tls->get_input();
+    const MutableBytes space =
+        input.reserve(std::clamp(expected_bytes, kInputBufferBytes, kMaxCiphertextBytes));
+    input.commit(socket.receive_some(space, expected_bytes, error));
+  }
+
+  std::size_t receive_some(MutableBytes bytes) {
+    std::size_t size = 0;
+    if (!tls) size = socket.receive_some(bytes, expected_bytes, error);
+    while (tls && !error && (size = tls->decrypt_input(bytes, error)) == 0 && !error) {
+      receive_ciphertext();
+    }
+    expected_bytes -= std::min(expected_bytes, size);
+    return size;
+  }
+
+  void send_all(ByteQueue& plaintext) {
+    while (plaintext.get_size() != 0 && !error) {
+      if (tls) tls->refill_output(plaintext, error);
+      socket.send_all(tls ? tls->get_output() : plaintext, error);
+    }
+  }
+
+  DeadlineSocket socket;
+  std::optional<TlsEngine> tls;
+  // The response bytes that are announced and that `receive_some` has yet to return.
+  std::size_t expected_bytes = 0;
+  // The result of the latest operation.
+  SystemError error;
+  // Guards the socket's descriptor against `shut_down`.
+  PriorityInheritingMutex mutex;
+  bool is_shut_down = false;
+};
+
+Result<std::shared_ptr<Dialer>> create_dialer(const std::string& address,
+                                              const std::filesystem::path& credentials_directory) {
+  RACKPOOL_ASSIGN(endpoints, resolve_address(address, !credentials_directory.empty()));
+  RACKPOOL_ASSIGN(tls_context, create_tls_context(credentials_directory, TlsRole::node));
+  auto dialer = std::make_shared<Dialer>();
+  dialer->address = address;
+  dialer->endpoints = std::move(endpoints);
+  dialer->tls_context = std::move(tls_context);
+  return dialer;
+}
+
+Connection::Connection(std::shared_ptr<Dialer> dialer)
+    : dialer_(std::move(dialer)), transport_(std::make_unique<Transport>(*dialer_)) {}
+
+Connection::~Connection() = default;
+
+void Connection::set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension) {
+  transport_->socket.set_deadline(deadline, extension);
+}
+
+void Connection::shut_down() {
+  const std::scoped_lock lock(transport_->mutex);
+  transport_->is_shut_down = true;
+  ::shutdown(transport_->socket.native_handle(), SHUT_RDWR);
+}
+
+tl::unexpected<Error> Connection::describe_failure() const {
+  const SystemError& error = transport_->error;
+  const std::string peer = concatenate("the pool process at ", dialer_->address);
+  if (error.category() == asio::error::get_ssl_category()) {
+    return make_error(ErrorCode::access_denied,
+                      concatenate("TLS with ", peer, " failed: ", error.message(),
+                                  "; both sides need credentials from the same directory"));
+  }
+  if (error == asio::error::eof) {
+    return make_error(ErrorCode::unavailable,
+                      concatenate(peer, " closed the connection; if that persists, check that ",
+                                  "both sides or neither use TLS credentials"));
+  }
+  return make_error(ErrorCode::unavailable,
+                    concatenate("cannot reach ", peer, ": ",
+                                error ? error.message() : "its response is malformed"));
+}
+
+bool Connection::has_peer_closed() {
+  pollfd request{.fd = transport_->socket.native_handle(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+Status Connection::connect() {
+  Transport& transport = *transport_;
+  if (std::ranges::none_of(dialer_->endpoints,
+                           [&](const Endpoint& endpoint) { return transport.connect(endpoint); })) {
+    return describe_failure();
+  }
+  if (dialer_->tls_context) {
+    transport.tls.emplace(*dialer_->tls_context, TlsRole::node);
+    if (!transport.complete_handshake()) return describe_failure();
+  }
+  return {};
+}
+
+Result<OpenResponse> Connection::open(const OpenRequest& request) {
+  if (!transport_->socket.is_open()) RACKPOOL_TRY(connect());
+  OpenResponse response;
+  RACKPOOL_TRY(exchange_frame(FrameType::open, get_wire_bytes(request),
+                              std::as_writable_bytes(std::span(&response, 1))));
+  return response;
+}
+
+Status Connection::exchange_frame(FrameType type, Bytes payload, MutableBytes response) {
+  FrameHeader header{type, 0, static_cast<std::uint32_t>(payload.size())};
+  output_.append(get_wire_bytes(header));
+  output_.append(payload);
+  if (!send_queued() || !receive(std::as_writable_bytes(std::span(&header, 1)))) {
+    return describe_failure();
+  }
+  if (header.type == FrameType::success && header.payload_bytes == response.size() &&
+      receive(response)) {
+    return {};
+  }
+  if (header.type == FrameType::failure && header.payload_bytes <= kMaxErrorMessageBytes &&
+      header.entry_count >= 1 && header.entry_count <= to_integer(ErrorCode::io_error)) {
+    std::string message(header.payload_bytes, '\0');
+    if (receive(std::as_writable_bytes(std::span(message)))) {
+      return make_error(ErrorCode{header.entry_count}, std::move(message));
+    }
+  }
+  return describe_failure();
+}
+
+bool Connection::send_queued() {
+  transport_->send_all(output_);
+  return !transport_->error;
+}
+
+void Connection::expect_bytes(std::size_t size) { transport_->expected_bytes += size; }
+
+bool Connection::receive(MutableBytes bytes) {
+  while (!(bytes = bytes.subspan(input_.move_to(bytes))).empty()) {
+    if (bytes.size() >= kInputBufferBytes) {
+      bytes = bytes.subspan(transport_->receive_some(bytes));
+    } else {
+      input_.commit(transport_->receive_some(input_.reserve(kInputBufferBytes)));
+    }
+    if (transport_->error) return false;
+  }
+  return true;
+}
+
+std::optional<std::size_t> Connection::receive_success() {
+  FrameHeader header;
+  if (!receive(std::as_writable_bytes(std::span(&header, 1))) || header.type != FrameType::success)
+    return std::nullopt;
+  return header.payload_bytes;
+}
+
+}  // namespace rackpool::tcp

@@ -1,0 +1,179 @@
+#include "core/fabric/tcp/tcp_link.h"
+
+#include <algorithm>
+
+#include "core/fabric/tcp/frame_pipeline.h"
+
+namespace rackpool::tcp {
+namespace {
+
+using namespace std::chrono_literals;
+
+// One for the lease, and one for all other threads.
+constexpr std::size_t kMinConnectionCount = 2;
+constexpr std::size_t kMaxConnectionCount = 256;
+constexpr std::size_t kMinSparseReadBytes = 32768;
+constexpr std::size_t kMaxEagerConnectionCount = 8;
+
+}  // namespace
+
+TcpLink::TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> connection,
+                 const OpenRequest& join_request, const OpenResponse& response,
+                 const AttachOptions& options, std::weak_ptr<SpareConnection> spare)
+    : dialer_(std::move(dialer)),
+      join_request_(join_request),
+      segments_begin_(response.geometry.get_segment_offset(SegmentId{0})),
+      max_connection_count_(
+          std::clamp(response.max_connection_count, kMinConnectionCount, kMaxConnectionCount)),
+      timeout_(options.link_timeout > Duration::zero() ? options.link_timeout : Duration::max()),
+      spare_(std::move(spare)),
+      pacer_(get_system_runtime(), options.node_count),
+      idle_connections_{connection.get()} {
+  connections_.push_back(std::move(connection));
+}
+
+TcpLink::~TcpLink() {
+  if (const auto spare = spare_.lock(); spare && !is_detached_.load()) {
+    spare->exchange(std::move(connections_.front()));
+  }
+}
+
+Connection* TcpLink::acquire_connection() {
+  std::unique_lock lock(mutex_);
+  if (is_detached_.load()) return nullptr;
+  Connection* connection = nullptr;
+  if (!idle_connections_.empty()) {
+    connection = idle_connections_.back();
+    idle_connections_.pop_back();
+  } else if (connections_.size() < max_connection_count_) {
+    connection = add_connection(lock);
+  } else {
+    connection = wait_for_connection(lock);
+  }
+  if (connection != nullptr) connection->set_deadline(compute_deadline());
+  return connection;
+}
+
+// It needs no timeout, because each round trip that it waits for has one.
+Connection* TcpLink::wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
+  Waiter waiter;
+  waiters_.push_back(&waiter);
+  while (waiter.connection == nullptr && !is_detached_.load()) {
+    const std::uint32_t ticket = waiter.event.get_ticket();
+    lock.unlock();
+    waiter.event.wait(ticket, 1h);
+    lock.lock();
+  }
+  return waiter.connection;
+}
+
+// A handshake inside a read section would hold back the lease, for seconds if the whole rack is
+// joining. So each of a node's first threads opens a connection beforehand.
+void TcpLink::register_thread() {
+  if (is_lease_thread() || lease_connection_ == nullptr) return;
+  std::unique_lock lock(mutex_);
+  const std::size_t required_count =
+      1 +
+      std::min({++registered_thread_count_, kMaxEagerConnectionCount, max_connection_count_ - 1});
+  if (is_detached_.load() || connections_.size() >= required_count) return;
+  Connection* const connection = add_connection(lock);
+  connection != nullptr ? release_connection(connection) : detach();
+}
+
+Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
+  Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(dialer_));
+  lock.unlock();
+  // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
+  connection.set_deadline(compute_deadline(), &silence_deadline_);
+  return connection.open(join_request_) ? &connection : nullptr;
+}
+
+TimePoint TcpLink::compute_deadline() const {
+  return add_saturating(get_system_runtime().get_time(), timeout_);
+}
+
+void TcpLink::record_lease_round_trip(TimePoint start) {
+  const TimePoint now = get_system_runtime().get_time();
+  silence_deadline_.store(add_saturating(now, timeout_));
+  baseline_round_trip_.store(std::min(baseline_round_trip_.load(), now - start));
+  pacer_.record_delay(now - start - baseline_round_trip_.load());
+}
+
+void TcpLink::reserve_lease_channel() {
+  lease_connection_ = acquire_connection();
+  if (lease_connection_ == nullptr) detach();
+}
+
+void TcpLink::release_connection(Connection* connection) {
+  const std::scoped_lock lock(mutex_);
+  if (waiters_.empty()) return idle_connections_.push_back(connection);
+  waiters_.front()->connection = connection;
+  waiters_.front()->event.notify_all();
+  waiters_.pop_front();
+}
+
+template <typename Codec>
+bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
+                              const ReadObserver& observer) {
+  bool has_succeeded = false;
+  if (is_lease_thread() && lease_connection_ != nullptr) {
+    const std::scoped_lock lock(lease_mutex_);
+    const TimePoint start = get_system_runtime().get_time();
+    lease_connection_->set_deadline(compute_deadline());
+    has_succeeded =
+        !is_detached_.load() && run_pipeline<Codec>(*lease_connection_, entries, timeout_);
+    // Before the unlock, because a failed connection must not be used again.
+    has_succeeded ? record_lease_round_trip(start) : detach();
+  } else {
+    Connection* const connection = acquire_connection();
+    // Small exchanges of words show the delay that sections meet, in the run queue too.
+    const bool is_timed = Codec::kType == FrameType::execute && entries.size() <= 4;
+    const TimePoint start = is_timed ? get_system_runtime().get_time() : TimePoint{};
+    has_succeeded =
+        connection != nullptr && run_pipeline<Codec>(*connection, entries, timeout_, observer);
+    if (is_timed)
+      pacer_.record_delay(get_system_runtime().get_time() - start - baseline_round_trip_.load());
+    has_succeeded ? release_connection(connection) : detach();
+  }
+  return has_succeeded;
+}
+
+void TcpLink::execute(std::span<WordOperation> operations) {
+  if (exchange_frames<ExecuteCodec>(operations)) return;
+  for (WordOperation& operation : operations) operation.result = kAllOnes;
+}
+
+void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& observer) {
+  std::vector<LineRead> pieces;
+  const std::span<const LineRead> transfers = split_transfers(reads, pieces);
+  // The tables that precede the segments are mostly empty slots.
+  const bool is_table = reads.size() == 1 && reads[0].offset < segments_begin_ &&
+                        reads[0].bytes.size() >= kMinSparseReadBytes;
+  if (is_table ? exchange_frames<SparseReadCodec>(transfers, observer)
+               : exchange_frames<ReadCodec>(transfers, observer)) {
+    return;
+  }
+  for (const LineRead& read : reads) std::ranges::fill(read.bytes, std::byte{0xff});
+}
+
+void TcpLink::write_lines(std::span<const LineWrite> writes) {
+  std::vector<LineWrite> pieces;
+  exchange_frames<WriteCodec>(split_transfers(writes, pieces));
+}
+
+void TcpLink::revoke(std::span<const Incarnation> incarnations) {
+  // The link's own revocation goes last, because later frames would be dropped.
+  std::vector<Incarnation> ordered(incarnations.begin(), incarnations.end());
+  std::ranges::partition(ordered, [&](Incarnation other) { return other != get_incarnation(); });
+  exchange_frames<RevokeCodec>(ordered);
+}
+
+void TcpLink::detach() {
+  const std::scoped_lock lock(mutex_);
+  if (is_detached_.exchange(true)) return;
+  for (const auto& connection : connections_) connection->shut_down();
+  pacer_.stop_pacing();
+  for (Waiter* waiter : std::exchange(waiters_, {})) waiter->event.notify_all();
+}
+
+}  // namespace rackpool::tcp

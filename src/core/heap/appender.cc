@@ -1,0 +1,112 @@
+#include <algorithm>
+
+#include "core/heap/heap.h"
+
+namespace rackpool {
+namespace {
+
+// A chunk is a fraction of the session's recent bytes, so the remainder that a sealing discards
+// is about 2% of them. A block goes into a chunk only if it is a like fraction of that.
+constexpr std::uint64_t kChunkDivisor = 32;
+constexpr std::uint64_t kMaxChunkBytes = std::uint64_t{64} << 10;
+
+template <typename T>
+void move_to_end(std::vector<T>& source, std::vector<T>& destination) {
+  destination.insert(destination.end(), source.begin(), source.end());
+  source.clear();
+}
+
+}  // namespace
+
+void AppendReport::add_gap(const Layout& layout, ObjectKind kind, PoolRange gap) {
+  if (gap.size == 0) return;
+  gaps.push_back(gap);
+  garbage.push_back({layout.get_segment_id(gap.offset), static_cast<std::uint32_t>(gap.size),
+                     kind == ObjectKind::page});
+}
+
+void AppendReport::move_to(AppendReport& other) {
+  move_to_end(gaps, other.gaps);
+  move_to_end(garbage, other.garbage);
+  other.discarded_count += std::exchange(discarded_count, 0);
+}
+
+Appender::Appender(Heap& heap) : heap_(heap) {
+  const std::lock_guard lock(heap_.appenders_mutex_);
+  heap_.appenders_.push_back(this);
+}
+
+Appender::~Appender() {
+  const std::lock_guard lock(heap_.appenders_mutex_);
+  std::erase(heap_.appenders_, this);
+  end_commits();
+  move_report_to(heap_.orphaned_report_);
+}
+
+std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t bytes,
+                                                  std::uint64_t aligned_position) {
+  PoolRange block;
+  const bool is_value = kind == ObjectKind::value;
+  const std::uint64_t chunk_bytes = std::min(recent_bytes_ / kChunkDivisor, kMaxChunkBytes);
+  if (is_value && bytes > chunk_.size &&
+      (bytes * kChunkDivisor <= chunk_bytes || RACKPOOL_RARE_PATH(always_reserve_chunks))) {
+    RACKPOOL_EVENT(chunk_reserved);
+    release_chunk();
+    // Equal blocks leave no remainder.
+    chunk_ = heap_.reserve_range(kind, bytes, round_up(std::max(chunk_bytes, 3 * bytes), bytes));
+  }
+  if (is_value && bytes <= chunk_.size) {
+    block = {chunk_.offset, bytes};
+    chunk_ = {chunk_.offset + bytes, chunk_.size - bytes};
+  } else {
+    block = heap_.reserve_range(kind, bytes, bytes, aligned_position);
+    if (block.size == 0) return std::nullopt;
+    if (aligned_position != 0) {
+      bytes -= kSealBytes;
+      report_.add_gap(heap_.layout_, kind, {block.offset, block.size - bytes});
+      block = {block.offset + (block.size - bytes), bytes};
+    }
+  }
+  RACKPOOL_EVENT(block_allocated, to_integer(block.offset), bytes,
+                 to_integer(heap_.port_.get_incarnation()));
+  if (is_value) recent_bytes_ += bytes;
+
+  std::vector<PoolOffset>& uncommitted = report_.uncommitted;
+  if (!is_committing_.load(std::memory_order_relaxed)) uncommitted.clear();
+  is_committing_.store(true, std::memory_order_relaxed);
+  const Layout& layout = heap_.layout_;
+  if (uncommitted.empty() || block.offset < uncommitted.back() ||
+      layout.get_segment_id(block.offset) != layout.get_segment_id(uncommitted.back())) {
+    uncommitted.push_back(block.offset);
+  }
+  return block.offset;
+}
+
+void Appender::begin_commit() {
+  const std::lock_guard lock(mutex_);
+  if (!is_committing_.exchange(true, std::memory_order_relaxed)) report_.uncommitted.clear();
+}
+
+void Appender::discard_blocks(std::span<const Discarded> blocks) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [offset, bytes, kind] : blocks) {
+    report_.garbage.push_back(
+        {heap_.layout_.get_segment_id(offset), bytes, kind == ObjectKind::page});
+    if (report_.discarded_count++ == 0) heap_.record_activity();
+  }
+}
+
+void Appender::release_chunk() {
+  report_.add_gap(heap_.layout_, ObjectKind::value, std::exchange(chunk_, {}));
+}
+
+void Appender::move_report_to(AppendReport& report) {
+  release_chunk();
+  recent_bytes_ /= 2;
+  report_.move_to(report);
+  // Pairs with `end_commits`: the last commit is complete before its segment is closed.
+  if (is_committing_.load(std::memory_order_acquire) && !RACKPOOL_MUTANT(close_before_commit))
+    std::ranges::copy(report_.uncommitted, std::back_inserter(report.uncommitted));
+}
+
+}  // namespace rackpool

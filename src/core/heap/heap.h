@@ -1,0 +1,164 @@
+// The open segments of one incarnation: one for values and one for pages, and full ones until their
+// last commit has ended. Sessions append to them, and one thread seals them.
+//
+// Invariants:
+// 1. A block is reserved, stored and flushed under its appender's mutex. `seal` takes every such
+//    mutex after it has fixed the new prefixes, so no store is outstanding below them.
+// 2. A segment stays open while an appender lists a block of it as uncommitted.
+//
+// Lock order: the list of appenders, an appender, the segments.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "core/heap/segment_table.h"
+
+namespace rackpool {
+
+class Heap;
+
+// What appenders have left for the sealing thread.
+struct AppendReport {
+  // Reserved ranges that got no object.
+  std::vector<PoolRange> gaps;
+  std::vector<Garbage> garbage;
+  // Blocks that may still be linked: at least the first such block of each segment.
+  std::vector<PoolOffset> uncommitted;
+  std::uint64_t discarded_count = 0;
+
+  void add_gap(const Layout& layout, ObjectKind kind, PoolRange gap);
+  // Moves all but `uncommitted`.
+  void move_to(AppendReport& other);
+};
+
+// A session's access to the heap. One thread uses it at a time.
+class Appender {
+ public:
+  struct Discarded {
+    PoolOffset offset;
+    std::uint32_t bytes;
+    ObjectKind kind;
+  };
+
+  explicit Appender(Heap& heap);
+  Appender(const Appender&) = delete;
+  ~Appender();
+
+  // Reserves `bytes` for one block or for several adjacent ones, and calls `write(offset)`, which
+  // must store and flush each of them without waiting for anything else. Returns nullopt if the
+  // heap needs another segment. Unless `aligned_position` is zero, that byte of the block lands on
+  // a multiple of kSealBytes, and `bytes` includes kSealBytes for the padding.
+  template <typename Write>
+  [[nodiscard]] std::optional<PoolOffset> try_append(ObjectKind kind, std::uint64_t bytes,
+                                                     std::uint64_t aligned_position,
+                                                     const Write& write) {
+    const std::lock_guard lock(mutex_);
+    const std::optional<PoolOffset> offset = reserve_bytes(kind, bytes, aligned_position);
+    if (offset) write(*offset);
+    return offset;
+  }
+  // Announces a commit that appends nothing, so that the node does not leave before its garbage is
+  // counted.
+  void begin_commit();
+  // Counts blocks as garbage: they were unlinked, or will never be linked.
+  void discard_blocks(std::span<const Discarded> blocks);
+  // Declares that no block which was appended so far will be linked later.
+  void end_commits() { is_committing_.store(false, std::memory_order_release); }
+
+ private:
+  friend class Heap;
+
+  std::optional<PoolOffset> reserve_bytes(ObjectKind kind, std::uint64_t bytes,
+                                          std::uint64_t aligned_position);
+  void release_chunk();
+  void move_report_to(AppendReport& report);
+
+  Heap& heap_;
+  // Guards all below. The sealing thread is the only other that takes it.
+  Mutex mutex_;
+  // Reserved for small values, so that a busy session seldom takes the heap's mutex.
+  PoolRange chunk_;
+  // The bytes of values that were appended lately. Each sealing halves it.
+  std::uint64_t recent_bytes_ = 0;
+  // Its `uncommitted` counts only while `is_committing_`, which is cleared without the mutex.
+  AppendReport report_;
+  std::atomic<bool> is_committing_{false};
+};
+
+// Thread-safe unless stated.
+class Heap {
+ public:
+  struct SealResult {
+    // Segments that should be cleaned now.
+    std::vector<SegmentId> due;
+    std::uint64_t discarded_count = 0;
+  };
+
+  // `on_activity` is called when `needs_sealing` becomes true, and must not block.
+  Heap(Port& port, const Layout& layout, SegmentTable& table, std::function<void()> on_activity)
+      : port_(port), layout_(layout), table_(table), on_activity_(std::move(on_activity)) {}
+
+  [[nodiscard]] bool has_room(ObjectKind kind, std::uint64_t bytes);
+  // Appends objects of its kind to `segment` from now on.
+  void add_segment(const Segment& segment);
+
+  [[nodiscard]] bool needs_sealing() const { return needs_sealing_.load(); }
+  // Seals all that is written, reports the garbage, and closes the segments that are full or idle,
+  // or all of them. One thread calls it at a time.
+  [[nodiscard]] SealResult seal(bool closes_all);
+  // Calls `action(is_settled)` while no session can append or begin a commit. The heap is settled
+  // if it has no open segment, no unreported garbage and no commit in progress.
+  void run_exclusively(const std::function<void(bool is_settled)>& action);
+
+ private:
+  friend class Appender;
+
+  struct OpenSegment : Segment {
+    // The end of the reserved bytes.
+    std::uint64_t cursor;
+    // The end of the CommitWindow, or 0 before the first block.
+    std::uint64_t window_end = 0;
+    // The number of consecutive sealings that found nothing appended.
+    int idle_count = 0;
+    // Cleared for good once the segment takes no more blocks.
+    bool is_current = true;
+  };
+
+  OpenSegment* find_room(ObjectKind kind, std::uint64_t bytes);
+  // Reserves from `min_bytes` to `max_bytes`, or returns an empty range. With an
+  // `aligned_position`, as for `try_append`, it omits the padding that is not needed.
+  PoolRange reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes,
+                          std::uint64_t aligned_position = 0);
+  void extend_window(OpenSegment& segment);
+  // Returns the position of the first block of `segment` that `report_` lists as uncommitted.
+  [[nodiscard]] std::optional<std::uint64_t> find_uncommitted(SegmentId segment) const;
+  void record_activity();
+  // Rounds each cursor up to the next sealed prefix, and returns copies of the segments.
+  std::vector<OpenSegment> fix_prefixes(bool closes_all);
+  void collect_reports();
+  void write_fillers();
+  // Returns the garbage of `report_`, with one entry per segment and kind.
+  std::vector<Garbage> sum_garbage();
+  void change_permissions(std::span<const OpenSegment> segments, std::vector<SegmentId>& due);
+
+  Port& port_;
+  const Layout& layout_;
+  SegmentTable& table_;
+  std::function<void()> on_activity_;
+  std::atomic<bool> needs_sealing_{false};
+
+  alignas(kLineBytes) Mutex segments_mutex_;
+  std::vector<OpenSegment> segments_;
+
+  alignas(kLineBytes) Mutex appenders_mutex_;
+  std::vector<Appender*> appenders_;
+  // That of destroyed appenders.
+  AppendReport orphaned_report_;
+
+  // Sealing thread only.
+  AppendReport report_;
+};
+
+}  // namespace rackpool

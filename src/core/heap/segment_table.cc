@@ -1,0 +1,445 @@
+#include "core/heap/segment_table.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/heap/pin_table.h"
+
+namespace rackpool {
+namespace {
+
+using Kind = WordOperation::Kind;
+
+constexpr std::size_t kGarbageField = offsetof(SegmentWords, garbage);
+constexpr std::size_t kSummaryField = offsetof(SegmentWords, summary);
+
+// The garbage word is kNoGarbageWord + count * kGarbageMultiplier. The count has the lines of
+// values in its low half and those of pages in its high half, so that a late report about the
+// values that a segment used to hold does not evict the pages that it holds now.
+constexpr std::uint64_t kNoGarbageWord = 0x5bd1e9955bd1e995;
+constexpr std::uint64_t kGarbageMultiplier = 0x9e3779b97f4a7c15;
+constexpr std::uint64_t kGarbageInverse = 0xf1de83e19937733d;
+static_assert(kGarbageMultiplier * kGarbageInverse == 1);
+
+std::uint64_t decode_garbage(std::uint64_t word, const Permission& permission) {
+  const std::uint64_t count = (word - kNoGarbageWord) * kGarbageInverse;
+  const auto line_count =
+      static_cast<std::uint32_t>(get_kind(permission) == ObjectKind::page ? count >> 32 : count);
+  return std::min(line_count * kLineBytes, permission.sealed_bytes);
+}
+
+// `words` and `usage` point to the segment's SegmentWords and UsageWords.
+SegmentState decode_state(SegmentId id, std::uint64_t permission_word, const std::uint64_t* words,
+                          const std::uint64_t* usage) {
+  SegmentState state{{id, Permission::decode(permission_word)}};
+  std::memcpy(&state.words, words, sizeof state.words);
+  std::memcpy(&state.usage, usage, sizeof state.usage);
+  state.garbage_bytes = decode_garbage(state.words.garbage, state.permission);
+  return state;
+}
+
+static_assert(sizeof(SegmentWords) == kSegmentWordCount * kWordBytes);
+static_assert(sizeof(UsageWords) == kUsageWordCount * kWordBytes);
+
+}  // namespace
+
+std::vector<Segment> SegmentTable::load_owned() {
+  std::vector<std::uint64_t> words(layout_.geometry.segment_count);
+  port_.load_words(layout_.geometry.get_permission_offset(SegmentId{0}), words);
+  std::vector<Segment> segments;
+  for (std::uint32_t id = 0; id < words.size(); ++id) {
+    const Segment segment{SegmentId{id}, Permission::decode(words[id])};
+    if (!segment.is_free() && !segment.is_closed()) segments.push_back(segment);
+  }
+  return segments;
+}
+
+SegmentState SegmentTable::load_state(SegmentId id) {
+  constexpr std::size_t kUsageIndex = 1 + kSegmentWordCount;
+  std::array<WordOperation, kUsageIndex + kUsageWordCount> loads{
+      {{.offset = layout_.geometry.get_permission_offset(id)}}};
+  for (std::size_t index = 1; index < loads.size(); ++index) {
+    loads[index].offset = index < kUsageIndex
+                              ? get_word_offset(id, (index - 1) * kWordBytes)
+                              : layout_.get_usage_offset(id) + (index - kUsageIndex) * kWordBytes;
+  }
+  port_.execute(loads);
+  std::array<std::uint64_t, loads.size()> words{};
+  std::ranges::transform(loads, words.begin(), &WordOperation::result);
+  SegmentState state = decode_state(id, words[0], &words[1], &words[kUsageIndex]);
+  state.is_pinned = state.get_kind() == ObjectKind::page && PinTable(port_, layout_).is_pinned(id);
+  return state;
+}
+
+std::vector<SegmentState> SegmentTable::load_groups(std::span<const std::uint64_t> groups) {
+  std::vector<PoolOffset> lines;
+  const std::uint64_t plane_count = layout_.parameters.pin_plane_count;
+  for (const std::uint64_t group : groups) {
+    const SegmentId first{static_cast<std::uint32_t>(group * kWordsPerLine)};
+    lines.push_back(layout_.geometry.get_permission_offset(first));
+    for (std::size_t index = 0; index < kSegmentWordCount; ++index)
+      lines.push_back(get_word_offset(first, index * kLineBytes));
+    for (std::size_t index = 0; index < kUsageWordCount; ++index)
+      lines.push_back(layout_.get_usage_offset(first) + index * kLineBytes);
+    for (std::uint64_t plane = 0; plane < plane_count; ++plane)
+      lines.push_back(PinTable(port_, layout_).get_word_offset(plane, first));
+  }
+  std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
+  port_.load_word_lines(lines, words);
+
+  std::vector<SegmentState> states;
+  states.reserve(groups.size() * kWordsPerLine);
+  const std::uint64_t* permissions = words.data();
+  for (const std::uint64_t group : groups) {
+    const std::uint64_t* segment_words = permissions + kWordsPerLine;
+    const std::uint64_t* usage = segment_words + kSegmentWordCount * kWordsPerLine;
+    const std::uint64_t* pins = usage + kUsageWordCount * kWordsPerLine;
+    for (std::size_t index = 0; index < kWordsPerLine; ++index) {
+      const auto id = static_cast<std::uint32_t>(group * kWordsPerLine + index);
+      if (id == layout_.geometry.segment_count) break;
+      states.push_back(decode_state(SegmentId{id}, permissions[index],
+                                    segment_words + index * kSegmentWordCount,
+                                    usage + index * kUsageWordCount));
+      SegmentState& state = states.back();
+      for (std::uint64_t plane = 0; plane < plane_count && state.get_kind() == ObjectKind::page;
+           ++plane)
+        state.is_pinned |= pins[plane * kWordsPerLine + index] != 0;
+    }
+    permissions = pins + plane_count * kWordsPerLine;
+  }
+  return states;
+}
+
+std::vector<SegmentState> SegmentTable::load_sample(std::uint64_t seed) {
+  const std::uint64_t group_count = (layout_.geometry.segment_count - 1) / kWordsPerLine + 1;
+  std::vector<std::uint64_t> groups(std::min(group_count, kSampleSize / kWordsPerLine));
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    const std::uint64_t begin = index * group_count / groups.size();
+    const std::uint64_t end = (index + 1) * group_count / groups.size();
+    groups[index] = begin + reduce_to_range(mix_bits(seed + index), end - begin);
+  }
+  return load_groups(groups);
+}
+
+void SegmentTable::visit_all(const std::function<void(const SegmentState&)>& visit) {
+  constexpr std::uint64_t kBatchSize = 1024;
+  const std::uint64_t group_count = (layout_.geometry.segment_count - 1) / kWordsPerLine + 1;
+  for (std::uint64_t first = 0; first < group_count; first += kBatchSize) {
+    std::vector<std::uint64_t> groups(std::min(kBatchSize, group_count - first));
+    std::iota(groups.begin(), groups.end(), first);
+    for (const SegmentState& state : load_groups(groups)) visit(state);
+  }
+}
+
+std::optional<Segment> SegmentTable::open_segment(std::span<SegmentState> sample,
+                                                  std::uint8_t label, std::uint64_t min_bytes,
+                                                  bool may_claim_free) {
+  const std::uint64_t long_tail_bytes = layout_.geometry.get_segment_bytes() / 8;
+  std::optional<Segment> segment = reopen_any(sample, label, std::max(min_bytes, long_tail_bytes));
+  if (!segment && may_claim_free) segment = claim_free(sample, label);
+  return segment ? segment : reopen_any(sample, label, min_bytes);
+}
+
+// Each node first searches its own part of the table, so that it reuses the segments whose memory
+// is already mapped. After a lost race it chooses at random, since other nodes then choose alike.
+std::optional<Segment> SegmentTable::claim_free(std::span<SegmentState> sample,
+                                                std::uint8_t label) {
+  constexpr std::uint64_t kMaxSearchCount = 4096;
+  std::vector<SegmentState*> candidates;
+  for (SegmentState& state : sample) {
+    if (state.is_free()) candidates.push_back(&state);
+  }
+  const std::uint64_t segment_count = layout_.geometry.segment_count;
+  std::uint64_t first = to_integer(get_node_id(port_.get_incarnation())) * segment_count /
+                        layout_.parameters.node_count % segment_count;
+  // In a pool that is nearly full, every segment has been used.
+  const bool prefers_own_part = candidates.size() > sample.size() / 8;
+  std::vector<std::uint64_t> words;
+  for (std::uint64_t count = 256; prefers_own_part && count <= kMaxSearchCount; count *= 4) {
+    words.resize(std::min(count, segment_count - first));
+    port_.load_words(layout_.geometry.get_permission_offset(SegmentId(first)), words);
+    const auto free_word = std::ranges::find(words, 0);
+    if (free_word != words.end()) {
+      if (auto segment = try_claim(SegmentId(first + (free_word - words.begin())), label))
+        return segment;
+      break;
+    }
+    first = (first + words.size()) % segment_count;
+  }
+  for (; !candidates.empty(); candidates.pop_back()) {
+    std::swap(candidates.back(), candidates[runtime_.get_random() % candidates.size()]);
+    candidates.back()->permission = {port_.get_incarnation(), true, label};
+    if (auto segment = try_claim(candidates.back()->id, label)) return segment;
+  }
+  return std::nullopt;
+}
+
+std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label) {
+  Segment segment{id, {}};
+  if (!change_permission(segment, {port_.get_incarnation(), true, label})) return std::nullopt;
+  std::array<std::uint64_t, kSegmentWordCount> previous{};
+  port_.load_words(get_word_offset(id, 0), previous);
+  if (std::bit_cast<SegmentWords>(previous).summary != 0) {
+    request_audit({&segment, 1});
+    return std::nullopt;
+  }
+  const SegmentSummary summary{label, 0, to_integer(get_node_id(port_.get_incarnation())),
+                               runtime_.get_random() % (1 << 25)};
+  // The zero in `cleaner` ends every claim on what the segment held before.
+  const auto desired = std::bit_cast<decltype(previous)>(
+      SegmentWords{.garbage = kNoGarbageWord, .summary = std::bit_cast<std::uint64_t>(summary)});
+  std::array<WordOperation, kSegmentWordCount> resets;
+  for (std::size_t index = 0; index < resets.size(); ++index) {
+    resets[index] = {Kind::fetch_add, get_word_offset(id, index * kWordBytes),
+                     desired[index] - previous[index]};
+  }
+  port_.execute(resets);
+  return segment;
+}
+
+std::optional<Segment> SegmentTable::reopen_any(std::span<SegmentState> sample, std::uint8_t label,
+                                                std::uint64_t min_tail_bytes) {
+  const std::size_t first = runtime_.get_random() % sample.size();
+  for (std::size_t index = first; index < first + sample.size(); ++index) {
+    SegmentState& state = sample[index < sample.size() ? index : index - sample.size()];
+    if ((state.permission.label & label) == 0 ||
+        state.get_tail_bytes(layout_.geometry.get_segment_bytes()) < min_tail_bytes)
+      continue;
+    state.permission.is_writable = true;
+    if (auto segment = reopen_segment(state.id, label, min_tail_bytes)) return segment;
+  }
+  return std::nullopt;
+}
+
+std::optional<Segment> SegmentTable::reopen_segment(SegmentId id, std::uint8_t label,
+                                                    std::uint64_t min_tail_bytes) {
+  const SegmentState state = load_state(id);
+  Segment segment{id, state.permission};
+  if ((state.permission.label & label) == 0 ||
+      state.get_tail_bytes(layout_.geometry.get_segment_bytes()) < min_tail_bytes ||
+      !confirm_summary(state) ||
+      !change_permission(
+          segment, {port_.get_incarnation(), true, label,
+                    RACKPOOL_MUTANT(reopen_sealed_prefix) ? 0 : state.permission.sealed_bytes})) {
+    return std::nullopt;
+  }
+  RACKPOOL_EVENT(segment_reopened, to_integer(id));
+  if (has_label(segment.permission, kCopyLabel)) {
+    WordOperation addition = make_summary_addition(id, {.label = kCopyLabel});
+    port_.execute({&addition, 1});
+  }
+  return segment;
+}
+
+WordOperation SegmentTable::make_change(const Segment& segment, Permission desired) const {
+  return {.kind = Kind::compare_exchange,
+          .offset = layout_.geometry.get_permission_offset(segment.id),
+          .operand = desired.encode(),
+          .expected = segment.permission.encode()};
+}
+
+bool SegmentTable::change_permission(Segment& segment, Permission desired) {
+  WordOperation change = make_change(segment, desired);
+  port_.execute({&change, 1});
+  if (change.result != change.expected) return false;
+  segment.permission = desired;
+  return true;
+}
+
+void SegmentTable::execute_owned(std::span<WordOperation> operations) {
+  port_.execute(operations);
+  for (const WordOperation& operation : operations) {
+    if (operation.kind == Kind::compare_exchange && operation.result != operation.expected)
+      port_.detach();
+  }
+}
+
+WordOperation SegmentTable::make_summary_addition(SegmentId id, SegmentSummary addend) const {
+  return {Kind::fetch_add, get_word_offset(id, kSummaryField),
+          std::bit_cast<std::uint64_t>(addend)};
+}
+
+std::vector<WordOperation> SegmentTable::load_fields(std::span<const Segment> segments,
+                                                     std::size_t field_position) {
+  std::vector<WordOperation> loads;
+  loads.reserve(2 * segments.size());
+  for (const Segment& segment : segments)
+    loads.push_back({.offset = get_word_offset(segment.id, field_position)});
+  port_.execute(loads);
+  return loads;
+}
+
+std::vector<WordOperation> SegmentTable::make_stores(
+    std::span<const Segment> segments, std::size_t field_position,
+    const std::function<std::uint64_t(const Segment&, std::uint64_t)>& get_word) {
+  std::vector<WordOperation> operations = load_fields(segments, field_position);
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    const std::uint64_t word = operations[index].result;
+    operations[index] = {Kind::fetch_add, operations[index].offset,
+                         get_word(segments[index], word) - word};
+  }
+  return operations;
+}
+
+std::vector<Segment> SegmentTable::take_ownership(
+    std::span<const Segment> segments, const std::function<Permission(Permission)>& change) {
+  std::vector<WordOperation> changes;
+  changes.reserve(segments.size());
+  for (const Segment& segment : segments) {
+    const Permission next = change(segment.permission);
+    changes.push_back(
+        make_change(segment, {port_.get_incarnation(), false, next.label, next.sealed_bytes}));
+  }
+  port_.execute(changes);
+  std::vector<Segment> taken;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    if (changes[index].result == changes[index].expected)
+      taken.push_back({segments[index].id, Permission::decode(changes[index].operand)});
+  }
+  return taken;
+}
+
+void SegmentTable::close_segments(std::span<const Segment> segments) {
+  const auto get_closed_label = [](const Segment& segment) {
+    return get_label(segment.get_kind(),
+                     has_label(segment.permission, kUnscannedLabel) ? kUntiledLabel : 0);
+  };
+  auto changes =
+      make_stores(segments, kSummaryField, [&](const Segment& segment, std::uint64_t word) {
+        return std::bit_cast<std::uint64_t>(
+            SegmentSummary{get_closed_label(segment), segment.permission.sealed_bytes / kSealBytes,
+                           to_integer(get_node_id(port_.get_incarnation())),
+                           std::bit_cast<SegmentSummary>(word).generation});
+      });
+  for (const Segment& segment : segments) {
+    changes.push_back(make_change(segment, {Incarnation::none, false, get_closed_label(segment),
+                                            segment.permission.sealed_bytes}));
+  }
+  execute_owned(changes);
+}
+
+void SegmentTable::seal_copies(Segment& segment, std::uint64_t bytes) {
+  Permission sealed = segment.permission;
+  sealed.sealed_bytes += bytes;
+  std::array changes{make_change(segment, sealed),
+                     make_summary_addition(segment.id, {.sealed_count = bytes / kSealBytes})};
+  execute_owned(changes);
+  segment.permission = sealed;
+}
+
+bool SegmentTable::retire_segment(Segment& segment) {
+  if (!change_permission(
+          segment, {port_.get_incarnation(), false, get_label(segment.get_kind(), kRetiredLabel)}))
+    return false;
+  WordOperation addition = make_summary_addition(segment.id, {.label = kRetiredLabel});
+  port_.execute({&addition, 1});
+  return true;
+}
+
+void SegmentTable::free_segment(const Segment& segment) {
+  RACKPOOL_EVENT(segment_freed, to_integer(segment.id));
+  auto changes =
+      make_stores({&segment, 1}, kSummaryField, [](const Segment&, std::uint64_t) { return 0; });
+  changes.push_back(make_change(segment, {}));
+  execute_owned(changes);
+}
+
+bool SegmentTable::confirm_summary(const SegmentState& state) {
+  const SegmentSummary summary = state.get_summary();
+  if (summary.label == state.permission.label &&
+      summary.sealed_count * kSealBytes == state.permission.sealed_bytes &&
+      state.permission.sealed_bytes <= layout_.geometry.get_segment_bytes()) {
+    return true;
+  }
+  // If the summary is merely newer, the permission has changed too, and this does nothing.
+  request_audit({{Segment{state}}});
+  return false;
+}
+
+// A cleaner links copies only after its summary includes them, so the prefix may be the longer.
+std::vector<Segment> SegmentTable::take_over_orphans(std::span<const Segment> orphans) {
+  const std::vector<WordOperation> summaries = load_fields(orphans, kSummaryField);
+  std::vector<Segment> unscanned;
+  std::vector<Segment> intact;
+  for (std::size_t index = 0; index < orphans.size(); ++index) {
+    const Segment& segment = orphans[index];
+    const Permission& permission = segment.permission;
+    const auto summary = std::bit_cast<SegmentSummary>(summaries[index].result);
+    const bool is_copy = permission.is_writable && has_label(permission, kCopyLabel) &&
+                         summary.sealed_count * kSealBytes <= permission.sealed_bytes;
+    const bool is_intact = (is_copy || segment.is_retired()) &&
+                           (summary.label & ~kUntiledLabel) == permission.label &&
+                           !segment.is_malformed(layout_.geometry);
+    (is_intact ? intact : unscanned).push_back(segment);
+  }
+  request_audit(unscanned);
+  return take_ownership(intact, [](Permission permission) { return permission; });
+}
+
+void SegmentTable::request_audit(std::span<const Segment> segments) {
+  const std::vector<Segment> taken = take_ownership(segments, [this](Permission permission) {
+    return Permission{.label = get_label(get_kind(permission), kUnscannedLabel),
+                      .sealed_bytes = layout_.geometry.get_segment_bytes()};
+  });
+  if (taken.empty()) return;
+  RACKPOOL_EVENT(audit_requested, to_integer(taken[0].id), taken.size());
+  const std::lock_guard lock(unscanned_mutex_);
+  unscanned_.insert(unscanned_.end(), taken.begin(), taken.end());
+  has_unscanned_.store(true);
+}
+
+std::vector<Segment> SegmentTable::take_unscanned() {
+  const std::lock_guard lock(unscanned_mutex_);
+  has_unscanned_.store(false);
+  return std::exchange(unscanned_, {});
+}
+
+// The addition precedes the load of the permission word, and a node that closes a segment loads the
+// count afterwards. One of the two therefore sees that the segment is due.
+std::vector<SegmentId> SegmentTable::add_garbage(std::span<const Garbage> garbage) {
+  std::vector<WordOperation> operations;
+  operations.reserve(2 * garbage.size());
+  for (const Garbage& entry : garbage) {
+    const std::uint64_t count = entry.bytes / kLineBytes << (entry.is_page != 0 ? 32 : 0);
+    operations.push_back({Kind::fetch_add, get_word_offset(entry.segment, kGarbageField),
+                          count * kGarbageMultiplier});
+    operations.push_back({.offset = layout_.geometry.get_permission_offset(entry.segment)});
+  }
+  port_.execute(operations);
+
+  const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
+  std::vector<SegmentId> due;
+  for (std::size_t index = 0; index < garbage.size(); ++index) {
+    const WordOperation& addition = operations[2 * index];
+    SegmentState state{
+        {garbage[index].segment, Permission::decode(operations[2 * index + 1].result)}};
+    state.garbage_bytes = decode_garbage(addition.result, state.permission);
+    const bool was_due = state.is_due(segment_bytes);
+    state.garbage_bytes = decode_garbage(addition.result + addition.operand, state.permission);
+    // An empty segment is reported again, because its cleaning needs no free space.
+    if (state.is_due(segment_bytes) && (!was_due || state.get_live_bytes() == 0))
+      due.push_back(state.id);
+  }
+  return due;
+}
+
+void SegmentTable::reset_garbage(std::span<const Segment> segments) {
+  auto resets = make_stores(segments, kGarbageField,
+                            [](const Segment&, std::uint64_t) { return kNoGarbageWord; });
+  port_.execute(resets);
+}
+
+void SegmentTable::record_tenant(PoolOffset offset, std::uint64_t size, std::string_view tenant) {
+  const PoolOffset word_offset =
+      get_word_offset(layout_.get_segment_id(offset), offsetof(SegmentWords, tenants));
+  const std::uint64_t previous = port_.load_word(word_offset);
+  std::uint64_t difference = 0;
+  for (std::uint64_t index = get_next_tenant_sample(offset, 0);
+       index < get_next_tenant_sample(offset, size); ++index) {
+    const std::uint64_t shift = index * kTenantTagBits;
+    difference += (get_tenant_tag(layout_, tenant) - (previous >> shift & kTenantTagMask)) << shift;
+  }
+  port_.fetch_add(word_offset, difference);
+}
+
+}  // namespace rackpool

@@ -1,0 +1,132 @@
+// The transitions between the states of core/heap/segment_state.h.
+//
+// Invariants:
+// 1. A segment is closed only after the last commit that could link one of its blocks.
+// 2. Objects and fillers cover the sealed prefix without a gap, unless it is unscanned or untiled.
+// 3. A segment is reused, reopened, cleaned or taken over without an audit only if its summary
+//    confirms its permission word.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "core/fabric/port.h"
+#include "core/heap/segment_state.h"
+
+namespace rackpool {
+
+// Bytes of a segment that hold no linked object any more, or never did.
+struct Garbage {
+  SegmentId segment;
+  std::uint32_t bytes : 31;
+  std::uint32_t is_page : 1;
+};
+
+// Thread-safe.
+class SegmentTable {
+ public:
+  // How many segments `load_sample` returns at most.
+  static constexpr std::uint64_t kSampleSize = 512;
+
+  SegmentTable(Port& port, const Layout& layout, Runtime& runtime)
+      : port_(port), layout_(layout), runtime_(runtime) {}
+
+  // Returns the segments that are neither free nor closed, in one round trip.
+  [[nodiscard]] std::vector<Segment> load_owned();
+  [[nodiscard]] SegmentState load_state(SegmentId id);
+  // Returns segments that are spread evenly over the pool, and depend on `seed` alone.
+  [[nodiscard]] std::vector<SegmentState> load_sample(std::uint64_t seed);
+  // Reads every segment's words, which no periodic or per-allocation step may do.
+  void visit_all(const std::function<void(const SegmentState&)>& visit);
+
+  // Opens a segment that has room for `min_bytes`, with `label`: a closed one with a long tail,
+  // else a free one if `may_claim_free`, else any closed one. Returns nullopt if `sample` has none.
+  // It marks the segments that it tries as open in `sample`, which can thus serve again.
+  [[nodiscard]] std::optional<Segment> open_segment(std::span<SegmentState> sample,
+                                                    std::uint8_t label, std::uint64_t min_bytes,
+                                                    bool may_claim_free);
+  // The same for one segment, which must be closed.
+  [[nodiscard]] std::optional<Segment> reopen_segment(SegmentId id, std::uint8_t label,
+                                                      std::uint64_t min_tail_bytes);
+
+  // Returns whether the permission changed, and then updates `segment`.
+  bool change_permission(Segment& segment, Permission desired);
+  [[nodiscard]] WordOperation make_change(const Segment& segment, Permission desired) const;
+  // Executes `operations`, whose compare-exchanges change this node's own permissions. One fails
+  // only after a stray store, and then detaches the port, so that another node recovers the
+  // segment.
+  void execute_owned(std::span<WordOperation> operations);
+  // Makes each of `segments` this node's and read-only, with the label and the prefix of
+  // `change(permission)`, unless its permission has changed. Returns those that it has taken.
+  [[nodiscard]] std::vector<Segment> take_ownership(
+      std::span<const Segment> segments, const std::function<Permission(Permission)>& change);
+  // Gives up owned segments, whose sealed prefixes are final. An unscanned one becomes untiled.
+  void close_segments(std::span<const Segment> segments);
+  // Extends the sealed prefix of a cleaner's open segment by `bytes`.
+  void seal_copies(Segment& segment, std::uint64_t bytes);
+  // Takes a closed segment that no slot references. Fails if its permission has changed.
+  bool retire_segment(Segment& segment);
+  // Frees an owned segment that neither a slot nor a read section references.
+  void free_segment(const Segment& segment);
+
+  // Returns whether the summary confirms `state`, a closed segment's. Otherwise it also calls
+  // `request_audit`. The summary must have been loaded after the permission word.
+  [[nodiscard]] bool confirm_summary(const SegmentState& state);
+  // Takes ownership of revoked nodes' segments. Returns those that are retired or hold only copies,
+  // and calls `request_audit` for the others.
+  [[nodiscard]] std::vector<Segment> take_over_orphans(std::span<const Segment> orphans);
+  // Takes ownership of `segments` as unscanned.
+  void request_audit(std::span<const Segment> segments);
+  [[nodiscard]] bool has_unscanned() const { return has_unscanned_.load(); }
+  // Removes and returns the segments that `request_audit` has taken.
+  [[nodiscard]] std::vector<Segment> take_unscanned();
+
+  // Adds to the garbage counts in one round trip, and returns the segments that this made due.
+  std::vector<SegmentId> add_garbage(std::span<const Garbage> garbage);
+  // Sets the garbage counts of owned segments to zero.
+  void reset_garbage(std::span<const Segment> segments);
+  // Whether the `size` bytes at `offset` include a position whose tenant is sampled.
+  [[nodiscard]] bool has_tenant_sample(PoolOffset offset, std::uint64_t size) const {
+    return get_next_tenant_sample(offset, 0) != get_next_tenant_sample(offset, size);
+  }
+  // Records `tenant` for each such position. The segment is this node's.
+  void record_tenant(PoolOffset offset, std::uint64_t size, std::string_view tenant);
+
+  // `field_position` is an offsetof in SegmentWords.
+  [[nodiscard]] PoolOffset get_word_offset(SegmentId id, std::size_t field_position) const {
+    return layout_.segment_words + to_integer(id) * sizeof(SegmentWords) + field_position;
+  }
+
+ private:
+  // Returns the segments of each of `groups`. A group is one line of permission words.
+  std::vector<SegmentState> load_groups(std::span<const std::uint64_t> groups);
+  std::optional<Segment> claim_free(std::span<SegmentState> sample, std::uint8_t label);
+  std::optional<Segment> reopen_any(std::span<SegmentState> sample, std::uint8_t label,
+                                    std::uint64_t min_tail_bytes);
+  // Control words accept only atomics. Returns, for each of `segments`, the addition that changes
+  // its word at `field_position` to `get_word(segment, current_word)`.
+  std::vector<WordOperation> make_stores(
+      std::span<const Segment> segments, std::size_t field_position,
+      const std::function<std::uint64_t(const Segment&, std::uint64_t)>& get_word);
+  [[nodiscard]] WordOperation make_summary_addition(SegmentId id, SegmentSummary addend) const;
+  std::vector<WordOperation> load_fields(std::span<const Segment> segments,
+                                         std::size_t field_position);
+  std::optional<Segment> try_claim(SegmentId id, std::uint8_t label);
+  // Returns the index of the first sampled position that is at least `distance` past `offset`.
+  [[nodiscard]] std::uint64_t get_next_tenant_sample(PoolOffset offset,
+                                                     std::uint64_t distance) const {
+    const std::uint64_t mask = layout_.geometry.get_segment_bytes() - 1;
+    return (((to_integer(offset) & mask) + distance) * kTenantSampleCount + mask) >>
+           layout_.geometry.segment_shift;
+  }
+
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  Mutex unscanned_mutex_;
+  std::vector<Segment> unscanned_;
+  std::atomic<bool> has_unscanned_{false};
+};
+
+}  // namespace rackpool

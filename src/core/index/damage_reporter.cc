@@ -1,0 +1,27 @@
+#include "core/index/damage_reporter.h"
+
+#include "core/base/errors.h"
+
+namespace rackpool {
+
+void DamageReporter::report(PoolOffset offset, std::uint64_t size, std::string_view subject) const {
+  if (!port_.confirm_round_trips()) return;
+  RACKPOOL_EVENT(damage_detected);
+  handler_(offset, size,
+           concatenate("the ", subject, " of ", size, " bytes at pool offset ", to_integer(offset),
+                       " is damaged"));
+}
+
+void DamageReporter::report(Slot slot) const {
+  report(slot.get_offset(), slot.get_block_bytes(),
+         slot.get_kind() == ObjectKind::page ? "page block" : "value block");
+}
+
+tl::unexpected<Error> DamageReporter::make_error(Slot slot) const {
+  report(slot);
+  return rackpool::make_error(
+      ErrorCode::corrupt, concatenate("the object at pool offset ", to_integer(slot.get_offset()),
+                                      " is damaged; overwrite or erase its key"));
+}
+
+}  // namespace rackpool

@@ -1,0 +1,359 @@
+#include "core/index/index_reader.h"
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "core/index/bucket_check.h"
+#include "core/index/transaction_table.h"
+
+namespace rackpool {
+namespace {
+
+// Where round trips cost nothing, a batch is split into groups whose scratch fits the processor's
+// first-level cache.
+constexpr std::size_t kDirectGroupSize = 64;
+// In a smaller batch, one more dependent miss costs more than loading every second bucket.
+constexpr std::size_t kMinDeferringBatchSize = 16;
+
+// Up to this many bytes in a batch, one more copy costs less than a round trip over a network.
+constexpr std::size_t kMaxWholeBlockBytes = std::size_t{192} << 10;
+
+// Markers are tentative too.
+bool has_tentative_slot(BucketWords first, BucketWords second) {
+  std::uint64_t bits = 0;
+  for (std::size_t index = 0; index < kWordsPerLine; ++index) bits |= first[index] | second[index];
+  return Slot(bits).is_tentative();
+}
+
+// Such a block is loaded whole, and gets a stamp.
+bool is_small(Slot slot) { return slot.get_size_class() <= get_size_class(kMaxSmallBlockBytes); }
+
+}  // namespace
+
+Status check_key(ObjectKind kind, Key key) {
+  if (is_valid_key(kind, key)) return {};
+  const bool is_name_valid = is_valid_key(kind, {"tenant", key.name});
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate(is_name_valid ? "the tenant name has " : "the key has ",
+                                (is_name_valid ? key.tenant : key.name).size(),
+                                " bytes, but must have from 1 to ",
+                                is_name_valid ? kMaxTenantBytes : kMaxKeyBytes));
+}
+
+IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, bool trusts_stamps,
+                         const DamageReporter& damage)
+    : port_(port),
+      layout_(layout),
+      stamps_(stamps),
+      trusts_stamps_(trusts_stamps),
+      damage_(damage),
+      ranges_(port) {}
+
+[[gnu::always_inline]] inline std::size_t IndexReader::get_load_bytes(
+    const Batch& batch, const Candidate& candidate) const {
+  const std::size_t block_bytes = candidate.slot.get_block_bytes();
+  const PoolOffset offset = candidate.slot.get_offset();
+  if (offset < layout_.data_begin || offset + block_bytes > layout_.data_end) [[unlikely]] {
+    return 0;
+  }
+  RACKPOOL_EVENT(block_referenced, to_integer(offset), block_bytes);
+  if (block_bytes <= kMaxSmallBlockBytes) [[likely]] {
+    return block_bytes;
+  }
+  const bool is_loaded_whole =
+      block_bytes * batch.lookups.size() <=
+          std::min(kMaxWholeBlockBytes, port_.get_round_trip_bytes()) &&
+      batch.lookups[candidate.lookup_index].output.size() >= block_bytes / 2;
+  return is_loaded_whole ? block_bytes : kMaxPrefixBytes;
+}
+
+// The invalidation follows the load of the slot: a line that was filled any earlier may be left
+// from the block's previous use.
+[[gnu::always_inline]] inline bool IndexReader::plan_invalidation(Candidate& candidate,
+                                                                  Epoch epoch) {
+  if (!is_small(candidate.slot)) [[unlikely]] {
+    return !RACKPOOL_MUTANT(skip_lookup_invalidate);
+  }
+  const StampTable::Stamp stamp = candidate.stamp = stamps_.make_stamp(candidate.slot, epoch);
+  const bool is_trusted = trusts_stamps_ && stamps_.is_trusted(stamp);
+  if (is_trusted) RACKPOOL_EVENT(stamp_trusted);
+  if (RACKPOOL_MUTANT(stamp_before_invalidate)) StampTable::record(stamp);
+  return !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate) &&
+         !RACKPOOL_MUTANT(invalidate_before_slot_load);
+}
+
+[[gnu::always_inline]] inline bool IndexReader::deliver_object(const Batch& batch,
+                                                               const Candidate& candidate,
+                                                               Bytes object) {
+  const Slot slot = candidate.slot;
+  const std::size_t index = candidate.lookup_index;
+  Lookup& lookup = batch.lookups[index];
+  if (is_small(slot)) StampTable::record(candidate.stamp);
+  const ObjectHeader& header = ObjectHeader::get_view(object.data());
+  const std::uint64_t identity = header.compute_identity(hashes_[index]);
+  if (!is_object_of_key(lookup.key, header, identity, slot, object)) [[unlikely]] {
+    return false;
+  }
+  const std::size_t size = header.value_size;
+  const std::size_t offset = std::min(lookup.offset, size);
+  const std::size_t count = std::min(lookup.output.size(), size - offset);
+  if (!lookup.result) [[unlikely]] {
+    lookup.result.emplace();
+  }
+  *lookup.result = {size, header.get_version(layout_)};
+  trace_.digest += identity * header.is_atomic;
+  if (!batch.found.empty()) [[unlikely]] {
+    batch.found[index] = {slot, header, identity};
+  }
+  if (header.is_large() || header.get_key_end() + size > object.size()) [[unlikely]] {
+    if (count != 0) {
+      read_range(batch, index, {slot, header, identity, offset, lookup.output.first(count)},
+                 object);
+    }
+    return true;
+  }
+  const Bytes value(object.data() + header.get_key_end(), size);
+  if (header.value_checksum != ObjectHeader::compute_checksum(identity, 0, value) &&
+      !RACKPOOL_MUTANT(skip_checksums)) [[unlikely]] {
+    lookup.result = damage_.make_error(slot);
+  } else {
+    copy_short_bytes({value.data() + offset, count}, lookup.output.data());
+  }
+  return true;
+}
+
+void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
+                             const RangeReader::Request& request, Bytes object) {
+  if (request.header.get_object_bytes() > object.size()) {
+    range_requests_.push_back(request);
+    range_lookup_indexes_.push_back(lookup_index);
+  } else if (!copy_verified_range(request, object)) {
+    batch.lookups[lookup_index].result = damage_.make_error(request.slot);
+  }
+}
+
+void IndexReader::search_buckets(const Batch& batch, PairWords words, const Candidate& loaded,
+                                 Bytes loaded_object) {
+  Lookup& lookup = batch.lookups[loaded.lookup_index];
+  if (!is_valid_key(batch.kind, lookup.key)) {
+    lookup.result = tl::unexpected(check_key(batch.kind, lookup.key).error());
+    return;
+  }
+  const Probe probe(layout_, batch.kind, lookup.key, hashes_[loaded.lookup_index]);
+  std::uint32_t matches =
+      match_tag(words, probe.tag) | match_tag(words, probe.tag | Slot::kTentativeTag);
+  Slot damaged_slot;
+  LineAlignedVector<std::byte> buffer;
+  for (; matches != 0; matches &= matches - 1) {
+    const auto position = static_cast<std::size_t>(std::countr_zero(matches));
+    Slot slot(words[position]);
+    if (slot.is_marker() && !RACKPOOL_MUTANT(skip_marker_in_lookup)) {
+      trace_.has_marker = true;
+      slot = TransactionTable(port_, layout_)
+                 .resolve_slot(probe.buckets.get_slot_offset(position), slot);
+    } else if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative()) {
+      slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
+    }
+    if (slot.get_tag() != probe.tag) continue;
+    Bytes object = loaded_object;
+    if (slot.get_word() != loaded.slot.get_word()) {
+      Candidate candidate{slot, loaded.lookup_index};
+      buffer.resize(get_load_bytes(batch, candidate));
+      object = buffer;
+      if (!buffer.empty()) {
+        port_.load_batch(
+            {{CachedLoad{slot.get_offset(), buffer, plan_invalidation(candidate, batch.epoch)}}});
+        if (deliver_object(batch, candidate, object)) return;
+      }
+    }
+    RACKPOOL_EVENT(fingerprint_collided);
+    if (object.empty() || !identify_object(layout_, slot, object)) damaged_slot = slot;
+  }
+  if (!damaged_slot.is_empty()) {
+    lookup.result = damage_.make_error(damaged_slot);
+  } else if (may_be_lost(port_, layout_, probe, words)) {
+    const bool is_in_first = is_bucket_damaged(port_, layout_, probe.buckets.lines[0],
+                                               words.first<kWordsPerLine>(), 0xff);
+    damage_.report(probe.buckets.lines[is_in_first ? 0 : 1], kLineBytes, "index bucket");
+    lookup.result = make_loss_error();
+  } else {
+    lookup.result = make_error(ErrorCode::not_found);
+  }
+}
+
+[[gnu::cold]] void IndexReader::search_other_slots(const Batch& batch, const Candidate& candidate,
+                                                   Bytes object) {
+  std::array<std::uint64_t, kPairSlotCount> words;
+  port_.load_word_lines(BucketPair::select(layout_.index, hashes_[candidate.lookup_index]).lines,
+                        words);
+  search_buckets(batch, words, candidate, object);
+}
+
+[[gnu::always_inline]] inline void IndexReader::report_miss(const Batch& batch,
+                                                            std::size_t lookup_index,
+                                                            BucketWords first, BucketWords second) {
+  Lookup& lookup = batch.lookups[lookup_index];
+  const BucketPair buckets = BucketPair::select(layout_.index, hashes_[lookup_index]);
+  if (is_valid_key(batch.kind, lookup.key) &&
+      has_valid_checksum(layout_, buckets.lines[0], first) &&
+      has_valid_checksum(layout_, buckets.lines[1], second) && !has_tentative_slot(first, second))
+      [[likely]] {
+    // Assigning an error costs as much as the rest of a miss.
+    if (!has_error(lookup.result, ErrorCode::not_found))
+      lookup.result = make_error(ErrorCode::not_found);
+    return;
+  }
+  std::array<std::uint64_t, kPairSlotCount> words;
+  std::ranges::copy(second, std::ranges::copy(first, words.begin()).out);
+  search_buckets(batch, words, {Slot(), lookup_index}, {});
+}
+
+// Seven keys in ten are in their first bucket. Where a round trip costs nothing, a batch therefore
+// loads the second buckets only for the others.
+[[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
+                                                                       std::size_t count) {
+  const bool loads_both = count < kMinDeferringBatchSize || port_.get_round_trip_bytes() != 0;
+  const BucketArray buckets = layout_.index;
+  std::uint64_t* const hashes = hashes_.data();
+  PoolOffset* const lines = lines_.data();
+  std::uint64_t* const words = words_.data();
+  Candidate* const candidates = candidates_.data();
+  std::size_t* const unmatched = unmatched_.data();
+
+  KeyHasher hasher(layout_, batch.kind);
+  for (std::size_t index = 0; index < count; ++index) {
+    hashes[index] = hasher.hash_key(batch.lookups[index].key);
+    lines[index] = BucketPair::select(buckets, hashes[index]).lines[0];
+  }
+  const std::size_t line_count = loads_both ? 2 * count : count;
+  for (std::size_t index = count; index < line_count; ++index) {
+    lines[index] = BucketPair::select(buckets, hashes[index - count]).lines[1];
+  }
+  port_.load_word_lines({lines, line_count}, {words, line_count * kWordsPerLine});
+
+  // It has no branch, which would be unpredictable.
+  std::size_t candidate_count = 0;
+  const auto add_candidate = [&](std::size_t index, std::size_t line_index) {
+    const BucketWords bucket(words + line_index * kWordsPerLine, kWordsPerLine);
+    const std::uint32_t matches =
+        match_bucket_tag(bucket, Probe::make_tag(layout_, batch.kind, hashes[index]));
+    candidates[candidate_count].slot =
+        Slot(bucket[std::countr_zero(matches | 1U << (kWordsPerLine - 1))]);
+    candidates[candidate_count].lookup_index = index;
+    candidate_count += (matches + 0xff) >> kWordsPerLine;
+    return matches != 0;
+  };
+  for (std::size_t index = 0; index < count; ++index) {
+    unmatched[index - candidate_count] = index;
+    add_candidate(index, index);
+  }
+
+  const std::size_t unmatched_count = count - candidate_count;
+  if (!loads_both) {
+    for (std::size_t rank = 0; rank < unmatched_count; ++rank) {
+      lines[rank] = BucketPair::select(buckets, hashes[unmatched[rank]]).lines[1];
+    }
+    port_.load_word_lines({lines, unmatched_count},
+                          {words + count * kWordsPerLine, unmatched_count * kWordsPerLine});
+  }
+  for (std::size_t rank = 0; rank < unmatched_count; ++rank) {
+    const std::size_t index = unmatched[rank];
+    const std::size_t line_index = count + (loads_both ? index : rank);
+    if (add_candidate(index, line_index)) continue;
+    report_miss(batch, index, BucketWords(words + index * kWordsPerLine, kWordsPerLine),
+                BucketWords(words + line_index * kWordsPerLine, kWordsPerLine));
+  }
+  return candidate_count;
+}
+
+[[gnu::always_inline]] inline std::size_t IndexReader::plan_loads(const Batch& batch,
+                                                                  std::size_t candidate_count) {
+  Candidate* const candidates = candidates_.data();
+  CachedLoad* const loads = loads_.data();
+  MutableBytes space = objects_;
+  for (std::size_t index = 0; index < candidate_count;) {
+    Candidate& candidate = candidates[index];
+    const std::size_t size = get_load_bytes(batch, candidate);
+    if (size - 1 < space.size()) [[likely]] {
+      loads[index++] = {candidate.slot.get_offset(), space.first(size),
+                        plan_invalidation(candidate, batch.epoch)};
+      space = space.subspan(size);
+    } else if (size == 0) {
+      search_other_slots(batch, candidate, {});
+      candidate = candidates[--candidate_count];
+    } else {
+      grow_to(objects_, objects_.size() + size);
+      space = objects_;
+      index = 0;
+    }
+  }
+  return candidate_count;
+}
+
+// Each step takes the whole group, so that the port issues all its loads together. Overlapping the
+// steps is slower; see journal/lookup-and-publish-speed.md.
+[[gnu::always_inline]] inline void IndexReader::look_up_group(const Batch& batch,
+                                                              std::size_t count) {
+  if (hashes_.size() < count) [[unlikely]] {
+    hashes_.resize(count);
+    lines_.resize(2 * count);
+    words_.resize(kPairSlotCount * count);
+    candidates_.resize(count);
+    unmatched_.resize(count);
+    loads_.resize(count);
+  }
+  const std::span loads(loads_.data(), plan_loads(batch, find_candidates(batch, count)));
+  if (!loads.empty()) port_.load_batch(loads);
+  const Candidate* candidate = candidates_.data();
+  for (const CachedLoad& load : loads) {
+    if (!deliver_object(batch, *candidate, load.output)) [[unlikely]] {
+      search_other_slots(batch, *candidate, load.output);
+    }
+    ++candidate;
+  }
+  if (!range_requests_.empty()) [[unlikely]] {
+    read_large_values(batch.lookups);
+  }
+}
+
+TransactionTrace IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
+                                      std::span<FoundObject> found) {
+  if (RACKPOOL_MUTANT(invalidate_before_slot_load)) {
+    port_.invalidate(layout_.data_begin, layout_.data_end - layout_.data_begin);
+    port_.barrier();
+  }
+  trace_ = {};
+  if (lookups.size() == 1) {
+    look_up_group({kind, lookups, epoch, found}, 1);
+    return trace_;
+  }
+  const std::size_t group_size =
+      port_.get_round_trip_bytes() == 0 ? kDirectGroupSize : kMaxBatchSize;
+  for (std::size_t first = 0; first < lookups.size(); first += group_size) {
+    const std::size_t count = std::min(group_size, lookups.size() - first);
+    look_up_group({kind, lookups.subspan(first, count), epoch,
+                   found.empty() ? found : found.subspan(first, count)},
+                  count);
+  }
+  return trace_;
+}
+
+void IndexReader::read_large_values(std::span<Lookup> lookups) {
+  ranges_.read(range_requests_);
+  for (std::size_t index = 0; index < range_requests_.size(); ++index) {
+    if (range_requests_[index].is_intact) continue;
+    lookups[range_lookup_indexes_[index]].result = damage_.make_error(range_requests_[index].slot);
+  }
+  range_requests_.clear();
+  range_lookup_indexes_.clear();
+}
+
+Status IndexReader::load(const FoundObject& object, std::size_t offset, MutableBytes output) {
+  if (output.empty()) return {};
+  RangeReader::Request request{object.slot, object.header, object.identity, offset, output};
+  ranges_.read({&request, 1});
+  if (!request.is_intact) return damage_.make_error(object.slot);
+  return {};
+}
+
+}  // namespace rackpool

@@ -1,0 +1,120 @@
+// Lookups. They load slots uncached and objects through the cache, and write nothing to the pool.
+#pragma once
+
+#include <vector>
+
+#include "core/index/damage_reporter.h"
+#include "core/index/object_reader.h"
+#include "core/index/scratch.h"
+#include "core/index/stamp_table.h"
+#include "rackpool/session.h"
+
+namespace rackpool {
+
+// Fails with `invalid_argument` if a part of `key` is too long or empty. Only a page's tenant may
+// be empty.
+[[nodiscard]] Status check_key(ObjectKind kind, Key key);
+
+[[nodiscard]] inline bool is_valid_key(ObjectKind kind, Key key) {
+  return key.name.size() - 1 < kMaxKeyBytes && key.tenant.size() <= kMaxTenantBytes &&
+         (!key.tenant.empty() || kind == ObjectKind::page);
+}
+
+// The object that a lookup found.
+struct FoundObject {
+  Slot slot;
+  ObjectHeader header;
+  std::uint64_t identity;
+};
+
+// What some lookups have seen of transactions.
+struct TransactionTrace {
+  // A hash of the found versions that transactions have published. Zero if there are none.
+  std::uint64_t digest = 0;
+  bool has_marker = false;
+};
+
+// One thread's reader. Call it inside a read section with `epoch`, and check `is_attached`
+// afterwards: on a detached port the results are arbitrary.
+class IndexReader {
+ public:
+  // A batch of up to this many lookups takes two round trips, or three with large values.
+  static constexpr std::size_t kMaxBatchSize = 1024;
+
+  // Unless `trusts_stamps`, every read invalidates.
+  IndexReader(Port& port, const Layout& layout, StampTable& stamps, bool trusts_stamps,
+              const DamageReporter& damage);
+
+  // Sets the result of each lookup. Unless `found` is empty, also describes each found object in
+  // the element of `found` with the same index.
+  TransactionTrace look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
+                           std::span<FoundObject> found = {});
+
+  // Fills `output` from `offset` of the object's value. The range lies inside the value.
+  [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
+
+ private:
+  // A slot whose fingerprint matches the key of a lookup.
+  struct Candidate {
+    Slot slot;
+    std::size_t lookup_index;
+    StampTable::Stamp stamp;
+  };
+
+  // The arguments of one call.
+  struct Batch {
+    ObjectKind kind;
+    std::span<Lookup> lookups;
+    Epoch epoch;
+    std::span<FoundObject> found;
+  };
+
+  // `count` is the number of lookups, which is a constant where a single lookup is inlined.
+  void look_up_group(const Batch& batch, std::size_t count);
+  // Fills `candidates_` with each lookup's first one, and returns their count. Completes each
+  // lookup that has none.
+  std::size_t find_candidates(const Batch& batch, std::size_t count);
+  // Fills `loads_` for the candidates that are in bounds, removes the others, and returns the
+  // count.
+  std::size_t plan_loads(const Batch& batch, std::size_t candidate_count);
+  // How much of the block the second round trip loads. Zero if the slot is out of bounds.
+  [[nodiscard]] std::size_t get_load_bytes(const Batch& batch, const Candidate& candidate) const;
+  // Sets the candidate's stamp, and returns whether its block must be invalidated before its load.
+  bool plan_invalidation(Candidate& candidate, Epoch epoch);
+  // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.
+  bool deliver_object(const Batch& batch, const Candidate& candidate, Bytes object);
+  // Completes a lookup whose buckets, `first` and `second`, have no candidate.
+  void report_miss(const Batch& batch, std::size_t lookup_index, BucketWords first,
+                   BucketWords second);
+  // Completes a lookup whose first `candidate`, of which `object` was loaded, is not its key.
+  void search_other_slots(const Batch& batch, const Candidate& candidate, Bytes object);
+  // The general lookup in the buckets `words`, for the last two.
+  void search_buckets(const Batch& batch, PairWords words, const Candidate& loaded,
+                      Bytes loaded_object);
+  // Copies from `object` if that holds the whole value, and otherwise queues `request`.
+  void read_range(const Batch& batch, std::size_t lookup_index, const RangeReader::Request& request,
+                  Bytes object);
+  void read_large_values(std::span<Lookup> lookups);
+
+  Port& port_;
+  const Layout& layout_;
+  StampTable& stamps_;
+  bool trusts_stamps_;
+  const DamageReporter& damage_;
+  RangeReader ranges_;
+
+  // Scratch for one batch. The vectors only grow.
+  TransactionTrace trace_;
+  std::vector<std::uint64_t> hashes_;
+  std::vector<PoolOffset> lines_;
+  LineAlignedVector<std::uint64_t> words_;
+  std::vector<Candidate> candidates_;
+  // The lookups that have no candidate in their first bucket.
+  std::vector<std::size_t> unmatched_;
+  std::vector<CachedLoad> loads_;
+  LineAlignedVector<std::byte> objects_;
+  std::vector<RangeReader::Request> range_requests_;
+  std::vector<std::size_t> range_lookup_indexes_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,346 @@
+#include "core/index/index_writer.h"
+
+#include "core/index/bucket_check.h"
+#include "core/index/tentative_insert.h"
+
+namespace rackpool {
+namespace {
+
+using Outcome = Commit::Outcome;
+
+// Bit masks over the positions of one bucket of a pair.
+struct BucketOccupancy {
+  BucketOccupancy(const Layout& layout, const BucketPair& buckets, PairWords words,
+                  std::size_t bucket, std::span<const WordOperation> reserved_slots) {
+    for (std::size_t index = 0; index < kWordsPerLine; ++index) {
+      const std::size_t position = bucket * kWordsPerLine + index;
+      const Slot slot(words[position]);
+      empty |=
+          std::uint32_t{is_free_slot(layout, buckets.get_slot_offset(position), slot.get_word())}
+          << position;
+      if (slot.get_kind() == ObjectKind::page && slot.is_committed() && slot.is_in_bounds(layout))
+        pages |= 1U << position;
+    }
+    for (const WordOperation& reserved : reserved_slots) {
+      const std::uint64_t index = (reserved.offset - buckets.lines[bucket]) / kWordBytes;
+      if (index < kWordsPerLine) empty &= ~(1U << (bucket * kWordsPerLine + index));
+    }
+  }
+
+  // Pages can always be loaded again, so a value may take their slots too.
+  [[nodiscard]] int count_usable() const { return std::popcount(empty | pages); }
+
+  std::uint32_t empty = 0;
+  std::uint32_t pages = 0;
+};
+
+std::size_t get_prefix_bytes(const Key& key) {
+  return round_up(sizeof(ObjectHeader) + key.tenant.size() + key.name.size(), kLineBytes);
+}
+
+}  // namespace
+
+[[gnu::always_inline]] inline void IndexWriter::load_keys(std::span<Commit* const> commits) {
+  attempts_.resize(commits.size());
+  std::size_t total_bytes = 0;
+  for (std::size_t index = 0; index < commits.size(); ++index) {
+    attempts_[index].commit = commits[index];
+    total_bytes += get_prefix_bytes(commits[index]->probe.key);
+  }
+  reload_buckets();
+
+  grow_to(prefixes_, total_bytes);
+  grow_to(loads_, commits.size());
+  std::byte* output = prefixes_.data();
+  std::size_t load_count = 0;
+  for (Attempt& attempt : attempts_) {
+    const Probe& probe = attempt.commit->probe;
+    attempt.matches = match_tag(attempt.get_words(), probe.tag);
+    attempt.first_prefix = {};
+    if (attempt.matches == 0) continue;
+    const Slot slot(attempt.pair_words[std::countr_zero(attempt.matches)]);
+    if (!slot.is_in_bounds(layout_)) continue;
+    RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
+    const MutableBytes prefix(
+        output, std::min<std::size_t>(get_prefix_bytes(probe.key), slot.get_block_bytes()));
+    CachedLoad& load = loads_[load_count++];
+    load.offset = slot.get_offset();
+    load.output = prefix;
+    load.invalidate_first = !RACKPOOL_MUTANT(skip_prefix_invalidate);
+    attempt.first_prefix = prefix;
+    output += prefix.size();
+  }
+  if (load_count != 0) port_.load_batch({loads_.data(), load_count});
+}
+
+void IndexWriter::reload_buckets() {
+  const std::size_t count = attempts_.size();
+  grow_to(lines_, 2 * count);
+  grow_to(words_, kPairSlotCount * count);
+  for (std::size_t index = 0; index < count; ++index) {
+    std::ranges::copy(attempts_[index].commit->probe.buckets.lines, &lines_[2 * index]);
+    attempts_[index].pair_words = &words_[kPairSlotCount * index];
+  }
+  port_.load_word_lines({lines_.data(), 2 * count}, {words_.data(), kPairSlotCount * count});
+}
+
+std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe, Slot slot) {
+  if (slot.is_in_bounds(layout_)) {
+    const Bytes prefix = load_prefix(port_, slot, prefix_);
+    if (const auto header = match_object(probe, slot, prefix)) {
+      return Occupant{header->get_version(layout_), header->is_unconditional != 0};
+    }
+    if (identify_object(layout_, slot, prefix)) return std::nullopt;
+  }
+  damage_.report(slot);
+  return Occupant{};
+}
+
+[[gnu::always_inline]] inline void IndexWriter::find_occupant(Attempt& attempt) {
+  const Probe& probe = attempt.commit->probe;
+  if (!attempt.first_prefix.empty()) {
+    attempt.position = std::countr_zero(attempt.matches);
+    const ObjectHeader& header = ObjectHeader::get_view(attempt.first_prefix.data());
+    if (is_object_of_key(probe.key, header, header.compute_identity(probe.hash),
+                         Slot(attempt.pair_words[attempt.position]), attempt.first_prefix))
+        [[likely]] {
+      attempt.version.emplace(header.get_version(layout_));
+      return;
+    }
+  }
+  attempt.version = kAbsent;
+  for (std::uint32_t matches = attempt.matches; matches != 0; matches &= matches - 1) {
+    const auto position = static_cast<std::size_t>(std::countr_zero(matches));
+    const std::optional<Occupant> occupant =
+        examine_slot(probe, Slot(attempt.pair_words[position]));
+    if (!occupant) continue;
+    attempt.position = position;
+    attempt.version = occupant->version;
+    if (occupant->version) return;
+  }
+}
+
+[[gnu::always_inline]] inline Outcome IndexWriter::plan_change(Attempt& attempt, bool may_abort,
+                                                               bool is_atomic) {
+  const Commit& commit = *attempt.commit;
+  const Probe& probe = commit.probe;
+  const PairWords words = attempt.get_words();
+  find_occupant(attempt);
+  if (attempt.is_insert() || !attempt.version) {
+    // The key may be behind a marker.
+    for (std::uint32_t matches = match_tag(words, probe.tag | Slot::kTentativeTag); matches != 0;
+         matches &= matches - 1) {
+      const auto position = static_cast<std::size_t>(std::countr_zero(matches));
+      if (!Slot(words[position]).is_marker()) continue;
+      TransactionTable(port_, layout_)
+          .settle_slot(probe.buckets.get_slot_offset(position), Slot(words[position]), may_abort);
+      return Outcome::retry;
+    }
+  }
+
+  const bool is_erase = commit.object.is_empty();
+  if (attempt.is_insert() && (is_erase || commit.expected)) {
+    if (may_be_lost(port_, layout_, probe, words)) return Outcome::lost;
+    if (is_erase) return Outcome::not_found;
+  }
+  if (commit.expected && commit.expected != attempt.version &&
+      !RACKPOOL_MUTANT(skip_version_comparison)) {
+    return attempt.version || commit.expected == kAbsent ? Outcome::conflict : Outcome::corrupt;
+  }
+  return attempt.is_insert() ? plan_insert(attempt, is_atomic) : Outcome::committed;
+}
+
+[[gnu::always_inline]] inline void IndexWriter::plan_changes(bool may_abort, bool is_atomic) {
+  changes_.clear();
+  for (Attempt& attempt : attempts_) {
+    Commit& commit = *attempt.commit;
+    commit.unlinked = {};
+    commit.outcome = plan_change(attempt, may_abort, is_atomic);
+    if (commit.outcome != Outcome::committed) continue;
+    commit.outcome = Outcome::retry;
+    const PoolOffset offset = commit.probe.buckets.get_slot_offset(attempt.position);
+    Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
+    if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
+    if (Attempt& kept = attempts_[changes_.size()]; &kept != &attempt) kept = attempt;
+    WordOperation& change = changes_.emplace_back();
+    change.kind = WordOperation::Kind::compare_exchange;
+    change.offset = offset;
+    change.operand = word.get_word();
+    change.expected = attempt.pair_words[attempt.position];
+  }
+  attempts_.resize(changes_.size());
+}
+
+void IndexWriter::try_each(std::span<Commit* const> commits, bool may_abort) {
+  load_keys(commits);
+  plan_changes(may_abort, false);
+  port_.execute_unordered(changes_);
+  std::size_t insert_count = 0;
+  for (std::size_t index = 0; index < changes_.size(); ++index) {
+    const Attempt& attempt = attempts_[index];
+    const WordOperation& change = changes_[index];
+    Commit& commit = *attempt.commit;
+    if (attempt.is_insert()) {
+      if (change.result == change.expected) attempts_[insert_count++] = attempt;
+    } else if (change.result == change.expected) {
+      commit.outcome = Outcome::committed;
+      commit.unlinked = Slot(change.expected);
+      if (commit.object.is_empty())
+        update_bucket_checksum(port_, layout_, change.offset, commit.unlinked);
+    } else {
+      commit.outcome = get_lost_race_outcome(attempt, Slot(change.result));
+    }
+  }
+  if (insert_count == 0) return;
+  attempts_.resize(insert_count);
+  finish_inserts();
+}
+
+// The markers of inserts take the place of their tentative slots.
+Outcome IndexWriter::try_all(std::span<Commit* const> commits, bool may_abort, Epoch epoch) {
+  load_keys(commits);
+  plan_changes(may_abort, true);
+  for (const Commit* commit : commits) {
+    if (commit->outcome != Outcome::retry) return commit->outcome;
+  }
+  if (changes_.size() != commits.size() || !transaction_.claim_descriptor(epoch))
+    return Outcome::retry;
+
+  bool should_commit = transaction_.place_markers(changes_);
+  std::erase_if(attempts_, [](const Attempt& attempt) { return !attempt.is_insert(); });
+  if (should_commit && !attempts_.empty() && !RACKPOOL_MUTANT(skip_transaction_reread)) {
+    reload_buckets();
+    should_commit = std::ranges::none_of(
+        attempts_, [this](const Attempt& attempt) { return has_conflicting_insert(attempt); });
+  }
+  const Transaction::Outcome outcome = transaction_.finish(changes_, should_commit);
+  if (outcome != Transaction::Outcome::committed) {
+    return outcome == Transaction::Outcome::aborted ? Outcome::retry : Outcome::unknown;
+  }
+  for (std::size_t index = 0; index < commits.size(); ++index) {
+    Commit& commit = *commits[index];
+    commit.unlinked = Slot(changes_[index].expected);
+    if (commit.unlinked.is_empty())
+      update_bucket_checksum(port_, layout_, changes_[index].offset, commit.object);
+  }
+  return Outcome::committed;
+}
+
+// A hot key costs each writer at most one compare-exchange. The winner committed during this call
+// unless it has the old version, which means that it is a cleaner's copy. A conditional winner has
+// asserted its predecessor, so nothing can be ordered before it.
+Outcome IndexWriter::get_lost_race_outcome(const Attempt& attempt, Slot winner) {
+  if (winner.get_word() == kAllOnes) return Outcome::unknown;
+  const Commit& commit = *attempt.commit;
+  if (!absorbs_writes_ || commit.expected || commit.object.is_empty() ||
+      winner.get_tag() != commit.probe.tag || !attempt.version) {
+    return Outcome::retry;
+  }
+  const std::optional<Occupant> occupant = examine_slot(commit.probe, winner);
+  if (occupant && occupant->version &&
+      (occupant->is_unconditional || RACKPOOL_MUTANT(absorb_into_conditional_write)) &&
+      (occupant->version != attempt.version || RACKPOOL_MUTANT(absorb_into_evacuation))) {
+    RACKPOOL_EVENT(write_absorbed);
+    return Outcome::absorbed;
+  }
+  return Outcome::retry;
+}
+
+Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
+  const Probe& probe = attempt.commit->probe;
+  const PairWords words = attempt.get_words();
+  const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
+  if (yield_to_tentative_rival(port_, layout_.index, probe.buckets, words, is_rival))
+    return Outcome::retry;
+  // Two inserts of a batch that choose one slot cost a retry, but a transaction would never commit.
+  const auto reserved_slots = std::span(changes_).first(is_atomic ? changes_.size() : 0);
+  const BucketOccupancy first(layout_, probe.buckets, words, 0, reserved_slots);
+  const BucketOccupancy second(layout_, probe.buckets, words, 1, reserved_slots);
+  const bool is_value = probe.get_kind() == ObjectKind::value;
+  const auto get_rank = [is_value](const BucketOccupancy& occupancy) {
+    const int empty_count = std::popcount(occupancy.empty);
+    return is_value ? std::pair(occupancy.count_usable(), empty_count)
+                    : std::pair(empty_count, occupancy.count_usable());
+  };
+  const BucketOccupancy& bucket = get_rank(second) > get_rank(first) ? second : first;
+
+  // The last slot of each bucket is kept from the tenant that holds most of the pair. One tenant
+  // therefore cannot fill the index against the others, and no counter is involved.
+  if (bucket.count_usable() == 0 ||
+      (bucket.count_usable() == 1 && is_value && is_majority_tenant(probe, words))) {
+    return may_be_lost(port_, layout_, probe, words) ? Outcome::lost : Outcome::index_full;
+  }
+  if (bucket.empty == 0) {
+    displace_page(attempt, bucket.pages);
+    return Outcome::retry;
+  }
+  attempt.position = std::countr_zero(bucket.empty);
+  return Outcome::committed;
+}
+
+void IndexWriter::finish_inserts() {
+  if (!RACKPOOL_MUTANT(skip_insert_reread)) reload_buckets();
+  changes_.clear();
+  for (const Attempt& attempt : attempts_) {
+    const Slot object = attempt.commit->object;
+    const PoolOffset offset = attempt.commit->probe.buckets.get_slot_offset(attempt.position);
+    const std::uint64_t word =
+        has_conflicting_insert(attempt) ? layout_.get_empty_word(offset) : object.get_word();
+    changes_.push_back(
+        {WordOperation::Kind::compare_exchange, offset, word, object.to_tentative().get_word()});
+  }
+  port_.execute_unordered(changes_);
+  for (std::size_t index = 0; index < changes_.size(); ++index) {
+    const WordOperation& change = changes_[index];
+    Commit& commit = *attempts_[index].commit;
+    if (change.operand != commit.object.get_word()) continue;
+    if (change.result == kAllOnes) commit.outcome = Outcome::unknown;
+    if (change.result != change.expected) continue;
+    commit.outcome = Outcome::committed;
+    update_bucket_checksum(port_, layout_, change.offset, commit.object);
+  }
+}
+
+bool IndexWriter::has_conflicting_insert(const Attempt& attempt) {
+  const Probe& probe = attempt.commit->probe;
+  const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
+  const auto is_same_key = [&](std::uint64_t word) {
+    return examine_slot(probe, Slot(word)).has_value();
+  };
+  const auto clear_rival = [this](PoolOffset offset, std::uint64_t word) -> std::uint64_t {
+    if (!Slot(word).is_marker()) return clear_tentative_word(port_, layout_.index, offset, word);
+    if (transaction_.is_own_marker(Slot(word)) || RACKPOOL_MUTANT(insert_beside_marker)) return 0;
+    return TransactionTable(port_, layout_).settle_slot(offset, Slot(word)).get_word();
+  };
+  return has_committed_rival(probe.buckets, attempt.get_words(), attempt.position, is_rival,
+                             is_same_key, clear_rival);
+}
+
+void IndexWriter::displace_page(const Attempt& attempt, std::uint32_t page_positions) {
+  for (auto skipped = runtime_.get_random() % std::popcount(page_positions); skipped > 0;
+       --skipped) {
+    page_positions &= page_positions - 1;
+  }
+  const auto position = static_cast<std::size_t>(std::countr_zero(page_positions));
+  const std::uint64_t page = attempt.pair_words[position];
+  const PoolOffset slot = attempt.commit->probe.buckets.get_slot_offset(position);
+  if (port_.compare_exchange(slot, page, layout_.get_empty_word(slot)) == page) {
+    attempt.commit->unlinked = Slot(page);
+  }
+  RACKPOOL_EVENT(page_displaced);
+}
+
+bool IndexWriter::is_majority_tenant(const Probe& probe, PairWords words) {
+  if (layout_.parameters.tenant_quota_percent == 100) return false;
+  std::size_t count = 0;
+  for (const std::uint64_t word : words) {
+    const Slot slot(word);
+    if (!slot.is_committed() || slot.get_kind() != ObjectKind::value) continue;
+    const std::optional<IdentifiedObject> object = load_identity(port_, layout_, slot, prefix_);
+    if (!object) damage_.report(slot);
+    if (object && object->probe.key.tenant == probe.key.tenant) ++count;
+  }
+  return count > kPairSlotCount / 2;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,128 @@
+// Commits to the index. Each is one compare-exchange inside a read section, which keeps the block
+// that the slot referenced from being reused, and so rules out ABA.
+#pragma once
+
+#include <optional>
+
+#include "core/base/runtime.h"
+#include "core/index/damage_reporter.h"
+#include "core/index/object_reader.h"
+#include "core/index/scratch.h"
+#include "core/index/transaction_table.h"
+
+namespace rackpool {
+
+// The change of one key.
+struct Commit {
+  enum class Outcome {
+    committed,
+    // A concurrent unconditional publish committed instead. This one is ordered just before it, so
+    // it has succeeded without ever being visible.
+    absorbed,
+    retry,
+    conflict,
+    // The condition cannot be evaluated, because the current version is damaged.
+    corrupt,
+    // The key is absent, but its buckets are damaged, so it may have had a value.
+    lost,
+    not_found,
+    index_full,
+    // The port was detached during the commit.
+    unknown,
+  };
+
+  Probe probe;
+  // The object to link, whose flush is complete. An empty slot erases the key.
+  Slot object;
+  std::optional<Version> expected;
+  // Both are set by each attempt. `unlinked` is the reference that it removed from the index,
+  // whatever its outcome, or empty.
+  Outcome outcome = Outcome::retry;
+  Slot unlinked;
+};
+
+// Call it inside a read section. Any outcome but `committed` is valid only if `is_attached`
+// succeeds afterwards. One thread uses it at a time.
+class IndexWriter {
+ public:
+  IndexWriter(Port& port, const Layout& layout, Runtime& runtime, bool absorbs_writes,
+              const DamageReporter& damage)
+      : port_(port),
+        layout_(layout),
+        runtime_(runtime),
+        absorbs_writes_(absorbs_writes),
+        damage_(damage),
+        transaction_(port, layout, runtime) {}
+
+  // Makes one attempt at each of `commits`, whose keys are distinct, in the round trips of one. A
+  // pending transaction on a key is aborted if `may_abort`, and otherwise causes a retry.
+  void try_each(std::span<Commit* const> commits, bool may_abort);
+  // The same for at most kMaxAtomicWriteCount values, of which it links all or none. Returns the
+  // outcome for all of them. `epoch` is that of the read section.
+  [[nodiscard]] Commit::Outcome try_all(std::span<Commit* const> commits, bool may_abort,
+                                        Epoch epoch);
+
+ private:
+  // What an attempt has loaded for one commit.
+  struct Attempt {
+    Commit* commit;
+    const std::uint64_t* pair_words;
+    // The positions of the slots with the key's tag, and the first one's header and key, if loaded.
+    std::uint32_t matches;
+    Bytes first_prefix;
+    // Set with its change: the position of the slot, and the version that it replaces, if readable.
+    std::size_t position;
+    std::optional<Version> version;
+
+    [[nodiscard]] PairWords get_words() const { return PairWords(pair_words, kPairSlotCount); }
+    [[nodiscard]] bool is_insert() const { return version == kAbsent; }
+  };
+
+  // The object of a key. One whose key is too damaged to read counts as the key whose fingerprint
+  // it has, so that it can be overwritten or erased; it then has no version.
+  struct Occupant {
+    std::optional<Version> version;
+    bool is_unconditional = false;
+  };
+
+  // Fills `attempts_`, in two round trips.
+  void load_keys(std::span<Commit* const> commits);
+  // Keeps the attempts that need a change, and fills `changes_` with one for each of them. Sets the
+  // outcome of the others.
+  void plan_changes(bool may_abort, bool is_atomic);
+  // Each returns the outcome, where `committed` means that the slot at `attempt.position` is to be
+  // changed.
+  Commit::Outcome plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
+  Commit::Outcome plan_insert(Attempt& attempt, bool is_atomic);
+  void find_occupant(Attempt& attempt);
+  std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
+  void displace_page(const Attempt& attempt, std::uint32_t page_positions);
+  bool is_majority_tenant(const Probe& probe, PairWords words);
+
+  Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
+  // Completes the inserts in `attempts_`, whose tentative slots are written.
+  void finish_inserts();
+  // Loads the buckets of `attempts_` again.
+  void reload_buckets();
+  // Clears the uncommitted inserts of the attempt's key, and returns whether it has a committed
+  // one.
+  bool has_conflicting_insert(const Attempt& attempt);
+
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  bool absorbs_writes_;
+  const DamageReporter& damage_;
+  Transaction transaction_;
+
+  // Scratch for one call.
+  std::vector<Attempt> attempts_;
+  std::vector<WordOperation> changes_;
+  std::vector<PoolOffset> lines_;
+  LineAlignedVector<std::uint64_t> words_;
+  std::vector<CachedLoad> loads_;
+  LineAlignedVector<std::byte> prefixes_;
+  PrefixBuffer prefix_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,120 @@
+// The bytes of an object.
+//
+//   small value: header | tenant | name | value | zeros to the end of the line
+//   large value: header | tenant | name | chunk checksums | zeros | value | zeros
+//
+// The header's check covers the key, the header and the object's address, so an object's identity
+// is known even when its value is damaged, and a copy at the wrong address is damage. Each value
+// checksum covers the key, the version and one chunk.
+#pragma once
+
+#include <cstring>
+#include <vector>
+
+#include "core/fabric/port.h"
+#include "core/index/slot.h"
+
+namespace rackpool {
+
+inline constexpr std::size_t kChunkBytes = 4096;
+
+struct [[gnu::may_alias]] ObjectHeader {
+  // Of a small value. Zero for a large one.
+  std::uint64_t value_checksum;
+  std::uint64_t check : 32;
+  std::uint64_t value_size : 21;
+  std::uint64_t name_size : 11;
+  std::uint64_t incarnation : kIncarnationBits;
+  std::uint64_t tenant_size : 8;
+  // Whether the publish had no condition.
+  std::uint64_t is_unconditional : 1;
+  // Whether a transaction published it.
+  std::uint64_t is_atomic : 1;
+  std::uint64_t unused : 18;
+  std::uint64_t sequence;
+
+  // `object` is aligned to a word, and in private memory.
+  [[nodiscard]] static const ObjectHeader& get_view(const std::byte* object) {
+    return *reinterpret_cast<const ObjectHeader*>(object);
+  }
+  [[nodiscard]] static ObjectHeader decode(const std::byte* object) {
+    ObjectHeader header;
+    std::memcpy(&header, object, sizeof header);
+    return header;
+  }
+
+  // They must be within the limits of rackpool/types.h.
+  void set_sizes(const Key& key, std::size_t value_bytes) {
+    value_size = value_bytes;
+    name_size = key.name.size();
+    tenant_size = key.tenant.size();
+  }
+  [[nodiscard]] bool is_large() const { return value_size > kChunkBytes; }
+  [[nodiscard]] std::size_t get_key_end() const { return sizeof *this + tenant_size + name_size; }
+  // `object` has at least `get_key_end()` bytes.
+  [[nodiscard]] Key get_key(const std::byte* object) const {
+    const auto* tenant = reinterpret_cast<const char*>(object) + sizeof *this;
+    return {{tenant, tenant_size}, {tenant + tenant_size, name_size}};
+  }
+  [[nodiscard]] std::size_t get_table_position() const {
+    return round_up(get_key_end(), kWordBytes);
+  }
+  [[nodiscard]] std::size_t get_value_position() const {
+    if (!is_large()) return get_key_end();
+    const std::size_t chunk_count = round_up(value_size, kChunkBytes) / kChunkBytes;
+    return round_up(get_table_position() + chunk_count * kWordBytes, kLineBytes);
+  }
+  [[nodiscard]] std::size_t get_object_bytes() const { return get_value_position() + value_size; }
+
+  // The pool's identity is part of a version, so that none matches in a replacement pool.
+  [[nodiscard]] Version get_version(const Layout& layout) const {
+    return {incarnation | layout.geometry.pool_id << kIncarnationBits, sequence};
+  }
+
+  // A hash of the key and of every field but the two checks.
+  [[nodiscard]] std::uint64_t compute_identity(std::uint64_t key_hash) const {
+    const auto get_word = [this](std::size_t index) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, reinterpret_cast<const std::byte*>(this) + index * kWordBytes, kWordBytes);
+      return word;
+    };
+    return multiply_and_fold(key_hash + sequence, kOddMultiplier) ^
+           multiply_and_fold(~key_hash + get_word(2) + (get_word(1) >> 32) * kOddMultiplier,
+                             0xd6e8feb86659fd93);
+  }
+  [[nodiscard]] static std::uint32_t compute_check(std::uint64_t identity, PoolOffset offset) {
+    return (identity ^ to_integer(offset) * kOddMultiplier) >> 32;
+  }
+  [[nodiscard, gnu::always_inline]] static std::uint64_t compute_checksum(std::uint64_t identity,
+                                                                          std::size_t chunk_index,
+                                                                          Bytes chunk) {
+    return bind_checksum(identity, chunk_index, hash_bytes(chunk));
+  }
+  [[nodiscard]] static std::uint64_t bind_checksum(std::uint64_t identity, std::size_t chunk_index,
+                                                   std::uint64_t chunk_hash) {
+    return chunk_hash ^ (identity + chunk_index * kOddMultiplier);
+  }
+
+  static constexpr std::uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+};
+static_assert(sizeof(ObjectHeader) == 32);
+
+// The lines that hold any header and key.
+inline constexpr std::size_t kMaxPrefixBytes =
+    round_up(sizeof(ObjectHeader) + kMaxTenantBytes + kMaxKeyBytes, kLineBytes);
+// The largest block that can hold a small value.
+inline constexpr std::size_t kMaxSmallBlockBytes =
+    get_block_bytes(get_size_class(kMaxPrefixBytes + kChunkBytes));
+
+// Returns a header with the sizes set.
+[[nodiscard]] inline ObjectHeader make_header(const Key& key, std::size_t value_size) {
+  ObjectHeader header{};
+  header.set_sizes(key, value_size);
+  return header;
+}
+
+// Adjusts a private copy of the block at `source`, so that it can be stored at `destination`. A
+// damaged object stays damaged.
+void relocate_object(MutableBytes block, PoolOffset source, PoolOffset destination);
+
+}  // namespace rackpool

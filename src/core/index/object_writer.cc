@@ -1,0 +1,81 @@
+#include "core/index/object_writer.h"
+
+#include <algorithm>
+
+namespace rackpool {
+namespace {
+
+[[gnu::always_inline]] inline std::byte* append_bytes(std::byte* position, Bytes bytes) {
+  copy_short_bytes(bytes, position);
+  return position + bytes.size();
+}
+
+}  // namespace
+
+void ObjectWriter::add_object(Slot slot, const Probe& probe, const ObjectHeader& header,
+                              Bytes value) {
+  const PoolOffset offset = slot.get_offset();
+  const std::uint64_t identity = header.compute_identity(probe.hash);
+  const std::size_t size = header.is_large() ? header.get_value_position() : slot.get_block_bytes();
+  if (staged_.size == 0) staged_.offset = offset;
+  grow_to(buffer_, staged_.size + size);
+  std::byte* const start = buffer_.data() + staged_.size;
+  staged_.size += size;
+
+  // The padding is less than a line, except in a block above 2 KiB.
+  if (!RACKPOOL_MUTANT(skip_zero_fill)) {
+    const std::size_t filled_bytes = header.get_key_end() + (header.is_large() ? 0 : value.size());
+    for (std::size_t line = filled_bytes / kLineBytes * kLineBytes; line < size;
+         line += kLineBytes) {
+      std::memset(start + line, 0, kLineBytes);
+    }
+  }
+  ObjectHeader& stored = *new (start) ObjectHeader(header);
+  stored.check = ObjectHeader::compute_check(identity, offset);
+  if (!header.is_large())
+    stored.value_checksum = ObjectHeader::compute_checksum(identity, 0, value);
+  std::byte* const key_end = append_bytes(
+      append_bytes(start + sizeof header, to_bytes(probe.key.tenant)), to_bytes(probe.key.name));
+  if (header.is_large()) {
+    store_chunks(offset + size, header, identity, value, start + header.get_table_position());
+    store_staged_bytes();
+  } else {
+    append_bytes(key_end, value);
+  }
+}
+
+// Each chunk is stored right after it is hashed, while the processor still caches it.
+void ObjectWriter::store_chunks(PoolOffset offset, const ObjectHeader& header,
+                                std::uint64_t identity, Bytes value, std::byte* checksums) {
+  for (std::size_t index = 0; index * kChunkBytes < value.size(); ++index) {
+    const std::size_t position = index * kChunkBytes;
+    const Bytes chunk = value.subspan(position, std::min(kChunkBytes, value.size() - position));
+    const std::uint64_t checksum = ObjectHeader::compute_checksum(identity, index, chunk);
+    std::memcpy(checksums + index * kWordBytes, &checksum, kWordBytes);
+
+    const std::size_t whole_bytes = chunk.size() / kLineBytes * kLineBytes;
+    if (whole_bytes != 0) port_.store(offset + position, chunk.first(whole_bytes));
+    if (whole_bytes != chunk.size()) {
+      std::array<std::byte, kLineBytes> last_line{};
+      std::ranges::copy(chunk.subspan(whole_bytes), last_line.begin());
+      port_.store(offset + position + whole_bytes, last_line);
+    }
+  }
+  if (!RACKPOOL_MUTANT(skip_object_flush))
+    port_.flush(offset, round_up(header.value_size, kLineBytes));
+}
+
+void ObjectWriter::store_staged_bytes() {
+  if (staged_.size == 0) return;
+  const LineWrite write{staged_.offset, {buffer_.data(), std::exchange(staged_.size, 0)}};
+  if (RACKPOOL_MUTANT(skip_object_flush)) return port_.store(write.offset, write.bytes);
+  port_.store_and_flush({&write, 1});
+}
+
+void ObjectWriter::flush_objects() {
+  store_staged_bytes();
+  // The stores reach the pool before the compare-exchange that publishes them.
+  if (!RACKPOOL_MUTANT(skip_flush_barrier)) port_.barrier();
+}
+
+}  // namespace rackpool

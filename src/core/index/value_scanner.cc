@@ -1,0 +1,146 @@
+#include "core/index/value_scanner.h"
+
+#include "core/base/errors.h"
+#include "core/index/bucket_check.h"
+#include "core/index/transaction_table.h"
+
+namespace rackpool {
+namespace {
+
+// A step ends with the bucket in which it reaches one of these limits. It then lasts about 100 us
+// on a mapped pool, and transfers no more over a network than a batch of lookups.
+constexpr std::uint64_t kMaxStepBucketCount = 4096;
+constexpr std::size_t kMaxStepObjectCount = 1024;
+constexpr std::size_t kMaxStepBytes = std::size_t{256} << 10;
+// The first load of an object, which covers the header and most keys.
+constexpr std::size_t kFirstLoadBytes = 2 * kLineBytes;
+
+std::uint64_t get_first_bucket(const Layout& layout, std::uint64_t part_index,
+                               std::uint64_t part_count) {
+  return static_cast<std::uint64_t>(__uint128_t{layout.index.bucket_count} * part_index /
+                                    part_count);
+}
+
+}  // namespace
+
+ValueScanner::ValueScanner(Port& port, const Layout& layout, const ScanOptions& options)
+    : port_(port),
+      layout_(layout),
+      options_(options),
+      next_bucket_(get_first_bucket(layout, options.part_index, options.part_count)),
+      end_bucket_(get_first_bucket(layout, options.part_index + 1, options.part_count)) {}
+
+Status ValueScanner::check_options(const ScanOptions& options) {
+  if (options.part_index >= options.part_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("part_index is ", options.part_index,
+                                  ", but must be below part_count, which is ", options.part_count));
+  }
+  if (options.tenant.size() <= kMaxTenantBytes && options.prefix.size() <= kMaxKeyBytes) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("the tenant name has ", options.tenant.size(),
+                                " bytes and the prefix ", options.prefix.size(),
+                                ", but the limits are ", kMaxTenantBytes, " and ", kMaxKeyBytes));
+}
+
+std::span<const ScanEntry> ValueScanner::read_entries() {
+  find_candidates();
+  load_candidates([](const Candidate&) { return kFirstLoadBytes; });
+  load_candidates([this](const Candidate& candidate) { return get_selected_bytes(candidate); });
+  entries_.clear();
+  for (const Candidate& candidate : candidates_) add_entry(candidate);
+  return entries_;
+}
+
+void ValueScanner::find_candidates() {
+  const auto get_buffer_bytes = [this](Slot slot) {
+    return std::min<std::size_t>(slot.get_block_bytes(),
+                                 options_.reads_values ? SIZE_MAX : kMaxPrefixBytes);
+  };
+  const PoolOffset first_slot = layout_.index.get_bucket_offset(next_bucket_);
+  words_.resize(std::min(step_bucket_count_, end_bucket_ - next_bucket_) * kWordsPerLine);
+  port_.load_words(first_slot, words_);
+  candidates_.clear();
+  std::size_t total_bytes = 0;
+  std::size_t index = 0;
+  while (index < words_.size() && candidates_.size() < kMaxStepObjectCount &&
+         total_bytes < kMaxStepBytes) {
+    bool is_damaged = is_bucket_damaged(port_, layout_, first_slot + index * kWordBytes,
+                                        BucketWords(&words_[index], kWordsPerLine));
+    for (const std::size_t end = index + kWordsPerLine; index < end; ++index) {
+      Slot slot(words_[index]);
+      if (slot.is_marker()) [[unlikely]] {
+        slot = TransactionTable(port_, layout_).resolve_slot(first_slot + index * kWordBytes, slot);
+      }
+      if (!slot.is_committed() || slot.get_kind() != ObjectKind::value) continue;
+      if (slot.is_in_bounds(layout_)) {
+        candidates_.push_back({slot, first_slot + index * kWordBytes});
+        total_bytes += get_buffer_bytes(slot);
+      } else {
+        is_damaged = true;
+      }
+    }
+    damaged_count_ += is_damaged ? 1 : 0;
+  }
+  next_bucket_ += index / kWordsPerLine;
+  step_bucket_count_ = std::min(index / kWordsPerLine * 5 / 4 + 1, kMaxStepBucketCount);
+
+  if (objects_.size() < total_bytes) objects_.resize(total_bytes);
+  std::byte* buffer = objects_.data();
+  for (Candidate& candidate : candidates_) {
+    candidate.buffer = {buffer, get_buffer_bytes(candidate.slot)};
+    buffer += candidate.buffer.size();
+  }
+}
+
+template <typename SizeFunction>
+void ValueScanner::load_candidates(SizeFunction get_needed_bytes) {
+  loads_.clear();
+  for (Candidate& candidate : candidates_) {
+    const std::size_t begin = candidate.loaded_bytes;
+    const std::size_t end =
+        std::min(round_up(get_needed_bytes(candidate), kLineBytes), candidate.buffer.size());
+    if (end <= begin) continue;
+    loads_.push_back(
+        {candidate.slot.get_offset() + begin, candidate.buffer.subspan(begin, end - begin), true});
+    candidate.loaded_bytes = end;
+  }
+  if (!loads_.empty()) port_.load_batch(loads_);
+}
+
+// The header is not verified yet, so the result only decides how much is loaded.
+std::size_t ValueScanner::get_selected_bytes(const Candidate& candidate) const {
+  const ObjectHeader header = ObjectHeader::decode(candidate.buffer.data());
+  const bool needs_value =
+      options_.reads_values && (header.get_key_end() > candidate.loaded_bytes ||
+                                is_selected(header.get_key(candidate.buffer.data())));
+  return needs_value ? header.get_object_bytes() : header.get_key_end();
+}
+
+bool ValueScanner::is_selected(Key key) const {
+  return (options_.tenant.empty() || key.tenant == options_.tenant) &&
+         key.name.starts_with(options_.prefix);
+}
+
+void ValueScanner::add_entry(const Candidate& candidate) {
+  const Bytes bytes = candidate.buffer.first(candidate.loaded_bytes);
+  const std::optional<IdentifiedObject> object = identify_object(layout_, candidate.slot, bytes);
+  if (!object || !object->probe.buckets.contains(candidate.slot_offset)) {
+    ++damaged_count_;
+    return;
+  }
+  const auto& [header, probe] = *object;
+  if (!is_selected(probe.key)) return;
+  Bytes value;
+  if (options_.reads_values) {
+    if (!is_range_intact(header, header.compute_identity(probe.hash), bytes, 0,
+                         header.value_size)) {
+      ++damaged_count_;
+      return;
+    }
+    value = bytes.subspan(header.get_value_position(), header.value_size);
+  }
+  entries_.push_back({probe.key, {header.value_size, header.get_version(layout_)}, value});
+}
+
+}  // namespace rackpool

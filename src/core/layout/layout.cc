@@ -1,0 +1,227 @@
+#include "core/layout/layout.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "core/base/errors.h"
+
+namespace rackpool {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMaxPoolBytes = std::uint64_t{1} << (kOffsetBits - 1);
+constexpr std::uint64_t kMaxSegmentCount = std::uint64_t{1} << 24;
+constexpr std::uint64_t kMaxIndexCapacity = std::uint64_t{1} << 35;
+constexpr std::uint64_t kMaxLockCapacity = std::uint64_t{1} << 24;
+
+// With two choices and 7 of a bucket's 8 slots open to one tenant, the first refusal comes above
+// 4.3 keys per bucket, even at a billion keys.
+constexpr std::uint64_t kKeysPerBucket = 4;
+
+static_assert(sizeof(PoolParameters) <= sizeof(Geometry::parameters));
+
+std::uint64_t count_buckets(std::uint64_t capacity) {
+  return std::max<std::uint64_t>(2, round_up(capacity, kKeysPerBucket) / kKeysPerBucket);
+}
+
+std::uint64_t count_pin_planes(std::uint64_t node_count) {
+  return round_up(node_count, kNodesPerPinPlane) / kNodesPerPinPlane;
+}
+
+template <typename T>
+T apply_default(T requested, T default_value) {
+  return requested == T{} ? default_value : requested;
+}
+
+// Large segments pack large values better. Each node keeps up to three partly filled, and cleaning
+// frees whole ones, so they stay small against a node's share and against the pool.
+std::uint64_t choose_segment_bytes(const PoolOptions& options) {
+  const std::uint64_t segment_count = std::max<std::uint64_t>(128, 64ULL * options.node_count);
+  return std::bit_floor(
+      std::clamp(options.pool_bytes / segment_count, 2 * kMebibyte, 16 * kMebibyte));
+}
+
+PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_seed,
+                                 const FormatTuning& tuning) {
+  const std::uint64_t pool_bytes = options.pool_bytes;
+  const std::uint64_t node_count = std::max<std::uint64_t>(options.node_count, 1);
+  // Every node wakes once per tick, so larger racks tick more slowly.
+  const Duration tick = options.is_remote ? std::clamp<Duration>(node_count * 100us, 16ms, 100ms)
+                                          : std::clamp<Duration>(node_count * 32us, 4ms, 32ms);
+  const Duration renew_deadline = std::min<Duration>(options.renew_deadline, 24h);
+  return {
+      .node_count = options.node_count,
+      .index_capacity =
+          apply_default(options.index_capacity,
+                        std::max(pool_bytes / 4096, std::min(pool_bytes / 256, kMebibyte))),
+      .lock_capacity = apply_default(options.lock_capacity, std::uint64_t{16384}),
+      .hash_seed = hash_seed,
+      .fingerprint_bits = tuning.fingerprint_bits,
+      .tenant_quota_percent = options.tenant_quota_percent,
+      .incoherence_bound = options.incoherence_bound,
+      .is_adversarial = options.cache_mode == CacheMode::adversarial,
+      .renew_deadline = options.renew_deadline,
+      .lease_duration =
+          apply_default(options.lease_duration, std::max<Duration>(2 * renew_deadline, 2s)),
+      .tick_interval = apply_default(options.tick_interval, std::min(tick, renew_deadline / 16)),
+      .empty_slot_word = tuning.empty_slot_word,
+      .pin_plane_count = options.is_native || tuning.has_pins ? count_pin_planes(node_count) : 0,
+  };
+}
+
+Status check_range(const char* name, std::uint64_t value, std::uint64_t minimum,
+                   std::uint64_t maximum, const char* unit = "") {
+  if (value >= minimum && value <= maximum) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate(name, " is ", value, unit, ", but must be from ", minimum, unit,
+                                " to ", maximum, unit));
+}
+
+Status check_range(const char* name, Duration value, Duration minimum, Duration maximum) {
+  return check_range(name, std::max(value, Duration{}) / 1us, minimum / 1us, maximum / 1us, " us");
+}
+
+Status check_parameters(const Geometry& geometry, const PoolParameters& parameters) {
+  RACKPOOL_TRY(check_range("node_count", parameters.node_count, 1, kMaxNodeCount));
+  RACKPOOL_TRY(check_range("node_count + application_count", geometry.port_count,
+                           parameters.node_count, kMaxNodeCount));
+  RACKPOOL_TRY(check_range("log2 of segment_bytes", geometry.segment_shift, 12, 30));
+  RACKPOOL_TRY(check_range("the segment count", geometry.segment_count, 2, kMaxSegmentCount));
+  RACKPOOL_TRY(check_range("index_capacity", parameters.index_capacity, 1, kMaxIndexCapacity));
+  RACKPOOL_TRY(check_range("lock_capacity", parameters.lock_capacity, 1, kMaxLockCapacity));
+  RACKPOOL_TRY(check_range("fingerprint_bits", parameters.fingerprint_bits, 1, 16));
+  RACKPOOL_TRY(check_range("empty_slot_word", parameters.empty_slot_word, 0, kEmptySlotWord));
+  RACKPOOL_TRY(check_range("tenant_quota_percent", parameters.tenant_quota_percent, 1, 100));
+  RACKPOOL_TRY(check_range("incoherence_bound", parameters.incoherence_bound, 0, 1024));
+  if (parameters.pin_plane_count != 0) {
+    const std::uint64_t expected = count_pin_planes(parameters.node_count);
+    RACKPOOL_TRY(check_range("pin_plane_count", parameters.pin_plane_count, expected, expected));
+  }
+  const Duration deadline = parameters.renew_deadline;
+  RACKPOOL_TRY(check_range("renew_deadline", deadline, 1ms, 120s));
+  RACKPOOL_TRY(check_range("lease_duration", parameters.lease_duration, deadline * 3 / 2, 1h));
+  return check_range("tick_interval", parameters.tick_interval,
+                     std::max<Duration>(deadline / (kMaxLagEpochs / 2), 10us), deadline / 8);
+}
+
+Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters) {
+  Layout layout{.geometry = geometry, .parameters = parameters};
+  PoolOffset next = geometry.get_control_offset();
+  const auto reserve_bytes = [&next](std::uint64_t bytes) {
+    return std::exchange(next, next + round_up(bytes, kLineBytes));
+  };
+  const auto reserve_buckets = [&reserve_bytes](std::uint64_t capacity) {
+    return BucketArray{reserve_bytes(count_buckets(capacity) * kLineBytes),
+                       count_buckets(capacity)};
+  };
+  layout.epoch = reserve_bytes(kLineBytes);
+  layout.safe_epoch = reserve_bytes(kLineBytes);
+  layout.backup_scan_count = layout.safe_epoch + kWordBytes;
+  layout.lock_tokens = reserve_bytes(kTokenStripeCount * kLineBytes);
+  layout.replica_stride_bytes = next - layout.epoch;
+  reserve_bytes(2 * layout.replica_stride_bytes);
+  layout.lock_grants = reserve_bytes(2 * count_buckets(parameters.lock_capacity) * kLineBytes);
+  layout.signals = reserve_bytes(to_integer(Signal::count) * kWordBytes);
+  layout.segment_words = reserve_bytes(geometry.segment_count * kSegmentWordCount * kWordBytes);
+  layout.segment_usage = reserve_bytes(geometry.segment_count * kUsageWordCount * kWordBytes);
+  layout.load_history_entry_count =
+      2 * geometry.segment_count *
+      std::max<std::uint64_t>(2, geometry.get_segment_bytes() / kMebibyte);
+  layout.load_history = reserve_bytes(kLineBytes + layout.load_history_entry_count * kWordBytes);
+  layout.locks = reserve_buckets(parameters.lock_capacity);
+  layout.load_locks = reserve_buckets(parameters.lock_capacity);
+  layout.load_progress = reserve_bytes(layout.load_locks.bucket_count * kLineBytes);
+  layout.recovery_words = reserve_bytes(geometry.port_count * kWordBytes);
+  layout.transactions =
+      reserve_bytes(geometry.port_count * kTransactionsPerPort * kTransactionBytes);
+  layout.pin_hosts = reserve_bytes(parameters.pin_plane_count * kNodesPerPinPlane * kWordBytes);
+  layout.pin_planes = reserve_bytes(parameters.pin_plane_count *
+                                    round_up(geometry.segment_count * kWordBytes, kLineBytes));
+  // A migrated pool keeps its larger control region, so that neither its index nor its segments
+  // move.
+  const std::uint64_t needed_bytes =
+      next - geometry.get_control_offset() + count_buckets(parameters.index_capacity) * kLineBytes;
+  reserve_bytes(geometry.control_bytes - std::min(needed_bytes, geometry.control_bytes));
+  layout.index = reserve_buckets(parameters.index_capacity);
+  layout.index.empty_word = parameters.empty_slot_word;
+  layout.data_begin = geometry.get_segment_offset(SegmentId{0});
+  layout.data_end = geometry.get_end_offset();
+  return layout;
+}
+
+std::uint64_t compute_control_bytes(const Layout& layout) {
+  return layout.index.get_end_offset() - layout.geometry.get_control_offset();
+}
+
+}  // namespace
+
+Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
+                           std::uint64_t hash_seed, const FormatTuning& tuning) {
+  const std::uint64_t segment_bytes =
+      apply_default(options.segment_bytes, choose_segment_bytes(options));
+  if (!std::has_single_bit(segment_bytes)) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("segment_bytes is ", segment_bytes, ", not a power of two"));
+  }
+  RACKPOOL_TRY(
+      check_range("the pool size", options.pool_bytes, 2 * segment_bytes, kMaxPoolBytes, " bytes"));
+  RACKPOOL_TRY(check_range("round_trip_latency", options.round_trip_latency, 0s, 1s));
+  if (options.is_native &&
+      (options.cache_mode != CacheMode::fast || options.round_trip_latency != Duration{})) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "a native pool simulates nothing, so it has no cache_mode or round_trip_latency");
+  }
+  const PoolParameters parameters = choose_parameters(options, hash_seed, tuning);
+  Geometry geometry{
+      .pool_id = pool_id,
+      .port_count = std::uint64_t{options.node_count} + options.application_count,
+      .segment_count = options.pool_bytes / segment_bytes,
+      .segment_shift = static_cast<std::uint64_t>(std::countr_zero(segment_bytes)),
+      .round_trip_latency_ns =
+          static_cast<std::uint64_t>(std::max(options.round_trip_latency, Duration{}).count()),
+      .is_native = options.is_native ? 1U : 0U,
+  };
+  RACKPOOL_TRY(check_parameters(geometry, parameters));
+  geometry.control_bytes = compute_control_bytes(compute_layout(geometry, parameters));
+  std::memcpy(geometry.parameters.data(), &parameters, sizeof parameters);
+  return geometry;
+}
+
+Result<Layout> Layout::parse(const Geometry& geometry) {
+  PoolParameters parameters{};
+  std::memcpy(static_cast<void*>(&parameters), geometry.parameters.data(), sizeof parameters);
+  if (const Status status = check_parameters(geometry, parameters); !status) {
+    return make_error(ErrorCode::corrupt, "invalid pool header: " + status.error().message);
+  }
+  const Layout layout = compute_layout(geometry, parameters);
+  if (compute_control_bytes(layout) != geometry.control_bytes) {
+    return make_error(ErrorCode::corrupt,
+                      "invalid pool header: control_bytes does not match the pool's settings");
+  }
+  return layout;
+}
+
+PoolOptions Layout::get_options() const {
+  return {
+      .pool_bytes = data_end - data_begin,
+      .node_count = static_cast<std::uint32_t>(parameters.node_count),
+      .application_count = static_cast<std::uint32_t>(geometry.port_count - parameters.node_count),
+      .index_capacity = parameters.index_capacity,
+      .lock_capacity = parameters.lock_capacity,
+      .segment_bytes = geometry.get_segment_bytes(),
+      .tenant_quota_percent = static_cast<std::uint32_t>(parameters.tenant_quota_percent),
+      .renew_deadline = parameters.renew_deadline,
+      .lease_duration = parameters.lease_duration,
+      .tick_interval = parameters.tick_interval,
+      .incoherence_bound = static_cast<std::uint32_t>(parameters.incoherence_bound),
+      .cache_mode = parameters.is_adversarial != 0 ? CacheMode::adversarial : CacheMode::fast,
+      .round_trip_latency = Duration(geometry.round_trip_latency_ns),
+      .is_native = geometry.is_native != 0,
+  };
+}
+
+}  // namespace rackpool

@@ -1,0 +1,155 @@
+// The pool's settings, and the position of every structure in the control region.
+#pragma once
+
+#include <cstdint>
+
+#include "core/fabric/geometry.h"
+#include "rackpool/pool.h"
+#include "rackpool/result.h"
+
+namespace rackpool {
+
+inline constexpr std::uint64_t kTokenStripeCount = 64;
+inline constexpr std::uint64_t kSegmentWordCount = 4;
+inline constexpr std::uint64_t kUsageWordCount = 2;
+inline constexpr std::uint64_t kNodesPerPinPlane = 64;
+// A node that lags by this many epochs detaches itself, which lets stamps store truncated epochs.
+inline constexpr std::uint64_t kMaxLagEpochs = std::uint64_t{1} << 16;
+
+inline constexpr std::uint64_t kTransactionsPerPort = 4;
+inline constexpr std::uint64_t kTransactionBytes = 25 * kLineBytes;
+
+// Neither lost memory nor a stray store may look like an empty index slot, so that holds this word
+// combined with the slot's position. See journal/lost-index-memory.md.
+inline constexpr std::uint64_t kEmptySlotWord = 0x3fed'2c6b'a597;
+
+// Stored as Geometry::parameters.
+struct PoolParameters {
+  std::uint64_t node_count;
+  std::uint64_t index_capacity;
+  std::uint64_t lock_capacity;
+  std::uint64_t hash_seed;
+  std::uint64_t fingerprint_bits;
+  std::uint64_t tenant_quota_percent;
+  std::uint64_t incoherence_bound;
+  std::uint64_t is_adversarial;
+  Duration renew_deadline;
+  Duration lease_duration;
+  Duration tick_interval;
+  // BucketArray::empty_word of the index: kEmptySlotWord, 1 in format 2, or zero in a sparse pool.
+  std::uint64_t empty_slot_word;
+  // Zero unless hosts can map the pool's pages; see core/heap/pin_table.h.
+  std::uint64_t pin_plane_count;
+};
+
+// Counters that any node increments to notify all others. They share one line.
+enum class Signal : std::uint64_t {
+  // Allocations are waiting for a segment. It rises by their number on each tick.
+  pressure,
+  // Values are waiting for a segment to be cleaned. It rises by their number on each tick.
+  value_priority,
+  // Under pressure, some node has unlinked a block.
+  reclamation,
+  count,
+};
+
+// Format settings that only tests change.
+struct FormatTuning {
+  std::uint64_t fingerprint_bits = 16;
+  std::uint64_t empty_slot_word = kEmptySlotWord;
+  // A native pool always has pins.
+  bool has_pins = false;
+};
+
+// Resolves the defaults of `options` and validates them.
+[[nodiscard]] Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
+                                         std::uint64_t hash_seed, const FormatTuning& tuning = {});
+
+// A hash table of one-line buckets in the control region.
+struct BucketArray {
+  PoolOffset offset;
+  std::uint64_t bucket_count;
+  std::uint64_t empty_word = 0;
+
+  // Returns what `slot` holds while it is empty. Bits 17-36 depend on its position, unless
+  // `empty_word` is 0 or 1.
+  [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
+    return empty_word ^ (empty_word > 1 ? get_position_bits(slot) : 0);
+  }
+  [[nodiscard]] PoolOffset get_bucket_offset(std::uint64_t bucket) const {
+    return offset + bucket * kLineBytes;
+  }
+  [[nodiscard]] PoolOffset get_end_offset() const { return get_bucket_offset(bucket_count); }
+};
+
+// Immutable once constructed.
+struct Layout {
+  // Fails with `corrupt` if the parameters in `geometry` are inconsistent.
+  [[nodiscard]] static Result<Layout> parse(const Geometry& geometry);
+
+  [[nodiscard]] PoolOptions get_options() const;
+  // Returns the words of a new pool that are not zero.
+  [[nodiscard]] WordFill get_initial_fill() const {
+    return {index.offset, index.empty_word == 0 ? 0 : index.bucket_count * kLineBytes,
+            [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }};
+  }
+  // Returns the word that empties the index slot at `slot`.
+  [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
+    return index.get_empty_word(slot);
+  }
+
+  [[nodiscard]] PoolOffset get_signal_offset(Signal signal) const {
+    return signals + to_integer(signal) * kWordBytes;
+  }
+  [[nodiscard]] PoolOffset get_usage_offset(SegmentId segment) const {
+    return segment_usage + to_integer(segment) * kUsageWordCount * kWordBytes;
+  }
+  [[nodiscard]] SegmentId get_segment_id(PoolOffset offset) const {
+    return SegmentId{static_cast<std::uint32_t>((offset - data_begin) >> geometry.segment_shift)};
+  }
+  [[nodiscard]] PoolOffset get_segment_offset(SegmentId segment) const {
+    return data_begin + (std::uint64_t{to_integer(segment)} << geometry.segment_shift);
+  }
+  // Whether the range is non-empty and lies inside one segment.
+  [[nodiscard]] bool is_in_one_segment(PoolOffset offset, std::uint64_t size) const {
+    const std::uint64_t first = to_integer(offset);
+    return size != 0 && offset >= data_begin && offset < data_end &&
+           (first ^ (first + size - 1)) >> geometry.segment_shift == 0;
+  }
+
+  Geometry geometry;
+  PoolParameters parameters;
+  PoolOffset epoch;
+  PoolOffset safe_epoch;
+  // The number of lease scans by nodes that were not ticking. It shares the line of `safe_epoch`.
+  PoolOffset backup_scan_count;
+  PoolOffset signals;
+  // kTokenStripeCount lines.
+  PoolOffset lock_tokens;
+  // `epoch`, `safe_epoch` and `lock_tokens` have two more replicas each, this many bytes apart.
+  std::uint64_t replica_stride_bytes;
+  // A SegmentWords and a UsageWords for each segment; see core/heap/segment_state.h.
+  PoolOffset segment_words;
+  PoolOffset segment_usage;
+  // The eviction policy's record of recent loads: a line for its clock, and then its entries.
+  PoolOffset load_history;
+  std::uint64_t load_history_entry_count;
+  BucketArray locks;
+  // Two words for each word of `locks`.
+  PoolOffset lock_grants;
+  BucketArray load_locks;
+  // One progress counter for each word of `load_locks`.
+  PoolOffset load_progress;
+  // One word for each port; see core/recovery/rollback.h.
+  PoolOffset recovery_words;
+  // The descriptors of core/index/transaction_table.h.
+  PoolOffset transactions;
+  // The words of core/heap/pin_table.h.
+  PoolOffset pin_hosts;
+  PoolOffset pin_planes;
+  BucketArray index;
+  PoolOffset data_begin;
+  PoolOffset data_end;
+};
+
+}  // namespace rackpool

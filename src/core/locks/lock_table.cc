@@ -1,0 +1,121 @@
+#include "core/locks/lock_table.h"
+
+#include "core/index/tentative_insert.h"
+
+namespace rackpool {
+namespace {
+
+using Outcome = LockTable::Attempt::Outcome;
+
+constexpr std::uint64_t kFingerprintMask = ~(kIncarnationMask | Slot::kTentativeBit);
+
+constexpr std::uint64_t kFreeWord = 0;
+
+Incarnation get_holder(std::uint64_t word) { return Incarnation{word & kIncarnationMask}; }
+
+// A damaged word gives some other port, which `get_holder_state` recognises.
+PoolOffset get_holder_port_offset(const Layout& layout, std::uint64_t word) {
+  const std::uint32_t id = to_integer(get_node_id(get_holder(word)));
+  return Geometry::get_port_offset(NodeId{id < layout.geometry.port_count ? id : 0});
+}
+
+HolderState get_holder_state(std::uint64_t word, std::uint64_t port_word) {
+  const Incarnation holder = get_holder(word);
+  const PortWord port = PortWord::decode(port_word);
+  if (to_integer(holder) < kMaxNodeCount || holder > port.incarnation ||
+      get_node_id(holder) != get_node_id(port.incarnation)) {
+    return HolderState::invalid;
+  }
+  const bool is_revoked =
+      port.has_revoked(holder) ||
+      (RACKPOOL_MUTANT(free_lock_of_revoking_holder) && port.state == PortState::revoking);
+  return is_revoked ? HolderState::gone : HolderState::unrevoked;
+}
+
+}  // namespace
+
+bool is_same_lock(std::uint64_t word, std::uint64_t other) {
+  return ((word ^ other) & kFingerprintMask) == 0;
+}
+
+HolderState load_holder_state(Port& port, const Layout& layout, std::uint64_t word) {
+  if (word == kFreeWord) return HolderState::gone;
+  return get_holder_state(word, port.load_word(get_holder_port_offset(layout, word)));
+}
+
+std::uint64_t LockTable::hash_name(Key name) const {
+  return hash_text(name.name, hash_text(name.tenant, ~layout_.parameters.hash_seed));
+}
+
+LockTable::Attempt LockTable::try_acquire(std::uint64_t name_hash) {
+  const BucketPair buckets = BucketPair::select(buckets_, name_hash);
+  const std::uint64_t fingerprint = name_hash << kIncarnationBits & kFingerprintMask;
+  const std::uint64_t word = fingerprint | to_integer(port_.get_incarnation());
+  std::unique_lock lock(attempt_mutexes_[name_hash % attempt_mutexes_.size()], std::defer_lock);
+  if (!RACKPOOL_MUTANT(skip_lock_attempt_mutex)) lock.lock();
+
+  std::array<std::uint64_t, kPairSlotCount> words;
+  port_.load_word_lines(buckets.lines, words);
+  for (std::size_t position = 0; position < words.size(); ++position) {
+    const LockEntry entry{buckets.get_slot_offset(position), words[position]};
+    if (entry.word == kAllOnes && !port_.is_attached()) return {Outcome::detached};
+    if (entry.word == kFreeWord || Slot(entry.word).is_tentative() ||
+        !is_same_lock(word, entry.word))
+      continue;
+    if (load_holder_state(port_, layout_, entry.word) == HolderState::unrevoked)
+      return {Outcome::held, entry};
+    erase(entry);
+    RACKPOOL_EVENT(revoked_lock_erased);
+    words[position] = kFreeWord;
+  }
+  return insert(buckets, words, word);
+}
+
+LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
+                                     std::uint64_t word) {
+  const auto is_rival_word = [word](std::uint64_t other) { return is_same_lock(word, other); };
+  if (yield_to_tentative_rival(port_, buckets_, buckets, words, is_rival_word))
+    return {Outcome::contended};
+  const auto count_empty = [words](std::size_t bucket) {
+    return std::ranges::count(words.subspan(bucket * kWordsPerLine, kWordsPerLine), kFreeWord);
+  };
+  // Revoked holders' words would fill the table, and distort the choice of the emptier bucket.
+  const bool is_crowded =
+      std::min(count_empty(0), count_empty(1)) <= std::ptrdiff_t{kWordsPerLine / 2};
+  if (is_crowded && erase_revoked(buckets, words)) return {Outcome::contended};
+  const std::size_t first = count_empty(1) > count_empty(0) ? kWordsPerLine : 0;
+  const auto position = static_cast<std::size_t>(
+      std::find(words.begin() + first, words.end(), kFreeWord) - words.begin());
+  if (position == words.size()) return {Outcome::table_full};
+
+  const InsertOutcome outcome = insert_tentatively(
+      port_, buckets_, buckets, position, {kFreeWord, word | Slot::kTentativeBit, word},
+      is_rival_word, [](std::uint64_t) { return true; });
+  if (outcome == InsertOutcome::committed) {
+    return {Outcome::acquired, {buckets.get_slot_offset(position), word}};
+  }
+  return {outcome == InsertOutcome::retry ? Outcome::contended : Outcome::detached};
+}
+
+bool LockTable::erase(const LockEntry& entry) {
+  return port_.compare_exchange(entry.slot, entry.word, kFreeWord) == entry.word;
+}
+
+bool LockTable::erase_revoked(const BucketPair& buckets, PairWords words) {
+  std::array<WordOperation, kPairSlotCount> loads;
+  for (std::size_t index = 0; index < words.size(); ++index)
+    loads[index].offset = get_holder_port_offset(layout_, words[index]);
+  port_.execute(loads);
+  std::vector<WordOperation> erasures;
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    if (words[index] != kFreeWord &&
+        get_holder_state(words[index], loads[index].result) != HolderState::unrevoked) {
+      erasures.push_back({WordOperation::Kind::compare_exchange, buckets.get_slot_offset(index),
+                          kFreeWord, words[index]});
+    }
+  }
+  port_.execute(erasures);
+  return !erasures.empty();
+}
+
+}  // namespace rackpool

@@ -1,0 +1,107 @@
+#include "core/membership/lease_scan.h"
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "core/membership/replicated_counter.h"
+
+namespace rackpool {
+namespace {
+
+// The port word, the lease's replica and the lease, in the reverse order of their stores, and the
+// heartbeat.
+constexpr std::size_t kLoadsPerPort = 4;
+
+// The two lease words of a record.
+struct LeaseRange {
+  Epoch lower{};
+  Epoch upper{};
+  // Null if both are valid.
+  const char* damage = nullptr;
+};
+
+LeaseRange decode_lease_words(NodeId id, std::uint64_t word, std::uint64_t replica_word,
+                              Epoch final_epoch) {
+  const bool is_trusted = RACKPOOL_MUTANT(trust_future_record);
+  const std::optional<Epoch> lease = decode_lease(id, word);
+  const std::optional<Epoch> replica =
+      replica_word == 0 || is_trusted ? lease : decode_lease(id, replica_word);
+  if (!lease || !replica) return {.damage = "its record is malformed"};
+  const auto [lower, upper] = std::minmax(*lease, *replica);
+  if (upper > final_epoch && !is_trusted) return {.damage = "its record names a future epoch"};
+  return {lower, upper};
+}
+
+}  // namespace
+
+void EpochHistory::record(Epoch epoch, TimePoint now) {
+  if (epoch == latest_.epoch) return;
+  const Duration step = std::max(now - latest_.time, Duration{});
+  watched_time_ += RACKPOOL_MUTANT(count_whole_stall) ? step : std::min(step, max_step_);
+  latest_ = {epoch, now};
+  // The bound matters only while this node's clock is stopped.
+  if (recent_.size() < kMaxLagEpochs) recent_.push_back({epoch, watched_time_});
+  while (!recent_.empty() && watched_time_ - recent_.front().time >= max_age_) {
+    deadline_epoch_ = recent_.front().epoch;
+    recent_.pop_front();
+  }
+}
+
+std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, const DeadlineEpochs& deadlines) {
+  const Geometry& geometry = layout_.geometry;
+  if (operations_.empty()) {
+    for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
+      const PoolOffset record = geometry.get_record_offset(NodeId{id});
+      operations_.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
+      operations_.push_back({.offset = record + offsetof(NodeRecord, lease_replica)});
+      operations_.push_back({.offset = record + offsetof(NodeRecord, lease)});
+      operations_.push_back({.offset = record + offsetof(NodeRecord, heartbeat)});
+    }
+    std::ranges::copy(ReplicatedCounter(layout_, layout_.epoch).make_loads(),
+                      std::back_inserter(operations_));
+  }
+  port_.execute(operations_);
+  if (!port_.confirm_round_trips()) return std::nullopt;
+  // Another node may have ticked during the scan, so only this epoch bounds a valid record.
+  const Epoch final_epoch{
+      ReplicatedCounter::decode(std::span(operations_).last<kReplicaCount>()).get_median()};
+
+  LeaseScan result{.safe_epoch = epoch, .safe_epoch_limit = epoch};
+  for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
+    const WordOperation* const loads = &operations_[kLoadsPerPort * id];
+    const PortWord port = PortWord::decode(loads[0].result);
+    result.revoked_count += count_revoked_incarnations(port);
+    if (port.state == PortState::unused || port.state == PortState::revoked) continue;
+
+    const LeaseRange lease =
+        decode_lease_words(NodeId{id}, loads[2].result, loads[1].result, final_epoch);
+    const Epoch heartbeat =
+        std::max(lease.lower, decode_lease(NodeId{id}, loads[3].result).value_or(Epoch{}));
+    const bool is_silent = heartbeat < deadlines.heartbeat;
+    const std::size_t expired_count = result.expired.size();
+    if (port.state != PortState::attached) {
+      result.expired.push_back({port.incarnation, "its port is detached"});
+    } else if (lease.damage != nullptr) {
+      result.expired.push_back({port.incarnation, lease.damage, /*is_damaged=*/true});
+      RACKPOOL_EVENT(damaged_record_found);
+    } else if ((is_silent || lease.lower < deadlines.lease) &&
+               !RACKPOOL_MUTANT(skip_lease_expiry)) {
+      result.expired.push_back(
+          {port.incarnation,
+           concatenate("it missed renew_deadline and lags by ", count_lag(lease.lower, epoch),
+                       is_silent ? " epochs" : " epochs in an open read section")});
+      RACKPOOL_EVENT(expired_record_found);
+    }
+    // An expired record holds back the grace period until its revocation is complete.
+    if (result.expired.size() != expired_count && RACKPOOL_MUTANT(end_grace_period_on_expiry))
+      continue;
+    result.safe_epoch = std::min(result.safe_epoch, lease.lower);
+    // A lease without a replica was read before the attach, and may be older than the safe epoch.
+    if (lease.damage == nullptr && loads[1].result != 0) {
+      result.safe_epoch_limit = std::min(result.safe_epoch_limit, lease.upper);
+    }
+  }
+  return result;
+}
+
+}  // namespace rackpool

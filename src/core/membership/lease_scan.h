@@ -1,0 +1,82 @@
+// The failure detector: which records have expired, and how far the grace period has come.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/fabric/port.h"
+#include "core/layout/layout.h"
+#include "core/layout/node_record.h"
+
+namespace rackpool {
+
+// When this node saw each epoch, as far back as `max_age`. Its clock advances only with ticks, and
+// by at most `max_step` between two, so it never overestimates an age.
+class EpochHistory {
+ public:
+  EpochHistory(Duration max_age, Duration max_step) : max_age_(max_age), max_step_(max_step) {}
+
+  // `now` must have been read after `epoch`, so that no epoch appears older than it is.
+  void record(Epoch epoch, TimePoint now);
+  // The latest epoch that was seen at least `max_age` ago, or 0.
+  [[nodiscard]] Epoch get_deadline_epoch() const { return deadline_epoch_; }
+  [[nodiscard]] TimePoint get_last_change_time() const { return latest_.time; }
+
+ private:
+  struct Observation {
+    Epoch epoch;
+    TimePoint time;
+  };
+  Duration max_age_;
+  Duration max_step_;
+  Observation latest_{Epoch{kAllOnes}, {}};
+  // On the clock that advances with ticks.
+  TimePoint watched_time_;
+  std::deque<Observation> recent_;
+  Epoch deadline_epoch_{};
+};
+
+[[nodiscard]] inline std::uint64_t count_revoked_incarnations(const PortWord& port) {
+  if (port.state == PortState::unused || port.state > PortState::revoked) return 0;
+  return (to_integer(port.incarnation) >> kNodeIdBits) - (port.state == PortState::revoked ? 0 : 1);
+}
+
+struct ExpiredLease {
+  Incarnation incarnation;
+  std::string reason;
+  bool is_damaged = false;
+};
+
+struct LeaseScan {
+  // The minimum over all unrevoked incarnations, or 0 if the record of one is damaged.
+  Epoch safe_epoch{};
+  // No earlier scan can have found a higher safe epoch.
+  Epoch safe_epoch_limit{};
+  std::vector<ExpiredLease> expired;
+  // The number of incarnations that were ever revoked in this pool.
+  std::uint64_t revoked_count = 0;
+};
+
+// Heartbeats and leases before these epochs have expired.
+struct DeadlineEpochs {
+  Epoch heartbeat{};
+  Epoch lease{};
+};
+
+class LeaseScanner {
+ public:
+  LeaseScanner(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
+
+  // Reads every record in one round trip. Both arguments must have been determined before the call.
+  // Returns nullopt if the port is detached.
+  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, const DeadlineEpochs& deadlines);
+
+ private:
+  Port& port_;
+  const Layout& layout_;
+  std::vector<WordOperation> operations_;
+};
+
+}  // namespace rackpool

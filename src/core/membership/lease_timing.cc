@@ -1,0 +1,66 @@
+#include "core/membership/lease_timing.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace rackpool {
+namespace {
+
+// Over a network, a larger rack halves its lease traffic at the price of a longer grace period. Two
+// round trips in each tick of 16 ms are 8,000 a second at this size.
+constexpr std::uint64_t kMaxPromptNodeCount = 64;
+// A waiter for a lock may exceed its timeout by this much.
+constexpr Duration kMaxLockExtension = std::chrono::seconds(6);
+
+// The time between a missed deadline and the promised fence.
+Duration compute_slack(const PoolParameters& parameters) {
+  return std::min(parameters.lease_duration - parameters.renew_deadline, parameters.renew_deadline);
+}
+
+}  // namespace
+
+LeaseTiming::LeaseTiming(const PoolParameters& parameters, Duration renewal_cost)
+    : parameters(parameters),
+      defers_renewal(renewal_cost != Duration{} && parameters.node_count > kMaxPromptNodeCount),
+      max_heartbeat_age(parameters.renew_deadline),
+      max_lease_age(parameters.renew_deadline),
+      max_counted_gap(parameters.renew_deadline / 4),
+      boost_age(parameters.renew_deadline / 5),
+      // It outlasts every pause that does not get the node fenced, and ends within the lease.
+      lock_extension(
+          std::min(parameters.renew_deadline + compute_slack(parameters) / 2, kMaxLockExtension)) {
+  // A deferred record is at least one interval old when it is stored. Most of the slack stays for
+  // the takeover, the revocations and the rollback after many nodes have failed at once.
+  if (defers_renewal) max_heartbeat_age += compute_slack(parameters) / 8;
+  // A section of a dozen round trips slows down with the network. A node that still renews needs no
+  // takeover and only a small rollback, so its sections get half of the slack.
+  if (renewal_cost != Duration{}) max_lease_age += compute_slack(parameters) / 2;
+}
+
+// At least four renewals fit in the deadline, so one retransmission does not miss it.
+Duration LeaseTiming::compute_renewal_interval(Duration renewal_cost) const {
+  if (!defers_renewal) return parameters.tick_interval;
+  return std::clamp(renewal_cost * static_cast<std::int64_t>(parameters.node_count),
+                    parameters.tick_interval, parameters.renew_deadline / 4);
+}
+
+Duration LeaseTiming::compute_takeover_delay(Duration iteration_duration, double jitter) const {
+  // The ticker makes about twice the round trips of another node, so three periods without a tick
+  // suggest a failure. A takeover delays fences, hence the limit. One late tick is normal.
+  const Duration period = std::max(parameters.tick_interval, iteration_duration);
+  const Duration delay =
+      std::max(std::min(3 * period, max_counted_gap / 2), 2 * parameters.tick_interval);
+  return std::chrono::duration_cast<Duration>(delay * (1 + jitter / 2));
+}
+
+// From an eighth to a half of the time that is left for the fence, in steps. Each step is half as
+// likely as the next later one, so about one node of the rack takes the first.
+Duration LeaseTiming::compute_backup_scan_delay(std::uint64_t random) const {
+  const Duration remaining =
+      parameters.renew_deadline + compute_slack(parameters) - max_heartbeat_age;
+  const int step_count = static_cast<int>(std::bit_width(parameters.node_count));
+  const int early_step_count = std::min(std::countr_zero(random), step_count);
+  return remaining / 2 - (remaining / 2 - remaining / 8) * early_step_count / step_count;
+}
+
+}  // namespace rackpool

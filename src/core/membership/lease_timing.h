@@ -1,0 +1,40 @@
+// Every duration of the lease protocol, derived from the pool's settings. None of them affects the
+// safety of reads. The measurements behind them are in journal/slow-networks.md.
+#pragma once
+
+#include "core/base/runtime.h"
+#include "core/layout/layout.h"
+
+namespace rackpool {
+
+struct LeaseTiming {
+  // `renewal_cost` is Port::get_renewal_cost, which is zero unless the fabric is a network.
+  LeaseTiming(const PoolParameters& parameters, Duration renewal_cost);
+
+  [[nodiscard]] Duration compute_renewal_interval(Duration renewal_cost) const;
+  // By how much the epochs of two healthy nodes can differ, two renewals apart.
+  [[nodiscard]] std::uint64_t get_max_epoch_skew() const {
+    return 1 + (defers_renewal ? parameters.renew_deadline / 2 / parameters.tick_interval : 0);
+  }
+  // How long the epoch must stand still before this node ticks. `iteration_duration` is what the
+  // round trips of its own last renewal took, and `jitter` is in [0, 1).
+  [[nodiscard]] Duration compute_takeover_delay(Duration iteration_duration, double jitter) const;
+  // How long this node leaves an expired record to the ticker and to the other nodes.
+  [[nodiscard]] Duration compute_backup_scan_delay(std::uint64_t random) const;
+
+  PoolParameters parameters;
+  // Whether a renewal is one round trip, which stores the epoch that the previous renewal loaded.
+  bool defers_renewal;
+  // A node is fenced once its heartbeat or its lease is this old. An open section ages the lease.
+  Duration max_heartbeat_age;
+  Duration max_lease_age;
+  // A longer gap between two ticks counts as this much, so that no healthy node is fenced when the
+  // whole rack resumes after a stall.
+  Duration max_counted_gap;
+  // The thread of a section gets real-time priority at this age, long before the section expires.
+  Duration boost_age;
+  // How long the extension of a lock outlasts its holder's revocation, at most.
+  Duration lock_extension;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,62 @@
+#include "core/membership/section_table.h"
+
+#include <algorithm>
+
+namespace rackpool {
+
+SectionTable::Slot& SectionTable::claim_slot() {
+  const std::lock_guard lock(slots_mutex_);
+  if (!free_slots_.empty()) {
+    Slot& slot = *free_slots_.back();
+    free_slots_.pop_back();
+    return slot;
+  }
+  Slot& slot = slots_.emplace_back();
+  slot.previous = last_slot_.load();
+  last_slot_.store(&slot);
+  return slot;
+}
+
+void SectionTable::release_slot(Slot& slot) {
+  const std::lock_guard lock(slots_mutex_);
+  free_slots_.push_back(&slot);
+}
+
+Epoch SectionTable::advance(Epoch epoch) {
+  // Orders the new node epoch before the scan; pairs with the store in `enter`.
+  if (!RACKPOOL_MUTANT(scan_slots_before_epoch_store)) node_epoch_.store(epoch);
+  Epoch minimum = epoch;
+  for (const Slot* slot = last_slot_.load(); slot != nullptr; slot = slot->previous) {
+    RACKPOOL_SCHEDULE_POINT();
+    minimum = std::min(minimum, slot->epoch.load());
+  }
+  if (RACKPOOL_MUTANT(scan_slots_before_epoch_store)) {
+    RACKPOOL_SCHEDULE_POINT();
+    node_epoch_.store(epoch);
+  }
+  // A thread that paused before its announcement stores an old epoch, but its section has the
+  // reloaded one. The quiescent epoch therefore never needs to fall.
+  quiescent_epoch_ = std::max(quiescent_epoch_, minimum);
+  return quiescent_epoch_;
+}
+
+void SectionTable::boost_sections_before(Epoch epoch) {
+  // A thread that left its section while it was being boosted has not ended that boost itself.
+  std::erase_if(boosts_, [epoch](const Boost& boost) {
+    if (boost.epoch < epoch && boost.slot->epoch.load() == boost.epoch) return false;
+    boost.slot->is_boosted.store(false);
+    set_priority_boost(boost.thread_id, false);
+    return true;
+  });
+  if (quiescent_epoch_ >= epoch) return;
+  for (Slot* slot = last_slot_.load(); slot != nullptr; slot = slot->previous) {
+    const Boost boost{slot, slot->epoch.load(), slot->thread_id.load()};
+    if (boost.epoch >= epoch || slot->is_boosted.load() || !has_default_priority(boost.thread_id))
+      continue;
+    slot->is_boosted.store(true);
+    set_priority_boost(boost.thread_id, true);
+    boosts_.push_back(boost);
+  }
+}
+
+}  // namespace rackpool

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "core/fabric/port.h"
+#include "core/layout/layout.h"
+#include "core/membership/section_table.h"
+
+namespace rackpool {
+
+// This node's view of the rack-wide signals. Thread-safe.
+class SignalBoard {
+ public:
+  SignalBoard(Port& port, const Layout& layout, const SectionTable& sections)
+      : port_(port), layout_(layout), sections_(sections) {}
+
+  // It costs the rack at most one atomic per node and tick.
+  void raise_once_per_tick(Signal signal) {
+    const Epoch epoch = sections_.get_node_epoch() + 1;
+    std::atomic<Epoch>& raised_epoch = raised_epochs_[to_integer(signal)];
+    if (raised_epoch.load(std::memory_order_relaxed) != epoch &&
+        raised_epoch.exchange(epoch) != epoch)
+      port_.fetch_add(layout_.get_signal_offset(signal), 1);
+  }
+  // The same without a round trip, and up to a tick later.
+  void raise_with_next_poll(Signal signal) { is_pending_[to_integer(signal)].store(true); }
+
+  // While it exists, each poll adds one to the signal, however slowly its thread runs.
+  class Hold {
+   public:
+    Hold(SignalBoard& board, Signal signal) : count_(board.hold_counts_[to_integer(signal)]) {
+      ++count_;
+    }
+    Hold(const Hold&) = delete;
+    ~Hold() { --count_; }
+
+   private:
+    std::atomic<std::uint32_t>& count_;
+  };
+
+  [[nodiscard]] std::uint32_t get_hold_count(Signal signal) const {
+    return hold_counts_[to_integer(signal)].load();
+  }
+
+  // Executes `operations`, raises the signals that are pending or held, and loads all signals, in
+  // one round trip. Agent thread only.
+  void poll(std::vector<WordOperation>& operations);
+
+  [[nodiscard]] std::uint64_t load_value(Signal signal) {
+    return port_.load_word(layout_.get_signal_offset(signal));
+  }
+  // By how much the signal rose between the last two polls.
+  [[nodiscard]] std::uint64_t get_increase(Signal signal) const {
+    return increases_[to_integer(signal)].load();
+  }
+  // Whether this node saw the signal change within the last `tick_count` ticks.
+  [[nodiscard]] bool was_raised_within(Signal signal, std::uint64_t tick_count) const {
+    const Epoch epoch = change_epochs_[to_integer(signal)].load(std::memory_order_relaxed);
+    return epoch != Epoch{} && count_lag(epoch, sections_.get_node_epoch()) <= tick_count;
+  }
+  // Whether a state that is signalled once per tick still lasts.
+  [[nodiscard]] bool is_active(Signal signal) const { return was_raised_within(signal, 3); }
+
+ private:
+  static constexpr std::size_t kCount = to_integer(Signal::count);
+
+  Port& port_;
+  const Layout& layout_;
+  const SectionTable& sections_;
+  std::array<std::atomic<std::uint64_t>, kCount> values_{};
+  std::array<std::atomic<Epoch>, kCount> change_epochs_{};
+  std::array<std::atomic<std::uint64_t>, kCount> increases_{};
+  bool has_polled_ = false;
+  std::array<std::atomic<Epoch>, kCount> raised_epochs_{};
+  std::array<std::atomic<bool>, kCount> is_pending_{};
+  std::array<std::atomic<std::uint32_t>, kCount> hold_counts_{};
+};
+
+}  // namespace rackpool

@@ -1,0 +1,42 @@
+// Entry points for the page cache, the simulator, fault injection and the benchmarks. They are not
+// part of the public library.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/base/runtime.h"
+#include "core/fabric/link.h"
+#include "core/layout/layout.h"
+#include "core/node/tuning.h"
+#include "rackpool/node.h"
+#include "rackpool/page_cache.h"
+#include "rackpool/pool.h"
+
+namespace rackpool {
+
+// Connects to the pool. It is called again for each rejoin.
+using FabricFactory = std::function<Result<std::shared_ptr<Fabric>>()>;
+
+// Checks a value for JoinOptions::cache_bytes. The error calls it `name`.
+[[nodiscard]] Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes);
+
+// Returns the options that a pool was created with. It needs no pool process.
+[[nodiscard]] Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file);
+
+struct detail::Access {
+  // `runtime` must outlive the node and all its sessions and locks.
+  [[nodiscard]] static Result<Node> join(FabricFactory open_pool, Runtime& runtime,
+                                         const JoinOptions& options, const Tuning& tuning = {});
+  [[nodiscard]] static Result<Inspector> open_inspector(std::shared_ptr<Fabric> fabric,
+                                                        Runtime& runtime = get_system_runtime());
+  // Does nothing while the node has no incarnation.
+  static void inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
+                                 const std::function<void(PoolOffset)>& before_line_store = {});
+
+  [[nodiscard]] static SessionState& get_state(Session& session) { return *session.state_; }
+  [[nodiscard]] static Session make_session(std::unique_ptr<SessionState> state);
+  [[nodiscard]] static LoadLock make_load_lock(std::unique_ptr<LoadLockState> state);
+};
+
+}  // namespace rackpool

@@ -1,0 +1,223 @@
+#include "core/node/allocator.h"
+
+#include "core/node/member.h"
+
+namespace rackpool {
+
+// For how many leases a value waits at most.
+constexpr int kMaxLeaseCount = 5;
+// All nodes together claim at most 1 / kSurveyErrorDivisor of the pool on outdated surveys.
+constexpr std::uint64_t kSurveyErrorDivisor = 256;
+constexpr std::uint64_t kMaxSurveyReuseCount = 15;
+
+// The timeout covers the closing of other nodes' idle segments, their cleaning and a grace period.
+Allocator::Allocator(Member& member)
+    : member_(member),
+      table_(member.segments),
+      quiet_timeout_(6 * get_sealing_interval(member.layout) +
+                     (member.layout.parameters.incoherence_bound + 16) *
+                         member.layout.parameters.tick_interval),
+      max_survey_reuse_count_(
+          std::min(member.layout.geometry.segment_count /
+                       (kSurveyErrorDivisor * member.layout.parameters.node_count +
+                        SegmentTable::kSampleSize + 1),
+                   kMaxSurveyReuseCount)) {}
+
+Status Allocator::add_draft(const AllocationRequest& request) {
+  RACKPOOL_TRY(ensure_room(request));
+  const std::uint64_t other_bytes = draft_bytes_.fetch_add(request.bytes);
+  if (other_bytes + request.bytes <= member_.layout.geometry.get_segment_bytes() ||
+      other_bytes <= member_.survey_space().estimate_bytes_for_values()) {
+    return {};
+  }
+  remove_draft(request.bytes);
+  RACKPOOL_TRY(member_.check_attached());
+  return refuse_allocation(request, Shortage::value_limit);
+}
+
+Status Allocator::ensure_room(const AllocationRequest& request) {
+  SignalBoard& signals = member_.signals;
+  // A value waits through several failures in a row, each of which stalls the grace period until
+  // its fence. A page does not: its reader is better served uncached. Sleeps are counted as well as
+  // time, so a stopped clock ends the wait too.
+  const bool is_value = request.kind == ObjectKind::value;
+  const Duration total_timeout =
+      quiet_timeout_ + (is_value ? kMaxLeaseCount : 0) * member_.layout.parameters.lease_duration;
+  Duration wait_duration{};
+  // Only of the sleeps, so that a thread which gets no processor does not turn into a refusal.
+  Duration quiet_duration{};
+  std::optional<SignalBoard::Hold> pressure;
+  std::optional<SignalBoard::Hold> priority;
+  while (true) {
+    const TimePoint attempt_time = member_.runtime.get_time();
+    std::unique_lock lock(claim_mutex_);
+    const TimePoint locked_time = member_.runtime.get_time();
+    if (member_.heap.has_room(request.kind, request.bytes)) return {};
+    const Shortage shortage = open_segment(request);
+    if (shortage == Shortage::none) return {};
+    if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
+
+    RACKPOOL_EVENT(allocation_under_pressure);
+    const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
+    signals.raise_with_next_poll(Signal::pressure);
+    if (awaits_cleaning) signals.raise_with_next_poll(Signal::value_priority);
+    if (!request.may_wait && !RACKPOOL_MUTANT(wait_inside_section))
+      return refuse_allocation(request, shortage);
+    if (!pressure) {
+      if (!awaits_cleaning && repeats_refusal(request.kind, shortage))
+        return refuse_allocation(request, shortage);
+      pressure.emplace(signals, Signal::pressure);
+      member_.sealing.request_sealing();
+    }
+    priority.reset();
+    if (awaits_cleaning) priority.emplace(signals, Signal::value_priority);
+    if (awaits_cleaning || member_.membership.is_grace_period_stalled()) quiet_duration = {};
+    if (wait_duration >= total_timeout || quiet_duration >= quiet_timeout_) {
+      last_refusal_ = {request.kind, shortage, member_.runtime.get_time(),
+                       signals.load_value(Signal::reclamation)};
+      return refuse_allocation(request, shortage);
+    }
+    lock.unlock();
+    // The first waiter leaves its processor to the cleaning job.
+    const Duration attempt_duration = member_.runtime.get_time() - locked_time;
+    const bool has_cleaned = awaits_cleaning &&
+                             signals.get_hold_count(Signal::value_priority) > 1 &&
+                             member_.cleaning.help_cleaning();
+    const Duration sleep_duration = has_cleaned ? Duration(1) : back_off(attempt_duration);
+    quiet_duration += sleep_duration;
+    wait_duration += std::max(sleep_duration, member_.runtime.get_time() - attempt_time);
+  }
+}
+
+// An attempt takes up to ten round trips, and a rack of waiting threads would starve the cleaning
+// that they wait for. However many wait, they together keep only a few attempts in flight.
+Duration Allocator::back_off(Duration attempt_duration) {
+  constexpr std::uint64_t kConcurrentAttemptCount = 2;
+  const PoolParameters& parameters = member_.layout.parameters;
+  const std::uint64_t waiter_count = std::min<std::uint64_t>(
+      member_.signals.get_increase(Signal::pressure), kMaxNodeCount * kConcurrentAttemptCount);
+  const Duration limit = std::clamp<Duration>(
+      attempt_duration * static_cast<std::int64_t>(waiter_count / kConcurrentAttemptCount),
+      parameters.tick_interval / 2, parameters.renew_deadline * 2 / 3);
+  const Duration delay = limit / 2 + member_.runtime.get_random_duration(limit);
+  member_.runtime.sleep_for(delay);
+  member_.port.wait_for_admission();
+  return delay;
+}
+
+Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
+  if (const auto id = std::exchange(last_segments_[to_integer(request.kind)], std::nullopt)) {
+    if (const auto segment = table_.reopen_segment(*id, get_label(request.kind), request.bytes))
+      return add_segment(*segment);
+  }
+  const TimePoint now = member_.runtime.get_time();
+  if (survey_ && survey_reuse_count_++ < max_survey_reuse_count_ &&
+      now - survey_time_ < member_.layout.parameters.renew_deadline &&
+      open_surveyed_segment(request, *survey_) == Shortage::none) {
+    return Shortage::none;
+  }
+  survey_.emplace(member_.survey_space());
+  survey_time_ = now;
+  survey_reuse_count_ = 0;
+  const Shortage shortage = open_surveyed_segment(request, *survey_);
+  if (shortage == Shortage::none) return shortage;
+  const bool is_within_quota =
+      shortage != Shortage::tenant_quota || get_quota_headroom(request, *survey_) >= 0;
+  survey_.reset();
+  if (is_within_quota) {
+    member_.cleaning.request_space({.is_for_values = request.kind == ObjectKind::value,
+                                    .is_waiting = true,
+                                    .needs_tail = shortage == Shortage::tenant_quota});
+  }
+  return shortage;
+}
+
+Allocator::Shortage Allocator::add_segment(const Segment& segment) {
+  last_segments_[to_integer(segment.get_kind())] = segment.id;
+  member_.heap.add_segment(segment);
+  return Shortage::none;
+}
+
+Allocator::Shortage Allocator::open_surveyed_segment(const AllocationRequest& request,
+                                                     SpaceSurvey& survey) {
+  const std::uint8_t label = get_label(request.kind);
+  const bool is_value = request.kind == ObjectKind::value;
+  // A tail is already charged to the quota, so it needs no headroom.
+  const double headroom = get_quota_headroom(request, survey);
+  Shortage shortage = headroom < 1 ? Shortage::tenant_quota : check_limits(request, survey, 1);
+  if (headroom < 0) return shortage;
+  std::optional<Segment> segment =
+      table_.open_segment(survey.get_sample(), label, request.bytes, shortage == Shortage::none);
+  const bool is_new = segment && segment->permission.sealed_bytes == 0;
+  if (is_new && is_value && max_survey_reuse_count_ == 0 &&
+      (survey.is_near_quota() || survey.is_near_value_limit())) {
+    // Other nodes may have passed the first check at the same time.
+    table_.record_tenant(member_.layout.get_segment_offset(segment->id), 1, request.tenant);
+    const SpaceSurvey later = member_.survey_space(survey.get_seed());
+    shortage = get_quota_headroom(request, later) < 0 ? Shortage::tenant_quota
+                                                      : check_limits(request, later, 0);
+    if (shortage != Shortage::none) table_.free_segment(*std::exchange(segment, std::nullopt));
+  } else if (is_new && !is_value) {
+    member_.page_usage.initialize_segment(segment->id, survey.estimate_page_segment_count());
+    last_refusal_.reset();
+  }
+  if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
+  if (survey.is_low()) member_.cleaning.request_space({.is_for_values = is_value});
+  return add_segment(*segment);
+}
+
+Allocator::Shortage Allocator::check_limits(const AllocationRequest& request,
+                                            const SpaceSurvey& survey, int needed_count) {
+  if (request.kind == ObjectKind::page) {
+    // Pages leave a free segment for each value that waits.
+    const SignalBoard& signals = member_.signals;
+    const bool yields_to_values =
+        signals.is_active(Signal::value_priority) &&
+        survey.estimate_free_segment_count() <=
+            std::max<std::uint64_t>(signals.get_increase(Signal::value_priority), 1);
+    return yields_to_values ? Shortage::no_free_segment : Shortage::none;
+  }
+  if (!survey.permits_value_segments(needed_count))
+    return survey.can_compact() ? Shortage::needs_compaction : Shortage::value_limit;
+  const bool yields_to_cleaners =
+      needed_count != 0 && request.may_wait && survey.are_cleaners_starved();
+  return yields_to_cleaners ? Shortage::no_free_segment : Shortage::none;
+}
+
+// The quota is always judged on the same sample. With a new one for each attempt, a tenant would
+// retry until a sample happens to favour it.
+double Allocator::get_quota_headroom(const AllocationRequest& request, const SpaceSurvey& survey) {
+  if (request.kind == ObjectKind::page || !survey.is_near_quota()) return 1;
+  return survey.is_complete() ? survey.get_quota_headroom(request.tenant)
+                              : member_.survey_space(0).get_quota_headroom(request.tenant);
+}
+
+// On a pool that stays full, only the first refusal takes a wait. The others are immediate until
+// some node reports that it has unlinked something. Pages, which can be served uncached,
+// wait again only after a claim has succeeded.
+bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
+  return last_refusal_ && last_refusal_->kind == kind && last_refusal_->shortage == shortage &&
+         member_.runtime.get_time() - last_refusal_->time <
+             member_.layout.parameters.renew_deadline &&
+         (kind == ObjectKind::page ||
+          last_refusal_->reclamation_count == member_.signals.load_value(Signal::reclamation));
+}
+
+tl::unexpected<Error> Allocator::refuse_allocation(const AllocationRequest& request,
+                                                   Shortage shortage) {
+  RACKPOOL_EVENT(allocation_refused);
+  member_.counters->refused_count.fetch_add(1, std::memory_order_relaxed);
+  const Layout& layout = member_.layout;
+  const std::string detail =
+      concatenate("no free space for a block of ", request.bytes, " bytes in a pool of ",
+                  layout.data_end - layout.data_begin, " bytes");
+  if (shortage != Shortage::tenant_quota) {
+    return make_error(ErrorCode::full, "the pool is full: " + detail);
+  }
+  return make_error(
+      ErrorCode::full,
+      concatenate("the pool is full for tenant '", request.tenant, "', whose quota is ",
+                  layout.parameters.tenant_quota_percent, "%: ", detail));
+}
+
+}  // namespace rackpool

@@ -1,0 +1,104 @@
+// Gives the heap its next segment, and decides how long an allocation waits for one.
+#pragma once
+
+#include <string_view>
+
+#include "core/base/errors.h"
+#include "core/heap/heap.h"
+#include "core/reclamation/space_survey.h"
+
+namespace rackpool {
+
+struct Member;
+
+struct AllocationRequest {
+  ObjectKind kind;
+  // Of one block, or of several adjacent ones. At most a segment.
+  std::uint64_t bytes;
+  std::string_view tenant;
+  // False inside a read section, which would hold back the grace period that the wait depends on.
+  bool may_wait;
+  // As for Appender::try_append.
+  std::uint64_t aligned_position = 0;
+};
+
+// Thread-safe.
+class Allocator {
+ public:
+  explicit Allocator(Member& member);
+
+  // As Appender::try_append, but fails only with `full` or `fenced`.
+  template <typename Write>
+  [[nodiscard]] Result<PoolOffset> append(Appender& appender, const AllocationRequest& request,
+                                          const Write& write) {
+    while (true) {
+      if (const auto offset = appender.try_append(request.kind, request.bytes,
+                                                  request.aligned_position, write)) [[likely]] {
+        if (request.kind == ObjectKind::value && table_.has_tenant_sample(*offset, request.bytes))
+          table_.record_tenant(*offset, request.bytes, request.tenant);
+        return *offset;
+      }
+      // It repeats only if other sessions have filled the new segment, or it has become idle.
+      RACKPOOL_TRY(ensure_room(request));
+    }
+  }
+
+  // A draft has no block yet, since that would keep later objects from being sealed. Succeeds if
+  // the pool has room for this and the node's other drafts.
+  [[nodiscard]] Status add_draft(const AllocationRequest& request);
+  void remove_draft(std::uint64_t bytes) { draft_bytes_ -= bytes; }
+
+  // While the lock is held, the heap gets no segment.
+  [[nodiscard]] std::unique_lock<Mutex> block_claims() { return std::unique_lock(claim_mutex_); }
+
+ private:
+  enum class Shortage {
+    none,
+    // Values are within their limits, and the segments that they leave are not free yet.
+    no_free_segment,
+    // Values are at their limit, but their segments have garbage.
+    needs_compaction,
+    value_limit,
+    tenant_quota,
+  };
+
+  // What the rack looked like when a wait last ended in a refusal.
+  struct Refusal {
+    ObjectKind kind;
+    Shortage shortage;
+    TimePoint time;
+    std::uint64_t reclamation_count;
+  };
+
+  Status ensure_room(const AllocationRequest& request);
+  // Sleeps until the next attempt is due, and returns how long it asked to sleep.
+  Duration back_off(Duration attempt_duration);
+  Shortage open_segment(const AllocationRequest& request);
+  Shortage open_surveyed_segment(const AllocationRequest& request, SpaceSurvey& survey);
+  Shortage add_segment(const Segment& segment);
+  // Returns why the request may not take a free segment, or `none`. `needed_count` is 0 if `survey`
+  // already shows that segment as taken, and otherwise 1.
+  Shortage check_limits(const AllocationRequest& request, const SpaceSurvey& survey,
+                        int needed_count);
+  double get_quota_headroom(const AllocationRequest& request, const SpaceSurvey& survey);
+  bool repeats_refusal(ObjectKind kind, Shortage shortage);
+  tl::unexpected<Error> refuse_allocation(const AllocationRequest& request, Shortage shortage);
+
+  Member& member_;
+  SegmentTable& table_;
+  // How long an allocation waits after the last sign that memory may become free.
+  Duration quiet_timeout_;
+  std::atomic<std::uint64_t> draft_bytes_{0};
+  // One thread claims at a time, so that a node's threads do not each take a segment.
+  Mutex claim_mutex_;
+  // By kind: the segment that the heap got last, and may have closed for idleness.
+  std::array<std::optional<SegmentId>, 2> last_segments_;
+  // In a large pool, a few claims change too little to need a new survey for each.
+  const std::uint64_t max_survey_reuse_count_;
+  std::optional<SpaceSurvey> survey_;
+  TimePoint survey_time_{};
+  std::uint64_t survey_reuse_count_ = 0;
+  std::optional<Refusal> last_refusal_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,49 @@
+// The thread that returns the segments of revoked incarnations, and damaged ones, to normal use.
+// Nothing waits for it, and it starts only once a node has failed or something is damaged.
+#pragma once
+
+#include "core/base/worker.h"
+#include "core/recovery/index_audit.h"
+#include "core/recovery/rollback.h"
+
+namespace rackpool {
+
+struct Member;
+
+class AuditJob {
+ public:
+  explicit AuditJob(Member& member);
+
+  void stop();
+  // After `stop`: the work that this job had taken on and has not finished.
+  [[nodiscard]] Leftovers get_leftovers() const;
+
+  // Thread-safe. `segments` also repairs malformed permission words.
+  void request_work(Leftovers leftovers);
+  // Thread-safe. The segment table has unscanned segments.
+  void wake();
+
+ private:
+  Duration run_step();
+  // Returns the segments that have no valid owner and that this node may take over.
+  std::vector<Segment> list_orphans(const RecoveryState& state);
+  void take_over_segments();
+  Duration continue_audit();
+
+  Member& member_;
+  Mutex start_mutex_;
+  bool may_start_ = true;
+  std::atomic<bool> needs_takeover_{false};
+  std::atomic<bool> needs_audit_{false};
+
+  // The job's thread only.
+  // When to look again at segments that are quarantined, if there are any.
+  std::optional<TimePoint> quarantine_time_;
+  std::optional<IndexAudit> audit_;
+  // Until when the audit waits for other nodes to seal, while it still does.
+  std::optional<TimePoint> sealing_deadline_;
+  TimePoint next_audit_time_{};
+  Worker worker_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,223 @@
+#include "core/node/cleaning_job.h"
+
+#include "core/node/member.h"
+
+namespace rackpool {
+namespace {
+
+// Each request lets the job free this many segments, so that the supply catches up with demand. The
+// limit keeps a slow node from cleaning for the whole rack.
+constexpr std::uint64_t kCreditSegmentCount = 2;
+constexpr std::uint64_t kMaxCreditSegmentCount = 8;
+// Another cleaner is overtaken once it has taken this many ticks, and this many times as long as
+// this one's last attempt. Cleaners that are all slow thus leave each other alone.
+constexpr std::uint64_t kMinOvertakingEpochs = 32;
+constexpr std::uint64_t kOvertakingFactor = 4;
+// Each has up to 4 MiB of buffers, and a destination of its own.
+constexpr std::size_t kMaxHelperCount = 7;
+
+}  // namespace
+
+CleaningJob::Cleaner::Cleaner(Member& member)
+    : segments(member.port, member.layout, member.runtime, member.segments,
+               member.membership.get_sections(), member.damage) {}
+
+CleaningJob::CleaningJob(Member& member)
+    : member_(member), cleaner_(member), worker_(member.runtime) {}
+
+void CleaningJob::start() {
+  worker_.start("pool-cleaner", ThreadPriority::normal, [this] { return run_step(); });
+}
+
+Leftovers CleaningJob::finish_cleaning() {
+  if (close_destinations(Duration::zero())) return Leftovers::unknown;
+  const std::lock_guard lock(mutex_);
+  return retired_.empty() && due_.empty() && deferred_.empty() ? Leftovers::none
+                                                               : Leftovers::segments;
+}
+
+void CleaningJob::request_space(SpaceDemand demand) {
+  const std::uint64_t segment_bytes = member_.layout.geometry.get_segment_bytes();
+  {
+    const std::lock_guard lock(mutex_);
+    demand_.is_for_values |= demand.is_for_values;
+    demand_.is_waiting |= demand.is_waiting;
+    demand_.needs_tail |= demand.needs_tail;
+    credit_bytes_ = std::min(credit_bytes_ + kCreditSegmentCount * segment_bytes,
+                             kMaxCreditSegmentCount * segment_bytes);
+  }
+  worker_.wake();
+}
+
+bool CleaningJob::help_cleaning() {
+  std::unique_lock lock(mutex_);
+  if (credit_bytes_ == 0 || busy_helper_count_ >= kMaxHelperCount || worker_.is_stopping())
+    return false;
+  ++busy_helper_count_;
+  if (idle_helpers_.empty()) idle_helpers_.push_back(std::make_unique<Cleaner>(member_));
+  std::unique_ptr<Cleaner> helper = std::move(idle_helpers_.back());
+  idle_helpers_.pop_back();
+  lock.unlock();
+  const bool has_cleaned = clean_for_demand(*helper);
+  if (has_cleaned) RACKPOOL_EVENT(writer_cleaned);
+  lock.lock();
+  --busy_helper_count_;
+  idle_helpers_.push_back(std::move(helper));
+  worker_.wake();
+  return has_cleaned;
+}
+
+void CleaningJob::add_due(std::span<const SegmentId> segments) {
+  if (segments.empty()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    due_.insert(due_.end(), segments.begin(), segments.end());
+  }
+  worker_.wake();
+}
+
+// A reader that still holds one of the blocks entered its section before the block was unlinked.
+// Only an epoch that is read from the pool afterwards is as late as its own.
+void CleaningJob::add_retired(const Segment& segment) {
+  const Epoch epoch = RACKPOOL_MUTANT(retire_with_node_epoch)
+                          ? member_.membership.get_sections().get_node_epoch()
+                          : member_.membership.load_epoch();
+  {
+    const std::lock_guard lock(mutex_);
+    retired_.push_back({segment, epoch});
+  }
+  worker_.wake();
+}
+
+Duration CleaningJob::run_step() {
+  member_.port.register_thread();
+  free_expired();
+  const bool has_more_due = clean_due_segment();
+  const bool has_more_demand = clean_for_demand(cleaner_);
+  const Duration idle_timeout = 2 * get_sealing_interval(member_.layout);
+  const bool has_destination = close_destinations(idle_timeout);
+  if (has_more_due || has_more_demand) return Duration::zero();
+
+  const std::lock_guard lock(mutex_);
+  std::ranges::copy(std::exchange(deferred_, {}), std::back_inserter(due_));
+  if (!retired_.empty() || !due_.empty()) return member_.layout.parameters.tick_interval;
+  return has_destination ? idle_timeout : Worker::kUntilWoken;
+}
+
+void CleaningJob::close_destination(Cleaner& cleaner) {
+  cleaner.segments.close_destination();
+  add_due(cleaner.segments.take_due());
+}
+
+bool CleaningJob::close_destinations(Duration min_idle_duration) {
+  const auto is_idle = [&, now = member_.runtime.get_time()](const Cleaner& cleaner) {
+    return now - cleaner.last_use_time >= min_idle_duration;
+  };
+  if (is_idle(cleaner_)) close_destination(cleaner_);
+  std::unique_lock lock(mutex_);
+  while (!idle_helpers_.empty() && is_idle(*idle_helpers_.front())) {
+    const std::unique_ptr<Cleaner> helper = std::move(idle_helpers_.front());
+    idle_helpers_.erase(idle_helpers_.begin());
+    lock.unlock();
+    close_destination(*helper);
+    lock.lock();
+  }
+  return cleaner_.segments.has_destination() || !idle_helpers_.empty() || busy_helper_count_ != 0;
+}
+
+void CleaningJob::free_expired() {
+  std::unique_lock lock(mutex_);
+  while (!retired_.empty() && member_.membership.has_grace_period_ended(retired_.front().epoch)) {
+    const Segment segment = retired_.front().segment;
+    retired_.pop_front();
+    lock.unlock();
+    member_.segments.free_segment(segment);
+    lock.lock();
+  }
+}
+
+bool CleaningJob::clean_due_segment() {
+  SegmentId id{};
+  {
+    const std::lock_guard lock(mutex_);
+    if (due_.empty()) return false;
+    id = due_.back();
+    due_.pop_back();
+  }
+  member_.port.wait_for_admission(member_.layout.parameters.renew_deadline);
+  const SegmentState state = member_.segments.load_state(id);
+  if (!state.is_due(member_.layout.geometry.get_segment_bytes())) return true;
+  const SegmentCleaner::Outcome outcome =
+      is_claimed(cleaner_, state) ? SegmentCleaner::Outcome{} : clean_segment(cleaner_, state);
+  if (!outcome.retired && !outcome.needs_destination) deferred_.push_back(id);
+  return true;
+}
+
+bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
+  SpaceDemand demand;
+  std::uint64_t initial_credit_bytes = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    if (credit_bytes_ == 0) return false;
+    // A waiter repeats its request, so only the kind is kept.
+    demand = std::exchange(demand_, {.is_for_values = demand_.is_for_values});
+    initial_credit_bytes = credit_bytes_;
+  }
+  member_.port.wait_for_admission(member_.layout.parameters.renew_deadline);
+  const SpaceSurvey survey = member_.survey_space();
+  if (std::ranges::any_of(survey.get_sample(), [this](const Segment& segment) {
+        return segment.is_malformed(member_.layout.geometry);
+      })) {
+    member_.audit.request_work(Leftovers::segments);
+  }
+  const SpaceSurvey::Victim victim = survey.choose_victim(
+      demand, member_.page_usage,
+      [&](const SegmentState& state) { return is_claimed(cleaner, state); },
+      cleaner.segments.get_destination_bytes());
+  const SegmentCleaner::Outcome outcome = victim.segment != nullptr
+                                              ? clean_segment(cleaner, *victim.segment)
+                                              : SegmentCleaner::Outcome{};
+  if (victim.is_last_resort) close_destination(cleaner);
+
+  // A lost race for the victim costs a little credit too, which bounds the retries.
+  const std::uint64_t segment_bytes = member_.layout.geometry.get_segment_bytes();
+  std::uint64_t cost_bytes = segment_bytes / 8;
+  if (victim.segment == nullptr || outcome.needs_destination) {
+    cost_bytes = initial_credit_bytes;
+  } else if (outcome.retired) {
+    const bool is_page = victim.segment->get_kind() == ObjectKind::page;
+    cost_bytes = segment_bytes - (is_page ? 0 : outcome.removed_bytes);
+  }
+  const std::lock_guard lock(mutex_);
+  credit_bytes_ -= victim.is_last_resort ? credit_bytes_ : std::min(credit_bytes_, cost_bytes);
+  if (credit_bytes_ == 0) demand_ = {};
+  return victim.segment != nullptr && !outcome.needs_destination;
+}
+
+SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const SegmentState& victim) {
+  const SectionTable& sections = member_.membership.get_sections();
+  const Epoch start_epoch = sections.get_node_epoch();
+  const SegmentCleaner::Outcome outcome = cleaner.segments.clean_segment(victim, [this] {
+    free_expired();
+    return !worker_.is_stopping();
+  });
+  if (outcome.retired) add_retired(*outcome.retired);
+  add_due(cleaner.segments.take_due());
+  SharedCounters& counters = *member_.counters;
+  (victim.get_kind() == ObjectKind::page ? counters.evicted_bytes : counters.evacuated_bytes)
+      .fetch_add(outcome.removed_bytes, std::memory_order_relaxed);
+  cleaner.last_use_time = member_.runtime.get_time();
+  const PoolParameters& parameters = member_.layout.parameters;
+  cleaner.last_attempt_epochs =
+      std::min<std::uint64_t>(count_lag(start_epoch, sections.get_node_epoch()),
+                              parameters.lease_duration / parameters.tick_interval);
+  return outcome;
+}
+
+bool CleaningJob::is_claimed(const Cleaner& cleaner, const SegmentState& state) const {
+  return get_claim_age(state.words.cleaner, member_.membership.get_sections().get_node_epoch()) <
+             std::max(kMinOvertakingEpochs, kOvertakingFactor * cleaner.last_attempt_epochs) &&
+         !(RACKPOOL_RARE_PATH(overtake_often) && member_.runtime.get_random() % 4 == 0);
+}
+
+}  // namespace rackpool

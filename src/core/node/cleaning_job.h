@@ -1,0 +1,80 @@
+// The thread that turns closed segments into free ones. A node cleans in proportion to what it
+// allocates, and never waits for another node's cleaner. Writers that wait for it help.
+#pragma once
+
+#include <deque>
+
+#include "core/base/worker.h"
+#include "core/reclamation/segment_cleaner.h"
+#include "core/reclamation/space_survey.h"
+#include "core/recovery/rollback.h"
+
+namespace rackpool {
+
+struct Member;
+
+// Thread-safe unless stated.
+class CleaningJob {
+ public:
+  explicit CleaningJob(Member& member);
+
+  void start();
+  void stop() { worker_.stop(); }
+  // After `stop`: closes the destinations, and returns the work that is left.
+  [[nodiscard]] Leftovers finish_cleaning();
+
+  // An allocation has taken one of the last free segments, or has found none.
+  void request_space(SpaceDemand demand);
+  // Cleans one segment on the calling thread, which is outside any read section, if that is needed
+  // and few other threads do. Returns whether it has.
+  bool help_cleaning();
+  void add_due(std::span<const SegmentId> segments);
+  // Frees `segment`, which this node owns as retired, after a grace period from now.
+  void add_retired(const Segment& segment);
+
+ private:
+  struct RetiredSegment {
+    Segment segment;
+    // Read from the pool after the last unlink.
+    Epoch epoch;
+  };
+
+  // What one thread cleans with.
+  struct Cleaner {
+    explicit Cleaner(Member& member);
+
+    SegmentCleaner segments;
+    TimePoint last_use_time{};
+    std::uint64_t last_attempt_epochs = 0;
+  };
+
+  Duration run_step();
+  void close_destination(Cleaner& cleaner);
+  // Returns whether any cleaner still has a destination.
+  bool close_destinations(Duration min_idle_duration);
+  void free_expired();
+  // Each returns whether it has made an attempt.
+  bool clean_due_segment();
+  bool clean_for_demand(Cleaner& cleaner);
+  SegmentCleaner::Outcome clean_segment(Cleaner& cleaner, const SegmentState& victim);
+  [[nodiscard]] bool is_claimed(const Cleaner& cleaner, const SegmentState& state) const;
+
+  Member& member_;
+
+  Mutex mutex_;
+  std::deque<RetiredSegment> retired_;
+  std::vector<SegmentId> due_;
+  SpaceDemand demand_;
+  // How many bytes the job may still free without a further request.
+  std::uint64_t credit_bytes_ = 0;
+  std::vector<std::unique_ptr<Cleaner>> idle_helpers_;
+  std::size_t busy_helper_count_ = 0;
+
+  // The job's thread only.
+  Cleaner cleaner_;
+  // Due segments that are tried again after a pause.
+  std::vector<SegmentId> deferred_;
+  Worker worker_;
+};
+
+}  // namespace rackpool

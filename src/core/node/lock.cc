@@ -1,0 +1,230 @@
+#include "core/base/backoff.h"
+#include "core/base/errors.h"
+#include "core/locks/lock_grants.h"
+#include "core/node/session_state.h"
+#include "rackpool/session.h"
+
+namespace rackpool {
+
+struct detail::LockState {
+  LockState(std::shared_ptr<Member> member, std::uint64_t name_hash)
+      : member(std::move(member)), name_hash(name_hash) {}
+  LockState(const LockState&) = delete;
+  ~LockState() {
+    if (grant) release();
+  }
+
+  // Returns whether the lock was still held.
+  bool release() {
+    member->port.register_thread();
+    const bool was_held = grant->release();
+    grant.reset();
+    member->lock_queue.notify_release(name_hash);
+    return was_held;
+  }
+
+  std::shared_ptr<Member> member;
+  std::uint64_t name_hash;
+  // Empty unless the lock is held.
+  std::optional<LockGrant> grant;
+  std::uint64_t fencing_token = 0;
+};
+
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = LockTable::Attempt::Outcome;
+
+// Sleeps until the first waiter's next attempt. Until it starves, only one release wakes it: under
+// contention the releasing thread has the lock again by then, and has paid for the wake-up.
+class Poller {
+ public:
+  Poller(Member& member, LockQueue::Waiter& waiter)
+      : member_(member),
+        waiter_(waiter),
+        tick_(member.layout.parameters.tick_interval),
+        backoff_(member.runtime, std::min<Duration>(20us, tick_), tick_) {}
+
+  void sleep(std::uint32_t ticket, Duration limit) {
+    const Duration delay = std::min(limit, backoff_.get_next_delay() + get_rate_limit_delay());
+    if (sleep_duration_ >= tick_ / 4) waiter_.mark_starving();
+    sleep_duration_ += delay;
+    if (was_woken_ && !waiter_.is_starving()) return member_.runtime.sleep_for(delay);
+    waiter_.get_event().wait(ticket, delay);
+    was_woken_ = waiter_.get_event().get_ticket() != ticket;
+  }
+  void back_off() { backoff_.sleep(); }
+
+ private:
+  // Limits the node to about kPollsPerTick, but notices a release well within the lease.
+  [[nodiscard]] Duration get_rate_limit_delay() const {
+    constexpr std::int64_t kPollsPerTick = 16;
+    const auto lock_count = static_cast<std::int64_t>(member_.lock_queue.count_polled_locks());
+    return std::min(tick_ * (lock_count / kPollsPerTick),
+                    member_.layout.parameters.renew_deadline / 8);
+  }
+
+  Member& member_;
+  LockQueue::Waiter& waiter_;
+  Duration tick_;
+  Backoff backoff_;
+  Duration sleep_duration_{};
+  bool was_woken_ = false;
+};
+
+// Takes one lock word, its grant and its fencing token.
+class Acquisition {
+ public:
+  explicit Acquisition(detail::LockState& state)
+      : state_(state),
+        member_(*state.member),
+        tokens_(make_token_counter(member_.layout, state.name_hash)) {}
+
+  // A fenced holder's extension ends within the lease, so only `stop_token` ends the wait for that,
+  // unless `may_wait` is false.
+  Status wait_for_lock(bool may_wait, Duration timeout, const std::stop_token& stop_token) {
+    if (!member_.lock_queue.has_starving_waiter(state_.name_hash) &&
+        try_acquire() == Outcome::acquired)
+      return {};
+    const TimePoint deadline = add_saturating(member_.runtime.get_time(), timeout);
+    LockQueue::Waiter waiter(member_.lock_queue, state_.name_hash);
+    Poller poller(member_, waiter);
+    const std::stop_callback on_stop(stop_token, [&] { waiter.get_event().notify_all(); });
+    while (true) {
+      const std::uint32_t ticket = waiter.get_event().get_ticket();
+      const bool is_first = waiter.is_first();
+      may_wait = may_wait && !stop_token.stop_requested();
+      const Duration remaining = may_wait ? deadline - member_.runtime.get_time() : Duration{};
+      // A waiter never times out without an attempt of its own.
+      const Outcome outcome = is_first || remaining <= Duration{} ? try_acquire() : Outcome::held;
+      if (outcome == Outcome::acquired) return {};
+      // An attempt on a detached port finds the lock held or contended.
+      if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
+      if (outcome == Outcome::table_full) {
+        return make_error(ErrorCode::full,
+                          concatenate("the lock table is full (lock_capacity is ",
+                                      member_.layout.parameters.lock_capacity, ")"));
+      }
+      if (outcome == Outcome::contended) {
+        poller.back_off();
+      } else if (is_extended_ && may_wait) {
+        member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
+      } else if (remaining <= Duration{}) {
+        return make_error(ErrorCode::timeout, "the lock is held by another thread");
+      } else if (is_first) {
+        poller.sleep(ticket, remaining);
+        member_.port.wait_for_admission(remaining);
+      } else {
+        waiter.get_event().wait(ticket, remaining);
+      }
+    }
+  }
+
+  // Taken under the lock, so the next holder's token is greater.
+  Result<std::uint64_t> take_token() {
+    const WordExecutor execute = make_executor(member_.port);
+    const auto on_damage = [this](PoolOffset offset) {
+      member_.membership.report_damage(ControlWord::token_counter, offset);
+    };
+    const std::optional<ReplicaValues> last =
+        tokens_.load_and_repair(execute, on_damage, loaded_tokens_);
+    const bool is_valid = last && last->is_consistent();
+    if (is_valid) tokens_.increment_from(execute, last->get_minimum(), last->get_median());
+    if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
+    if (is_valid) return last->get_median() + 1;
+    on_damage(tokens_.get_offset(0));
+    return make_error(ErrorCode::corrupt,
+                      "the lock's fencing token counter is lost; 'rackpool restore' replaces it");
+  }
+
+ private:
+  Outcome try_acquire() {
+    is_extended_ = false;
+    const LockTable::Attempt attempt = member_.locks.try_acquire(state_.name_hash);
+    if (attempt.outcome != Outcome::acquired) return attempt.outcome;
+    LockGrant grant(member_.port, member_.layout, member_.membership, attempt.entry);
+    ReplicatedCounter::Operations token_loads = tokens_.make_loads();
+    const LockGrant::Outcome outcome = grant.try_grant(state_.name_hash, token_loads);
+    if (outcome != LockGrant::Outcome::granted) {
+      member_.locks.erase(attempt.entry);
+      is_extended_ = outcome == LockGrant::Outcome::extended;
+      return Outcome::held;
+    }
+    state_.grant.emplace(grant);
+    loaded_tokens_ = ReplicatedCounter::decode(token_loads);
+    return Outcome::acquired;
+  }
+
+  detail::LockState& state_;
+  Member& member_;
+  const ReplicatedCounter tokens_;
+  // The token counter, as loaded under the lock.
+  std::optional<ReplicaValues> loaded_tokens_;
+  // Whether the last attempt failed only because of a fenced holder's extension.
+  bool is_extended_ = false;
+};
+
+tl::unexpected<Error> make_lost_lock_error(Member& member) {
+  if (!member.port.is_attached()) return member.make_fenced_error();
+  return make_error(ErrorCode::corrupt, "the lock was lost: both of its words are damaged");
+}
+
+tl::unexpected<Error> make_released_error() {
+  return make_error(ErrorCode::invalid_argument, "the lock has been released");
+}
+
+}  // namespace
+
+Result<Lock> Session::acquire_lock(Key name, Duration timeout) {
+  return acquire_lock(name, timeout, {});
+}
+
+Result<Lock> Session::acquire_lock(Key name, Duration timeout, const std::stop_token& stop_token) {
+  RACKPOOL_TRY(check_key(ObjectKind::value, name));
+  Member& member = state_->get_member();
+  member.port.register_thread();
+  auto state =
+      std::make_unique<detail::LockState>(state_->share_member(), member.locks.hash_name(name));
+  Acquisition acquisition(*state);
+  if (RACKPOOL_MUTANT(take_token_before_lock))
+    state->fencing_token = acquisition.take_token().value_or(0);
+  // A wait inside a read section would get the node fenced.
+  RACKPOOL_TRY(acquisition.wait_for_lock(!state_->get_sections().is_open(),
+                                         std::max(timeout, Duration{}), stop_token));
+  RACKPOOL_ASSIGN(token, acquisition.take_token());
+  if (!RACKPOOL_MUTANT(take_token_before_lock)) state->fencing_token = token;
+  return Lock(std::move(state));
+}
+
+Lock::Lock(std::unique_ptr<detail::LockState> state) : state_(std::move(state)) {}
+Lock::Lock(Lock&&) noexcept = default;
+Lock& Lock::operator=(Lock&&) noexcept = default;
+Lock::~Lock() = default;
+
+std::uint64_t Lock::get_fencing_token() const { return state_->fencing_token; }
+
+Status Lock::check_held() const {
+  if (!state_) return make_released_error();
+  Member& member = *state_->member;
+  member.port.register_thread();
+  if (!state_->grant) {
+    RACKPOOL_TRY(member.check_attached());
+    return make_released_error();
+  }
+  if (state_->grant->verify() && member.port.confirm_round_trips()) return {};
+  return make_lost_lock_error(member);
+}
+
+Result<Duration> Lock::extend() {
+  RACKPOOL_TRY(check_held());
+  if (!state_->grant->extend()) return state_->member->make_fenced_error();
+  return state_->member->membership.get_timing().lock_extension;
+}
+
+Status Lock::unlock() {
+  if (!state_ || !state_->grant) return check_held();
+  if (!state_->release()) return make_lost_lock_error(*state_->member);
+  return {};
+}
+
+}  // namespace rackpool

@@ -1,0 +1,100 @@
+// One incarnation of a node: its port and every layer on top of it. Sessions and locks share its
+// ownership, so that they outlive a fence and keep failing.
+#pragma once
+
+#include <memory>
+
+#include "core/index/damage_reporter.h"
+#include "core/index/stamp_table.h"
+#include "core/locks/lock_queue.h"
+#include "core/locks/lock_table.h"
+#include "core/membership/membership.h"
+#include "core/membership/signal_board.h"
+#include "core/node/allocator.h"
+#include "core/node/audit_job.h"
+#include "core/node/cleaning_job.h"
+#include "core/node/recovery_job.h"
+#include "core/node/sealing_job.h"
+#include "core/node/tuning.h"
+#include "rackpool/node.h"
+
+namespace rackpool {
+
+// NodeCounters, shared by a node's incarnations.
+struct SharedCounters {
+  std::atomic<std::uint64_t> fence_count{0};
+  std::atomic<std::uint64_t> freed_block_count{0};
+  std::atomic<std::uint64_t> refused_count{0};
+  std::atomic<std::uint64_t> page_hit_count{0};
+  std::atomic<std::uint64_t> page_miss_count{0};
+  std::atomic<std::uint64_t> evicted_bytes{0};
+  std::atomic<std::uint64_t> evacuated_bytes{0};
+  std::atomic<std::uint64_t> damage_count{0};
+};
+
+struct MemberSettings {
+  JoinOptions options;
+  Tuning tuning;
+  std::shared_ptr<SharedCounters> counters;
+};
+
+struct Member {
+  // The calling thread has just attached the port.
+  Member(Attachment attachment, const Layout& layout, Runtime& runtime,
+         const MemberSettings& settings);
+
+  // Starts the threads. `on_detached` is called once, on the agent thread.
+  void start(std::function<void(const char* reason)> on_detached);
+  // Closes its segments and revokes this incarnation, so that the others need neither wait for its
+  // lease nor recover it, and stops.
+  void leave();
+  // Detaches and waits for the threads. It must be called before destruction if `start` was.
+  void stop();
+
+  [[nodiscard]] NodeId get_id() const { return get_node_id(port.get_incarnation()); }
+  [[nodiscard]] tl::unexpected<Error> make_fenced_error() const;
+  [[nodiscard]] Status check_attached() {
+    if (port.is_attached()) [[likely]] {
+      return {};
+    }
+    return make_fenced_error();
+  }
+  [[nodiscard]] SpaceSurvey survey_space(std::uint64_t seed) { return {layout, segments, seed}; }
+  [[nodiscard]] SpaceSurvey survey_space() { return survey_space(runtime.get_random()); }
+  void report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const;
+
+  const Layout layout;
+  const Tuning tuning;
+  const std::function<void(const NodeEvent&)> on_event;
+  const std::shared_ptr<SharedCounters> counters;
+  Runtime& runtime;
+  const std::unique_ptr<Port> owned_port;
+  Port& port = *owned_port;
+  const DamageReporter damage;
+  Membership membership;
+  SignalBoard signals;
+  SegmentTable segments;
+  Heap heap;
+  PageUsage page_usage;
+  StampTable stamps;
+  LockTable locks;
+  LockTable load_locks;
+  LockQueue lock_queue;
+  Allocator allocator;
+  CleaningJob cleaning;
+  SealingJob sealing;
+  AuditJob audit;
+  RecoveryJob recovery;
+  // The first version sequence number that no session has reserved.
+  std::atomic<std::uint64_t> next_sequence{1};
+
+ private:
+  // Executes the agent's `renewal`, in one round trip with the signals and the statistics.
+  void execute_renewal(std::span<WordOperation> renewal);
+
+  // Agent thread only.
+  std::vector<WordOperation> renewal_operations_;
+  TimePoint statistics_time_{};
+};
+
+}  // namespace rackpool

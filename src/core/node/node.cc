@@ -1,0 +1,79 @@
+#include "rackpool/node.h"
+
+#include <bit>
+
+#include "core/base/errors.h"
+#include "core/base/rack_directory.h"
+#include "core/node/node_core.h"
+#include "core/node/session_state.h"
+#include "core/pool/pool_migration.h"
+
+namespace rackpool {
+
+Result<Node> detail::Access::join(FabricFactory open_pool, Runtime& runtime,
+                                  const JoinOptions& options, const Tuning& tuning) {
+  auto core = std::make_unique<NodeCore>(
+      std::move(open_pool), runtime,
+      MemberSettings{options, tuning, std::make_shared<SharedCounters>()});
+  RACKPOOL_TRY(core->start());
+  return Node(std::move(core));
+}
+
+void detail::Access::inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
+                                        const std::function<void(PoolOffset)>& before_line_store) {
+  if (const std::shared_ptr<Member> member = node.state_->get_member()) {
+    member->port.register_thread();
+    member->port.inject_wild_stores(seed, count, before_line_store);
+  }
+}
+
+Session detail::Access::make_session(std::unique_ptr<SessionState> state) {
+  return Session(std::move(state));
+}
+
+Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes) {
+  constexpr std::uint64_t kMinCacheBytes = 4096;
+  constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
+  if (std::has_single_bit(cache_bytes) && cache_bytes >= kMinCacheBytes &&
+      cache_bytes <= kMaxCacheBytes) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::invalid_argument,
+      concatenate(name, " is ", cache_bytes, " bytes, but must be a power of two from ",
+                  kMinCacheBytes, " to ", kMaxCacheBytes));
+}
+
+Result<Node> Node::join(const JoinOptions& options) {
+  RACKPOOL_TRY(validate_cache_bytes("cache_bytes", options.cache_bytes));
+  // Resolved once, so that a rejoin does not depend on the working directory or the environment.
+  PoolLocation location = options.location;
+  location.rack_directory = resolve_rack_directory(location.rack_directory);
+  return detail::Access::join([location] { return open_migrated_fabric(location); },
+                              get_system_runtime(), options);
+}
+
+Node::Node(std::unique_ptr<detail::NodeCore> state) : state_(std::move(state)) {}
+Node::Node(Node&&) noexcept = default;
+Node& Node::operator=(Node&&) noexcept = default;
+Node::~Node() = default;
+
+void Node::leave() { state_->leave(); }
+
+Result<Session> Node::open_session(Duration timeout) {
+  RACKPOOL_ASSIGN(member, state_->wait_for_member(timeout));
+  SectionTable::Slot& slot = member->membership.get_sections().claim_slot();
+  return detail::Access::make_session(
+      std::make_unique<detail::SessionState>(std::move(member), slot));
+}
+
+NodeId Node::get_id() const { return state_->get_id(); }
+
+NodeCounters Node::get_counters() const {
+  const SharedCounters& counters = state_->get_counters();
+  return {counters.fence_count,     counters.freed_block_count, counters.refused_count,
+          counters.page_hit_count,  counters.page_miss_count,   counters.evicted_bytes,
+          counters.evacuated_bytes, counters.damage_count};
+}
+
+}  // namespace rackpool

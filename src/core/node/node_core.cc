@@ -1,0 +1,181 @@
+#include "core/node/node_core.h"
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "core/base/priority_boost.h"
+
+namespace rackpool::detail {
+namespace {
+
+constexpr Duration kMaxRejoinDelay = std::chrono::milliseconds(100);
+
+// Ids that read as attached come last: they are free only if their process has died, and over TCP
+// each refusal takes a new connection.
+Result<std::vector<NodeId>> list_application_ids(Fabric& fabric, const Layout& layout) {
+  RACKPOOL_ASSIGN(link, fabric.open_inspection_link());
+  const auto first = static_cast<std::uint32_t>(layout.parameters.node_count);
+  std::vector<NodeId> ids;
+  std::vector<WordOperation> loads;
+  for (std::uint32_t id = first; id < layout.geometry.port_count; ++id) {
+    ids.push_back(NodeId{id});
+    loads.push_back({.offset = Geometry::get_port_offset(NodeId{id})});
+  }
+  link->execute(loads);
+  std::ranges::stable_partition(ids, [&](NodeId id) {
+    return PortWord::decode(loads[to_integer(id) - first].result).state != PortState::attached;
+  });
+  return ids;
+}
+
+}  // namespace
+
+NodeCore::NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings)
+    : open_pool_(std::move(open_pool)),
+      runtime_(runtime),
+      settings_(std::move(settings)),
+      member_changed_(runtime),
+      supervisor_(runtime) {}
+
+Status NodeCore::start() {
+  RACKPOOL_TRY(join());
+  supervisor_.start("pool-supervisor", ThreadPriority::normal, [this] { return run_supervisor(); });
+  return {};
+}
+
+void NodeCore::leave() {
+  const std::lock_guard leave_lock(leave_mutex_);
+  supervisor_.stop();
+  std::shared_ptr<Member> member;
+  {
+    const std::lock_guard lock(mutex_);
+    has_left_ = true;
+    member.swap(member_);
+  }
+  member_changed_.notify_all();
+  if (member) member->leave();
+}
+
+std::shared_ptr<Member> NodeCore::get_member() {
+  const std::lock_guard lock(mutex_);
+  return member_;
+}
+
+Result<std::shared_ptr<Member>> NodeCore::wait_for_member(Duration timeout) {
+  const TimePoint deadline = add_saturating(runtime_.get_time(), std::max(timeout, Duration{}));
+  while (true) {
+    const std::uint32_t ticket = member_changed_.get_ticket();
+    if (std::shared_ptr<Member> member = get_member()) {
+      member->port.register_thread();
+      if (member->port.is_attached()) return member;
+    }
+    const Duration remaining = deadline - runtime_.get_time();
+    {
+      const std::lock_guard lock(mutex_);
+      if (join_error_ && join_error_->code == ErrorCode::corrupt)
+        return tl::unexpected(*join_error_);
+      if (has_left_ || remaining <= Duration{}) {
+        return make_error(
+            ErrorCode::unavailable,
+            concatenate("node ", to_integer(get_id()),
+                        has_left_ ? " has left the rack" : " is fenced and has not rejoined",
+                        join_error_ ? ": " + join_error_->describe() : ""));
+      }
+    }
+    member_changed_.wait(ticket, remaining);
+  }
+}
+
+Status NodeCore::join() {
+  RACKPOOL_ASSIGN(fabric, open_pool_());
+  RACKPOOL_ASSIGN(layout, Layout::parse(fabric->get_geometry()));
+  if (pool_id_ && *pool_id_ != layout.geometry.pool_id) {
+    const std::string reason = "the pool was replaced by another, so its values are lost";
+    if (!settings_.options.accept_new_pool) return make_error(ErrorCode::corrupt, reason);
+    if (settings_.options.on_event) {
+      settings_.options.on_event({NodeEvent::Kind::pool_replaced, get_id(), predecessor_, reason});
+    }
+    predecessor_ = Incarnation::none;
+    seen_epoch_ = {};
+  }
+  pool_id_ = layout.geometry.pool_id;
+  // The lease runs from the attach, and no agent renews it before `start`.
+  std::optional<ScopedPriorityBoost> boost(std::in_place);
+  RACKPOOL_ASSIGN(attachment, attach(*fabric, layout));
+  RACKPOOL_TRY(check_pool_history(*attachment.link, layout, seen_epoch_));
+
+  auto member = std::make_shared<Member>(std::move(attachment), layout, runtime_, settings_);
+  predecessor_ = member->port.get_incarnation();
+  node_id_ = member->get_id();
+  rejoin_backoff_.emplace(
+      runtime_, layout.parameters.tick_interval,
+      std::max(std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay),
+               2 * layout.parameters.tick_interval));
+  member->start([this](const char* reason) {
+    detachment_reason_.store(reason);
+    supervisor_.wake();
+  });
+  boost.reset();
+  member->report_event(NodeEvent::Kind::joined, predecessor_, {});
+  const std::lock_guard lock(mutex_);
+  member_ = std::move(member);
+  join_error_.reset();
+  return {};
+}
+
+Result<Attachment> NodeCore::attach(Fabric& fabric, const Layout& layout) {
+  const std::optional<NodeId> node_id = settings_.options.node_id;
+  if (!node_id) return attach_application(fabric, layout);
+  if (to_integer(*node_id) >= layout.parameters.node_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("node_id is ", to_integer(*node_id), ", but the pool has ",
+                                  layout.parameters.node_count, " nodes"));
+  }
+  return attach_node(fabric, layout, runtime_, *node_id, predecessor_);
+}
+
+// An application keeps its id across a rejoin unless another has taken it meanwhile.
+Result<Attachment> NodeCore::attach_application(Fabric& fabric, const Layout& layout) {
+  if (predecessor_ != Incarnation::none) {
+    auto attachment =
+        attach_node(fabric, layout, runtime_, get_node_id(predecessor_), predecessor_);
+    if (!has_error(attachment, ErrorCode::conflict)) return attachment;
+  }
+  const std::uint64_t first = layout.parameters.node_count;
+  Error error{ErrorCode::full, concatenate("all ", layout.geometry.port_count - first,
+                                           " application ids of the pool are in use")};
+  RACKPOOL_ASSIGN(ids, list_application_ids(fabric, layout));
+  for (const NodeId id : ids) {
+    auto attachment = attach_node(fabric, layout, runtime_, id, Incarnation::none);
+    if (has_error(attachment, ErrorCode::unavailable)) {
+      error = attachment.error();
+    } else if (!has_error(attachment, ErrorCode::conflict)) {
+      return attachment;
+    }
+  }
+  return tl::unexpected(error);
+}
+
+Duration NodeCore::run_supervisor() {
+  if (const char* reason = detachment_reason_.exchange(nullptr)) {
+    std::shared_ptr<Member> member;
+    {
+      const std::lock_guard lock(mutex_);
+      member.swap(member_);
+    }
+    settings_.counters->fence_count.fetch_add(1, std::memory_order_relaxed);
+    member->report_event(NodeEvent::Kind::fenced, predecessor_, reason);
+    member->stop();
+    seen_epoch_ = std::max(seen_epoch_, member->membership.get_sections().get_node_epoch());
+  }
+  if (get_member()) return Worker::kUntilWoken;
+  const Status status = join();
+  if (!status) {
+    const std::lock_guard lock(mutex_);
+    join_error_ = status.error();
+  }
+  member_changed_.notify_all();
+  return status ? Worker::kUntilWoken : rejoin_backoff_->get_next_delay();
+}
+
+}  // namespace rackpool::detail

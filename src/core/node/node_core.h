@@ -1,0 +1,60 @@
+// The implementation of Node: the current incarnation, and the thread that replaces it when it is
+// fenced.
+#pragma once
+
+#include "core/base/backoff.h"
+#include "core/base/worker.h"
+#include "core/node/access.h"
+#include "core/node/member.h"
+
+namespace rackpool::detail {
+
+// Thread-safe.
+class NodeCore {
+ public:
+  NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings);
+  ~NodeCore() { leave(); }
+
+  // Attaches the first incarnation.
+  [[nodiscard]] Status start();
+  void leave();
+
+  // Returns an incarnation that was attached during the call.
+  [[nodiscard]] Result<std::shared_ptr<Member>> wait_for_member(Duration timeout);
+  // Null between two incarnations.
+  [[nodiscard]] std::shared_ptr<Member> get_member();
+  [[nodiscard]] NodeId get_id() const { return node_id_; }
+  [[nodiscard]] const SharedCounters& get_counters() const { return *settings_.counters; }
+
+ private:
+  Status join();
+  Result<Attachment> attach(Fabric& fabric, const Layout& layout);
+  Result<Attachment> attach_application(Fabric& fabric, const Layout& layout);
+  Duration run_supervisor();
+
+  const FabricFactory open_pool_;
+  Runtime& runtime_;
+  const MemberSettings settings_;
+  std::atomic<NodeId> node_id_{};
+
+  // The joining thread only: first the caller of `start`, then the supervisor.
+  std::optional<std::uint64_t> pool_id_;
+  Incarnation predecessor_ = Incarnation::none;
+  // The latest epoch that an earlier incarnation adopted.
+  Epoch seen_epoch_{};
+  std::optional<Backoff> rejoin_backoff_;
+
+  // Written by the agent of the current incarnation, taken by the supervisor.
+  std::atomic<const char*> detachment_reason_{nullptr};
+
+  Mutex leave_mutex_;
+  Mutex mutex_;
+  std::shared_ptr<Member> member_;
+  // Why the last rejoin failed.
+  std::optional<Error> join_error_;
+  bool has_left_ = false;
+  EventCount member_changed_;
+  Worker supervisor_;
+};
+
+}  // namespace rackpool::detail

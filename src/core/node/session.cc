@@ -1,0 +1,196 @@
+#include "rackpool/session.h"
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "core/index/value_scanner.h"
+#include "core/node/session_state.h"
+
+namespace rackpool {
+
+// A draft's bytes are staged privately and stored at publish, in whole lines with their checksums.
+struct detail::DraftState {
+  DraftState(std::shared_ptr<Member> member, Key key, std::uint64_t block_bytes,
+             std::size_t value_size)
+      : member(std::move(member)),
+        tenant(key.tenant),
+        name(key.name),
+        block_bytes(block_bytes),
+        value(value_size) {}
+  DraftState(const DraftState&) = delete;
+  ~DraftState() { member->allocator.remove_draft(block_bytes); }
+
+  std::shared_ptr<Member> member;
+  std::string tenant;
+  std::string name;
+  std::uint64_t block_bytes;
+  std::vector<std::byte> value;
+};
+
+namespace {
+
+Status check_range(std::size_t offset, std::size_t size, std::size_t value_size) {
+  if (offset <= value_size && size <= value_size - offset) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate(size, " bytes at offset ", offset, " lie outside a value of ",
+                                value_size, " bytes"));
+}
+
+Result<ValueInfo> get_value(detail::SessionState& session, Key key, MutableBytes output,
+                            std::size_t offset) {
+  Lookup lookup{key, output, offset};
+  static_cast<void>(session.look_up(ObjectKind::value, {&lookup, 1}));
+  return std::move(lookup.result);
+}
+
+}  // namespace
+
+Status ObjectView::load(std::size_t offset, MutableBytes output) const {
+  if (fields_.session->get_sections().get_serial() != fields_.section_serial) {
+    return make_error(ErrorCode::invalid_argument, "the view's read section has ended");
+  }
+  RACKPOOL_TRY(check_range(offset, output.size(), fields_.info.size));
+  return fields_.session->load(std::bit_cast<FoundObject>(fields_.object), offset, output);
+}
+
+ReadSection::ReadSection(detail::SessionState& session) : session_(session) {
+  session_.get_sections().enter();
+}
+
+ReadSection::~ReadSection() { session_.get_sections().leave(); }
+
+Result<ObjectView> ReadSection::find(Key key) & {
+  Lookup lookup{key};
+  FoundObject found{};
+  RACKPOOL_TRY(session_.look_up(ObjectKind::value, {&lookup, 1}, {&found, 1}));
+  RACKPOOL_TRY(lookup.result);
+  using Words = decltype(ObjectView::Fields::object);
+  return Result<ObjectView>(tl::in_place,
+                            ObjectView::Fields{&session_, session_.get_sections().get_serial(),
+                                               std::bit_cast<Words>(found), *lookup.result});
+}
+
+Result<ValueInfo> ReadSection::get(Key key, MutableBytes output, std::size_t offset) {
+  return get_value(session_, key, output, offset);
+}
+
+Status ReadSection::get_batch(std::span<Lookup> lookups) {
+  return session_.look_up(ObjectKind::value, lookups);
+}
+
+Draft::Draft(std::unique_ptr<detail::DraftState> state) : state_(std::move(state)) {}
+Draft::Draft(Draft&&) noexcept = default;
+Draft& Draft::operator=(Draft&&) noexcept = default;
+Draft::~Draft() = default;
+
+Status Draft::store(std::size_t offset, Bytes bytes) {
+  RACKPOOL_TRY(check_range(offset, bytes.size(), state_->value.size()));
+  Member& member = *state_->member;
+  member.port.register_thread();
+  RACKPOOL_TRY(member.check_attached());
+  std::ranges::copy(bytes, state_->value.begin() + static_cast<std::ptrdiff_t>(offset));
+  return {};
+}
+
+Session::Session(std::unique_ptr<detail::SessionState> state) : state_(std::move(state)) {}
+Session::Session(Session&&) noexcept = default;
+Session& Session::operator=(Session&&) noexcept = default;
+Session::~Session() = default;
+
+ReadSection Session::begin_read() { return ReadSection(*state_); }
+
+Result<ValueInfo> Session::get(Key key, MutableBytes output, std::size_t offset) {
+  return get_value(*state_, key, output, offset);
+}
+
+Result<std::string> Session::get_string(Key key) {
+  RACKPOOL_ASSIGN(versioned, get_versioned(key));
+  return std::move(versioned.value);
+}
+
+Result<VersionedValue> Session::get_versioned(Key key) {
+  const SectionGuard section(state_->get_sections());
+  std::string value(kChunkBytes, '\0');
+  const auto get_bytes = [&value] { return std::as_writable_bytes(std::span(value)); };
+  Lookup lookup{key, get_bytes()};
+  FoundObject found{};
+  RACKPOOL_TRY(state_->look_up(ObjectKind::value, {&lookup, 1}, {&found, 1}));
+  RACKPOOL_TRY(lookup.result);
+  value.resize(lookup.result->size);
+  if (value.size() > kChunkBytes) {
+    RACKPOOL_TRY(state_->load(found, kChunkBytes, get_bytes().subspan(kChunkBytes)));
+  } else {
+    value.shrink_to_fit();
+  }
+  return VersionedValue{std::move(value), lookup.result->version};
+}
+
+Status Session::get_batch(std::span<Lookup> lookups) {
+  return state_->look_up(ObjectKind::value, lookups);
+}
+
+Status Session::scan(const ScanOptions& options,
+                     const std::function<bool(const ScanEntry&)>& visit) {
+  RACKPOOL_TRY(ValueScanner::check_options(options));
+  RACKPOOL_TRY(check_attached());
+  Member& member = state_->get_member();
+  ValueScanner scanner(member.port, member.layout, options);
+  while (!scanner.is_finished()) {
+    std::span<const ScanEntry> entries;
+    {
+      const SectionGuard section(state_->get_sections());
+      entries = scanner.read_entries();
+    }
+    if (!member.port.confirm_round_trips()) return member.make_fenced_error();
+    if (!std::ranges::all_of(entries, std::cref(visit))) return {};
+  }
+  if (scanner.get_damaged_count() == 0) return {};
+  return make_error(ErrorCode::corrupt,
+                    concatenate("the scan found ", scanner.get_damaged_count(),
+                                " damaged values or index buckets; `rackpool check` lists them"));
+}
+
+Result<Draft> Session::allocate(Key key, std::size_t value_size) {
+  RACKPOOL_TRY(check_attached());
+  RACKPOOL_ASSIGN(request, state_->get_writer().make_request(ObjectKind::value, key, value_size));
+  RACKPOOL_TRY(state_->get_member().allocator.add_draft(request));
+  return Draft(
+      std::make_unique<detail::DraftState>(state_->share_member(), key, request.bytes, value_size));
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): publishing consumes the draft.
+Result<Version> Session::publish(Draft draft, std::optional<Version> expected) {
+  detail::DraftState* state = draft.state_.get();
+  if (state == nullptr || state->member != state_->share_member()) {
+    if (state != nullptr) RACKPOOL_TRY(draft.store(0, {}));
+    return make_error(ErrorCode::invalid_argument,
+                      "the draft was not allocated on this session's node");
+  }
+  return put({state->tenant, state->name}, state->value, expected);
+}
+
+Result<Version> Session::put(Key key, Bytes value, std::optional<Version> expected) {
+  return state_->get_writer().put(ObjectKind::value, key, value, expected);
+}
+
+Status Session::put_batch(std::span<Write> writes) {
+  return state_->get_writer().put_batch(writes);
+}
+
+Status Session::put_atomic(std::span<Write> writes) {
+  return state_->get_writer().put_atomic(writes);
+}
+
+Status Session::erase(Key key, std::optional<Version> expected) {
+  return state_->get_writer().erase(ObjectKind::value, key, expected);
+}
+
+Incarnation Session::get_incarnation() const { return state_->get_member().port.get_incarnation(); }
+
+Status Session::check_attached() {
+  state_->get_member().port.register_thread();
+  const SectionStack::PacedCall call(state_->get_sections());
+  return state_->get_member().check_attached();
+}
+
+}  // namespace rackpool

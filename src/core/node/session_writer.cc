@@ -1,0 +1,431 @@
+#include "core/node/session_writer.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "core/base/backoff.h"
+#include "core/base/errors.h"
+#include "core/index/bucket_check.h"
+#include "core/index/index_reader.h"
+
+namespace rackpool {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = Commit::Outcome;
+
+// A batch is performed in groups, each of which ends at one of these limits. Where round trips cost
+// nothing, a group's scratch fits the processor's first-level cache.
+constexpr std::size_t kDirectGroupSize = 64;
+constexpr std::size_t kMaxGroupSize = 256;
+constexpr std::uint64_t kMaxGroupBytes = std::uint64_t{256} << 10;
+// Objects share an allocation up to this fraction of a segment, which bounds what its end wastes.
+constexpr std::uint64_t kRunsPerSegment = 32;
+
+[[gnu::always_inline]] inline bool is_valid_write(const Layout& layout, ObjectKind kind,
+                                                  const Key& key, std::size_t value_size) {
+  return is_valid_key(kind, key) && value_size <= kMaxValueBytes &&
+         make_header(key, value_size).get_object_bytes() <= layout.geometry.get_segment_bytes();
+}
+
+[[gnu::cold]] tl::unexpected<Error> make_write_error(const Layout& layout, ObjectKind kind,
+                                                     const Key& key, std::size_t value_size) {
+  RACKPOOL_TRY(check_key(kind, key));
+  if (value_size > kMaxValueBytes) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("the value has ", value_size, " bytes, but the limit is ", kMaxValueBytes));
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("a value of ", value_size, " bytes does not fit in a segment of ",
+                                layout.geometry.get_segment_bytes(), " bytes"));
+}
+
+bool is_same_key(const Probe& first, const Probe& second) {
+  return first.hash == second.hash && first.key.tenant == second.key.tenant &&
+         first.key.name == second.key.name;
+}
+
+}  // namespace
+
+SessionWriter::SessionWriter(Member& member, SectionStack& sections)
+    : member_(member),
+      sections_(sections),
+      index_(member.port, member.layout, member.runtime, member.tuning.absorbs_writes,
+             member.damage),
+      objects_(member.port),
+      appender_(member.heap),
+      lease_tick_count_(member.layout.parameters.lease_duration /
+                        member.layout.parameters.tick_interval) {}
+
+Result<AllocationRequest> SessionWriter::make_request(ObjectKind kind, const Key& key,
+                                                      std::size_t value_size, bool may_wait) {
+  if (!is_valid_write(member_.layout, kind, key, value_size))
+    return make_write_error(member_.layout, kind, key, value_size);
+  const SizeClass size_class = get_size_class(make_header(key, value_size).get_object_bytes());
+  return AllocationRequest{kind, get_block_bytes(size_class), key.tenant,
+                           may_wait && !sections_.is_open()};
+}
+
+// Each part is built in place: a copy would reload its fields with wider loads, which stalls.
+[[gnu::always_inline]] inline void SessionWriter::prepare_publish(
+    Publish& publish, ObjectKind kind, const Key& key, KeyHasher& hasher, Bytes value,
+    const std::optional<Version>& expected) {
+  Commit& commit = publish.commit;
+  new (&commit.probe) Probe(member_.layout, kind, key, hasher.hash_key(key));
+  ObjectHeader& header = publish.header;
+  header.set_sizes(key, value.size());
+  header.incarnation = to_integer(member_.port.get_incarnation());
+  header.is_unconditional = expected ? 0 : 1;
+  header.is_atomic = 0;
+  header.sequence = take_sequence_number();
+  RACKPOOL_EVENT(publish_prepared, header.sequence);
+  publish.value = value;
+  commit.object = Slot(commit.probe.tag, {}, get_size_class(header.get_object_bytes()));
+  commit.expected = expected;
+  commit.outcome = Outcome::retry;
+}
+
+std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may_wait,
+                                          Status& status) {
+  const Commit& first = publishes[0].commit;
+  AllocationRequest request{first.probe.get_kind(), first.object.get_block_bytes(),
+                            first.probe.key.tenant, may_wait && !sections_.is_open()};
+  const std::uint64_t max_bytes =
+      std::max(member_.layout.geometry.get_segment_bytes() / kRunsPerSegment, kSealBytes / 4);
+  std::size_t count = 1;
+  for (; count < publishes.size(); ++count) {
+    const Commit& next = publishes[count].commit;
+    if (request.bytes + next.object.get_block_bytes() > max_bytes ||
+        !is_equal_text(next.probe.key.tenant, request.tenant)) {
+      break;
+    }
+    request.bytes += next.object.get_block_bytes();
+  }
+  // A host can map a page only if its bytes start at a multiple of the processor's page size.
+  if (request.kind == ObjectKind::page && member_.layout.parameters.pin_plane_count != 0 &&
+      publishes[0].header.is_large() &&
+      request.bytes + kSealBytes <= member_.layout.geometry.get_segment_bytes()) {
+    request.aligned_position = publishes[0].header.get_value_position();
+    request.bytes += kSealBytes;
+  }
+  const auto write_objects = [&](PoolOffset offset) {
+    for (Publish& publish : publishes.first(count)) {
+      Slot& object = publish.commit.object;
+      object = Slot(object.get_tag(), offset, object.get_size_class());
+      RACKPOOL_EVENT(object_added, publish.header.sequence, to_integer(offset));
+      objects_.add_object(object, publish.commit.probe, publish.header, publish.value);
+      offset = offset + object.get_block_bytes();
+    }
+    objects_.flush_objects();
+  };
+  Result<PoolOffset> offset = member_.allocator.append(appender_, request, write_objects);
+  if (!offset) status = tl::unexpected(std::move(offset.error()));
+  return count;
+}
+
+Result<Version> SessionWriter::put(ObjectKind kind, const Key& key, Bytes value,
+                                   const std::optional<Version>& expected, bool may_wait) {
+  member_.port.register_thread();
+  if (!is_valid_write(member_.layout, kind, key, value.size()))
+    return make_write_error(member_.layout, kind, key, value.size());
+  Publish publish;
+  KeyHasher hasher(member_.layout, kind);
+  prepare_publish(publish, kind, key, hasher, value, expected);
+  const Probe& probe = publish.commit.probe;
+  member_.port.prefetch_lines(probe.buckets.lines);
+  Status status;
+  append_objects({&publish, 1}, may_wait, status);
+  RACKPOOL_TRY(status);
+  Commit& commit = publish.commit;
+  if (kind == ObjectKind::page) {
+    member_.page_usage.report_insert({commit.object.get_offset(), commit.object.get_block_bytes()},
+                                     probe.hash);
+  }
+  commit_one(commit);
+  if (commit.outcome != Outcome::committed) discard_block(commit.object);
+  finish_commits();
+  if (commit.outcome != Outcome::committed) RACKPOOL_TRY(get_commit_status(commit.outcome));
+  return publish.header.get_version(member_.layout);
+}
+
+Status SessionWriter::erase(ObjectKind kind, const Key& key,
+                            const std::optional<Version>& expected) {
+  member_.port.register_thread();
+  RACKPOOL_TRY(check_key(kind, key));
+  Commit commit{Probe(member_.layout, kind, key), Slot(), expected};
+  appender_.begin_commit();
+  commit_one(commit);
+  finish_commits();
+  return get_commit_status(commit.outcome);
+}
+
+Status SessionWriter::put_batch(std::span<Write> writes) {
+  member_.port.register_thread();
+  if (writes.empty()) return member_.check_attached();
+  bool may_wait = true;
+  for (std::size_t first = 0; first < writes.size();)
+    first += put_group(writes.subspan(first), may_wait);
+  for (const Write& write : writes) {
+    if (!write.result) return tl::unexpected(write.result.error());
+  }
+  return {};
+}
+
+std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
+  const Layout& layout = member_.layout;
+  const std::size_t max_count = std::min(
+      writes.size(), member_.port.get_round_trip_bytes() == 0 ? kDirectGroupSize : kMaxGroupSize);
+  grow_to(publishes_, max_count);
+  KeyHasher hasher(layout, ObjectKind::value);
+  std::size_t write_count = 0;
+  std::size_t publish_count = 0;
+  for (std::uint64_t total_bytes = 0; write_count < max_count && total_bytes < kMaxGroupBytes;) {
+    Write& write = writes[write_count++];
+    if (!is_valid_write(layout, ObjectKind::value, write.key, write.value.size())) [[unlikely]] {
+      write.result = make_write_error(layout, ObjectKind::value, write.key, write.value.size());
+      continue;
+    }
+    Publish& publish = publishes_[publish_count++];
+    prepare_publish(publish, ObjectKind::value, write.key, hasher, write.value, write.expected);
+    publish.write = &write;
+    total_bytes += write.value.size();
+  }
+
+  // An uncommitted object keeps its segment from being cleaned, so only an allocation that follows
+  // none may wait for space.
+  std::span<Publish> remaining(publishes_.data(), publish_count);
+  while (!remaining.empty()) {
+    Status status;
+    std::size_t count = append_objects(remaining, may_wait, status);
+    if (status) {
+      while (status && count < remaining.size()) {
+        const std::size_t next_count = append_objects(remaining.subspan(count), false, status);
+        if (status) count += next_count;
+      }
+      commit_group(remaining.first(count));
+    } else {
+      may_wait = false;
+      for (const Publish& publish : remaining.first(count))
+        publish.write->result = tl::unexpected(status.error());
+    }
+    remaining = remaining.subspan(count);
+  }
+  return write_count;
+}
+
+// The first write of each key is attempted with the others. What is left is committed one at a
+// time, in order.
+void SessionWriter::commit_group(std::span<Publish> publishes) {
+  const SectionStack::PacedCall call(sections_);
+  commits_.clear();
+  std::bitset<4096> seen_hashes;
+  for (Publish& publish : publishes) {
+    const Probe& probe = publish.commit.probe;
+    const auto has_same_key = [&](const Commit* other) { return is_same_key(probe, other->probe); };
+    if (seen_hashes[probe.hash % seen_hashes.size()] && std::ranges::any_of(commits_, has_same_key))
+      continue;
+    seen_hashes[probe.hash % seen_hashes.size()] = true;
+    commits_.push_back(&publish.commit);
+  }
+  {
+    const SectionGuard section(sections_);
+    index_.try_each(commits_, false);
+  }
+  for (const Commit* commit : commits_) discard_block(commit->unlinked);
+
+  for (Publish& publish : publishes) {
+    Commit& commit = publish.commit;
+    if (commit.outcome == Outcome::retry) commit_one(commit);
+    Result<Version>& result = publish.write->result;
+    if (!result) result.emplace();
+    *result = publish.header.get_version(member_.layout);
+    if (commit.outcome == Outcome::committed) continue;
+    discard_block(commit.object);
+    if (const Status status = get_commit_status(commit.outcome); !status)
+      result = tl::unexpected(status.error());
+  }
+  finish_commits();
+}
+
+Status SessionWriter::put_atomic(std::span<Write> writes) {
+  member_.port.register_thread();
+  if (writes.empty()) return member_.check_attached();
+  Status status = prepare_atomic(writes).and_then(
+      [&] { return commit_atomic({publishes_.data(), writes.size()}); });
+  for (std::size_t index = 0; index < writes.size(); ++index) {
+    writes[index].result =
+        status.map([&] { return publishes_[index].header.get_version(member_.layout); });
+  }
+  return status;
+}
+
+Status SessionWriter::prepare_atomic(std::span<Write> writes) {
+  if (writes.size() > kMaxAtomicWriteCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the atomic publish has ", writes.size(),
+                                  " writes, but the limit is ", kMaxAtomicWriteCount));
+  }
+  grow_to(publishes_, writes.size());
+  commits_.clear();
+  KeyHasher hasher(member_.layout, ObjectKind::value);
+  for (const Write& write : writes) {
+    RACKPOOL_TRY(make_request(ObjectKind::value, write.key, write.value.size()));
+    Publish& publish = publishes_[commits_.size()];
+    prepare_publish(publish, ObjectKind::value, write.key, hasher, write.value, write.expected);
+    for (std::size_t index = 0; index < commits_.size(); ++index) {
+      if (!is_same_key(publish.commit.probe, commits_[index]->probe)) continue;
+      return make_error(ErrorCode::invalid_argument,
+                        concatenate("writes ", index, " and ", commits_.size(),
+                                    " of the atomic publish have the same key"));
+    }
+    // No other write may be ordered between the transaction's keys.
+    publish.header.is_unconditional = 0;
+    publish.header.is_atomic = 1;
+    commits_.push_back(&publish.commit);
+  }
+  return {};
+}
+
+// Other writers abort a transaction that delays them, so a slow node can lose every race.
+Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
+  const PoolParameters& parameters = member_.layout.parameters;
+  const Duration timeout =
+      sections_.is_open() ? parameters.renew_deadline / 8 : parameters.lease_duration;
+  const TimePoint start_time = member_.runtime.get_time();
+  TimePoint time = start_time;
+  Status status;
+  std::size_t appended_count = 0;
+  while (status && appended_count < publishes.size()) {
+    const std::size_t count =
+        append_objects(publishes.subspan(appended_count), time < start_time + timeout, status);
+    if (status) appended_count += count;
+    time = member_.runtime.get_time();
+  }
+  const auto attempt = [this](bool may_abort) {
+    return index_.try_all(commits_, may_abort, sections_.get_epoch());
+  };
+  const Outcome outcome =
+      status ? retry_commits(commits_, attempt, time + timeout) : Outcome::retry;
+  if (outcome != Outcome::committed) {
+    for (const Publish& publish : publishes.first(appended_count))
+      discard_block(publish.commit.object);
+  }
+  finish_commits();
+  RACKPOOL_TRY(status);
+  if (outcome == Outcome::retry && member_.port.is_attached()) {
+    return make_error(ErrorCode::timeout,
+                      concatenate("the atomic publish had no effect, because other operations on "
+                                  "its keys interrupted each attempt for ",
+                                  timeout / 1ms, " ms"));
+  }
+  status = get_commit_status(outcome);
+  if (has_error(status, ErrorCode::conflict)) {
+    const auto failed = std::ranges::find(commits_, outcome, &Commit::outcome);
+    status.error().message = concatenate("the key of write ", failed - commits_.begin(),
+                                         " does not have the expected version");
+  }
+  return status;
+}
+
+template <typename Attempt>
+[[gnu::always_inline]] inline Outcome SessionWriter::retry_commits(std::span<Commit* const> commits,
+                                                                   Attempt attempt,
+                                                                   TimePoint deadline) {
+  constexpr int kImmediateRetryCount = 2;
+  // A pending transaction needs at most three round trips, so one that outlasts this many attempts
+  // has a slow, paused or dead owner.
+  constexpr int kAbortRetryCount = 6;
+  constexpr Duration kMaxRetryPause = 200ms;
+  const SectionStack::PacedCall call(sections_);
+  Backoff backoff(member_.runtime, 4us, 500us);
+  for (int retry_count = 0;; ++retry_count) {
+    Outcome outcome{};
+    if (RACKPOOL_MUTANT(commit_outside_section)) {
+      outcome = attempt(retry_count >= kAbortRetryCount);
+    } else {
+      const SectionGuard section(sections_);
+      outcome = attempt(retry_count >= kAbortRetryCount);
+    }
+    for (const Commit* commit : commits) discard_block(commit->unlinked);
+    if (outcome != Outcome::retry || !member_.port.is_attached()) return outcome;
+    // Two inserters of one key, or two transactions, can otherwise undo each other for ever.
+    if (retry_count < kImmediateRetryCount) continue;
+    if (member_.runtime.get_time() >= deadline) return outcome;
+    backoff.sleep();
+    // A full pause before each attempt would starve a writer of a contended key.
+    if (!sections_.is_open()) member_.port.wait_for_admission(kMaxRetryPause);
+  }
+}
+
+void SessionWriter::commit_one(Commit& commit) {
+  const std::array commits{&commit};
+  retry_commits(commits, [&](bool may_abort) {
+    index_.try_each(commits, may_abort);
+    return commit.outcome;
+  });
+}
+
+[[gnu::always_inline]] inline void SessionWriter::discard_block(Slot slot) {
+  if (!slot.is_in_bounds(member_.layout)) return;
+  RACKPOOL_EVENT(block_discarded, to_integer(slot.get_offset()), slot.get_block_bytes());
+  discarded_.push_back({slot.get_offset(), slot.get_block_bytes(), slot.get_kind()});
+}
+
+void SessionWriter::finish_commits() {
+  if (!discarded_.empty()) {
+    appender_.discard_blocks(discarded_);
+    discarded_.clear();
+    if (member_.signals.was_raised_within(Signal::pressure, lease_tick_count_)) [[unlikely]] {
+      member_.signals.raise_once_per_tick(Signal::reclamation);
+    }
+  }
+  appender_.end_commits();
+}
+
+Status SessionWriter::get_commit_status(Outcome outcome) {
+  if (outcome == Outcome::committed) [[likely]] {
+    return {};
+  }
+  if (outcome == Outcome::unknown) {
+    RACKPOOL_EVENT(outcome_unknown_reported);
+    return make_error(ErrorCode::outcome_unknown, member_.make_fenced_error().value().message +
+                                                      "; the write took effect once or never");
+  }
+  if (!RACKPOOL_MUTANT(skip_write_attachment_check)) RACKPOOL_TRY(member_.check_attached());
+  switch (outcome) {
+    case Outcome::absorbed:
+      return {};
+    case Outcome::conflict:
+      return make_error(ErrorCode::conflict);
+    case Outcome::corrupt:
+      return make_error(
+          ErrorCode::corrupt,
+          "the key's current version is damaged; overwrite or erase it without a condition");
+    case Outcome::lost:
+      return make_loss_error();
+    case Outcome::not_found:
+      return make_error(ErrorCode::not_found);
+    case Outcome::index_full:
+      member_.counters->refused_count.fetch_add(1, std::memory_order_relaxed);
+      return make_error(
+          ErrorCode::full,
+          concatenate(
+              "the index is full: this tenant has no free slot for the key (index_capacity is ",
+              member_.layout.parameters.index_capacity, ")"));
+    default:
+      return member_.make_fenced_error();
+  }
+}
+
+std::uint64_t SessionWriter::take_sequence_number() {
+  constexpr std::uint64_t kReservationSize = 1 << 16;
+  if (RACKPOOL_MUTANT(reuse_version)) return 1;
+  if (next_sequence_ == end_sequence_) {
+    next_sequence_ = member_.next_sequence.fetch_add(kReservationSize);
+    end_sequence_ = next_sequence_ + kReservationSize;
+  }
+  return next_sequence_++;
+}
+
+}  // namespace rackpool

@@ -1,0 +1,81 @@
+// A session's publishes and erases, for values and pages alike.
+#pragma once
+
+#include "core/index/index_writer.h"
+#include "core/index/object_writer.h"
+#include "core/node/member.h"
+
+namespace rackpool {
+
+// One thread uses it at a time. Every operation registers that thread with the port, and ends with
+// `is_attached` unless a successful commit has proved the attachment.
+class SessionWriter {
+ public:
+  SessionWriter(Member& member, SectionStack& sections);
+
+  // Validates the key and the size, and returns the request for a block that holds them. It waits
+  // for space only if `may_wait`, and never inside a read section.
+  [[nodiscard]] Result<AllocationRequest> make_request(ObjectKind kind, const Key& key,
+                                                       std::size_t value_size,
+                                                       bool may_wait = true);
+  [[nodiscard]] Result<Version> put(ObjectKind kind, const Key& key, Bytes value,
+                                    const std::optional<Version>& expected, bool may_wait = true);
+  [[nodiscard]] Status erase(ObjectKind kind, const Key& key,
+                             const std::optional<Version>& expected = {});
+  // As in Session.
+  [[nodiscard]] Status put_batch(std::span<Write> writes);
+  [[nodiscard]] Status put_atomic(std::span<Write> writes);
+
+ private:
+  // A validated write on its way to the index.
+  struct Publish {
+    Commit commit;
+    ObjectHeader header{};
+    Bytes value;
+    // Where its result goes, in a batch.
+    Write* write;
+  };
+
+  // Sets all of `publish` but the offset of its object.
+  void prepare_publish(Publish& publish, ObjectKind kind, const Key& key, KeyHasher& hasher,
+                       Bytes value, const std::optional<Version>& expected);
+  // Allocates one range for as many of the first `publishes` as may share it, and writes their
+  // objects. Returns their count, also if the allocation has failed with `status`.
+  std::size_t append_objects(std::span<Publish> publishes, bool may_wait, Status& status);
+  // Performs a non-empty prefix of `writes`, and returns its size. A refusal clears `may_wait`, so
+  // that a batch does not wait in vain for each write.
+  std::size_t put_group(std::span<Write> writes, bool& may_wait);
+  void commit_group(std::span<Publish> publishes);
+  Status prepare_atomic(std::span<Write> writes);
+  Status commit_atomic(std::span<Publish> publishes);
+
+  // Repeats `attempt(may_abort)` on `commits`, each time in a section of its own, until it returns
+  // another outcome than `retry`, the port is detached, or `deadline` has passed.
+  template <typename Attempt>
+  Commit::Outcome retry_commits(std::span<Commit* const> commits, Attempt attempt,
+                                TimePoint deadline = TimePoint::max());
+  void commit_one(Commit& commit);
+  Status get_commit_status(Commit::Outcome outcome);
+  // Adds the block of `slot`, if it has one, to `discarded_`.
+  void discard_block(Slot slot);
+  // Counts the blocks in `discarded_` as garbage, and ends the appender's commits.
+  void finish_commits();
+  std::uint64_t take_sequence_number();
+
+  Member& member_;
+  SectionStack& sections_;
+  IndexWriter index_;
+  ObjectWriter objects_;
+  Appender appender_;
+  const std::uint64_t lease_tick_count_;
+  std::uint64_t next_sequence_ = 0;
+  std::uint64_t end_sequence_ = 0;
+
+  // Scratch for one call.
+  std::vector<Publish> publishes_;
+  std::vector<Commit*> commits_;
+  // Blocks that were unlinked, or will never be linked.
+  std::vector<Appender::Discarded> discarded_;
+};
+
+}  // namespace rackpool

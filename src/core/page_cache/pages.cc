@@ -1,0 +1,120 @@
+// The single-page operations.
+#include <algorithm>
+#include <set>
+
+#include "core/base/errors.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
+#include "core/page_cache/source_pages.h"
+#include "rackpool/page_cache.h"
+
+namespace rackpool::page_cache {
+
+using detail::Access;
+
+Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess access) {
+  RACKPOOL_ASSERT(lookups.size() <= kMaxPageBatchSize);
+  detail::SessionState& state = Access::get_state(session);
+  Member& member = state.get_member();
+  std::array<FoundObject, kMaxPageBatchSize> found;
+  RACKPOOL_TRY(state.look_up(ObjectKind::page, lookups, found));
+  std::size_t hit_count = 0;
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    Lookup& lookup = lookups[index];
+    if (lookup.result) {
+      ++hit_count;
+      if (access == PageAccess::read) {
+        member.page_usage.report_hit(member.layout.get_segment_id(found[index].slot.get_offset()));
+      }
+    } else if (has_error(lookup.result, ErrorCode::corrupt)) {
+      RACKPOOL_EVENT(damaged_page_erased);
+      static_cast<void>(state.get_writer().erase(ObjectKind::page, lookup.key));
+      lookup.result = make_error(ErrorCode::not_found);
+    } else if (!has_error(lookup.result, ErrorCode::not_found)) {
+      return tl::unexpected(lookup.result.error());
+    }
+  }
+  if (access == PageAccess::read) {
+    member.counters->page_hit_count.fetch_add(hit_count, std::memory_order_relaxed);
+    if (hit_count != lookups.size()) member.counters->page_miss_count += lookups.size() - hit_count;
+  }
+  return {};
+}
+
+Result<std::size_t> read_page(Session& session, Key key, std::size_t offset, MutableBytes output) {
+  Lookup lookup{key, output, offset};
+  RACKPOOL_TRY(look_up_pages(session, {&lookup, 1}, PageAccess::read));
+  RACKPOOL_TRY(lookup.result);
+  return lookup.result->size;
+}
+
+Result<bool> insert_page(Session& session, Key key, Bytes page) {
+  return store_page(session, key, page, true);
+}
+
+Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
+  detail::SessionState& state = Access::get_state(session);
+  const SectionStack::PacedCall call(state.get_sections());
+  // Page space returns only with its whole segment, so a duplicate is not even allocated.
+  RACKPOOL_ASSIGN(is_present, contains_page(session, key));
+  if (is_present) return false;
+  Result<Version> version = state.get_writer().put(ObjectKind::page, key, page, kAbsent, may_wait);
+  if (has_error(version, ErrorCode::conflict)) return false;
+  // A second insert of the same bytes is harmless, so the caller need not know the outcome.
+  if (has_error(version, ErrorCode::outcome_unknown)) version.error().code = ErrorCode::fenced;
+  RACKPOOL_TRY(version);
+  return true;
+}
+
+Result<bool> contains_page(Session& session, Key key) {
+  Lookup lookup{key};
+  RACKPOOL_TRY(look_up_pages(session, {&lookup, 1}, PageAccess::probe));
+  return lookup.result.has_value();
+}
+
+Status erase_page(Session& session, Key key) {
+  return Access::get_state(session).get_writer().erase(ObjectKind::page, key);
+}
+
+Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration) {
+  return protect_pages(session, keys, duration, std::nullopt);
+}
+
+Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, Duration duration,
+                                  std::optional<Duration> use_age) {
+  constexpr std::size_t kBatchSize = 64;
+  detail::SessionState& state = Access::get_state(session);
+  Member& member = state.get_member();
+  std::set<SegmentId> segments;
+  std::size_t present_count = 0;
+  std::array<Lookup, kBatchSize> lookups;
+  std::array<FoundObject, kBatchSize> found;
+  for (std::size_t first = 0; first < keys.size(); first += kBatchSize) {
+    const std::size_t count = std::min(kBatchSize, keys.size() - first);
+    for (std::size_t index = 0; index < count; ++index) lookups[index].key = keys[first + index];
+    RACKPOOL_TRY(state.look_up(ObjectKind::page, std::span(lookups).first(count), found));
+    for (std::size_t index = 0; index < count; ++index) {
+      if (!lookups[index].result) continue;
+      ++present_count;
+      segments.insert(member.layout.get_segment_id(found[index].slot.get_offset()));
+    }
+  }
+  for (const SegmentId segment : segments) {
+    member.page_usage.protect_segment(segment, duration, use_age);
+  }
+  return present_count;
+}
+
+Status evict_all_pages(Session& session) {
+  RACKPOOL_TRY(session.check_attached());
+  Member& member = Access::get_state(session).get_member();
+  // The owner of an open segment sees the mark when it next seals.
+  member.segments.visit_all([&member](const SegmentState& segment) {
+    if (segment.get_kind() != ObjectKind::page || segment.is_retired()) return;
+    member.page_usage.mark_segment(segment.id);
+    member.cleaning.add_due({&segment.id, 1});
+  });
+  return session.check_attached();
+}
+
+}  // namespace rackpool::page_cache

@@ -1,0 +1,27 @@
+// What a user of the page cache needs to know about its pool.
+#include "core/base/errors.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
+
+namespace rackpool::page_cache {
+
+std::uint64_t get_capacity_bytes(Session& session) {
+  const Layout& layout = detail::Access::get_state(session).get_member().layout;
+  return layout.data_end - layout.data_begin;
+}
+
+Result<std::vector<AttachedNode>> list_attached_nodes(Session& session) {
+  Member& member = detail::Access::get_state(session).get_member();
+  member.port.register_thread();
+  std::vector<AttachedNode> nodes;
+  const RecoveryState recovery(member.port, member.layout);
+  for (const PortWord& port : recovery.get_ports()) {
+    if (port.state == PortState::attached) {
+      nodes.push_back({get_node_id(port.incarnation), port.incarnation});
+    }
+  }
+  RACKPOOL_TRY(session.check_attached());
+  return nodes;
+}
+
+}  // namespace rackpool::page_cache

@@ -1,0 +1,40 @@
+#include <fstream>
+
+#include "core/base/rack_directory.h"
+#include "core/fabric/cache/emulated_port.h"
+#include "core/fabric/mapped/mapped_fabric.h"
+#include "core/fabric/native/native_port.h"
+#include "core/fabric/tcp/tcp_fabric.h"
+
+namespace rackpool {
+
+std::unique_ptr<Port> create_port(std::unique_ptr<Link> link, const Geometry& geometry,
+                                  Runtime& runtime, CacheMode cache_mode, std::size_t cache_bytes) {
+  if (dynamic_cast<native::NativeLink*>(link.get()) != nullptr) {
+    return std::make_unique<native::NativePort>(std::move(link), geometry);
+  }
+  return std::make_unique<EmulatedPort>(std::move(link), geometry, runtime, cache_mode,
+                                        cache_bytes);
+}
+
+Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
+  if (!location.address.empty()) {
+    return open_tcp_fabric(location.address, location.credentials_directory);
+  }
+  const std::filesystem::path directory = resolve_rack_directory(location.rack_directory);
+  std::ifstream address_file(directory / "pool.address");
+  if (!address_file) return open_mapped_fabric(directory / "pool");
+
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  std::string address;
+  for (std::string word; address.empty() && address_file >> word;) {
+    address = word.substr(word.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  }
+  std::filesystem::path credentials = location.credentials_directory;
+  if (std::error_code ignored; credentials.empty() && exists(directory / "credentials", ignored)) {
+    credentials = directory / "credentials";
+  }
+  return open_tcp_fabric(address, credentials);
+}
+
+}  // namespace rackpool

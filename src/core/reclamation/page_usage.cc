@@ -1,0 +1,161 @@
+#include "core/reclamation/page_usage.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace rackpool {
+namespace {
+
+// The word of last use is an epoch under this flag and kMarkedBit.
+constexpr std::uint64_t kReusedBit = std::uint64_t{1} << 62;
+constexpr std::uint64_t kFlagMask = kMarkedBit | kReusedBit;
+
+// The protection word is the epoch at which it ends, with the check of a lease.
+std::uint64_t encode_protection(std::uint64_t epoch) { return encode_lease({}, Epoch{epoch}); }
+std::uint64_t decode_protection(std::uint64_t word) {
+  return to_integer(decode_lease({}, word).value_or(Epoch{0}));
+}
+
+}  // namespace
+
+PageUsage::PageUsage(Port& port, const Layout& layout, const SectionTable& sections)
+    : port_(port),
+      layout_(layout),
+      sections_(sections),
+      refresh_interval_epochs_(layout.parameters.renew_deadline / layout.parameters.tick_interval),
+      correlation_epochs_(std::max<std::uint64_t>(refresh_interval_epochs_ / 10, 2)) {}
+
+template <typename Update>
+void PageUsage::update_word(PoolOffset offset, std::uint64_t word, Update update) {
+  // Each failure is another node's success, with an update of the same kind.
+  constexpr int kMaxAttemptCount = 16;
+  for (int attempt = 0; attempt < kMaxAttemptCount && update(word) != word; ++attempt) {
+    const std::uint64_t seen = port_.compare_exchange(offset, word, update(word));
+    if (std::exchange(word, seen) == seen) return;
+  }
+}
+
+void PageUsage::initialize_segment(SegmentId segment, std::uint64_t page_segment_count) {
+  page_segment_count_.store(page_segment_count, std::memory_order_relaxed);
+  const PoolOffset offset = layout_.get_usage_offset(segment);
+  std::array<std::uint64_t, 2> words{};
+  port_.load_words(offset, words);
+  constexpr auto kAdd = WordOperation::Kind::fetch_add;
+  constexpr auto kExchange = WordOperation::Kind::compare_exchange;
+  std::array<WordOperation, 3> changes{{{kAdd, layout_.load_history, 1},
+                                        {kExchange, offset, get_epoch(), words[0]},
+                                        {kExchange, offset + kWordBytes, 0, words[1]}}};
+  port_.execute(changes);
+}
+
+// The load history is lossy and direct-mapped. An entry is a fingerprint under the clock, which
+// counts the page segments that the rack has claimed. Every load consults it, in the round trip
+// that loads the usage word.
+void PageUsage::report_insert(PoolRange block, std::uint64_t key_hash) {
+  const std::uint64_t entry_index = reduce_to_range(key_hash, layout_.load_history_entry_count);
+  std::array<WordOperation, 3> loads{
+      {{.offset = layout_.get_usage_offset(layout_.get_segment_id(block.offset))},
+       {.offset = layout_.load_history},
+       {.offset = layout_.load_history + kLineBytes + entry_index * kWordBytes}}};
+  port_.execute(loads);
+  const auto& [usage, clock, previous_entry] = loads;
+  const std::uint64_t entry = clock.result << 32 | static_cast<std::uint32_t>(key_hash);
+  if (is_history_sample(block)) {
+    static_cast<void>(port_.compare_exchange(previous_entry.offset, previous_entry.result, entry));
+  }
+  const std::uint64_t reused_bit = is_reload(previous_entry.result, entry) ? kReusedBit : 0;
+  update_word(usage.offset, usage.result, [&, epoch = get_epoch()](std::uint64_t word) {
+    return (word & kFlagMask) | reused_bit | std::max(epoch, get_use_epoch(word));
+  });
+}
+
+// Samples are evenly spaced in the pool, so that the entries span twice its size and every segment
+// has at least two. A sample by key hash would leave the same pages out of every pass.
+bool PageUsage::is_history_sample(PoolRange block) const {
+  const std::uint64_t interval_bytes =
+      2 * (layout_.data_end - layout_.data_begin) / layout_.load_history_entry_count;
+  const std::uint64_t begin = to_integer(block.offset);
+  return round_up(begin, interval_bytes) < begin + block.size;
+}
+
+bool PageUsage::is_reload(std::uint64_t previous_entry, std::uint64_t entry) const {
+  const std::uint64_t difference = entry - previous_entry;
+  return static_cast<std::uint32_t>(difference) == 0 &&
+         difference >> 32 < page_segment_count_.load(std::memory_order_relaxed);
+}
+
+void PageUsage::report_hit(SegmentId segment) {
+  const std::uint64_t epoch = get_epoch();
+  const std::uint64_t report = (epoch / correlation_epochs_ + 1) << 24 | to_integer(segment);
+  std::atomic<std::uint64_t>& last_report = reports_[to_integer(segment) % reports_.size()];
+  if (last_report.load(std::memory_order_relaxed) == report) return;
+  last_report.store(report, std::memory_order_relaxed);
+  update_word(layout_.get_usage_offset(segment), [&](std::uint64_t word) {
+    const std::uint64_t interval =
+        (word & kReusedBit) != 0 ? refresh_interval_epochs_ : correlation_epochs_;
+    return epoch < get_use_epoch(word) + interval ? word : (word & kMarkedBit) | kReusedBit | epoch;
+  });
+}
+
+void PageUsage::record_first_pass(std::uint64_t position_hash) {
+  first_passes_[mix_bits(position_hash) % first_passes_.size()].store(position_hash,
+                                                                      std::memory_order_relaxed);
+}
+
+bool PageUsage::take_first_pass(std::uint64_t position_hash) {
+  auto& entry = first_passes_[mix_bits(position_hash) % first_passes_.size()];
+  if (entry.load(std::memory_order_relaxed) != position_hash) return false;
+  entry.store(0, std::memory_order_relaxed);
+  return true;
+}
+
+void PageUsage::protect_segment(SegmentId segment, Duration duration,
+                                std::optional<Duration> use_age) {
+  const auto count_ticks = [this](Duration interval) -> std::uint64_t {
+    return std::max(interval, Duration{}) / layout_.parameters.tick_interval;
+  };
+  const PoolOffset offset = layout_.get_usage_offset(segment);
+  const std::uint64_t epoch = get_epoch();
+  const std::uint64_t end_epoch = std::min(epoch + count_ticks(duration), kEpochMask);
+  update_word(offset + kWordBytes, [end_epoch](std::uint64_t word) {
+    return encode_protection(std::max(decode_protection(word), end_epoch));
+  });
+  if (!use_age) return;
+  const std::uint64_t use_epoch = epoch - std::min(epoch, count_ticks(*use_age));
+  update_word(offset, [&](std::uint64_t word) {
+    return (word & kFlagMask) | std::max(use_epoch, get_use_epoch(word));
+  });
+}
+
+void PageUsage::mark_segment(SegmentId segment) {
+  update_word(layout_.get_usage_offset(segment),
+              [](std::uint64_t word) { return word | kMarkedBit; });
+}
+
+const SegmentState* PageUsage::choose_coldest(std::span<const SegmentState*> candidates) const {
+  const std::uint64_t epoch = get_epoch();
+  const auto get_age_rank = [this](const SegmentState* state) {
+    return std::pair(get_use_epoch(state->usage.last_use), state->id);
+  };
+  // At least a quarter of the segments compete by age alone, so that new pages last long enough to
+  // be reused.
+  const std::span coldest = candidates.first(std::max<std::size_t>(candidates.size() / 4, 1));
+  std::ranges::nth_element(candidates, coldest.end() - 1, {}, [&](const SegmentState* state) {
+    const bool is_retained = (state->usage.last_use & kReusedBit) != 0 ||
+                             decode_protection(state->usage.protection) > epoch;
+    return std::pair(is_retained, get_age_rank(state));
+  });
+  return std::ranges::min(coldest, {}, get_age_rank);
+}
+
+std::uint64_t PageUsage::get_epoch() const {
+  return to_integer(sections_.get_node_epoch()) & kEpochMask;
+}
+
+// No attached node is more than two `renew_deadline`s ahead of this one.
+std::uint64_t PageUsage::get_use_epoch(std::uint64_t word) const {
+  const std::uint64_t epoch = word & ~kFlagMask;
+  return epoch <= get_epoch() + 2 * refresh_interval_epochs_ ? epoch : 0;
+}
+
+}  // namespace rackpool

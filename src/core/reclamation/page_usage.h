@@ -1,0 +1,74 @@
+// Which page segments are coldest in the rack.
+//
+// Each segment has a word for its last use and one for its protection. They are advisory: no value
+// in them can make a read wrong, and an implausible one counts as never used or unprotected.
+//
+// The ranking is a segmented LRU: segments that were never reused and are not protected go first,
+// so a scan evicts only itself. A page that is loaded again soon after its eviction counts as
+// reused, which lets a new working set displace an old one. See journal/eviction.md.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "core/fabric/port.h"
+#include "core/heap/segment_state.h"
+#include "core/membership/section_table.h"
+
+namespace rackpool {
+
+// Thread-safe.
+class PageUsage {
+ public:
+  PageUsage(Port& port, const Layout& layout, const SectionTable& sections);
+
+  // This node has claimed `segment` for pages and has not stored into it yet. The pool has about
+  // `page_segment_count` others.
+  void initialize_segment(SegmentId segment, std::uint64_t page_segment_count);
+  // A page with this key hash is about to be published in `block`.
+  void report_insert(PoolRange block, std::uint64_t key_hash);
+  // Loads the usage word at most once per correlation period, and changes it less often.
+  void report_hit(SegmentId segment);
+  // A lossy set of the positions at which a reader may continue its first pass over loaded bytes.
+  void record_first_pass(std::uint64_t position_hash);
+  // Removes the position, and returns whether it was in the set.
+  [[nodiscard]] bool take_first_pass(std::uint64_t position_hash);
+  // With `use_age`, also raises the segment's last use to that long ago.
+  void protect_segment(SegmentId segment, Duration duration, std::optional<Duration> use_age = {});
+  void mark_segment(SegmentId segment);
+
+  // Returns the one of `candidates` to evict first. It reorders them, and there must be some.
+  [[nodiscard]] const SegmentState* choose_coldest(std::span<const SegmentState*> candidates) const;
+
+ private:
+  [[nodiscard]] std::uint64_t get_epoch() const;
+  // Returns the epoch in a word of last use, or 0 if that lies in the future.
+  [[nodiscard]] std::uint64_t get_use_epoch(std::uint64_t word) const;
+  // Returns whether the load history records the page in `block`.
+  [[nodiscard]] bool is_history_sample(PoolRange block) const;
+  // Returns whether the page was last loaded so recently that a cache which evicted its oldest
+  // reused segments too would still hold it.
+  [[nodiscard]] bool is_reload(std::uint64_t previous_entry, std::uint64_t entry) const;
+  // Atomically replaces the word at `offset`, which was seen to be `word`, with `update(word)`.
+  template <typename Update>
+  void update_word(PoolOffset offset, std::uint64_t word, Update update);
+  template <typename Update>
+  void update_word(PoolOffset offset, Update update) {
+    update_word(offset, port_.load_word(offset), update);
+  }
+
+  Port& port_;
+  const Layout& layout_;
+  const SectionTable& sections_;
+  // The rack refreshes a reused segment's epoch at most this often.
+  const std::uint64_t refresh_interval_epochs_;
+  // Hits this soon after an insert into the same segment belong to the read that loaded it.
+  const std::uint64_t correlation_epochs_;
+  std::atomic<std::uint64_t> page_segment_count_{0};
+  // Lossy: a segment id under the epoch of its last report.
+  std::array<std::atomic<std::uint64_t>, 1024> reports_{};
+  std::array<std::atomic<std::uint64_t>, 256> first_passes_{};
+};
+
+}  // namespace rackpool

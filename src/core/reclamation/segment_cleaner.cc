@@ -1,0 +1,255 @@
+#include "core/reclamation/segment_cleaner.h"
+
+#include <algorithm>
+
+#include "core/heap/pin_table.h"
+#include "core/index/index_scan.h"
+#include "core/index/transaction_table.h"
+
+namespace rackpool {
+namespace {
+
+constexpr std::size_t kCleanerField = offsetof(SegmentWords, cleaner);
+constexpr std::uint64_t kReadBackBytes = 8 * kSealBytes;
+constexpr std::uint8_t kDestinationLabel = get_label(ObjectKind::value, kCopyLabel);
+
+}  // namespace
+
+SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtime,
+                               SegmentTable& table, SectionTable& sections,
+                               const DamageReporter& damage)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      table_(table),
+      section_table_(sections),
+      sections_(sections, sections.claim_slot()),
+      damage_(damage),
+      walker_(port, layout) {}
+
+SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim,
+                                                      const std::function<bool()>& on_progress) {
+  // A pause inside the attempt would only get this cleaner overtaken.
+  const SectionStack::PacedCall call(sections_, Duration::zero());
+  outcome_ = {};
+  pending_.clear();
+  if (!claim_victim(victim)) return outcome_;
+  const std::uint64_t length = victim.permission.sealed_bytes;
+  std::uint64_t pending_bytes = 0;
+  bool can_continue = true;
+  const auto visit = [&](std::span<const LinkedObject> found) {
+    for (const LinkedObject& object : found) {
+      // A damaged slot reads as corrupt wherever it points.
+      if (!object.slot.is_committed() || !object.slot.is_in_bounds(layout_)) continue;
+      pending_.push_back(object);
+      pending_bytes += get_block_bytes(object.size_class);
+      if (pending_bytes < kBatchBytes || victim_.get_kind() == ObjectKind::page) continue;
+      pending_bytes = 0;
+      if (!remove_pending()) return can_continue = false;
+    }
+    return can_continue = on_progress();
+  };
+  const SegmentRange range{layout_.get_segment_offset(victim.id), length, victim.get_kind()};
+  std::uint64_t walked_bytes = length;
+  if (has_label(victim.permission, kUntiledLabel)) {
+    walker_.search_ranges({&range, 1}, visit);
+  } else {
+    walked_bytes = walker_.walk_range(range, visit);
+  }
+
+  if (can_continue && remove_pending()) {
+    const SectionGuard section(sections_);
+    const bool is_claimed = check_claim();
+    if (is_claimed && walked_bytes < length) {
+      RACKPOOL_EVENT(damaged_segment_found, to_integer(victim.id));
+      damage_.report(layout_.get_segment_offset(victim.id) + walked_bytes,
+                     std::min(kMaxPrefixBytes, length - walked_bytes), "object header");
+      table_.request_audit({&victim_, 1});
+    } else if (is_claimed && table_.retire_segment(victim_)) {
+      outcome_.retired = victim_;
+      return outcome_;
+    }
+  }
+  RACKPOOL_EVENT(cleaning_abandoned, to_integer(victim.id));
+  if (table_.load_state(victim.id).get_summary().generation == victim.get_summary().generation)
+    add_garbage(victim_, outcome_.removed_bytes);
+  static_cast<void>(
+      port_.compare_exchange(table_.get_word_offset(victim.id, kCleanerField), claim_, 0));
+  return outcome_;
+}
+
+bool SegmentCleaner::claim_victim(const SegmentState& victim) {
+  const PoolOffset offset = table_.get_word_offset(victim.id, kCleanerField);
+  victim_ = {victim.id, victim.permission};
+  claim_ = to_integer(section_table_.get_node_epoch()) << 32 |
+           static_cast<std::uint32_t>(runtime_.get_random()) | 1;
+  if (port_.compare_exchange(offset, victim.words.cleaner, claim_) != victim.words.cleaner)
+    return false;
+  if (victim.words.cleaner != 0) RACKPOOL_EVENT(cleaner_overtaken, to_integer(victim.id));
+  // The walk must begin after the segment was closed, and `victim` may be from an earlier use.
+  const SegmentState state = table_.load_state(victim.id);
+  if (state.permission == victim.permission && table_.confirm_summary(state)) return true;
+  static_cast<void>(port_.compare_exchange(offset, claim_, 0));
+  return false;
+}
+
+bool SegmentCleaner::check_claim() {
+  if (RACKPOOL_MUTANT(skip_claim_check)) return true;
+  std::array<WordOperation, 2> loads{
+      {{.offset = layout_.geometry.get_permission_offset(victim_.id)},
+       {.offset = table_.get_word_offset(victim_.id, kCleanerField)}}};
+  port_.execute(loads);
+  if (loads[0].result != victim_.permission.encode() || loads[1].result != claim_) return false;
+  return victim_.get_kind() != ObjectKind::page ||
+         RACKPOOL_MUTANT(check_pins_only_before_cleaning) ||
+         !PinTable(port_, layout_).is_pinned(victim_.id);
+}
+
+bool SegmentCleaner::remove_pending() {
+  std::span<const LinkedObject> objects = pending_;
+  if (victim_.get_kind() == ObjectKind::page && !objects.empty()) {
+    RACKPOOL_EVENT(eviction_started, to_integer(victim_.id));
+    changes_.clear();
+    for (const LinkedObject& page : std::exchange(objects, {})) {
+      changes_.push_back(
+          make_slot_clear(page.offset, page.slot.get_word(), layout_.get_empty_word(page.offset)));
+    }
+    if (!change_slots()) return false;
+  }
+  while (!objects.empty()) {
+    if (!open_destination(get_block_bytes(objects[0].size_class))) return false;
+    const std::uint64_t room_bytes = get_destination_bytes();
+    std::size_t count = 0;
+    std::uint64_t total_bytes = 0;
+    while (count < objects.size() &&
+           total_bytes + get_block_bytes(objects[count].size_class) <= room_bytes) {
+      total_bytes += get_block_bytes(objects[count++].size_class);
+    }
+    if (!move_objects(objects.first(count), total_bytes)) return false;
+    objects = objects.subspan(count);
+  }
+  pending_.clear();
+  return true;
+}
+
+bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects,
+                                  std::uint64_t total_bytes) {
+  const PoolOffset begin =
+      layout_.get_segment_offset(destination_->id) + destination_->permission.sealed_bytes;
+  const std::uint64_t padded_bytes = round_up(total_bytes, kSealBytes);
+  copies_.resize(std::max(copies_.size(), padded_bytes));
+  loads_.clear();
+  std::uint64_t position = 0;
+  for (const LinkedObject& object : objects) {
+    const Slot slot = object.slot;
+    if (loads_.empty() || loads_.back().offset + loads_.back().output.size() != slot.get_offset()) {
+      loads_.push_back({slot.get_offset(), std::span(copies_).subspan(position, 0),
+                        !RACKPOOL_MUTANT(skip_copy_invalidate)});
+    }
+    position += get_block_bytes(object.size_class);
+    loads_.back().output = {loads_.back().output.data(), copies_.data() + position};
+  }
+  port_.load_batch(loads_);
+  // The bytes of a reused victim would leave the destination without valid headers.
+  if (!check_claim()) return false;
+
+  changes_.clear();
+  position = 0;
+  for (const LinkedObject& object : objects) {
+    const Slot slot = object.slot;
+    const MutableBytes block =
+        std::span(copies_).subspan(position, get_block_bytes(object.size_class));
+    const Slot copy(slot.get_tag(), begin + position, object.size_class);
+    relocate_object(block, slot.get_offset(), copy.get_offset());
+    changes_.push_back(
+        {WordOperation::Kind::compare_exchange, object.offset, copy.get_word(), slot.get_word()});
+    position += block.size();
+    if (!table_.has_tenant_sample(copy.get_offset(), block.size())) continue;
+    if (const auto probe = parse_key(layout_, ObjectKind::value, copy.get_offset(), block))
+      table_.record_tenant(copy.get_offset(), block.size(), probe->key.tenant);
+  }
+  if (padded_bytes != total_bytes) {
+    const FillerLine line = make_filler_line(begin + total_bytes, padded_bytes - total_bytes);
+    std::memset(&copies_[total_bytes], 0, padded_bytes - total_bytes);
+    std::memcpy(&copies_[total_bytes], line.data(), sizeof line);
+  }
+  const std::uint64_t previous_bytes = outcome_.removed_bytes;
+  const bool is_complete = store_copies(padded_bytes) && change_slots();
+  if (outcome_.removed_bytes != previous_bytes) RACKPOOL_EVENT(object_moved);
+  add_garbage(*destination_, padded_bytes - (outcome_.removed_bytes - previous_bytes));
+  return is_complete;
+}
+
+bool SegmentCleaner::store_copies(std::uint64_t size) {
+  const PoolOffset begin =
+      layout_.get_segment_offset(destination_->id) + destination_->permission.sealed_bytes;
+  port_.store_and_flush({{LineWrite{begin, std::span(copies_).first(size)}}});
+  port_.barrier();
+  if (!RACKPOOL_MUTANT(read_back_before_sealing)) table_.seal_copies(*destination_, size);
+  bool is_intact = true;
+  read_back_.resize(std::max(kReadBackBytes, port_.get_round_trip_bytes()));
+  for (std::uint64_t position = 0; position < size; position += read_back_.size()) {
+    const MutableBytes part =
+        std::span(read_back_).first(std::min(read_back_.size(), size - position));
+    port_.load_batch({{CachedLoad{begin + position, part, true}}});
+    is_intact &= std::memcmp(part.data(), &copies_[position], part.size()) == 0;
+  }
+  if (RACKPOOL_MUTANT(read_back_before_sealing)) table_.seal_copies(*destination_, size);
+  if (!is_intact) damage_.report(begin, size, "copy of a value");
+  return is_intact || RACKPOOL_MUTANT(skip_copy_read_back);
+}
+
+// A compare-exchange that fails has lost to a commit or to another cleaner, which unlinked the
+// object too.
+bool SegmentCleaner::change_slots() {
+  std::optional<SectionGuard> section;
+  if (!RACKPOOL_MUTANT(clean_outside_section)) section.emplace(sections_);
+  if (!check_claim()) return false;
+  if (RACKPOOL_MUTANT(clean_replaced_object)) {
+    for (WordOperation& change : changes_) change.expected = port_.load_word(change.offset);
+  }
+  TransactionTable(port_, layout_).change_slots(changes_);
+  for (const WordOperation& change : changes_) {
+    if (change.result == change.expected)
+      outcome_.removed_bytes += Slot(change.expected).get_block_bytes();
+  }
+  return true;
+}
+
+// A cleaner may take the segments that values otherwise leave alone, since it frees one in turn.
+bool SegmentCleaner::open_destination(std::uint64_t min_bytes) {
+  if (get_destination_bytes() >= min_bytes) return true;
+  if (destination_) {
+    close_destination();
+  } else if (last_destination_) {
+    destination_ = table_.reopen_segment(*last_destination_, kDestinationLabel, min_bytes);
+    if (destination_) return true;
+  }
+  std::vector<SegmentState> sample = table_.load_sample(runtime_.get_random());
+  destination_ = table_.open_segment(sample, kDestinationLabel, min_bytes, true);
+  outcome_.needs_destination = !destination_;
+  return has_destination();
+}
+
+std::uint64_t SegmentCleaner::get_destination_bytes() const {
+  return destination_ ? layout_.geometry.get_segment_bytes() - destination_->permission.sealed_bytes
+                      : 0;
+}
+
+void SegmentCleaner::close_destination() {
+  if (!destination_) return;
+  const Segment segment = *std::exchange(destination_, std::nullopt);
+  table_.close_segments({&segment, 1});
+  last_destination_ = segment.id;
+  if (table_.load_state(segment.id).is_due(layout_.geometry.get_segment_bytes()))
+    due_.push_back(segment.id);
+}
+
+void SegmentCleaner::add_garbage(const Segment& segment, std::uint64_t bytes) {
+  if (bytes == 0) return;
+  const Garbage garbage{segment.id, static_cast<std::uint32_t>(bytes),
+                        segment.get_kind() == ObjectKind::page};
+  std::ranges::copy(table_.add_garbage({&garbage, 1}), std::back_inserter(due_));
+}
+
+}  // namespace rackpool

@@ -1,0 +1,146 @@
+#include "core/reclamation/segment_walker.h"
+
+#include <algorithm>
+
+#include "core/index/transaction_table.h"
+
+namespace rackpool {
+namespace {
+
+// In units of kSealBytes, which is small in the simulator. A window, its copy in the private cache
+// and its buckets should fit the processor's cache, unless round trips cost more than that saves.
+constexpr std::uint64_t kMinWindowBytes = 8 * kSealBytes;
+constexpr std::uint64_t kCachedWindowBytes = 16 * kSealBytes;
+constexpr std::uint64_t kMaxWindowBytes = 128 * kSealBytes;
+static_assert(kMinWindowBytes >= kMaxPrefixBytes);
+// Of objects of at least this size, only the headers are loaded.
+constexpr std::uint64_t kMinSkippedBytes = std::max(kSealBytes, kMaxPrefixBytes);
+constexpr std::size_t kMaxHeaderCount = 64;
+
+}  // namespace
+
+std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind, PoolOffset offset,
+                               Bytes object) {
+  const ObjectHeader header = ObjectHeader::decode(object.data());
+  if (header.incarnation == 0 || header.name_size > kMaxKeyBytes ||
+      header.value_size > kMaxValueBytes || header.get_key_end() > object.size()) {
+    return std::nullopt;
+  }
+  const auto* tenant = reinterpret_cast<const char*>(object.data()) + sizeof header;
+  const Probe probe(
+      layout, kind,
+      {{tenant, header.tenant_size}, {tenant + header.tenant_size, header.name_size}});
+  if (header.check != ObjectHeader::compute_check(header.compute_identity(probe.hash), offset))
+    return std::nullopt;
+  return probe;
+}
+
+std::uint64_t SegmentWalker::walk_range(SegmentRange range, const Visitor& visit) {
+  const PoolOffset begin = range.offset;
+  Walk walk{begin, begin + range.size, range.kind, true};
+  const std::uint64_t max_window_bytes =
+      std::clamp(port_.get_round_trip_bytes(), kCachedWindowBytes, kMaxWindowBytes);
+  std::uint64_t window_bytes = kMinWindowBytes;
+  while (walk.position < walk.end && !walk.is_damaged) {
+    const std::uint64_t visited_bytes = walk.position - begin;
+    load_windows(walk, window_bytes);
+    for (const CachedLoad& window : windows_) parse_window(walk, window);
+    if (!visit(find_slots())) return visited_bytes;
+    window_bytes = walk.stride >= kMinSkippedBytes ? kMinWindowBytes
+                                                   : std::min(4 * window_bytes, max_window_bytes);
+  }
+  return walk.position - begin;
+}
+
+void SegmentWalker::search_ranges(std::span<const SegmentRange> ranges, const Visitor& visit) {
+  std::vector<Walk> walks;
+  walks.reserve(ranges.size());
+  for (const SegmentRange& range : ranges)
+    walks.push_back({range.offset, range.offset + range.size, range.kind, false});
+  buffer_.resize(
+      std::clamp(4 * port_.get_round_trip_bytes(), kCachedWindowBytes, 8 * kMaxWindowBytes));
+  while (true) {
+    std::erase_if(walks, [](const Walk& walk) { return walk.position == walk.end; });
+    if (walks.empty()) return;
+    windows_.clear();
+    for (MutableBytes space = buffer_;
+         windows_.size() < walks.size() && space.size() >= kMinWindowBytes;) {
+      const Walk& walk = walks[windows_.size()];
+      windows_.push_back(
+          {walk.position, space.first(std::min(space.size(), walk.end - walk.position)), true});
+      space = space.subspan(windows_.back().output.size());
+    }
+    port_.load_batch(windows_);
+    for (std::size_t index = 0; index < windows_.size(); ++index)
+      parse_window(walks[index], windows_[index]);
+    if (!visit(find_slots())) return;
+  }
+}
+
+// Large objects usually come in runs of one size, so their headers are loaded on speculation.
+void SegmentWalker::load_windows(const Walk& walk, std::uint64_t window_bytes) {
+  const bool skips_values = walk.stride >= kMinSkippedBytes;
+  const std::size_t count = skips_values ? kMaxHeaderCount : 1;
+  const std::uint64_t size =
+      std::min(skips_values ? kMaxPrefixBytes : window_bytes, walk.end - walk.position);
+  buffer_.resize(std::max(buffer_.size(), count * size));
+  windows_.clear();
+  for (PoolOffset offset = walk.position; offset < walk.end && windows_.size() < count;
+       offset = offset + walk.stride) {
+    windows_.push_back({offset,
+                        {&buffer_[windows_.size() * size], std::min(size, walk.end - offset)},
+                        !RACKPOOL_MUTANT(skip_walk_invalidate)});
+  }
+  port_.load_batch(windows_);
+}
+
+void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
+  const PoolOffset window_end = window.offset + window.output.size();
+  while (!walk.is_damaged && walk.position >= window.offset && walk.position < walk.end &&
+         std::min(walk.position + kMaxPrefixBytes, walk.end) <= window_end) {
+    const Bytes object = window.output.subspan(walk.position - window.offset);
+    std::uint64_t size = 0;
+    if (const std::optional<Probe> probe = parse_key(layout_, walk.kind, walk.position, object)) {
+      const SizeClass size_class =
+          get_size_class(ObjectHeader::decode(object.data()).get_object_bytes());
+      objects_.emplace_back(walk.position, size_class);
+      for (const PoolOffset line : probe->buckets.lines) buckets_.push_back(line);
+      size = get_block_bytes(size_class);
+      walk.stride = size;
+    } else {
+      size = parse_filler_size(walk.position, object.data());
+    }
+    if (!walk.is_tiled || (size == 0 && RACKPOOL_MUTANT(ignore_damaged_header))) size = kLineBytes;
+    walk.is_damaged = size == 0 || size > walk.end - walk.position;
+    if (!walk.is_damaged) walk.position = walk.position + size;
+  }
+}
+
+std::span<const LinkedObject> SegmentWalker::find_slots() {
+  references_.clear();
+  if (objects_.empty()) return {};
+  bucket_words_.resize(buckets_.size() * kWordsPerLine);
+  port_.load_word_lines(buckets_, bucket_words_);
+  for (std::size_t index = 0; index < objects_.size(); ++index) {
+    const auto [object_offset, size_class] = objects_[index];
+    const PairWords words(&bucket_words_[index * kPairSlotCount], kPairSlotCount);
+    // A marker may stand for the object.
+    std::uint32_t matches = match_reference(words, object_offset);
+    const BucketPair buckets{{buckets_[2 * index], buckets_[2 * index + 1]}};
+    for (; matches != 0; matches &= matches - 1) {
+      const int position = std::countr_zero(matches);
+      const PoolOffset offset = buckets.get_slot_offset(position);
+      const Slot slot =
+          RACKPOOL_MUTANT(skip_marker_in_walk)
+              ? Slot(words[position])
+              : TransactionTable(port_, layout_).resolve_slot(offset, Slot(words[position]));
+      if (!slot.is_empty() && slot.get_offset() == object_offset)
+        references_.push_back({{offset, slot}, size_class});
+    }
+  }
+  objects_.clear();
+  buckets_.clear();
+  return references_;
+}
+
+}  // namespace rackpool

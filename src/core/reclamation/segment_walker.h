@@ -1,0 +1,81 @@
+// Finds the index slots that reference a segment, from the segment's own bytes: each object's
+// header gives its key, its buckets and the position of the next object.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "core/heap/segment_state.h"
+#include "core/index/object_format.h"
+
+namespace rackpool {
+
+// An index slot, and the word that it held.
+struct SlotReference {
+  PoolOffset offset;
+  Slot slot;
+};
+
+struct LinkedObject : SlotReference {
+  // From the object's header. No check covers the size class in a slot.
+  SizeClass size_class;
+};
+
+struct SegmentRange {
+  PoolOffset offset;
+  std::uint64_t size;
+  ObjectKind kind;
+};
+
+// Returns the probe for the key of the object at `offset`, or nullopt if its header or key is
+// damaged. `object` has at least one line, and the key in the probe points into it.
+[[nodiscard]] std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind,
+                                             PoolOffset offset, Bytes object);
+
+// One thread uses it at a time. It needs no read section, and so its results are valid only if the
+// caller then confirms that the segment was not reused.
+class SegmentWalker {
+ public:
+  // Returns whether the walk is to continue.
+  using Visitor = std::function<bool(std::span<const LinkedObject>)>;
+
+  SegmentWalker(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
+
+  // Passes the slots of the objects that tile `range` to `visit`, in batches and in order of
+  // position. Returns how many bytes it has walked, which is less than the range only if `visit`
+  // ended the walk or the next header is damaged.
+  std::uint64_t walk_range(SegmentRange range, const Visitor& visit);
+  // The same for ranges that are not tiled, by trying every line as a header.
+  void search_ranges(std::span<const SegmentRange> ranges, const Visitor& visit);
+
+ private:
+  struct Walk {
+    PoolOffset position;
+    PoolOffset end;
+    ObjectKind kind;
+    bool is_tiled;
+    // The size of the last object.
+    std::uint64_t stride = 0;
+    bool is_damaged = false;
+  };
+
+  void load_windows(const Walk& walk, std::uint64_t window_bytes);
+  // Advances `walk` through the headers that `window` holds, and notes their buckets.
+  void parse_window(Walk& walk, const CachedLoad& window);
+  // Returns the slots of the objects that were noted since the last call.
+  std::span<const LinkedObject> find_slots();
+
+  Port& port_;
+  const Layout& layout_;
+  // Scratch.
+  std::vector<std::byte> buffer_;
+  std::vector<CachedLoad> windows_;
+  std::vector<std::pair<PoolOffset, SizeClass>> objects_;
+  // Two for each of `objects_`.
+  std::vector<PoolOffset> buckets_;
+  std::vector<std::uint64_t> bucket_words_;
+  std::vector<LinkedObject> references_;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,167 @@
+#include "core/reclamation/space_survey.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/reclamation/segment_cleaner.h"
+
+namespace rackpool {
+namespace {
+
+// A value segment with at least this share of garbage is cleaned before any page is evicted:
+// copying three bytes is far cheaper than fetching one again.
+constexpr double kCheapGarbageShare = 0.25;
+// Below this share, only an allocation that would otherwise be refused justifies the copying.
+constexpr double kMinGarbageShare = 1.0 / 64;
+
+bool holds_values(const SegmentState& state) {
+  return !state.is_free() && !state.is_retired() && state.get_kind() == ObjectKind::value;
+}
+
+double get_garbage_share(const SegmentState* state) {
+  if (state == nullptr) return 0;
+  return state->get_live_bytes() == 0
+             ? 1
+             : static_cast<double>(state->garbage_bytes) / state->permission.sealed_bytes;
+}
+
+}  // namespace
+
+SpaceSurvey::SpaceSurvey(const Layout& layout, SegmentTable& table, std::uint64_t seed)
+    : layout_(layout),
+      segment_bytes_(layout.geometry.get_segment_bytes()),
+      seed_(seed),
+      sample_(table.load_sample(seed)) {
+  const std::uint64_t count = sample_.size();
+  reserved_count_ = std::max(count / 40, std::min<std::uint64_t>((count + 12) / 16, 2));
+  // Cleaning takes a grace period, so it runs ahead of demand: of one node that loads at the
+  // registry's rate, and of many nodes that each claim a segment at the same time.
+  const std::uint64_t node_count =
+      layout.parameters.node_count * count / layout.geometry.segment_count;
+  target_count_ = std::max(count / 32 + 1, std::min(node_count / 2, count / 8));
+  for (const SegmentState& state : sample_) {
+    if (holds_values(state)) {
+      value_garbage_count_ += static_cast<double>(state.garbage_bytes) / segment_bytes_;
+      max_value_tail_bytes_ = std::max(max_value_tail_bytes_, state.get_tail_bytes(segment_bytes_));
+    } else if (state.is_pinned) {
+      ++pinned_count_;
+    } else {
+      ++(state.is_free() ? free_count_ : state.is_retired() ? retired_count_ : page_count_);
+    }
+  }
+}
+
+// The rate of cleaning is proportional to the spare segments, each of which is retired for a grace
+// period, and its yield to the garbage. Their product is greatest when the two are equal.
+bool SpaceSurvey::are_cleaners_starved() const {
+  return free_count_ + page_count_ <= std::min(retired_count_, reserved_count_) / 2 &&
+         get_spare_count() < value_garbage_count_;
+}
+
+// The gain must exceed the fillers that the cleaning itself writes, or it would never end.
+bool SpaceSurvey::is_worth_cleaning(const SegmentState& state) const {
+  const std::uint64_t batch_count = state.get_live_bytes() / SegmentCleaner::kBatchBytes + 2;
+  return holds_values(state) && state.is_closed() &&
+         (state.get_live_bytes() == 0 || state.garbage_bytes >= batch_count * kSealBytes);
+}
+
+bool SpaceSurvey::can_compact() const {
+  return std::ranges::any_of(sample_, [this](const SegmentState& state) {
+    return has_label(state.permission, kCopyLabel) ||
+           has_label(state.permission, kUnscannedLabel) ||
+           (is_worth_cleaning(state) &&
+            (get_spare_count() > 0 || state.get_live_bytes() <= max_value_tail_bytes_));
+  });
+}
+
+double SpaceSurvey::get_quota_count() const {
+  const double count = static_cast<double>(sample_.size()) - pinned_count_;
+  // At least one segment is left for the other tenants.
+  return std::max(1.0, std::min(std::floor(count * layout_.parameters.tenant_quota_percent / 100),
+                                count - reserved_count_ - 1));
+}
+
+bool SpaceSurvey::is_near_quota() const {
+  return layout_.parameters.tenant_quota_percent != 100 &&
+         sample_.size() - get_spare_count() + 1 > get_quota_count() / 2;
+}
+
+double SpaceSurvey::get_quota_headroom(std::string_view tenant) const {
+  const std::uint64_t tag = get_tenant_tag(layout_, tenant);
+  double headroom = get_quota_count();
+  for (const SegmentState& state : sample_) {
+    int tag_count = 0;
+    int match_count = 0;
+    for (int index = 0; holds_values(state) && index < kTenantSampleCount; ++index) {
+      const std::uint64_t sample = state.words.tenants >> index * kTenantTagBits & kTenantTagMask;
+      tag_count += sample != 0 ? 1 : 0;
+      match_count += sample == tag ? 1 : 0;
+    }
+    if (match_count == 0) continue;
+    headroom -=
+        (1 - static_cast<double>(state.garbage_bytes) / segment_bytes_) * match_count / tag_count;
+  }
+  return headroom;
+}
+
+std::uint64_t SpaceSurvey::estimate_bytes_for_values() const {
+  double bytes =
+      (static_cast<double>(sample_.size()) - reserved_count_ - pinned_count_) * segment_bytes_;
+  for (const SegmentState& state : sample_)
+    bytes -= holds_values(state) ? state.get_live_bytes() : 0;
+  return scale_count(std::max(bytes, 0.0));
+}
+
+SpaceSurvey::Victim SpaceSurvey::choose_victim(
+    SpaceDemand demand, const PageUsage& usage,
+    const std::function<bool(const SegmentState&)>& is_claimed,
+    std::uint64_t destination_bytes) const {
+  // What other cleaners are about to free.
+  double evicted_count = 0;
+  double compacted_count = 0;
+  const SegmentState* sparsest = nullptr;
+  std::vector<const SegmentState*> pages;
+  for (const SegmentState& state : sample_) {
+    if (!state.is_closed() || state.is_pinned) continue;
+    const bool is_page = state.get_kind() == ObjectKind::page;
+    if (is_claimed(state)) {
+      evicted_count += is_page ? 1 : 0;
+      compacted_count += is_page ? 0 : static_cast<double>(state.garbage_bytes) / segment_bytes_;
+    } else if (is_page) {
+      pages.push_back(&state);
+    } else if (get_garbage_share(&state) > get_garbage_share(sparsest) &&
+               is_worth_cleaning(state)) {
+      sparsest = &state;
+    }
+  }
+
+  const double available_count = free_count_ + retired_count_ + evicted_count + compacted_count;
+  const double spare_count = get_spare_count() + compacted_count;
+  const bool has_destination =
+      sparsest != nullptr &&
+      (free_count_ > 0 ||
+       sparsest->get_live_bytes() <= std::max(destination_bytes, max_value_tail_bytes_));
+  const double share = has_destination ? get_garbage_share(sparsest) : 0;
+  // Values cannot be served from elsewhere. If they use the free segments up faster than grace
+  // periods end, as beside a slow node, more segments must be on their way.
+  const bool is_outrun = demand.is_for_values && free_count_ <= retired_count_ / 8;
+  const double target_count =
+      std::max(target_count_, is_outrun ? std::min(retired_count_ * 2, sample_.size() / 4.0) : 0);
+  if (available_count < target_count && share >= kCheapGarbageShare) return {sparsest};
+
+  // Where values leave little space, keeping the target free would evict every page.
+  const double cache_count = available_count + static_cast<double>(pages.size());
+  const double limit = std::floor(demand.is_waiting ? cache_count / 2 + 1 : cache_count / 3);
+  if (!pages.empty() && available_count < std::min(target_count, limit))
+    return {usage.choose_coldest(pages)};
+
+  if (!demand.is_for_values || !has_destination) return {};
+  const bool needs_headroom =
+      spare_count < reserved_count_ + std::max(2.0, reserved_count_ / 4) || are_cleaners_starved();
+  if (needs_headroom && share >= kMinGarbageShare) return {sparsest};
+  if (demand.needs_tail || (demand.is_waiting && spare_count < reserved_count_ + 1))
+    return {sparsest, true};
+  return {};
+}
+
+}  // namespace rackpool

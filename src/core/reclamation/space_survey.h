@@ -1,0 +1,103 @@
+// The space policy: when a writer may take a free segment, and which segment to clean.
+//
+// Each decision rests on one sample of the segment table, which is all of it in a pool of up to
+// SegmentTable::kSampleSize segments. No counter exists that could be hot, or drift after a crash.
+// All counts below are in segments of the sample.
+#pragma once
+
+#include "core/heap/segment_table.h"
+#include "core/reclamation/page_usage.h"
+
+namespace rackpool {
+
+// What a node's allocations need from its cleaner.
+struct SpaceDemand {
+  bool is_for_values = false;
+  // An allocation has found no segment.
+  bool is_waiting = false;
+  // Its tenant may have no further segment, so only the tail of a compacted one can help.
+  bool needs_tail = false;
+};
+
+class SpaceSurvey {
+ public:
+  struct Victim {
+    // Null if no cleaning is needed or possible.
+    const SegmentState* segment = nullptr;
+    // The cleaning gains too little for a free segment, so the waiter needs the destination's tail.
+    bool is_last_resort = false;
+  };
+
+  SpaceSurvey(const Layout& layout, SegmentTable& table, std::uint64_t seed);
+
+  [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
+  [[nodiscard]] bool is_complete() const {
+    return sample_.size() == layout_.geometry.segment_count;
+  }
+  [[nodiscard]] std::span<const SegmentState> get_sample() const { return sample_; }
+  [[nodiscard]] std::span<SegmentState> get_sample() { return sample_; }
+  // Whether so few segments are free that a cleaner should look for a victim.
+  [[nodiscard]] bool is_low() const { return free_count_ <= reserved_count_ + target_count_; }
+  // Whether values may take `count` more segments, and still leave the reserve to pages and
+  // cleaners.
+  [[nodiscard]] bool permits_value_segments(double count) const {
+    return get_spare_count() >= reserved_count_ + count;
+  }
+  // Pins may take half of the segments that hold no values, and never the reserve.
+  [[nodiscard]] bool permits_pins() const {
+    return get_spare_count() >= std::max(pinned_count_, reserved_count_);
+  }
+  [[nodiscard]] bool is_near_value_limit() const {
+    return get_spare_count() <= sample_.size() / 2.0;
+  }
+  // Whether cleaners need the free segments more than writers do.
+  [[nodiscard]] bool are_cleaners_starved() const;
+  // Whether cleaning, perhaps after an audit, could make any room for values.
+  [[nodiscard]] bool can_compact() const;
+  // By how many segments `tenant` is below its quota. Garbage is not charged, but unused tails are,
+  // so that a tenant whose values pack badly cannot crowd out the others.
+  [[nodiscard]] double get_quota_headroom(std::string_view tenant) const;
+  // Whether the values of all tenants together come near the quota of one.
+  [[nodiscard]] bool is_near_quota() const;
+  // Estimates for the whole pool.
+  [[nodiscard]] std::uint64_t estimate_free_segment_count() const {
+    return scale_count(free_count_);
+  }
+  [[nodiscard]] std::uint64_t estimate_page_segment_count() const {
+    return scale_count(page_count_);
+  }
+  [[nodiscard]] std::uint64_t estimate_bytes_for_values() const;
+
+  // `is_claimed` says whether another cleaner is at work on a segment. `destination_bytes` is the
+  // room that this cleaner has for copies.
+  [[nodiscard]] Victim choose_victim(SpaceDemand demand, const PageUsage& usage,
+                                     const std::function<bool(const SegmentState&)>& is_claimed,
+                                     std::uint64_t destination_bytes) const;
+
+ private:
+  [[nodiscard]] double get_spare_count() const {
+    return free_count_ + retired_count_ + page_count_;
+  }
+  [[nodiscard]] std::uint64_t scale_count(double count) const {
+    return static_cast<std::uint64_t>(count * layout_.geometry.segment_count / sample_.size());
+  }
+  [[nodiscard]] double get_quota_count() const;
+  [[nodiscard]] bool is_worth_cleaning(const SegmentState& state) const;
+
+  const Layout& layout_;
+  std::uint64_t segment_bytes_;
+  std::uint64_t seed_;
+  std::vector<SegmentState> sample_;
+  // How many segments values leave alone, and how many are kept free ahead of demand.
+  double reserved_count_;
+  double target_count_;
+  double free_count_ = 0;
+  double retired_count_ = 0;
+  double page_count_ = 0;
+  // These do not count as page segments, because they cannot be evicted.
+  double pinned_count_ = 0;
+  double value_garbage_count_ = 0;
+  std::uint64_t max_value_tail_bytes_ = 0;
+};
+
+}  // namespace rackpool

@@ -1,0 +1,161 @@
+#include "core/recovery/index_audit.h"
+
+#include "core/index/index_scan.h"
+#include "core/index/transaction_table.h"
+
+namespace rackpool {
+namespace {
+
+constexpr std::uint64_t kPartBucketCount = (std::uint64_t{1} << 20) / kLineBytes;
+constexpr std::size_t kHeaderBatchSize = 512;
+
+}  // namespace
+
+IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
+                       const DamageReporter& damage)
+    : port_(port),
+      layout_(layout),
+      table_(table),
+      damage_(damage),
+      unscanned_(table.take_unscanned()),
+      tallies_(layout.geometry.segment_count) {
+  for (const Segment& segment : unscanned_) {
+    tallies_[to_integer(segment.id)].is_unscanned = true;
+  }
+  table.reset_garbage(unscanned_);
+  // The counts are loaded before the prefixes, so that none includes a block past its prefix.
+  table.visit_all([&](const SegmentState& state) {
+    tallies_[to_integer(state.id)].generation = state.get_summary().generation;
+    tallies_[to_integer(state.id)].garbage_bytes = state.garbage_bytes;
+  });
+  table.visit_all([&](const SegmentState& state) {
+    Tally& tally = tallies_[to_integer(state.id)];
+    tally.kind = state.get_kind();
+    // Fillers that the owner has not reported yet would count twice, and could evict its pages.
+    if (state.permission.is_writable && tally.kind == ObjectKind::page) return;
+    tally.sealed_bytes =
+        std::min(state.permission.sealed_bytes, layout.geometry.get_segment_bytes());
+    if (state.permission.is_writable && has_label(state.permission, 0)) awaited_.push_back({state});
+  });
+}
+
+// The first change may belong to a sealing that began before the audit, but the second cannot.
+bool IndexAudit::poll_open_segments() {
+  std::vector<WordOperation> loads;
+  loads.reserve(awaited_.size());
+  for (const AwaitedSegment& segment : awaited_)
+    loads.push_back({.offset = layout_.geometry.get_permission_offset(segment.id)});
+  port_.execute(loads);
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    AwaitedSegment& segment = awaited_[index];
+    const Permission permission = Permission::decode(loads[index].result);
+    if (std::exchange(segment.permission, permission) != permission) ++segment.change_count;
+    tallies_[to_integer(segment.id)].sealed_bytes =
+        std::min(permission.sealed_bytes, layout_.geometry.get_segment_bytes());
+  }
+  std::erase_if(awaited_, [](const AwaitedSegment& segment) {
+    return segment.change_count == 2 || !segment.permission.is_writable;
+  });
+  return awaited_.empty();
+}
+
+bool IndexAudit::scan_next_part() {
+  BucketArray part = layout_.index;
+  part.offset = layout_.index.get_bucket_offset(next_bucket_);
+  part.bucket_count = std::min(kPartBucketCount, layout_.index.bucket_count - next_bucket_);
+  scan_buckets(
+      port_, part, [](std::uint64_t word) { return !Slot(word).is_empty(); },
+      [this](PoolOffset offset, std::uint64_t word) { count_slot(offset, Slot(word)); });
+  verify_headers();
+  TransactionTable(port_, layout_).change_slots(repairs_);
+  repairs_.clear();
+  next_bucket_ += part.bucket_count;
+  return next_bucket_ == layout_.index.bucket_count;
+}
+
+void IndexAudit::count_slot(PoolOffset offset, Slot slot) {
+  if (slot.is_marker()) slot = TransactionTable(port_, layout_).resolve_slot(offset, slot);
+  if (!slot.is_in_bounds(layout_)) return;
+  const SegmentId id = layout_.get_segment_id(slot.get_offset());
+  Tally& tally = tallies_[to_integer(id)];
+  if (slot.is_tentative() && tally.is_unscanned) {
+    if (RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) return;
+    repairs_.push_back(make_slot_clear(offset, slot.get_word(), layout_.get_empty_word(offset)));
+  }
+  if (slot.is_tentative()) return;
+  if (slot.get_offset() - layout_.get_segment_offset(id) < tally.sealed_bytes)
+    tally.linked_bytes += slot.get_block_bytes();
+  if (!tally.is_unscanned) return;
+  unverified_.push_back({offset, slot});
+  if (unverified_.size() == kHeaderBatchSize) verify_headers();
+}
+
+void IndexAudit::verify_headers() {
+  if (unverified_.empty()) return;
+  headers_.resize(std::max(headers_.size(), unverified_.size() * kMaxPrefixBytes));
+  std::vector<CachedLoad> loads;
+  loads.reserve(unverified_.size());
+  for (const auto& [offset, slot] : unverified_) {
+    const std::size_t size = std::min<std::size_t>(kMaxPrefixBytes, slot.get_block_bytes());
+    loads.push_back({slot.get_offset(), {&headers_[loads.size() * kMaxPrefixBytes], size}, true});
+  }
+  port_.load_batch(loads);
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    const auto& [offset, slot] = unverified_[index];
+    auto probe = parse_key(layout_, slot.get_kind(), slot.get_offset(), loads[index].output);
+    // A stray store may have changed the slot's kind, and only a page may be erased.
+    if (!probe)
+      probe = parse_key(layout_, ObjectKind::value, slot.get_offset(), loads[index].output);
+    Tally& tally = tallies_[to_integer(layout_.get_segment_id(slot.get_offset()))];
+    if (probe && probe->buckets.contains(offset)) {
+      // A stray store may have changed the label.
+      tally.kind = probe->get_kind();
+      if (table_.has_tenant_sample(slot.get_offset(), slot.get_block_bytes()))
+        table_.record_tenant(slot.get_offset(), slot.get_block_bytes(), probe->key.tenant);
+      continue;
+    }
+    // No cleaner could find this slot. A value keeps reading as corrupt, but references no block.
+    RACKPOOL_EVENT(destroyed_header_found, to_integer(slot.get_offset()));
+    damage_.report(slot);
+    tally.linked_bytes -= slot.get_block_bytes();
+    repairs_.push_back(make_slot_clear(offset, slot.get_word(),
+                                       slot.get_kind() == ObjectKind::page
+                                           ? layout_.get_empty_word(offset)
+                                           : slot.to_destroyed().get_word()));
+  }
+  unverified_.clear();
+}
+
+// A block that is unlinked after the scan has seen it counts both as linked and as garbage. Against
+// the count from the start of the scan, the correction is thus never too small, and against the
+// current one never too large. Too little garbage would leak a value segment, whereas too much only
+// causes an early cleaning. For pages it would cause an eviction, and no page segment can leak.
+std::uint64_t IndexAudit::compute_correction(const SegmentState& state) const {
+  const Tally& tally = tallies_[to_integer(state.id)];
+  const bool is_reused = state.is_free() || state.get_summary().generation != tally.generation;
+  if (!tally.is_unscanned && (is_reused || RACKPOOL_MUTANT(skip_garbage_correction))) return 0;
+  const bool rounds_up = tally.kind == ObjectKind::value;
+  const std::uint64_t known_bytes =
+      tally.linked_bytes + (rounds_up ? tally.garbage_bytes : state.garbage_bytes);
+  return tally.sealed_bytes - std::min<std::uint64_t>(known_bytes, tally.sealed_bytes);
+}
+
+std::vector<SegmentId> IndexAudit::finish_audit() {
+  for (Segment& segment : unscanned_) {
+    Permission permission = segment.permission;
+    permission.label = get_label(tallies_[to_integer(segment.id)].kind, kUnscannedLabel);
+    if (permission != segment.permission) table_.change_permission(segment, permission);
+  }
+  table_.close_segments(unscanned_);
+  std::vector<SegmentId> due;
+  std::vector<Garbage> corrections;
+  table_.visit_all([&](const SegmentState& state) {
+    if (state.is_due(layout_.geometry.get_segment_bytes())) due.push_back(state.id);
+    if (const auto bytes = static_cast<std::uint32_t>(compute_correction(state)); bytes != 0)
+      corrections.push_back({state.id, bytes, state.get_kind() == ObjectKind::page});
+  });
+  std::ranges::copy(table_.add_garbage(corrections), std::back_inserter(due));
+  return due;
+}
+
+}  // namespace rackpool

@@ -1,9 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-find_package(spdlog REQUIRED)
-pkg_check_modules(image_formats REQUIRED IMPORTED_TARGET GLOBAL libisal libzstd)
-
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_library(rackpool_image STATIC ${sources})
-target_link_libraries(rackpool_image PUBLIC rackpool_registry
-                                     PRIVATE PkgConfig::image_formats nlohmann_json::nlohmann_json
-                                             spdlog::spdlog)

@@ -1,0 +1,254 @@
+#include "services/container/container.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "core/base/waiting.h"
+#include "services/mount/layers/layer_mounts.h"
+#include "services/support/process.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kForwardedSignals = {SIGHUP,  SIGINT,  SIGQUIT, SIGTERM,
+                                          SIGUSR1, SIGUSR2, SIGWINCH};
+constexpr auto kRemovalTimeout = std::chrono::seconds(20);
+// How long a start keeps its slot at most. It may be waiting for a registry.
+constexpr auto kStartSlotTimeout = std::chrono::seconds(2);
+constexpr const char* kPidFileName = "pid";
+constexpr auto kRetryInterval = std::chrono::milliseconds(10);
+
+// A bundle is `containers_directory`/<container id>. It holds runc's state directory too.
+class Bundle {
+ public:
+  explicit Bundle(fs::path path)
+      : path_(std::move(path)),
+        directory_(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+
+  [[nodiscard]] const fs::path& get_path() const { return path_; }
+  [[nodiscard]] std::string get_id() const { return path_.filename(); }
+  [[nodiscard]] bool exists() const { return ::access(path_.c_str(), F_OK) == 0; }
+  [[nodiscard]] int get_descriptor() const { return directory_.get(); }
+  [[nodiscard]] bool try_lock() const { return ::flock(directory_.get(), LOCK_EX | LOCK_NB) == 0; }
+
+  [[nodiscard]] std::vector<std::string> get_runc_command(
+      std::vector<std::string> arguments) const {
+    arguments.insert(arguments.begin(), {"runc", "--root", path_ / "runc"});
+    arguments.push_back(get_id());
+    return arguments;
+  }
+
+  // Kills the container, if runc has state for it, and removes its cgroups.
+  [[nodiscard]] Status delete_container() const {
+    if (::access((path_ / "runc" / get_id()).c_str(), F_OK) != 0) return {};
+    return run_process(get_runc_command({"delete", "--force"}));
+  }
+
+  // The caller holds the lock.
+  [[nodiscard]] Status remove() const {
+    RACKPOOL_TRY(delete_container());
+    ::umount2((path_ / kBundleRootName).c_str(), MNT_DETACH);
+    return remove_container_files(path_);
+  }
+
+ private:
+  fs::path path_;
+  FileDescriptor directory_;
+};
+
+std::vector<fs::path> list_bundles(const fs::path& containers_directory) {
+  std::error_code error;
+  std::vector<fs::path> paths;
+  for (fs::directory_iterator entry(containers_directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+// Returns a new, locked bundle.
+Result<Bundle> create_bundle(const fs::path& containers_directory) {
+  if (::mkdir(containers_directory.c_str(), 0700) != 0 && errno != EEXIST) {
+    return make_system_error(concatenate("create ", containers_directory));
+  }
+  for (std::random_device random;;) {
+    const auto path = containers_directory / concatenate("rackpool-", std::hex, random(), random());
+    if (::mkdir(path.c_str(), 0700) != 0) return make_system_error(concatenate("create ", path));
+    // Until it is locked, another process may take the bundle for abandoned and remove it.
+    Bundle bundle(path);
+    if (bundle.get_descriptor() < 0 && errno != ENOENT)
+      return make_system_error(concatenate("open ", path));
+    if (bundle.try_lock() && bundle.exists()) return bundle;
+  }
+}
+
+// Waits until fewer containers of the tree are starting than there are processors, and returns a
+// lock on one byte of its record. The kernel visits every thread of the machine for each container
+// that starts, so 1,000 runc processes at once take much longer than the same in turn.
+FileDescriptor acquire_start_slot(const TreeLayout& tree) {
+  FileDescriptor record(::open(tree.get_record().c_str(), O_WRONLY | O_CLOEXEC));
+  const unsigned slot_count = std::max(std::thread::hardware_concurrency(), 1U);
+  const unsigned first_slot = std::random_device()() % slot_count;
+  for (unsigned attempt = 0; attempt <= slot_count; ++attempt) {
+    struct flock slot{
+        .l_type = F_WRLCK, .l_start = (first_slot + attempt) % slot_count, .l_len = 1};
+    if (::fcntl(record.get(), attempt < slot_count ? F_OFD_SETLK : F_OFD_SETLKW, &slot) == 0) break;
+  }
+  return record;
+}
+
+Status enter_mount_namespace() {
+  if (::unshare(CLONE_NEWNS) != 0 ||
+      ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
+    return make_system_error("create a mount namespace (running a container needs root)");
+  }
+  return {};
+}
+
+Status mount_root_file_system(const Bundle& bundle, const TreeLayout& tree) {
+  if (::chdir(bundle.get_path().c_str()) != 0 ||
+      ::symlink(tree.get_layers_directory().c_str(), kLayersName) != 0 ||
+      ::mkdir("upper", 0755) != 0 || ::chmod("upper", 0755) != 0 || ::chown("upper", 0, 0) != 0 ||
+      ::mkdir("work", 0700) != 0 || ::mkdir(kBundleRootName, 0700) != 0) {
+    return make_system_error(concatenate("prepare ", bundle.get_path()));
+  }
+  // The options name only relative paths, so that no character of a path needs escaping. The id in
+  // them distinguishes this container's line of a mount table. Without `volatile`, the unmount
+  // would sync the whole file system under a layer that is deleted.
+  return mount_overlay(
+      tree, kLayersName, bundle.get_path() / kBundleRootName, 0,
+      concatenate("upperdir=../", bundle.get_id(), "/upper,workdir=work,index=off,volatile"));
+}
+
+Status write_runtime_spec(const Bundle& bundle, const ContainerOptions& options) {
+  RACKPOOL_ASSIGN(spec, build_runtime_spec(options, bundle.get_path()));
+  const fs::path path = bundle.get_path() / "config.json";
+  if (!(std::ofstream(path) << spec << std::flush)) {
+    return make_system_error(concatenate("write ", path));
+  }
+  return {};
+}
+
+// Returns the set of blocked signals.
+sigset_t block_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGCHLD);
+  for (const int number : kForwardedSignals) ::sigaddset(&signals, number);
+  ::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard runc's exit code.
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+int wait_for_runc(pid_t pid, const sigset_t& signals) {
+  int status = 0;
+  while (::waitpid(pid, &status, WNOHANG) == 0) {
+    siginfo_t signal{};
+    const int number = ::sigwaitinfo(&signals, &signal);
+    // The terminal's signals (SI_KERNEL) reach runc directly, in the same process group.
+    if (number > 0 && number != SIGCHLD && signal.si_code != SI_KERNEL) ::kill(pid, number);
+  }
+  return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+void remove_abandoned_bundles(const fs::path& containers_directory) {
+  for (const fs::path& path : list_bundles(containers_directory)) {
+    // A failure is not this container's: `remove_containers` reports it.
+    if (const Bundle bundle(path); bundle.try_lock()) std::ignore = bundle.remove();
+  }
+}
+
+// Forks a process that removes the bundle once this process has ended, for whatever reason. It
+// shares the bundle's lock. Without it, the next container or `remove_containers` does that.
+void start_background_process(const Bundle& bundle, pid_t runc_pid, FileDescriptor start_slot) {
+  const FileDescriptor owner = open_process(::getpid());
+  const FileDescriptor runc = open_process(runc_pid);
+  if (::fork() != 0) return;
+  ::setsid();
+  // The caller of `rackpool run` may wait for the end of any pipe that it passed in.
+  close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor(), start_slot.get()});
+  for (Duration elapsed{}; elapsed < kStartSlotTimeout; elapsed += kRetryInterval) {
+    if (::access(kPidFileName, F_OK) == 0 || wait_until_readable(runc, kRetryInterval)) break;
+  }
+  start_slot = {};
+  // Here, it cannot delay the forwarding of a signal.
+  remove_abandoned_bundles(bundle.get_path().parent_path());
+  while (!wait_until_readable(owner, std::chrono::hours(1))) {
+  }
+  // If the owner was killed, runc may not have created the container yet.
+  while (!wait_until_readable(runc, kRetryInterval)) std::ignore = bundle.delete_container();
+  ::_exit(bundle.remove() ? 0 : 1);
+}
+
+Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options,
+                       FileDescriptor start_slot) {
+  RACKPOOL_TRY(mount_root_file_system(bundle, options.tree));
+  RACKPOOL_TRY(write_runtime_spec(bundle, options));
+  const sigset_t signals = block_signals();
+  RACKPOOL_ASSIGN(pid,
+                  spawn_process(bundle.get_runc_command({"run", "--pid-file", kPidFileName}), {}));
+  start_background_process(bundle, pid, std::move(start_slot));
+  return wait_for_runc(pid, signals);
+}
+
+}  // namespace
+
+Result<FileDescriptor> lock_tree(const TreeLayout& tree) {
+  const fs::path path = tree.get_record();
+  FileDescriptor record(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (record && ::flock(record.get(), LOCK_SH) == 0 && ::access(path.c_str(), F_OK) == 0) {
+    return record;
+  }
+  return make_system_error(concatenate("lock ", path));
+}
+
+Result<int> run_container(const fs::path& containers_directory, const ContainerOptions& options) {
+  FileDescriptor start_slot = acquire_start_slot(options.tree);
+  RACKPOOL_TRY(enter_mount_namespace());
+  RACKPOOL_ASSIGN(bundle, create_bundle(containers_directory));
+  auto exit_code = run_bundle(bundle, options, std::move(start_slot));
+  if (!exit_code) std::ignore = bundle.remove();
+  return exit_code;
+}
+
+void kill_containers(const fs::path& containers_directory) {
+  for (const fs::path& path : list_bundles(containers_directory)) {
+    auto command = Bundle(path).get_runc_command({"kill"});
+    command.emplace_back("KILL");
+    std::ignore = run_process(command);  // It fails for a container that is not running.
+  }
+}
+
+Status remove_containers(const fs::path& containers_directory) {
+  const auto deadline = std::chrono::steady_clock::now() + kRemovalTimeout;
+  for (const fs::path& path : list_bundles(containers_directory)) {
+    const Bundle bundle(path);
+    // A live owner removes the bundle itself. It may not have started the container yet.
+    while (bundle.exists() && !bundle.try_lock()) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        return make_error(ErrorCode::timeout,
+                          concatenate("the process that runs ", path, " did not end within ",
+                                      kRemovalTimeout.count(), " s of its container's SIGKILL"));
+      }
+      std::ignore = bundle.delete_container();
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+    RACKPOOL_TRY(bundle.remove());
+  }
+  return {};
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,49 @@
+#include "services/daemon/image_services.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/base/errors.h"
+#include "core/base/rack_directory.h"
+#include "services/daemon/pool_status.h"
+#include "services/mount/containerd_containers.h"
+
+namespace rackpool::daemon {
+
+Result<ImageServices*> LazyImageServices::open_services() {
+  const std::lock_guard lock(mutex_);
+  if (services_) return services_.get();
+  RACKPOOL_ASSIGN(status, load_pool_status(location_));
+  auto services = std::make_unique<ImageServices>(settings_.registry);
+  const image::StoreOptions store_options{
+      .directory = layout_.get_images_directory(),
+      .retry_timeout = settings_.image_retry_timeout,
+      .protected_quota_bytes = status.capacity_bytes / 100 * status.options.tenant_quota_percent,
+      .is_pool_remote = status.is_remote};
+  RACKPOOL_ASSIGN(store, image::Store::open(node_, services->client, store_options));
+  services->store = std::move(store);
+  const auto kill_containers = [directory = layout_.get_snapshots_directory()] {
+    const std::size_t container_count = mount::kill_containerd_containers(
+        {.snapshots_directories = {directory}, .needs_pool_layer = true});
+    if (container_count != 0)
+      spdlog::error("killed {} containers whose mount was lost", container_count);
+  };
+  if (!settings_.fsdax_device.empty()) {
+    services->dax_layers = std::make_unique<mount::DaxLayers>(
+        node_, resolve_rack_directory(location_.rack_directory) / "pool", settings_.fsdax_device);
+  }
+  const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
+                                          .idle_timeout = settings_.mount_idle_timeout,
+                                          .on_new_mount = kill_containers,
+                                          .dax_layers = services->dax_layers.get()};
+  RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
+  services->mounts = std::move(mounts);
+  services_ = std::move(services);
+  open_services_.store(services_.get());
+  return services_.get();
+}
+
+bool LazyImageServices::has_images() const {
+  return ::access(layout_.get_images_directory().c_str(), F_OK) == 0;
+}
+
+}  // namespace rackpool::daemon

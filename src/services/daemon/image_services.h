@@ -1,0 +1,54 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "services/daemon/layout.h"
+#include "services/daemon/settings.h"
+#include "services/image/store.h"
+#include "services/mount/dax/dax_layers.h"
+#include "services/mount/mount_server.h"
+
+namespace rackpool::daemon {
+
+// A node's registry client, image store and mount server.
+struct ImageServices {
+  explicit ImageServices(const registry::ClientOptions& options) : client(options) {}
+
+  registry::Client client;
+  std::unique_ptr<image::Store> store;
+  // Null without Settings::fsdax_device.
+  std::unique_ptr<mount::DaxLayers> dax_layers;
+  std::unique_ptr<mount::MountServer> mounts;
+};
+
+// Opens the services on their first use, so that a node without images uses no memory or thread for
+// them. Thread-safe.
+class LazyImageServices {
+ public:
+  LazyImageServices(Node& node, PoolLocation location, ProcessLayout layout,
+                    const Settings& settings)
+      : node_(node),
+        location_(std::move(location)),
+        layout_(std::move(layout)),
+        settings_(settings) {}
+
+  // Never returns null.
+  [[nodiscard]] Result<ImageServices*> open_services();
+  // Returns null if the services are not open yet.
+  [[nodiscard]] ImageServices* find_services() const { return open_services_.load(); }
+  // Whether this node has ever pulled an image.
+  [[nodiscard]] bool has_images() const;
+
+ private:
+  Node& node_;
+  PoolLocation location_;
+  ProcessLayout layout_;
+  const Settings& settings_;
+  std::mutex mutex_;
+  std::unique_ptr<ImageServices> services_;
+  std::atomic<ImageServices*> open_services_ = nullptr;
+};
+
+}  // namespace rackpool::daemon

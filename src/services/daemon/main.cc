@@ -1,0 +1,259 @@
+// rackpool-node RACK_DIRECTORY NODE_ID: one node's daemon. `rackpool up` and `rackpool node` start
+// it, with its settings file written and its lock file held.
+//
+// The daemon runs no destructor. It must survive SIGKILL at any instruction anyway, so SIGTERM only
+// adds the leave, so that the other nodes need not wait for its lease to expire.
+
+#include <poll.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <iostream>
+#include <thread>
+
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "services/daemon/http_server.h"
+#include "services/daemon/image_handlers.h"
+#include "services/daemon/metric_sources.h"
+#include "services/daemon/pool_status.h"
+#include "services/daemon/value_handlers.h"
+#include "services/snapshotter/server.h"
+#include "services/support/files.h"
+
+namespace rackpool::daemon {
+namespace {
+
+constexpr Duration kJoinRetryDelay = std::chrono::milliseconds(100);
+
+void configure_logging(LogLevel level) {
+  constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                               spdlog::level::err};
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(kLevels.at(static_cast<std::size_t>(level)));
+}
+
+// Every read of a damaged value is an event, so at most one is logged in each second.
+void log_damage(const NodeEvent& event) {
+  static std::atomic<std::int64_t> logged_second{-1};
+  static std::atomic<std::uint64_t> event_count{0};
+  const std::uint64_t event_number = ++event_count;
+  const std::int64_t second =
+      std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  if (logged_second.exchange(second) != second) {
+    spdlog::error("checksum mismatch number {}: {}", event_number, event.reason);
+  }
+}
+
+void log_node_event(const NodeEvent& event) {
+  const auto node_id = fmt::underlying(event.node_id);
+  const auto incarnation = fmt::underlying(event.incarnation);
+  switch (event.kind) {
+    case NodeEvent::Kind::joined:
+      return spdlog::info("node {} joined as incarnation {}", node_id, incarnation);
+    case NodeEvent::Kind::fenced:
+      return spdlog::warn("this node (incarnation {}) was fenced: {}", incarnation, event.reason);
+    case NodeEvent::Kind::fenced_peer:
+      return spdlog::warn("fenced node {} (incarnation {}): {}", node_id, incarnation,
+                          event.reason);
+    case NodeEvent::Kind::recovered:
+      return spdlog::info("recovery: {}", event.reason);
+    case NodeEvent::Kind::pool_replaced:
+      return spdlog::error("the pool was replaced, and its values are lost: {}", event.reason);
+    case NodeEvent::Kind::damage_detected:
+      return log_damage(event);
+  }
+}
+
+// Returns a descriptor that is readable once the process is asked to stop. Threads inherit the
+// signal mask, so this precedes the first of them.
+FileDescriptor block_stop_signals() {
+  ::signal(SIGPIPE, SIG_IGN);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP}) ::sigaddset(&signals, number);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+// Whether the incarnation that holds the port of `options` acknowledges a new epoch. That of a
+// process that has died or hangs does not, and is fenced instead.
+bool is_port_holder_alive(const JoinOptions& options) {
+  Result<Inspector> inspector = Inspector::open(options.location);
+  const Result<PoolStatus> first = inspector.and_then(&Inspector::get_status);
+  if (!first) return false;
+  const std::size_t index = fmt::underlying(*options.node_id);
+  const auto deadline = std::chrono::steady_clock::now() + first->options.renew_deadline;
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(first->options.tick_interval);
+    const Result<PoolStatus> status = inspector->get_status();
+    if (!status || status->nodes[index].state != NodeState::live) return false;
+    if (status->epoch - status->nodes[index].lag_epochs > first->epoch) return true;
+  }
+  return false;
+}
+
+// Waits for an unreachable pool, and for the fence of an incarnation that still holds the port.
+Result<Node> join_rack(const JoinOptions& options, const FileDescriptor& stop_signal) {
+  std::string logged_reason;
+  while (true) {
+    Result<Node> node = Node::join(options);
+    if (!has_error(node, ErrorCode::unavailable) && !has_error(node, ErrorCode::conflict)) {
+      return node;
+    }
+    if (has_error(node, ErrorCode::conflict) && is_port_holder_alive(options)) {
+      return make_error(ErrorCode::conflict,
+                        concatenate("node id ", fmt::underlying(*options.node_id),
+                                    " is in use by a live node; each node needs its own --node"));
+    }
+    if (const std::string reason = node.error().describe(); reason != logged_reason) {
+      spdlog::warn("cannot join yet: {}", reason);
+      logged_reason = reason;
+    }
+    if (wait_for_events(stop_signal.get(), POLLIN, kJoinRetryDelay)) ::_exit(EXIT_SUCCESS);
+  }
+}
+
+Result<std::uint64_t> get_page_capacity(const PoolLocation& location) {
+  RACKPOOL_ASSIGN(status, load_pool_status(location));
+  return status.capacity_bytes - std::min(PoolTotals(status).value_bytes, status.capacity_bytes);
+}
+
+class Daemon {
+ public:
+  Daemon(Node node, PoolLocation location, ProcessLayout layout, Settings settings)
+      : node_(std::move(node)),
+        location_(std::move(location)),
+        layout_(std::move(layout)),
+        settings_(std::move(settings)),
+        image_services_(node_, location_, layout_, settings_) {}
+
+  // Returns when `stop_signal` is readable, or if a service cannot start.
+  Status serve_requests(const FileDescriptor& stop_signal) {
+    // Containers may be waiting for the replies to their reads, and an earlier boot may have left
+    // pins.
+    if (std::filesystem::exists(layout_.get_mount_directory()) || !settings_.fsdax_device.empty()) {
+      RACKPOOL_TRY(image_services_.open_services());
+    }
+    RACKPOOL_TRY(start_snapshotter());
+    RACKPOOL_TRY(start_metrics());
+    add_value_handlers(handlers_, node_);
+    add_image_handlers(handlers_, image_services_);
+    RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_control_socket()));
+    serve_control_socket(listener.get(), stop_signal.get(), handlers_);
+    spdlog::info("leaving the rack");
+    return {};
+  }
+
+  void leave_rack() { node_.leave(); }
+
+ private:
+  Status start_snapshotter() {
+    snapshotter::Options options = settings_.snapshotter;
+    options.containerd_socket = options.get_containerd_socket(node_.get_id());
+    RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
+    snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
+      return image_services_.open_services().map([this](ImageServices* services) {
+        return snapshotter::Backend{&services->client, services->store.get(),
+                                    services->mounts.get(),
+                                    std::bind_front(get_page_capacity, location_)};
+      });
+    });
+    return {};
+  }
+
+  // Fails at once while the node is fenced. A lookup in progress ends when the lease does.
+  Status probe_lookup() {
+    RACKPOOL_ASSIGN(session, node_.open_session(Duration()));
+    const auto start_time = std::chrono::steady_clock::now();
+    const Result<std::string> value = session.get_string({"rackpool", "health"});
+    lookup_latency_.record_duration(std::chrono::steady_clock::now() - start_time);
+    // A damaged bucket is the same for every node, and must not take them all out of service.
+    if (value || has_error(value, ErrorCode::not_found) || has_error(value, ErrorCode::corrupt))
+      return {};
+    return tl::unexpected(value.error());
+  }
+
+  // Succeeds if the node can start containers.
+  Result<std::string> check_health() {
+    RACKPOOL_TRY(probe_lookup());
+    RACKPOOL_TRY(snapshotter_->check_health());
+    return "ok\n";
+  }
+
+  Status start_metrics() {
+    metrics_.emplace(std::vector<Metrics::Source>{
+        std::bind_front(write_core_metrics, std::cref(node_), location_),
+        std::bind_front(write_lookup_metrics, std::cref(lookup_latency_)),
+        std::bind_front(write_image_metrics, std::cref(image_services_)),
+        std::bind_front(write_snapshotter_metrics, std::cref(snapshotter_->get_counters()))});
+    handlers_["metrics"] = [this](const Message&, Connection&) {
+      return Message{{"text", metrics_->format_text()}};
+    };
+    if (settings_.metrics_address == kMetricsDisabled) return {};
+    const auto scrape_metrics = [this] {
+      // Gives the lookup histogram a sample for each scrape, on an idle node too.
+      std::ignore = probe_lookup();
+      return metrics_->format_text();
+    };
+    RACKPOOL_ASSIGN(server,
+                    HttpServer::start_server(settings_.metrics_address,
+                                             {{"/metrics", scrape_metrics},
+                                              {"/healthz", [this] { return check_health(); }}}));
+    http_server_ = std::move(server);
+    const std::string& address = http_server_->get_address();
+    spdlog::info("serving metrics at http://{}/metrics", address);
+    return write_private_file(layout_.get_metrics_address_file(), address);
+  }
+
+  Node node_;
+  PoolLocation location_;
+  ProcessLayout layout_;
+  Settings settings_;
+  LazyImageServices image_services_;
+  std::optional<snapshotter::Server> snapshotter_;
+  DurationHistogram lookup_latency_;
+  std::optional<Metrics> metrics_;
+  std::unique_ptr<HttpServer> http_server_;
+  HandlerTable handlers_;
+};
+
+[[noreturn]] void exit_with_status(const Status& status) {
+  if (!status) spdlog::error(status.error().describe());
+  ::_exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+Status run_daemon(const RackLayout& rack, NodeId node_id) {
+  const FileDescriptor stop_signal = block_stop_signals();
+  raise_descriptor_limit();
+  const ProcessLayout layout = rack.get_node(node_id);
+  RACKPOOL_ASSIGN(settings, load_settings(layout.get_settings_file()));
+  configure_logging(settings.log_level);
+  const PoolLocation location{rack.directory, settings.pool_address,
+                              settings.credentials_directory};
+  RACKPOOL_ASSIGN(node, join_rack({.location = location,
+                                   .node_id = node_id,
+                                   .cache_bytes = settings.cache_bytes,
+                                   .accept_new_pool = true,
+                                   .on_event = log_node_event},
+                                  stop_signal));
+  Daemon daemon(std::move(node), location, layout, settings);
+  const Status status = daemon.serve_requests(stop_signal);
+  daemon.leave_rack();
+  exit_with_status(status);
+}
+
+}  // namespace
+}  // namespace rackpool::daemon
+
+int main(int argc, char** argv) {
+  if (argc != 3) {
+    std::cerr << "rackpool-node is started by 'rackpool up' and 'rackpool node'\n";
+    return 2;
+  }
+  const rackpool::NodeId node_id{static_cast<std::uint32_t>(std::strtoul(argv[2], nullptr, 10))};
+  rackpool::daemon::exit_with_status(rackpool::daemon::run_daemon({argv[1]}, node_id));
+}

@@ -1,0 +1,44 @@
+// What all parts of a store share.
+#pragma once
+
+#include <atomic>
+#include <semaphore>
+#include <stop_token>
+
+#include "services/image/catalog/catalog.h"
+#include "services/image/catalog/load_limiter.h"
+#include "services/image/catalog/types.h"
+#include "services/image/storage/pool_access.h"
+#include "services/image/storage/table_store.h"
+
+namespace rackpool::image {
+
+inline constexpr std::ptrdiff_t kMaxConcurrentMergeCount = 4;
+
+// Every member is immutable or thread-safe.
+struct Context {
+  Context(Node& node, registry::Client& registry_client, StoreOptions store_options)
+      : options(std::move(store_options)),
+        client(registry_client),
+        pool(node, options.retry_timeout, stop_source.get_token()),
+        tables(pool, options.directory / "tables", options.table_budget_bytes),
+        catalog(options.directory / "records", client) {}
+
+  const StoreOptions options;
+  registry::Client& client;
+  std::stop_source stop_source;
+  PoolAccess pool;
+  TableStore tables;
+  Catalog catalog;
+  LoadLimiter load_limiter{options.limits.max_load_memory_bytes};
+  MemoryBudget refetch_memory_budget{options.limits.max_refetch_memory_bytes};
+  // A merge holds its tree in memory. It waits for no registry, so tenants share the permits.
+  std::counting_semaphore<> merge_permits{kMaxConcurrentMergeCount};
+
+  std::atomic<std::uint64_t> layer_hit_count{0};
+  std::atomic<std::uint64_t> layer_load_count{0};
+  std::atomic<std::uint64_t> refetch_count{0};
+  std::atomic<std::uint64_t> uncached_page_count{0};
+};
+
+}  // namespace rackpool::image

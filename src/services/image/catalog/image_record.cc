@@ -1,0 +1,97 @@
+#include "services/image/catalog/image_record.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace rackpool::image {
+
+using nlohmann::json;
+
+void compute_chain_ids(std::span<ImageLayer> layers) {
+  for (std::size_t index = 0; index < layers.size(); ++index) {
+    ImageLayer& layer = layers[index];
+    layer.index = index;
+    layer.chain_id = index == 0
+                         ? layer.diff_id
+                         : registry::compute_chain_id(layers[index - 1].chain_id, layer.diff_id);
+  }
+}
+
+Digest get_chain_id(std::span<const ImageLayer> layers) {
+  return layers.empty() ? registry::compute_digest({}) : layers.back().chain_id;
+}
+
+std::optional<std::span<const ImageLayer>> ImageRecord::find_chain(const Digest& chain_id) const {
+  if (get_chain_id(layers) == chain_id) return layers;
+  const auto top = std::ranges::find(layers, chain_id, &ImageLayer::chain_id);
+  if (top == layers.end()) return std::nullopt;
+  return std::span(layers.begin(), top + 1);
+}
+
+std::uint64_t ImageRecord::sum_compressed_bytes() const {
+  std::uint64_t size = 0;
+  for (const ImageLayer& layer : layers) size += layer.blob.size;
+  return size;
+}
+
+// CBOR, because a tenant's name need not be UTF-8.
+std::string encode_record(const ImageRecord& record) {
+  json layers = json::array();
+  for (const ImageLayer& layer : record.layers) {
+    layers.push_back({{"digest", layer.blob.digest.to_string()},
+                      {"size", layer.blob.size},
+                      {"diff_id", layer.diff_id.to_string()},
+                      {"size_bytes", layer.size_bytes},
+                      {"page_count", layer.page_count},
+                      {"has_origin", layer.has_origin},
+                      {"is_legacy", layer.is_legacy}});
+  }
+  std::string bytes;
+  json::to_cbor({{"tenant", record.tenant},
+                 {"reference", record.reference.to_string()},
+                 {"manifest_digest", record.manifest_digest.to_string()},
+                 {"layers", std::move(layers)},
+                 {"keychain", record.keychain.serialize()},
+                 {"auth_file", record.auth_file.native()},
+                 {"pin", record.pin},
+                 {"sequence", record.sequence},
+                 {"is_removed", record.is_removed}},
+                bytes);
+  return bytes;
+}
+
+// The members with a default are absent from the records of version 0.1.0.
+std::optional<ImageRecord> decode_record(std::string_view bytes) try {
+  const auto get_digest = [](const json& text) {
+    return Digest::parse(text.get<std::string>()).value();
+  };
+  const json document = json::from_cbor(bytes);
+  ImageRecord record;
+  document.at("tenant").get_to(record.tenant);
+  record.reference =
+      registry::Reference::parse(document.at("reference").get<std::string>()).value();
+  record.manifest_digest = get_digest(document.at("manifest_digest"));
+  record.keychain = registry::Keychain::parse(document.at("keychain").get<std::string>()).value();
+  record.auth_file = document.value("auth_file", "");
+  document.at("pin").get_to(record.pin);
+  document.at("sequence").get_to(record.sequence);
+  document.at("is_removed").get_to(record.is_removed);
+  for (const json& layer : document.at("layers")) {
+    ImageLayer& added = record.layers.emplace_back();
+    added.blob.digest = get_digest(layer.at("digest"));
+    layer.at("size").get_to(added.blob.size);
+    added.diff_id = get_digest(layer.at("diff_id"));
+    added.size_bytes = layer.value("size_bytes", added.size_bytes);
+    added.page_count = layer.value("page_count", added.page_count);
+    added.has_origin = layer.value("has_origin", added.has_origin);
+    added.is_legacy = layer.value("is_legacy", true);
+  }
+  compute_chain_ids(record.layers);
+  return record;
+} catch (const json::exception&) {
+  return std::nullopt;
+} catch (const tl::bad_expected_access<Error>&) {
+  return std::nullopt;
+}
+
+}  // namespace rackpool::image

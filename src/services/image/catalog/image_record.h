@@ -1,0 +1,38 @@
+// An image that a tenant has pulled on this node. A record is that tenant's right to open the
+// image's chains here without asking the registry again.
+#pragma once
+
+#include "services/image/catalog/types.h"
+
+namespace rackpool::image {
+
+struct ImageRecord {
+  std::string tenant;
+  registry::Reference reference;
+  Digest manifest_digest;
+  std::vector<ImageLayer> layers;
+  // Holds only the credentials of the image's registry and of its mirrors.
+  registry::Keychain keychain;
+  std::filesystem::path auth_file;
+  std::string pin;
+  // Greater for a later pull.
+  std::uint64_t sequence = 0;
+  // Removed from the list, but kept because a chain may still need it.
+  bool is_removed = false;
+
+  // Returns the layers of the chain `chain_id`, or nullopt if it is not one of this image's.
+  [[nodiscard]] std::optional<std::span<const ImageLayer>> find_chain(const Digest& chain_id) const;
+  [[nodiscard]] std::uint64_t sum_compressed_bytes() const;
+};
+
+using RecordPointer = std::shared_ptr<const ImageRecord>;
+
+// Sets the chain ids and the indexes of `layers` from their diffIDs and their order.
+void compute_chain_ids(std::span<ImageLayer> layers);
+[[nodiscard]] Digest get_chain_id(std::span<const ImageLayer> layers);
+
+[[nodiscard]] std::string encode_record(const ImageRecord& record);
+// Returns nullopt if `bytes` is malformed.
+[[nodiscard]] std::optional<ImageRecord> decode_record(std::string_view bytes);
+
+}  // namespace rackpool::image

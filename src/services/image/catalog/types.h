@@ -1,0 +1,180 @@
+// The options, requests and results of the image store.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "core/base/duration_histogram.h"
+#include "core/base/runtime.h"
+#include "rackpool/node.h"
+#include "services/image/format/file_tree.h"
+#include "services/image/format/limits.h"
+#include "services/registry/client.h"
+
+namespace rackpool::image {
+
+struct StoreOptions {
+  // Holds the tables of pulled images and each tenant's latest credentials for them. The store
+  // creates it, accessible to its owner only.
+  std::filesystem::path directory;
+  Duration retry_timeout = std::chrono::seconds(120);
+  // How long another node's load may make no progress before this node takes it over.
+  Duration stall_timeout = std::chrono::seconds(10);
+  // How often the pages of open chains are protected from eviction. The store's background work
+  // runs ten times as often.
+  Duration protection_interval = std::chrono::seconds(10);
+  // How many bytes of one tenant's pages may be protected in the whole rack. Zero: no limit. Pass
+  // the same value on every node.
+  std::uint64_t protected_quota_bytes = 0;
+  // Uncompressed bytes between checkpoints, which is the unit of a refetch.
+  std::uint64_t checkpoint_interval_bytes = 8 << 20;
+  // Whether idle cores inflate a gzip layer ahead of its stream. With fewer than 8 cores the
+  // doubled work gains nothing. See journal/parallel-inflate.md.
+  bool inflate_in_parallel = std::thread::hardware_concurrency() >= 8;
+  // Whether storing a page waits for network round trips. A pull then stores many pages at a time,
+  // whatever the core count. See journal/tcp-separate-machines.md.
+  bool is_pool_remote = false;
+  ImageLimits limits;
+  // How many bytes of tables `directory` may hold. Zero: half of its file system.
+  std::uint64_t table_budget_bytes = 0;
+};
+
+enum class LayerState {
+  waiting,  // Queued, or being loaded by another node or another pull.
+  loading,
+  loaded,  // Loaded by this pull.
+  cached,  // Found in the pool.
+};
+
+struct LayerProgress {
+  Digest digest;
+  std::uint64_t total_bytes = 0;
+  std::uint64_t fetched_bytes = 0;
+  LayerState state = LayerState::waiting;
+};
+
+struct PullRequest {
+  std::string tenant;
+  registry::Reference reference;
+  registry::Keychain keychain;
+  // Called on the pulling thread about ten times a second, and once at the end. Optional.
+  std::function<void(std::span<const LayerProgress>)> on_progress;
+  // Ends the pull with `unavailable`.
+  std::stop_token stop_token;
+  // If not empty, names a user of the image that Store::remove_image must not affect. The image
+  // then stays until Store::unpin_image.
+  std::string pin;
+  // The absolute path of the config.json that `keychain` came from, if any. Refetches read it
+  // again.
+  std::filesystem::path auth_file;
+  // Whether a mount follows. The loaded pages then displace those of idle images, and a layer that
+  // the tenant has pulled on this node before is not loaded again, even if the pool has lost it.
+  bool is_for_start = false;
+};
+
+struct ImageLayer {
+  registry::Descriptor blob;
+  // Computed from the layer's bytes, and equal to the image's claim.
+  Digest diff_id;
+  // Names the chain from the bottom layer up to this one.
+  Digest chain_id;
+  // The number of layers below this one.
+  std::size_t index = 0;
+  // The layer's file contents. Zero in a record of version 0.1.0.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t page_count = 0;
+  // Whether the rack has downloaded the blob from this image's own repository.
+  bool has_origin = false;
+  // Whether version 0.1.0 loaded the layer. It read some ACLs and attributes wrongly, so its tables
+  // have names of their own, and serve only the images that it pulled.
+  bool is_legacy = false;
+};
+
+struct Image {
+  registry::Reference reference;
+  // Of the index or manifest that `reference` names.
+  Digest resolved_digest;
+  Digest manifest_digest;
+  Digest config_digest;
+  // Bottom layer first.
+  std::vector<ImageLayer> layers;
+  // Names the chain of all layers. For an image without layers, the digest of no bytes.
+  Digest chain_id;
+  registry::RuntimeConfig runtime_config;
+  // The file contents of all layers.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t page_count = 0;
+  // Pages that this pull loaded but that did not fit in the pool.
+  std::uint64_t uncached_page_count = 0;
+  // Keeps the image's tables mapped, and the image in the store even if its tag moves.
+  std::shared_ptr<const void> hold;
+};
+
+// One version of a reference, with one of its pins.
+struct ImageVersion {
+  registry::Reference reference;
+  Digest manifest_digest;
+  Digest chain_id;
+  // PullRequest::pin.
+  std::string pin;
+};
+
+struct ImageUsage {
+  std::string tenant;
+  registry::Reference reference;
+  Digest manifest_digest;
+  std::uint64_t compressed_bytes = 0;
+  // File contents of all layers.
+  std::uint64_t size_bytes = 0;
+  // The part of `size_bytes` that the pool holds now.
+  std::uint64_t resident_bytes = 0;
+  // The part of `resident_bytes` that needs no space of its own, because it repeats a page of this
+  // image or of an earlier image in the list. The sum over the list is the total saving.
+  std::uint64_t shared_bytes = 0;
+  // What further copies of its layers, one for each further node, would hold of `resident_bytes`.
+  // Copies that an earlier image in the list has counted are omitted.
+  std::uint64_t copy_bytes = 0;
+  bool is_mounted = false;
+  // The nodes that have pulled the image, in increasing order.
+  std::vector<NodeId> node_ids;
+};
+
+// A layer counts once, however many of the tenant's images and nodes have it.
+struct TenantImageUsage {
+  std::uint64_t image_count = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t resident_bytes = 0;
+};
+
+enum class ListScope { node, rack };
+
+// Totals since the store was opened.
+struct StoreCounters {
+  std::uint64_t pull_count = 0;
+  std::uint64_t failed_pull_count = 0;
+  std::uint64_t layer_hit_count = 0;
+  std::uint64_t layer_load_count = 0;
+  std::uint64_t refetch_count = 0;
+  // Pages that were loaded but did not fit in the pool.
+  std::uint64_t uncached_page_count = 0;
+  // Copies of tables, on disk or in the pool, that did not match their checksum.
+  std::uint64_t damaged_table_count = 0;
+  // Of the pulls that succeeded.
+  DurationCounts pull_durations;
+  // The current value.
+  std::uint64_t protected_bytes = 0;
+};
+
+struct StoredTrace {
+  // Empty if the pool has none. The tenant can have written them.
+  std::string bytes;
+  // Whether it was recorded for another image of the same repository.
+  bool is_inherited = false;
+};
+
+}  // namespace rackpool::image

@@ -1,0 +1,103 @@
+// Reading a chain's images, and storing its trace.
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "services/image/chain_state.h"
+#include "services/image/store.h"
+
+namespace rackpool::image {
+namespace {
+
+// The pages of one read.
+struct ReadPlan {
+  std::vector<PageSlice> slices;
+  // One for each slice.
+  std::vector<Lookup> lookups;
+};
+
+Result<ReadPlan> plan_read(const FileTree& tree, const ImageRange& range) {
+  ReadPlan plan;
+  RACKPOOL_TRY(tree.plan_read(range, plan.slices));
+  plan.lookups.reserve(plan.slices.size());
+  for (const PageSlice& slice : plan.slices) {
+    const PageRecord& page = *tree.find_page(slice.layer_index, slice.page_index);
+    plan.lookups.push_back({make_content_key(page.digest), slice.output, slice.offset});
+  }
+  return plan;
+}
+
+// Returns the names of the chain's trace, and of the latest trace in its repository.
+std::array<std::string, 2> list_trace_names(const detail::ChainState& chain) {
+  return {make_name("trace", {chain.get_chain_id().to_hex()}),
+          make_name("latest-trace", {chain.get_record()->reference.repository.to_string()})};
+}
+
+}  // namespace
+
+const Digest& Chain::get_chain_id() const { return state_->get_chain_id(); }
+
+const FileTree& Chain::get_tree() const { return state_->get_tree(); }
+
+Status Chain::read(const ImageRange& range, TimePoint arrival_time,
+                   std::span<const std::string> tenants) const {
+  Context& context = state_->get_context();
+  RACKPOOL_ASSIGN(plan, plan_read(get_tree(), range));
+  RACKPOOL_TRY(
+      context.pool.look_up_pages(plan.lookups, page_cache::PageAccess::read, arrival_time));
+  for (std::size_t index = 0; index < plan.slices.size(); ++index) {
+    if (is_page_hit(plan.lookups[index])) continue;
+    const PageSlice& slice = plan.slices[index];
+    RACKPOOL_TRY(state_->get_refetcher().read_page(
+        {.tenants = tenants.empty() ? std::span(&state_->get_tenant(), 1) : tenants,
+         .diff_id = state_->get_layers()[slice.layer_index].diff_id,
+         .page_index = slice.page_index,
+         .expected = *get_tree().find_page(slice.layer_index, slice.page_index),
+         .offset = slice.offset,
+         .output = slice.output,
+         .arrival_time = arrival_time,
+         .stop_token = context.stop_source.get_token()}));
+  }
+  return {};
+}
+
+bool Chain::read_cached(const ImageRange& range) const {
+  auto plan = plan_read(get_tree(), range);
+  const auto look_up_batches = [&](Session& session) -> Status {
+    for (std::span remaining(plan->lookups); !remaining.empty();) {
+      const auto batch = remaining.first(std::min(remaining.size(), page_cache::kMaxPageBatchSize));
+      RACKPOOL_TRY(page_cache::look_up_pages(session, batch, page_cache::PageAccess::read));
+      remaining = remaining.subspan(batch.size());
+    }
+    return {};
+  };
+  // Metadata is served while the node is fenced too.
+  return plan &&
+         (plan->lookups.empty() ||
+          state_->get_context().pool.run_once(std::cref(look_up_batches))) &&
+         std::ranges::all_of(plan->lookups, is_page_hit);
+}
+
+StoredTrace Chain::load_trace() const {
+  StoredTrace trace;
+  const auto buffer = std::make_unique_for_overwrite<std::array<char, kMaxValueBytes>>();
+  for (const std::string& name : list_trace_names(*state_)) {
+    const auto read_page = [&](Session& session) {
+      return page_cache::read_page(session, {state_->get_tenant(), name}, 0,
+                                   std::as_writable_bytes(std::span(*buffer)))
+          .map([&](std::size_t size) { trace.bytes.assign(buffer->data(), size); });
+    };
+    if (state_->get_context().pool.run_once(read_page)) break;
+    trace.is_inherited = true;
+  }
+  return trace;
+}
+
+Status Chain::store_trace(std::string_view bytes) const {
+  for (const std::string& name : list_trace_names(*state_)) {
+    RACKPOOL_TRY(
+        state_->get_context().pool.replace_page({state_->get_tenant(), name}, to_bytes(bytes)));
+  }
+  return {};
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,74 @@
+#include "services/image/chain_state.h"
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "services/image/store.h"
+
+namespace rackpool::image {
+namespace {
+
+constexpr std::size_t kPrefetchThreadCount = 8;
+
+// Fetches what the pool lacks of the layer's pages from `index` to `end_index`.
+Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
+                      std::span<const PageRecord> pages, std::uint32_t index,
+                      std::uint32_t end_index, const std::stop_token& stop_token) {
+  while (index < end_index) {
+    RACKPOOL_TRY(check_not_stopped(stop_token));
+    const std::size_t count =
+        std::min<std::size_t>(end_index - index, page_cache::kMaxPageBatchSize);
+    RACKPOOL_ASSIGN(is_resident,
+                    chain.get_context().pool.find_resident_pages(pages.subspan(index, count)));
+    const std::size_t resident_count =
+        std::find(is_resident.begin(), is_resident.end(), false) - is_resident.begin();
+    index += resident_count;
+    if (resident_count == count) continue;
+    // This also fetches the following pages of the same span.
+    RACKPOOL_TRY(chain.get_refetcher().read_page({.tenants = {&chain.get_tenant(), 1},
+                                                  .diff_id = layer.diff_id,
+                                                  .page_index = index,
+                                                  .expected = pages[index],
+                                                  .arrival_time = std::chrono::steady_clock::now(),
+                                                  .stop_token = stop_token}));
+    ++index;
+  }
+  return {};
+}
+
+}  // namespace
+
+Status Chain::prefetch(const std::stop_token& stop_token) const {
+  Context& context = state_->get_context();
+  const CombinedStopSource stop_source(context.stop_source.get_token(), stop_token);
+  LayerProvider provider(context, *state_->get_record(), stop_token);
+  for (const ImageLayer& layer : state_->get_layers()) {
+    RACKPOOL_ASSIGN(opened, provider.open_layer(layer));
+    const auto pages = opened.table.shared.pages;
+    std::array<std::future<Status>, kPrefetchThreadCount> parts;
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      parts[part] = std::async(std::launch::async, prefetch_pages, std::ref(*state_), layer, pages,
+                               pages.size() * part / parts.size(),
+                               pages.size() * (part + 1) / parts.size(), stop_source.get_token());
+    }
+    for (auto& part : parts) RACKPOOL_TRY(part.get());
+  }
+  return {};
+}
+
+void Chain::set_idle(bool is_idle) const { state_->set_idle(is_idle); }
+
+namespace detail {
+
+ChainState::ChainState(Context& context, Refetcher& refetcher, RecordPointer record,
+                       std::span<const ImageLayer> layers, std::shared_ptr<const FileTree> tree)
+    : context_(context),
+      refetcher_(refetcher),
+      record_(std::move(record)),
+      layers_(layers),
+      chain_id_(image::get_chain_id(layers)),
+      table_hold_(context.tables.hold_tables(list_table_names(layers))),
+      tree_(std::move(tree)) {}
+
+}  // namespace detail
+}  // namespace rackpool::image

@@ -1,0 +1,100 @@
+#include "services/image/erofs/tree_builder.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "core/base/errors.h"
+#include "services/image/format/erofs_format.h"
+
+namespace rackpool::image {
+namespace {
+
+// Encodes the tree that overlayfs would show for `roots`, which has the top layer first.
+Result<ErofsImage> write_merged_image(std::span<StackInode* const> roots) {
+  std::deque<StackInode> directories;
+  std::vector<std::pair<StackInode*, MergedInode>> pending;
+  const auto add_directory = [&](MergedInode sources) {
+    StackInode* const directory = &directories.emplace_back(*sources.inodes.front());
+    pending.emplace_back(directory, std::move(sources));
+    return directory;
+  };
+  add_directory({{roots.begin(), roots.end()}});
+  while (!pending.empty()) {
+    const auto [directory, sources] = std::move(pending.back());
+    pending.pop_back();
+    std::map<std::string_view, MergedInode> children;
+    for (const StackInode* source : sources.inodes) {
+      for (const auto& [name, inode] : source->children) children[name].add_lower_inode(*inode);
+    }
+    directory->children.clear();
+    for (auto& [name, child] : children) {
+      if (child.inodes.empty()) continue;
+      StackInode* const top = child.inodes.front();
+      directory->children[name] = top->is_directory() ? add_directory(std::move(child)) : top;
+    }
+  }
+  return write_erofs_image(directories.front());
+}
+
+bool has_32_bit_program(const LayerTable& layer) {
+  return std::ranges::any_of(layer.entries, [](const EntryRecord& entry) {
+    return (entry.inode.mode & k32BitProgramFlag) != 0;
+  });
+}
+
+}  // namespace
+
+Status TreeBuilder::add_layer(const LayerTable& layer) {
+  const std::uint64_t first_page = page_offsets_.back();
+  layers_.push_back(layer);
+  page_offsets_.push_back(first_page + layer.shared.pages.size());
+  RACKPOOL_TRY(check_limit("the image's page count", page_offsets_.back(), limits_.max_page_count));
+  return stack_.add_layer(layer, first_page);
+}
+
+Status TreeBuilder::write_table(std::size_t layer_index, int descriptor) const {
+  const std::vector<StackInode*> all_roots = stack_.get_roots();
+  const auto roots = std::span(all_roots).last(layer_index + 1);
+  const bool is_merged = layer_index > 0 && layer_index % kMaxMountedLayerCount == 0;
+  RACKPOOL_ASSIGN(image, is_merged ? write_merged_image(roots) : write_erofs_image(*roots.front()));
+  for (FileRecord& file : image.files) {
+    file.layer_index =
+        std::ranges::upper_bound(page_offsets_, file.first_page) - page_offsets_.begin() - 1;
+    file.first_page -= page_offsets_[file.layer_index];
+  }
+  const auto own_layers = std::span(layers_).first(roots.size()).last(is_merged ? roots.size() : 1);
+  const TreeSummary summary{compute_identity(layer_index, image),
+                            std::ranges::any_of(own_layers, has_32_bit_program) ? 1U : 0U};
+  // overlayfs keeps a file's inode number across a copy-up only if its layer has a unique UUID.
+  std::memcpy(&image.metadata[erofs::kSuperblockOffset + offsetof(erofs::Superblock, uuid)],
+              summary.identity.bytes.data(), sizeof(erofs::Superblock::uuid));
+
+  TableWriter writer(descriptor);
+  RACKPOOL_TRY(writer.append_records(TreeSection::metadata, image.metadata));
+  RACKPOOL_TRY(writer.append_records(TreeSection::files, image.files));
+  RACKPOOL_TRY(writer.append_records(TreeSection::directories, image.directories));
+  RACKPOOL_TRY(writer.append_records(TreeSection::pages, layers_[layer_index].shared.pages));
+  RACKPOOL_TRY(writer.append_records(TreeSection::summary, std::array{summary}));
+  return writer.finish();
+}
+
+Digest TreeBuilder::compute_identity(std::size_t layer_index, const ErofsImage& image) const {
+  registry::Hasher hasher;
+  const auto add_value = [&](const auto& value) {
+    hasher.update(std::as_bytes(std::span(&value, 1)));
+  };
+  const Digest& diff_id = layers_[layer_index].summary.diff_id;
+  add_value(diff_id);
+  // overlayfs takes no mount twice, so each repetition of a layer in a chain has its own.
+  add_value(std::ranges::count(std::span(layers_).first(layer_index), diff_id,
+                               [](const LayerTable& layer) { return layer.summary.diff_id; }));
+  add_value(image.metadata.size());
+  hasher.update(to_bytes(image.metadata));
+  for (const FileRecord& file : image.files) {
+    add_value(layers_[file.layer_index].summary.diff_id);
+    add_value(std::array<std::uint32_t, 2>{file.first_page, file.page_offset});
+  }
+  return hasher.finish();
+}
+
+}  // namespace rackpool::image

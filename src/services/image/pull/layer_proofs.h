@@ -1,0 +1,54 @@
+// The pages that say who may use the pool's copy of a layer.
+//
+// An origin page records that a blob was fetched from a repository and verified. A tenant may use
+// the pool's copy only if the registry has just authorised that tenant for a repository with an
+// origin page of the blob. A grant page stands in for an origin page, for one tenant that has
+// proved this through another repository, or that has fetched the blob with its credentials for the
+// target of a redirect. A source page names one repository of a registry that has an origin page of
+// the blob, or from which a node is loading it.
+#pragma once
+
+#include "services/image/catalog/image_record.h"
+#include "services/image/format/layer_table.h"
+#include "services/image/storage/pool_access.h"
+
+namespace rackpool::image {
+
+// Returns `layer` with the sizes in `table`. Fails with `corrupt` if the image's claims differ.
+[[nodiscard]] Result<ImageLayer> verify_layer(const ImageLayer& layer, const LayerTable& table);
+
+// Acts for the tenant and the repository of one record, which must outlive it. Thread-safe.
+class LayerProofs {
+ public:
+  LayerProofs(PoolAccess& pool, const ImageRecord& record) : pool_(pool), record_(record) {}
+
+  // Also names the lock for a load from `repository`.
+  [[nodiscard]] static std::string make_origin_name(const registry::Repository& repository,
+                                                    const ImageLayer& layer);
+
+  // Returns each layer as verify_layer does, or nullopt if it has neither an origin nor a grant.
+  [[nodiscard]] Result<std::vector<std::optional<ImageLayer>>> find_proofs(
+      std::span<const ImageLayer> layers) const;
+  // Writes the origin page of a verified layer if it `has_origin`, and otherwise its grant.
+  [[nodiscard]] Status publish_proof(const ImageLayer& layer) const;
+  // Writes a grant, and returns the verified layer, if `source` has an origin page. The caller has
+  // checked the tenant's access to `source`.
+  [[nodiscard]] Result<std::optional<ImageLayer>> grant_from_source(
+      const registry::Repository& source, const ImageLayer& layer) const;
+
+  // Returns the repository of the source page, unless it is absent or names the record's own.
+  [[nodiscard]] Result<std::optional<registry::Repository>> find_other_source(
+      const ImageLayer& layer) const;
+  // Makes the record's repository the source, unless there is one.
+  [[nodiscard]] Status offer_source(const ImageLayer& layer) const;
+  [[nodiscard]] Status erase_source(const ImageLayer& layer) const;
+
+ private:
+  [[nodiscard]] std::string make_grant_name(const ImageLayer& layer) const;
+  [[nodiscard]] std::string make_source_name(const ImageLayer& layer) const;
+
+  PoolAccess& pool_;
+  const ImageRecord& record_;
+};
+
+}  // namespace rackpool::image

@@ -1,0 +1,390 @@
+#include "services/image/pull/layer_provider.h"
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "services/image/pull/tree_provider.h"
+#include "services/image/unpack/layer_loader.h"
+
+namespace rackpool::image {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kProgressInterval = 100ms;
+constexpr unsigned kMaxWorkerCount = 16;
+constexpr unsigned kRemotePoolWorkerCount = 48;
+constexpr unsigned kMaxConcurrentLayerCount = 4;
+// How long a load from another repository may make no progress before a waiter uses its own.
+constexpr Duration kSourceStallTimeout = 3s;
+// A load for a start protects one page in this many, and renews that at every kRenewalPeriod-th
+// progress report.
+constexpr unsigned kSamplePeriod = 4;
+constexpr unsigned kRenewalPeriod = 10;
+
+template <typename T>
+Result<T> add_layer_to_error(const ImageLayer& layer, Result<T> result) {
+  if (!result) {
+    result.error().message =
+        concatenate("layer ", layer.blob.digest.to_string(), ": ", result.error().describe());
+  }
+  return result;
+}
+
+}  // namespace
+
+std::string make_layer_table_name(const ImageLayer& layer) {
+  return make_name(layer.is_legacy ? "layer" : "layer2", {layer.blob.digest.to_hex()});
+}
+
+std::vector<std::string> list_table_names(std::span<const ImageLayer> layers) {
+  std::vector<std::string> names;
+  for (const ImageLayer& layer : layers) {
+    names.insert(names.end(), {make_layer_table_name(layer), make_tree_table_name(layer)});
+  }
+  return names;
+}
+
+Result<std::optional<OpenLayer>> find_layer_table(Context& context, const ImageLayer& layer) {
+  RACKPOOL_ASSIGN(file, context.tables.find_table(make_layer_table_name(layer)));
+  if (!file) return std::nullopt;
+  RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
+  RACKPOOL_TRY(verify_layer(layer, table));
+  return OpenLayer{*file, table};
+}
+
+LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
+                             const std::stop_token& stop_token, bool is_for_start)
+    : context_(context),
+      record_(record),
+      is_for_start_(is_for_start),
+      stop_source_(context.stop_source.get_token(), stop_token),
+      workers_(context.options.is_pool_remote
+                   ? kRemotePoolWorkerCount
+                   : std::clamp(std::thread::hardware_concurrency(), 1U, kMaxWorkerCount)) {}
+
+Result<ProvidedLayers> LayerProvider::provide_layers(const ProgressCallback& on_progress) {
+  RACKPOOL_ASSIGN(missing_jobs, find_missing_layers());
+  Status status = load_layers(missing_jobs, on_progress);
+  report_jobs(on_progress);
+  RACKPOOL_TRY(status);
+  ProvidedLayers provided{.uncached_page_count = uncached_page_count_};
+  for (const ImageLayer& layer : record_.layers) {
+    provided.layers.push_back(*jobs_by_blob_.at(layer.blob.digest)->verified_layer);
+  }
+  compute_chain_ids(provided.layers);
+  return provided;
+}
+
+Result<std::vector<LayerProvider::Job*>> LayerProvider::find_missing_layers() {
+  RACKPOOL_ASSIGN(proven_layers, proofs_.find_proofs(record_.layers));
+  std::vector<Job*> missing_jobs;
+  for (const ImageLayer& layer : record_.layers) {
+    const auto has_same_claims = [&](const ImageLayer& other) {
+      return other.diff_id == layer.diff_id && other.blob.size == layer.blob.size &&
+             other.is_legacy == layer.is_legacy;
+    };
+    Job*& job = jobs_by_blob_[layer.blob.digest];
+    if (job != nullptr && has_same_claims(*job->layer)) continue;
+    if (job != nullptr) {
+      return make_error(ErrorCode::corrupt,
+                        concatenate("the image lists layer ", layer.blob.digest.to_string(),
+                                    " twice, with a diffID or size mismatch"));
+    }
+    job = &jobs_.emplace_back(&layer, proven_layers[layer.index]);
+    if (!job->verified_layer && is_for_start_) {
+      const auto pulled_layer = context_.catalog.find_pulled_layer(record_, layer);
+      if (pulled_layer && has_same_claims(*pulled_layer)) job->verified_layer = pulled_layer;
+    }
+    if (job->verified_layer) {
+      job->state = LayerState::cached;
+    } else {
+      missing_jobs.push_back(job);
+    }
+  }
+  return missing_jobs;
+}
+
+Status LayerProvider::load_layers(std::span<Job*> jobs, const ProgressCallback& on_progress) {
+  // The largest layer takes longest, so it starts first.
+  std::ranges::sort(jobs, std::greater(), [](Job* job) { return job->layer->blob.size; });
+  Channel<Job*> untried_jobs(jobs.size());
+  Channel<Job*> busy_jobs(jobs.size());
+  for (Job* job : jobs) untried_jobs.push(job);
+  untried_jobs.close();
+  Status status;
+  std::once_flag first_failure;
+  std::vector<std::future<void>> threads;
+  while (threads.size() < std::min<std::size_t>(jobs.size(), kMaxConcurrentLayerCount)) {
+    threads.push_back(std::async(std::launch::async, [&] {
+      if (Status result = run_jobs(untried_jobs, busy_jobs); !result) {
+        std::call_once(first_failure, [&] { status = result; });
+        stop_source_.request_stop();
+      }
+    }));
+  }
+  if (is_for_start_ && !jobs.empty()) sample_cached_layers();
+  unsigned report_count = 0;
+  for (const auto& thread : threads) {
+    while (thread.wait_for(kProgressInterval) != std::future_status::ready) {
+      report_jobs(on_progress);
+      if (++report_count % kRenewalPeriod != 0) continue;
+      std::unique_lock lock(sample_mutex_);
+      const std::vector<Digest> digests = sampled_pages_;
+      lock.unlock();
+      protect_pages(digests);
+    }
+  }
+  return status;
+}
+
+Status LayerProvider::run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_jobs) {
+  const auto run_with_timeout = [&](Job& job, Duration timeout) {
+    return add_layer_to_error(*job.layer, run_job(job, timeout));
+  };
+  // Layers that another node is loading are left for later, so that the nodes share the work.
+  while (const auto job = untried_jobs.pop()) {
+    Status status = run_with_timeout(**job, Duration::zero());
+    if (has_error(status, ErrorCode::timeout)) {
+      busy_jobs.push(*job);
+    } else {
+      RACKPOOL_TRY(status);
+    }
+  }
+  while (const auto job = busy_jobs.try_pop()) {
+    RACKPOOL_TRY(run_with_timeout(**job, Duration::max()));
+  }
+  return {};
+}
+
+// A loader offers its repository as the source while it holds that repository's lock. Of the loads
+// that start together from several repositories, one thus becomes the source, and the others can
+// wait for its lock.
+Status LayerProvider::run_job(Job& job, Duration timeout) {
+  const ImageLayer& layer = *job.layer;
+  std::set<registry::Repository> tried_sources;
+  const auto load_unless_other_source = [&](const LoadPermits& permits) -> Status {
+    RACKPOOL_TRY(proofs_.offer_source(layer));
+    RACKPOOL_ASSIGN(source, proofs_.find_other_source(layer));
+    if (!source || tried_sources.contains(*source)) RACKPOOL_TRY(download_layer(job, permits));
+    return {};
+  };
+  while (!job.verified_layer) {
+    RACKPOOL_ASSIGN(source, proofs_.find_other_source(layer));
+    RACKPOOL_TRY(
+        source && tried_sources.insert(*source).second
+            ? use_source(job, *source, timeout)
+            : run_load(layer, [&] { return find_proof(job); }, load_unless_other_source, timeout));
+  }
+  if (job.state == LayerState::waiting) job.state = LayerState::cached;
+  return {};
+}
+
+Result<bool> LayerProvider::find_proof(Job& job) {
+  RACKPOOL_ASSIGN(proven_layers, proofs_.find_proofs({job.layer, 1}));
+  job.verified_layer = proven_layers[0];
+  return job.verified_layer.has_value();
+}
+
+Status LayerProvider::use_source(Job& job, const registry::Repository& source, Duration timeout) {
+  const ImageLayer& layer = *job.layer;
+  // The image's own repository must serve the blob too, because refetches go there.
+  for (const registry::Repository& repository : {record_.reference.repository, source}) {
+    if (!context_.client.check_blob_access(repository, record_.keychain, layer.blob,
+                                           stop_source_.get_token())) {
+      return {};
+    }
+  }
+  bool has_stalled = false;
+  const auto is_wait_over = [&]() -> Result<bool> {
+    RACKPOOL_ASSIGN(granted_layer, proofs_.grant_from_source(source, layer));
+    job.verified_layer = granted_layer;
+    return granted_layer || has_stalled;
+  };
+  // The source has neither an origin page nor a load in progress.
+  const auto erase_source = [&](const auto& /*report_progress*/) -> Status {
+    RACKPOOL_ASSIGN(current_source, proofs_.find_other_source(layer));
+    return current_source == source ? proofs_.erase_source(layer) : Status{};
+  };
+  const auto check_stall = [&](Duration stall_duration) {
+    has_stalled = stall_duration >= std::min(kSourceStallTimeout, context_.options.stall_timeout);
+    return Status{};
+  };
+  return context_.pool.run_single_flight({.name = LayerProofs::make_origin_name(source, layer),
+                                          .is_loaded = is_wait_over,
+                                          .load = erase_source,
+                                          .stall_timeout = Duration::max(),
+                                          .timeout = timeout,
+                                          .stop_token = stop_source_.get_token(),
+                                          .on_wait = check_stall});
+}
+
+// Neither the rack's lock nor the node's permit is held during a wait for the other. A less busy
+// node can thus load the layer, and no permit is spent on waiting.
+Status LayerProvider::run_load(const ImageLayer& layer,
+                               const std::function<Result<bool>()>& is_loaded,
+                               const std::function<Status(const LoadPermits&)>& load,
+                               Duration timeout) {
+  std::unique_ptr<LoadLimiter::Permit> permit;
+  while (true) {
+    bool lacks_permit = false;
+    const auto load_with_permit = [&](const std::function<void()>& report_progress) {
+      if (!permit) permit = context_.load_limiter.try_acquire(record_.tenant);
+      lacks_permit = permit == nullptr;
+      return permit ? load({*permit, report_progress}) : Status{};
+    };
+    Status status = context_.pool.run_single_flight(
+        {.name = LayerProofs::make_origin_name(record_.reference.repository, layer),
+         .is_loaded = is_loaded,
+         .load = load_with_permit,
+         .stall_timeout = context_.options.stall_timeout,
+         .timeout = permit ? Duration::zero() : timeout,
+         .stop_token = stop_source_.get_token()});
+    if (lacks_permit) {
+      permit = context_.load_limiter.wait_for_permit(record_.tenant, stop_source_.get_token());
+    } else if (!std::exchange(permit, nullptr) || !has_error(status, ErrorCode::timeout)) {
+      return status;
+    }
+  }
+}
+
+Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
+                                            const std::function<void()>& on_download) {
+  std::optional<OpenLayer> opened;
+  const auto find_table = [&] {
+    return find_layer_table(context_, layer).map([&](const auto& found) {
+      return !!(opened = found);
+    });
+  };
+  const auto load = [&](const LoadPermits& permits) {
+    Job job{&layer};
+    const auto report_progress = [&] {
+      permits.report_progress();
+      if (on_download) on_download();
+    };
+    return download_layer(job, {permits.node_permit, report_progress})
+        .map([&](const OpenLayer& loaded) { opened = loaded; });
+  };
+  RACKPOOL_ASSIGN(is_found, add_layer_to_error(layer, find_table()));
+  if (!is_found) {
+    RACKPOOL_TRY(add_layer_to_error(layer, run_load(layer, find_table, load, Duration::max())));
+  }
+  return *opened;
+}
+
+Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& permits) {
+  const ImageLayer& layer = *job.layer;
+  job.state = LayerState::loading;
+  const auto stream_and_report = [&](const registry::BlobSink& sink, const auto& stop_token) {
+    const auto count_bytes = [&](Bytes bytes) {
+      job.fetched_bytes += bytes.size();
+      fetched_bytes_ += bytes.size();
+      permits.report_progress();
+      return sink(bytes);
+    };
+    return stream_blob(layer, count_bytes, stop_token);
+  };
+  const auto store_and_report = [&](const Digest& digest, Bytes page) {
+    permits.report_progress();
+    return store_page(digest, page);
+  };
+  // The limit follows the bytes that have arrived, because a manifest can claim any sizes.
+  std::uint64_t counted_bytes = 0;
+  const auto check_memory = [&](std::uint64_t table_bytes, std::uint64_t window_bytes) -> Status {
+    RACKPOOL_TRY(
+        check_limit("the size of the image's tables, for its compressed size",
+                    table_bytes_ += table_bytes - std::exchange(counted_bytes, table_bytes),
+                    context_.options.limits.scale_to_image(fetched_bytes_).max_table_bytes));
+    return permits.node_permit.charge_memory(table_bytes + window_bytes);
+  };
+  const auto write_table = [&](int descriptor) {
+    return load_layer(
+        {.blob = layer.blob,
+         .stream_blob = stream_and_report,
+         .store_page = store_and_report,
+         .table_descriptor = descriptor,
+         .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
+         .inflate_in_parallel =
+             context_.options.inflate_in_parallel && permits.node_permit.is_shared(),
+         .limits = context_.options.limits.scale_to_image(record_.sum_compressed_bytes()),
+         .check_memory = check_memory},
+        workers_);
+  };
+  auto file = context_.tables.create_table(make_layer_table_name(layer), write_table);
+  if (!file) RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
+  RACKPOOL_TRY(file);
+  RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
+  RACKPOOL_ASSIGN(verified_layer, verify_layer(layer, table));
+  verified_layer.has_origin = !context_.client.has_used_redirect_credentials(
+      record_.reference.repository.registry, record_.keychain);
+  RACKPOOL_TRY(context_.tables.publish_table(make_layer_table_name(layer), *file));
+  RACKPOOL_TRY(proofs_.publish_proof(verified_layer));
+  ++context_.layer_load_count;
+  job.verified_layer = verified_layer;
+  job.state = LayerState::loaded;
+  return OpenLayer{*file, table};
+}
+
+Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
+                                  const std::stop_token& stop_token) {
+  const registry::Repository& repository = record_.reference.repository;
+  const CombinedStopSource stop_source(stop_token, stop_source_.get_token());
+  Status status = context_.client.stream_blob(repository, record_.keychain, layer.blob, sink,
+                                              stop_source.get_token());
+  if (!has_error(status, ErrorCode::not_found)) return status;
+  // The same answer whether or not the pool holds the layer for another tenant.
+  return make_error(ErrorCode::access_denied,
+                    concatenate("access denied: ", repository.to_string(),
+                                " does not serve this layer: ", status.error().describe()));
+}
+
+Status LayerProvider::store_page(const Digest& digest, Bytes page) {
+  RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
+  RACKPOOL_ASSIGN(is_stored, context_.pool.insert_page(make_content_key(digest), page));
+  uncached_page_count_ += is_stored ? 0 : 1;
+  context_.uncached_page_count += is_stored ? 0 : 1;
+  sample_pages(std::array{PageRecord{digest, static_cast<std::uint32_t>(page.size())}});
+  return {};
+}
+
+void LayerProvider::sample_pages(std::span<const PageRecord> pages) {
+  const std::uint64_t quota_bytes = context_.options.protected_quota_bytes;
+  std::vector<Digest> digests;
+  for (const PageRecord& page : pages) {
+    if (!is_for_start_ || DigestHash()(page.digest) % kSamplePeriod != 0) continue;
+    const std::lock_guard lock(sample_mutex_);
+    sampled_bytes_ += page.size;
+    if (quota_bytes != 0 && sampled_bytes_ * kSamplePeriod > quota_bytes) break;
+    digests.push_back(sampled_pages_.emplace_back(page.digest));
+  }
+  if (!digests.empty()) protect_pages(digests);
+}
+
+// The load of an image's new layers must not evict its other layers.
+void LayerProvider::sample_cached_layers() {
+  for (const Job& job : jobs_) {
+    if (job.state != LayerState::cached) continue;
+    if (const auto opened = find_layer_table(context_, *job.layer).value_or(std::nullopt)) {
+      sample_pages(opened->table.shared.pages);
+    }
+  }
+}
+
+// Without protection a load counts as a scan, and evicts its own pages before any reused ones.
+void LayerProvider::protect_pages(std::span<const Digest> digests) {
+  std::vector<Key> keys(digests.size());
+  std::ranges::transform(digests, keys.begin(), make_content_key);
+  std::ignore = context_.pool.protect_pages(keys, context_.options.protection_interval, 0s);
+}
+
+void LayerProvider::report_jobs(const ProgressCallback& on_progress) const {
+  std::vector<LayerProgress> progress;
+  progress.reserve(jobs_.size());
+  for (const Job& job : jobs_) {
+    progress.push_back(
+        {job.layer->blob.digest, job.layer->blob.size, job.fetched_bytes, job.state});
+  }
+  on_progress(progress);
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,106 @@
+// Bringing an image's layers into the pool, under the tenant rule of layer_proofs.h.
+#pragma once
+
+#include "services/image/catalog/context.h"
+#include "services/image/pull/layer_proofs.h"
+#include "services/support/channel.h"
+
+namespace rackpool::image {
+
+// A layer table and the mapping that it points into.
+struct OpenLayer {
+  MappedTable file;
+  LayerTable table;
+};
+
+[[nodiscard]] std::string make_layer_table_name(const ImageLayer& layer);
+// Returns the names of all tables that the layers can have.
+[[nodiscard]] std::vector<std::string> list_table_names(std::span<const ImageLayer> layers);
+// Returns the layer's table from disk or from the pool.
+[[nodiscard]] Result<std::optional<OpenLayer>> find_layer_table(Context& context,
+                                                                const ImageLayer& layer);
+
+struct ProvidedLayers {
+  // The record's layers, with their sizes.
+  std::vector<ImageLayer> layers;
+  // Pages that were loaded but did not fit in the pool.
+  std::uint64_t uncached_page_count = 0;
+};
+
+// Acts for the tenant of one image record, whose manifest the registry has served to that tenant.
+// `layer` arguments are elements of that record. Thread-safe.
+class LayerProvider {
+ public:
+  using ProgressCallback = std::function<void(std::span<const LayerProgress>)>;
+
+  // `is_for_start` is as in PullRequest.
+  LayerProvider(Context& context, const ImageRecord& record, const std::stop_token& stop_token,
+                bool is_for_start = false);
+
+  // Ensures that each layer has been loaded, by any node, and has the diffID that the image claims.
+  [[nodiscard]] Result<ProvidedLayers> provide_layers(const ProgressCallback& on_progress);
+  // Returns the table from disk or from the pool, and loads the layer again if both have lost it.
+  // That load calls `on_download`, if it is set, for each piece of the blob.
+  [[nodiscard]] Result<OpenLayer> open_layer(const ImageLayer& layer,
+                                             const std::function<void()>& on_download = {});
+
+ private:
+  struct Job {
+    const ImageLayer* layer = nullptr;
+    // Set once the tenant may use the layer.
+    std::optional<ImageLayer> verified_layer;
+    std::atomic<LayerState> state{LayerState::waiting};
+    std::atomic<std::uint64_t> fetched_bytes{0};
+  };
+
+  // What the loader of a layer holds: the node's permit, and the rack's lock, which needs reports.
+  struct LoadPermits {
+    LoadLimiter::Permit& node_permit;
+    std::function<void()> report_progress;
+  };
+
+  // Creates the jobs, and returns those whose layer the tenant cannot use yet.
+  [[nodiscard]] Result<std::vector<Job*>> find_missing_layers();
+  [[nodiscard]] Status load_layers(std::span<Job*> jobs, const ProgressCallback& on_progress);
+  [[nodiscard]] Status run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_jobs);
+  // Fails with `timeout` if another thread of the rack is loading the layer for that long.
+  [[nodiscard]] Status run_job(Job& job, Duration timeout);
+  [[nodiscard]] Result<bool> find_proof(Job& job);
+  // Verifies the job's layer through `source`, after a load from there if one is making progress.
+  // Leaves the job unchanged if the tenant cannot access `source`, or if that has no origin page.
+  [[nodiscard]] Status use_source(Job& job, const registry::Repository& source, Duration timeout);
+  // Runs `load` unless `is_loaded` returns true first. `timeout` is as for `run_job`.
+  [[nodiscard]] Status run_load(const ImageLayer& layer,
+                                const std::function<Result<bool>()>& is_loaded,
+                                const std::function<Status(const LoadPermits&)>& load,
+                                Duration timeout);
+  [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadPermits& permits);
+  [[nodiscard]] Status stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
+                                   const std::stop_token& stop_token);
+  [[nodiscard]] Status store_page(const Digest& digest, Bytes page);
+  // Protects a sample of `pages` for the rest of a load for a start.
+  void sample_pages(std::span<const PageRecord> pages);
+  void sample_cached_layers();
+  void protect_pages(std::span<const Digest> digests);
+  void report_jobs(const ProgressCallback& on_progress) const;
+
+  Context& context_;
+  const ImageRecord& record_;
+  const bool is_for_start_;
+  const LayerProofs proofs_{context_.pool, record_};
+  CombinedStopSource stop_source_;
+  // One for each distinct blob.
+  std::deque<Job> jobs_;
+  std::map<Digest, Job*> jobs_by_blob_;
+  std::atomic<std::uint64_t> uncached_page_count_{0};
+  // Of the layers that this object has loaded or is loading.
+  std::atomic<std::uint64_t> table_bytes_{0};
+  std::atomic<std::uint64_t> fetched_bytes_{0};
+  std::mutex sample_mutex_;
+  // Of a load for a start: enough of the stored pages to reach nearly all of their segments.
+  std::vector<Digest> sampled_pages_;
+  std::uint64_t sampled_bytes_ = 0;
+  WorkerPool workers_;
+};
+
+}  // namespace rackpool::image

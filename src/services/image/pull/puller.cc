@@ -1,0 +1,190 @@
+#include "services/image/pull/puller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/base/units.h"
+#include "services/image/storage/document_cache.h"
+
+namespace rackpool::image {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// So many identical pulls ask the registry at a time. Further ones share the next answer.
+constexpr std::uint64_t kMaxConcurrentResolveCount = 8;
+
+std::vector<LayerProgress> describe_layers(const ImageRecord& record, LayerState state) {
+  std::vector<LayerProgress> progress;
+  DigestSet blobs;
+  for (const ImageLayer& layer : record.layers) {
+    if (blobs.insert(layer.blob.digest).second) {
+      progress.push_back({layer.blob.digest, layer.blob.size, 0, state});
+    }
+  }
+  return progress;
+}
+
+}  // namespace
+
+struct Puller::PullReport {
+  // Ends the current phase.
+  void begin_phase(std::string_view name) { phases.emplace_back(name, Clock::now()); }
+
+  [[nodiscard]] std::string describe_phases() const {
+    std::string text;
+    for (std::size_t index = 0; index + 1 < phases.size(); ++index) {
+      text += fmt::format("{}{} {}", index == 0 ? "" : ", ", phases[index].first,
+                          format_duration(phases[index + 1].second - phases[index].second));
+    }
+    return text;
+  }
+
+  [[nodiscard]] std::string describe_downloads() const {
+    std::uint64_t fetched_bytes = 0;
+    for (const LayerProgress& layer : layers) fetched_bytes += layer.fetched_bytes;
+    return fmt::format("loaded {} of {} layers, downloaded {}",
+                       std::ranges::count(layers, LayerState::loaded, &LayerProgress::state),
+                       layers.size(), format_size(fetched_bytes));
+  }
+
+  std::vector<std::pair<std::string_view, TimePoint>> phases;
+  std::vector<LayerProgress> layers;
+};
+
+Result<Image> Puller::pull_image(const PullRequest& request) {
+  PullReport report;
+  report.begin_phase("manifest");
+  Result<Image> image = run_phases(request, report);
+  report.begin_phase("");
+  const Duration duration = report.phases.back().second - report.phases.front().second;
+  spdlog::log(image ? spdlog::level::info : spdlog::level::warn,
+              "pull of {} for tenant {:?} took {} ({}), {}: {:?}", request.reference.to_string(),
+              request.tenant, format_duration(duration), report.describe_phases(),
+              report.describe_downloads(), image ? "ok" : image.error().describe());
+  return image;
+}
+
+Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report) {
+  if (request.tenant.empty() || request.tenant.size() > kMaxTenantBytes) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the tenant name has ", request.tenant.size(),
+                                  " bytes; it must have 1 to ", kMaxTenantBytes));
+  }
+  const CombinedStopSource stop_source(context_.stop_source.get_token(), request.stop_token);
+  const std::stop_token stop_token = stop_source.get_token();
+  auto resolved = resolve_image(request, stop_token);
+  RACKPOOL_TRY(check_not_stopped(stop_token));
+  RACKPOOL_TRY(resolved);
+
+  report.begin_phase("layers");
+  ImageRecord record{.tenant = request.tenant,
+                     .reference = request.reference,
+                     .manifest_digest = resolved->manifest_digest,
+                     .keychain = request.keychain,
+                     .auth_file = request.auth_file,
+                     .pin = request.pin};
+  // A repeated pull must not change the files of an image that containers may be running on.
+  const auto earlier = context_.catalog.find_records(record.tenant, record.manifest_digest, 1);
+  const bool is_legacy =
+      !earlier.empty() && std::ranges::any_of(earlier[0]->layers, &ImageLayer::is_legacy);
+  for (const registry::Layer& layer : resolved->layers) {
+    record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id, .is_legacy = is_legacy});
+  }
+  compute_chain_ids(record.layers);
+  const auto table_hold = context_.tables.hold_tables(list_table_names(record.layers));
+  RACKPOOL_ASSIGN(provided, provide_layers(request, record, stop_token, report));
+  // From here on, the claimed diffIDs are known to be the computed ones.
+  record.layers = provided.layers;
+
+  report.begin_phase("tree");
+  RACKPOOL_ASSIGN(tree, share_tree(record, record.layers, stop_token));
+
+  report.begin_phase("record");
+  RACKPOOL_ASSIGN(record_hold, context_.catalog.add_record(record));
+  // The holder of a pin stores a durable reference to the image next.
+  if (!record.pin.empty()) context_.catalog.sync_records();
+  Image image{.reference = request.reference,
+              .resolved_digest = resolved->resolved_digest,
+              .manifest_digest = record.manifest_digest,
+              .config_digest = resolved->config_digest,
+              .layers = record.layers,
+              .chain_id = get_chain_id(record.layers),
+              .runtime_config = std::move(resolved->runtime_config),
+              .uncached_page_count = provided.uncached_page_count,
+              .hold = std::make_shared<std::array<std::shared_ptr<const void>, 2>>(
+                  std::array<std::shared_ptr<const void>, 2>{tree, record_hold})};
+  for (const ImageLayer& layer : image.layers) {
+    image.size_bytes += layer.size_bytes;
+    image.page_count += layer.page_count;
+  }
+  return image;
+}
+
+// An answer is shared only if its request was sent after this pull began, so that a pull never
+// misses a push or a revocation that preceded it.
+Result<registry::ResolvedImage> Puller::resolve_image(const PullRequest& request,
+                                                      const std::stop_token& stop_token) {
+  const std::string key = make_name(
+      "resolve", {request.tenant, request.reference.to_string(), request.keychain.serialize(),
+                  std::to_string(resolve_count_++ % kMaxConcurrentResolveCount)});
+  return resolve_calls_.run_call(key, {stop_token, Clock::now()}, [&] {
+    const auto cache = make_document_cache(context_.pool, request.reference.repository);
+    return context_.client.resolve_image(request.reference, request.keychain, stop_token, &cache);
+  });
+}
+
+Result<ProvidedLayers> Puller::provide_layers(const PullRequest& request, const ImageRecord& record,
+                                              const std::stop_token& stop_token,
+                                              PullReport& report) {
+  const auto report_progress = [&](std::span<const LayerProgress> layers) {
+    report.layers.assign(layers.begin(), layers.end());
+    if (request.on_progress) request.on_progress(layers);
+  };
+  const std::string key =
+      make_name("layers", {record.tenant, record.reference.repository.to_string(),
+                           record.manifest_digest.to_hex(), record.keychain.serialize()});
+  bool has_run = false;
+  const SharedCallOptions options{.stop_token = stop_token, .on_wait = [&] {
+                                    report_progress(describe_layers(record, LayerState::waiting));
+                                  }};
+  Result<ProvidedLayers> provided = layer_calls_.run_call(key, options, [&] {
+    has_run = true;
+    return LayerProvider(context_, record, stop_token, request.is_for_start)
+        .provide_layers(report_progress);
+  });
+  if (provided && !has_run) report_progress(describe_layers(record, LayerState::cached));
+  if (provided) {
+    context_.layer_hit_count +=
+        std::ranges::count(report.layers, LayerState::cached, &LayerProgress::state);
+  }
+  return provided;
+}
+
+Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& record,
+                                                           std::span<const ImageLayer> layers,
+                                                           const std::stop_token& stop_token) {
+  const std::string tree_key = layers.empty() ? "" : make_tree_table_name(layers.back());
+  const auto find_or_open = [&]() -> Result<std::shared_ptr<const FileTree>> {
+    if (const std::lock_guard lock(mutex_); auto tree = trees_[tree_key].lock()) return tree;
+    const auto table_hold = context_.tables.hold_tables(list_table_names(layers));
+    RACKPOOL_ASSIGN(opened, open_tree(context_, record, layers, stop_token));
+    const auto owner = std::make_shared<std::pair<FileTree, std::shared_ptr<const void>>>(
+        std::move(opened), table_hold);
+    std::shared_ptr<const FileTree> tree(owner, &owner->first);
+    const std::lock_guard lock(mutex_);
+    if (trees_.size() > 2 * live_tree_count_) {
+      std::erase_if(trees_, [](const auto& entry) { return entry.second.expired(); });
+      live_tree_count_ = trees_.size();
+    }
+    trees_[tree_key] = tree;
+    return tree;
+  };
+  // Opening may have to download a layer, so only callers with the same access wait for each other.
+  const std::string key = make_name("tree", {record.tenant, record.reference.repository.to_string(),
+                                             record.keychain.serialize(), tree_key});
+  return tree_calls_.run_call(key, {stop_token}, find_or_open);
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,48 @@
+// Pulling an image: resolving it, providing its layers and its tree, and recording it.
+#pragma once
+
+#include "services/image/pull/layer_provider.h"
+#include "services/image/pull/shared_calls.h"
+#include "services/image/pull/tree_provider.h"
+
+namespace rackpool::image {
+
+// Thread-safe.
+class Puller {
+ public:
+  explicit Puller(Context& context) : context_(context) {}
+
+  // As Store::pull. Logs one line, with the duration of each phase.
+  [[nodiscard]] Result<Image> pull_image(const PullRequest& request);
+
+  // As open_tree, but a tree that is in use on this node is not checked again. The result also
+  // holds the tables of `layers`.
+  [[nodiscard]] Result<std::shared_ptr<const FileTree>> share_tree(
+      const ImageRecord& record, std::span<const ImageLayer> layers,
+      const std::stop_token& stop_token);
+
+ private:
+  struct PullReport;
+
+  [[nodiscard]] Result<Image> run_phases(const PullRequest& request, PullReport& report);
+  [[nodiscard]] Result<registry::ResolvedImage> resolve_image(const PullRequest& request,
+                                                              const std::stop_token& stop_token);
+  [[nodiscard]] Result<ProvidedLayers> provide_layers(const PullRequest& request,
+                                                      const ImageRecord& record,
+                                                      const std::stop_token& stop_token,
+                                                      PullReport& report);
+
+  Context& context_;
+  std::atomic<std::uint64_t> resolve_count_{0};
+  SharedCalls<registry::ResolvedImage> resolve_calls_;
+  SharedCalls<ProvidedLayers> layer_calls_;
+  SharedCalls<std::shared_ptr<const FileTree>> tree_calls_;
+
+  std::mutex mutex_;
+  // By the name of the top layer's tree table. Expired entries are erased whenever the size has
+  // doubled.
+  std::map<std::string, std::weak_ptr<const FileTree>> trees_;
+  std::size_t live_tree_count_ = 0;
+};
+
+}  // namespace rackpool::image

@@ -1,0 +1,118 @@
+#include "services/image/pull/tree_provider.h"
+
+#include "core/base/errors.h"
+#include "core/base/parallel.h"
+#include "services/image/erofs/tree_builder.h"
+#include "services/image/pull/layer_provider.h"
+
+namespace rackpool::image {
+namespace {
+
+// A first start waits for the copies of its tables.
+constexpr std::size_t kTableThreadCount = 8;
+
+class MergePermit {
+ public:
+  explicit MergePermit(std::counting_semaphore<>& permits) : permits_(permits) {
+    permits.acquire();
+  }
+  MergePermit(const MergePermit&) = delete;
+  ~MergePermit() { permits_.release(); }
+
+ private:
+  std::counting_semaphore<>& permits_;
+};
+
+struct TreeOpener {
+  // Returns whether every table has been found.
+  Result<bool> find_tables() {
+    RACKPOOL_TRY(run_for_missing_tables([&](std::size_t index, const std::string& name) {
+      return context.tables.find_table(name).map([&](const auto& table) { tables[index] = table; });
+    }));
+    return list_missing_indexes().empty();
+  }
+
+  Status build_tables() {
+    const std::vector<std::size_t> missing_indexes = list_missing_indexes();
+    if (missing_indexes.empty()) return {};
+    LayerProvider provider(context, record, stop_token);
+    std::vector<OpenLayer> opened_layers;
+    for (const ImageLayer& layer : layers.first(missing_indexes.back() + 1)) {
+      RACKPOOL_ASSIGN(opened, provider.open_layer(layer));
+      opened_layers.push_back(opened);
+    }
+    RACKPOOL_TRY(write_tables(opened_layers));
+    for (const std::size_t index : missing_indexes) {
+      RACKPOOL_TRY(
+          context.tables.publish_table(make_tree_table_name(layers[index]), *tables[index]));
+    }
+    return {};
+  }
+
+  Status write_tables(std::span<const OpenLayer> opened_layers) {
+    const MergePermit permit(context.merge_permits);
+    const ImageLimits limits = context.options.limits.scale_to_image(record.sum_compressed_bytes());
+    TreeBuilder builder(limits);
+    for (const OpenLayer& layer : opened_layers) RACKPOOL_TRY(builder.add_layer(layer.table));
+    return run_for_missing_tables([&](std::size_t index, const std::string& name) {
+      return context.tables
+          .create_table(name, std::bind_front(&TreeBuilder::write_table, &builder, index))
+          .map([&](const MappedTable& table) { tables[index] = table; });
+    });
+  }
+
+  std::vector<std::size_t> list_missing_indexes() const {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < tables.size(); ++index) {
+      if (!tables[index]) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  // Calls `run_step` in parallel, with the index and the name of each table not found so far.
+  Status run_for_missing_tables(
+      const std::function<Status(std::size_t, const std::string&)>& run_step) const {
+    const std::vector<std::size_t> indexes = list_missing_indexes();
+    return run_in_parallel(indexes.size(), kTableThreadCount, [&](std::size_t step) {
+      return run_step(indexes[step], make_tree_table_name(layers[indexes[step]]));
+    });
+  }
+
+  Context& context;
+  const ImageRecord& record;
+  std::span<const ImageLayer> layers;
+  const std::stop_token& stop_token;
+  std::vector<std::optional<MappedTable>> tables{layers.size()};
+};
+
+}  // namespace
+
+std::string make_tree_table_name(const ImageLayer& layer) {
+  // The index separates a chain from a single layer whose bytes are the text that its id hashes.
+  return make_name(layer.is_legacy ? "erofs-tree" : "erofs2",
+                   {std::to_string(layer.index), layer.chain_id.to_hex()});
+}
+
+Result<FileTree> open_tree(Context& context, const ImageRecord& record,
+                           std::span<const ImageLayer> layers, const std::stop_token& stop_token) {
+  TreeOpener opener{context, record, layers, stop_token};
+  RACKPOOL_ASSIGN(is_complete, opener.find_tables());
+  if (!is_complete) {
+    // The build may have to download a layer, so the lock is per repository, like a layer's.
+    RACKPOOL_TRY(context.pool.run_single_flight(
+        {.name = make_name("merge", {record.reference.repository.to_string(),
+                                     make_tree_table_name(layers.back())}),
+         .is_loaded = [&] { return opener.find_tables(); },
+         .load = [&](const auto& /*report_progress*/) { return opener.build_tables(); },
+         .stall_timeout = context.options.stall_timeout,
+         .stop_token = stop_token}));
+  }
+  FileTree tree;
+  for (const auto& table : opener.tables) {
+    RACKPOOL_ASSIGN(layer, LayerTree::open(*table));
+    tree.layers.push_back(std::move(layer));
+  }
+  return tree;
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,65 @@
+#include "services/image/refetch/layer_source.h"
+
+#include <algorithm>
+
+namespace rackpool::image {
+
+std::string LayerSource::get_name() const {
+  return record->reference.repository.to_string() + "@" + layer->blob.digest.to_string();
+}
+
+std::size_t LayerSource::hash_credentials() const {
+  std::string text;
+  for (const RecordPointer& pull : {record, latest_record}) {
+    if (!pull) continue;
+    std::error_code error;
+    const auto write_time = std::filesystem::last_write_time(pull->auth_file, error);
+    text += pull->keychain.serialize() + std::to_string(write_time.time_since_epoch().count());
+  }
+  return std::hash<std::string>()(text);
+}
+
+Status LayerSource::try_credentials(
+    const std::function<Status(const registry::Keychain&)>& attempt) const {
+  Status status;
+  std::vector<registry::Keychain> denied_keychains;
+  const auto is_accepted = [&](const Result<registry::Keychain>& keychain) {
+    if (!keychain || std::ranges::count(denied_keychains, *keychain) != 0) return false;
+    status = attempt(*keychain);
+    denied_keychains.push_back(*keychain);
+    // Some registries answer 404 for a repository that the credentials may not read.
+    return !has_error(status, ErrorCode::access_denied) && !has_error(status, ErrorCode::not_found);
+  };
+  for (const RecordPointer& pull : {record, latest_record}) {
+    if (!pull) continue;
+    // The file may have been deleted since the pull.
+    std::error_code error;
+    if ((std::filesystem::is_regular_file(pull->auth_file, error) &&
+         is_accepted(
+             registry::Keychain::load(pull->auth_file, pull->reference.repository.registry))) ||
+        is_accepted(pull->keychain)) {
+      break;
+    }
+  }
+  return status;
+}
+
+std::vector<LayerSource> list_layer_sources(const Catalog& catalog, std::string_view tenant,
+                                            const Digest& diff_id) {
+  std::map<std::tuple<registry::Repository, Digest, bool>, LayerSource> sources_by_blob;
+  for (const RecordPointer& record : catalog.find_records(tenant, diff_id)) {
+    const auto layer = std::ranges::find(record->layers, diff_id, &ImageLayer::diff_id);
+    if (layer == record->layers.end()) continue;
+    sources_by_blob.try_emplace(
+        {record->reference.repository, layer->blob.digest, layer->is_legacy},
+        LayerSource{record, &*layer});
+  }
+  std::vector<LayerSource> sources;
+  for (auto& [blob, source] : sources_by_blob) {
+    source.latest_record = catalog.find_latest_of_registry(*source.record);
+    sources.push_back(std::move(source));
+  }
+  return sources;
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,31 @@
+// Where a tenant can fetch a layer again, and with which credentials.
+#pragma once
+
+#include "services/image/catalog/catalog.h"
+
+namespace rackpool::image {
+
+struct LayerSource {
+  RecordPointer record;
+  // An element of `record->layers`.
+  const ImageLayer* layer = nullptr;
+  // The tenant's latest pull with credentials from the same registry, or null.
+  RecordPointer latest_record;
+
+  // Names the blob in its repository.
+  [[nodiscard]] std::string get_name() const;
+  // Changes when the tenant may have other credentials than before.
+  [[nodiscard]] std::size_t hash_credentials() const;
+  // Calls `attempt` with each of the tenant's credentials until one is not denied: those that the
+  // authentication file holds now, those of the pull, and then the same of `latest_record`.
+  [[nodiscard]] Status try_credentials(
+      const std::function<Status(const registry::Keychain&)>& attempt) const;
+};
+
+// Returns one source for each repository and blob from which `tenant` has the layer on this node.
+// Nodes with the same images return the same order, so that their fetches meet at one load lock.
+[[nodiscard]] std::vector<LayerSource> list_layer_sources(const Catalog& catalog,
+                                                          std::string_view tenant,
+                                                          const Digest& diff_id);
+
+}  // namespace rackpool::image

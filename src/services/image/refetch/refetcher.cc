@@ -1,0 +1,307 @@
+#include "services/image/refetch/refetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+
+namespace rackpool::image {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// A waiting read looks for its page, and at its sources, at least this often.
+constexpr Duration kPollInterval = 50ms;
+constexpr std::size_t kMaxFetchesPerSource = 16;
+// A fetch is slow if it makes no progress for kStallInterval, or takes that long plus
+// kDurationPerMebibyte of its span.
+constexpr Duration kStallInterval = 1s;
+constexpr Duration kDurationPerMebibyte = 100ms;
+// A source is asked again at once after its first failure. The delay then doubles.
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 3s;
+
+Duration get_retry_delay(std::uint64_t failure_count) {
+  if (failure_count < 2) return {};
+  return std::min(kFirstRetryDelay * (1 << std::min<std::uint64_t>(failure_count - 2, 16)),
+                  kMaxRetryDelay);
+}
+
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::io_error || error.code == ErrorCode::unavailable ||
+         error.code == ErrorCode::full;
+}
+
+}  // namespace
+
+Refetcher::~Refetcher() {
+  context_.stop_source.request_stop();
+  threads_.clear();
+}
+
+Status Refetcher::read_page(const Request& request) {
+  if (!is_range_inside(request.offset, request.output.size(), request.expected.size)) {
+    return make_error(ErrorCode::corrupt, concatenate("a read exceeds page ", request.page_index));
+  }
+  // A fetch writes to `read.bytes` at any time, so that cannot be the caller's output.
+  Read read{request};
+  std::unique_lock lock(mutex_);
+  const auto entry = reads_.emplace(request.expected.digest, &read);
+  Result<bool> is_served = false;
+  while (is_served == false && !read.bytes) {
+    const std::uint64_t ended_count = ended_fetch_count_;
+    lock.unlock();
+    is_served =
+        check_not_stopped(request.stop_token).and_then([&] { return advance_read(request); });
+    lock.lock();
+    fetch_ended_.wait_for(lock, request.stop_token, kPollInterval,
+                          [&] { return is_served != false || ended_fetch_count_ != ended_count; });
+  }
+  reads_.erase(entry);
+  if (!read.bytes) return is_served.map([](bool) {});
+  std::ranges::copy(*read.bytes, request.output.begin());
+  return {};
+}
+
+Result<bool> Refetcher::advance_read(const Request& request) {
+  Lookup lookup{make_content_key(request.expected.digest), request.output, request.offset};
+  RACKPOOL_TRY(context_.pool.look_up_pages({&lookup, 1}, page_cache::PageAccess::probe,
+                                           request.arrival_time));
+  if (is_page_hit(lookup)) return true;
+
+  FetchState best_state = FetchState::refused;
+  Error best_error{ErrorCode::not_found, "the image has been removed"};
+  std::shared_ptr<Source> best_source;
+  // As many further sources are asked as have been late, so that thousands take only seconds.
+  std::size_t late_count = 0;
+  std::size_t on_time_count = 0;
+  for (const std::string& tenant : request.tenants) {
+    for (const LayerSource& origin :
+         list_layer_sources(context_.catalog, tenant, request.diff_id)) {
+      const Result<Candidate> prepared = prepare_candidate(request, origin);
+      if (!prepared && !best_source) best_error = prepared.error();
+      if (!prepared) continue;
+      const Candidate& candidate = *prepared;
+      if (candidate.fetcher &&
+          candidate.fetcher->read_local_page(request.page_index, request.offset, request.output)) {
+        return true;
+      }
+      Error error{ErrorCode::io_error, origin.get_name() + " does not respond"};
+      const FetchState state = advance_candidate(request, candidate, error);
+      if (state == FetchState::on_time && ++on_time_count >= late_count) return false;
+      if (state == FetchState::failing || state == FetchState::slow) ++late_count;
+      if (state >= best_state) {
+        std::tie(best_state, best_error, best_source) = std::tie(state, error, candidate.source);
+      }
+    }
+  }
+  if (best_state == FetchState::refused) return tl::unexpected(best_error);
+  if (best_state >= FetchState::slow || !best_source->timeout.has_expired(request.arrival_time)) {
+    return false;
+  }
+  best_source->timeout.record_expiry();
+  return tl::unexpected(best_error);
+}
+
+Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request,
+                                                          const LayerSource& origin) {
+  Candidate candidate{origin};
+  {
+    const std::lock_guard lock(mutex_);
+    auto& source = sources_[{origin.record->tenant, origin.get_name()}];
+    auto& fetcher = fetchers_[make_layer_table_name(*origin.layer)];
+    source.use_time = fetcher.use_time = Clock::now();
+    if (!source.value) source.value = std::make_shared<Source>(context_.options.retry_timeout);
+    candidate.source = source.value;
+    candidate.fetcher = fetcher.value;
+  }
+  if (!candidate.fetcher) {
+    RACKPOOL_ASSIGN(table, find_layer_table(context_, *origin.layer));
+    if (!table) return candidate;
+    candidate.fetcher = add_fetcher(*origin.layer, *table);
+  }
+  const auto pages = candidate.fetcher->get_pages();
+  if (request.page_index >= pages.size() ||
+      pages[request.page_index].digest != request.expected.digest ||
+      pages[request.page_index].size != request.expected.size) {
+    return make_error(
+        ErrorCode::corrupt,
+        concatenate("the tree and the layer table disagree on page ", request.page_index));
+  }
+  candidate.span_index = candidate.fetcher->get_reader().find_span(request.page_index).value_or(0);
+  return candidate;
+}
+
+std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(const ImageLayer& layer, OpenLayer table) {
+  const auto fetcher = std::make_shared<SpanFetcher>(context_, std::move(table));
+  const std::lock_guard lock(mutex_);
+  auto& entry = fetchers_[make_layer_table_name(layer)];
+  if (!entry.value) entry = {fetcher, Clock::now()};
+  return entry.value;
+}
+
+Refetcher::FetchState Refetcher::advance_candidate(const Request& request,
+                                                   const Candidate& candidate, Error& error) {
+  const std::size_t credentials_hash = candidate.origin.hash_credentials();
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = Clock::now();
+  Source& source = *candidate.source;
+  if (std::exchange(source.credentials_hash, credentials_hash) != credentials_hash) {
+    source.failures.clear();
+  }
+  const bool is_fetching = source.fetches.contains(candidate.span_index);
+  bool has_failed_since_arrival = false;
+  for (const std::size_t span_index : {kWholeBlob, candidate.span_index}) {
+    if (!source.failures.contains(span_index)) continue;
+    const Failure& failure = source.failures[span_index];
+    error = failure.error;
+    has_failed_since_arrival |= failure.time >= request.arrival_time;
+    // Only a transient failure is worth a second attempt for the same read.
+    const bool is_final =
+        failure.time >= request.arrival_time &&
+        (!is_transient(error) || source.timeout.has_expired(request.arrival_time));
+    if (!is_fetching && (is_final || now < failure.time + get_retry_delay(failure.count))) {
+      return is_transient(error) ? FetchState::failing : FetchState::refused;
+    }
+  }
+  if (!is_fetching) {
+    // While the source is failing, one fetch at a time finds out whether it has recovered.
+    const bool is_failing = source.failures.contains(kWholeBlob);
+    if (source.fetches.size() < (is_failing ? 1 : kMaxFetchesPerSource)) {
+      start_fetch(candidate, request.page_index);
+    }
+  }
+  if (source.fetches.empty()) return FetchState::failing;
+  // A read for which there is no free fetch depends on the progress of another.
+  const auto entry = source.fetches.find(candidate.span_index);
+  const Fetch& fetch = (entry != source.fetches.end() ? entry : source.fetches.begin())->second;
+  const bool has_stalled = now - fetch.progress_time.load() > kStallInterval;
+  source.is_degraded |= has_stalled || now > fetch.due_time;
+  // Of many failing sources, one has always just begun its next attempt, which is no progress.
+  if (has_stalled || (has_failed_since_arrival && !fetch.has_bytes)) return FetchState::failing;
+  return source.is_degraded ? FetchState::slow : FetchState::on_time;
+}
+
+void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index) try {
+  const ImageRecord& record = *candidate.origin.record;
+  RequestAdmission::Ticket ticket =
+      admission_.try_admit(record.reference.repository.registry,
+                           candidate.origin.layer->blob.digest.to_hex(), record.tenant);
+  if (!ticket) return;
+  join_ended_threads();
+  const std::uint64_t size =
+      candidate.fetcher ? candidate.fetcher->get_reader().get_span_bytes(candidate.span_index)
+                        : candidate.origin.layer->blob.size;
+  Fetch& fetch = candidate.source->fetches[candidate.span_index];
+  fetch.due_time = Clock::now() + kStallInterval + (size >> 20) * kDurationPerMebibyte;
+  fetch.progress_time = Clock::now();
+  fetch.is_retry = !candidate.source->failures.empty();
+  fetch.ticket = std::move(ticket);
+  threads_.push_back(std::async(std::launch::async, [this, candidate, page_index, &fetch] {
+    if (candidate.fetcher) return fetch_span(candidate, page_index, fetch);
+    finish_fetch(candidate, load_table(candidate.origin, fetch));
+  }));
+} catch (const std::system_error&) {
+  // The process is at its thread limit. The read tries again at its next poll.
+  candidate.source->fetches.erase(candidate.span_index);
+}
+
+void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch) {
+  const LayerSource& origin = candidate.origin;
+  const std::stop_token stop_token = context_.stop_source.get_token();
+  const auto fetch_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
+    // An attempt with other credentials continues after the bytes that the sink has.
+    const auto forward_bytes = [&](Bytes bytes) {
+      fetch.record_bytes();
+      range = {range.offset + bytes.size(), range.length - bytes.size()};
+      return sink(bytes);
+    };
+    return origin.try_credentials([&](const registry::Keychain& keychain) {
+      return context_.client.stream_blob_range(origin.record->reference.repository, keychain,
+                                               origin.layer->blob, range, forward_bytes,
+                                               stop_token);
+    });
+  };
+  // During an outage, nodes take the load lock in turn, which must not count as progress.
+  const auto record_progress = [&](Duration stall_duration) {
+    if (!fetch.is_retry) fetch.progress_time = Clock::now() - stall_duration;
+  };
+  // Serving can last for as long as the image runs, so it does not count as a fetch.
+  bool is_serving = false;
+  const auto begin_serving = [&] {
+    is_serving = true;
+    finish_fetch(candidate, {});
+  };
+  const Status status =
+      candidate.fetcher->fetch_page({.source_name = origin.get_name(),
+                                     .fetch_range = fetch_range,
+                                     .page_index = page_index,
+                                     .on_page = std::bind_front(&Refetcher::deliver_page, this),
+                                     .on_wait = record_progress,
+                                     .on_serve = begin_serving,
+                                     .stop_token = stop_token});
+  if (!is_serving) finish_fetch(candidate, status);
+}
+
+Status Refetcher::load_table(const LayerSource& origin, Fetch& fetch) {
+  return origin.try_credentials([&](const registry::Keychain& keychain) {
+    ImageRecord record = *origin.record;
+    record.keychain = keychain;
+    return LayerProvider(context_, record, {})
+        .open_layer(*origin.layer, [&] { fetch.record_bytes(); })
+        .map([&](const OpenLayer& table) { std::ignore = add_fetcher(*origin.layer, table); });
+  });
+}
+
+void Refetcher::deliver_page(const Digest& digest, Bytes page) {
+  const std::lock_guard lock(mutex_);
+  for (auto [entry, end] = reads_.equal_range(digest); entry != end; ++entry) {
+    const Request& request = entry->second->request;
+    if (page.size() != request.expected.size) continue;
+    const Bytes bytes = page.subspan(request.offset, request.output.size());
+    entry->second->bytes.emplace(bytes.begin(), bytes.end());
+  }
+}
+
+void Refetcher::finish_fetch(const Candidate& candidate, const Status& status) {
+  const std::lock_guard lock(mutex_);
+  Source& source = *candidate.source;
+  source.is_degraded = !status || Clock::now() > source.fetches[candidate.span_index].due_time;
+  source.fetches.erase(candidate.span_index);
+  if (status) {
+    source.failures.erase(kWholeBlob);
+    source.failures.erase(candidate.span_index);
+  } else {
+    Failure& failure =
+        source.failures[has_error(status, ErrorCode::corrupt) ? candidate.span_index : kWholeBlob];
+    failure = {status.error(), Clock::now(), failure.count + 1};
+    if (std::has_single_bit(++source.total_failure_count) &&
+        !context_.stop_source.stop_requested()) {
+      spdlog::warn("refetch from {} for tenant {:?} failed ({} failures so far): {:?}",
+                   candidate.origin.get_name(), candidate.origin.record->tenant,
+                   source.total_failure_count, status.error().describe());
+    }
+  }
+  ++ended_fetch_count_;
+  fetch_ended_.notify_all();
+}
+
+void Refetcher::close_idle_sources() {
+  const auto is_idle = [now = Clock::now()](const auto& entry) {
+    return entry.second.value.use_count() <= 1 && now - entry.second.use_time > kSpillTimeout;
+  };
+  const std::lock_guard lock(mutex_);
+  join_ended_threads();
+  std::erase_if(sources_, is_idle);
+  std::erase_if(fetchers_, is_idle);
+}
+
+void Refetcher::join_ended_threads() {
+  std::erase_if(threads_, [](const auto& thread) {
+    return thread.wait_for(0s) == std::future_status::ready;
+  });
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,137 @@
+// Serving the pages that the pool has evicted or that are damaged.
+//
+// A read does no I/O to a registry itself. It starts a fetch, which has a thread of its own, and
+// waits until any fetch delivers its page. It can thus keep its timeout whatever a registry does,
+// and turn to a second source while the first is slow. A source that fails is not asked again for a
+// delay that grows with each failure, however many reads need it.
+#pragma once
+
+#include <condition_variable>
+
+#include "services/image/refetch/layer_source.h"
+#include "services/image/refetch/span_fetcher.h"
+#include "services/support/request_admission.h"
+
+namespace rackpool::image {
+
+// Thread-safe.
+class Refetcher {
+ public:
+  explicit Refetcher(Context& context) : context_(context) {}
+  // Ends the store's fetches, and waits for their threads.
+  ~Refetcher();
+
+  struct Request {
+    // Tenants that have the layer open. Their sources are tried in this order.
+    std::span<const std::string> tenants;
+    Digest diff_id;
+    // In the layer.
+    std::uint32_t page_index = 0;
+    // The caller's record of that page.
+    PageRecord expected;
+    std::uint32_t offset = 0;
+    MutableBytes output;
+    TimePoint arrival_time;
+    std::stop_token stop_token;
+  };
+  // Fills `output` from `offset` of the page. Fails at once if every source denies access, has lost
+  // the blob or sends other bytes. Otherwise it fails after the retry timeout, unless a fetch of
+  // the page is then making progress.
+  [[nodiscard]] Status read_page(const Request& request);
+  // Frees the memory and the spill files that no read has used for kSpillTimeout.
+  void close_idle_sources();
+
+ private:
+  // Stands for the layer table in `Source::fetches`, and for all spans in `Source::failures`.
+  static constexpr std::size_t kWholeBlob = SIZE_MAX;
+  // Of the node. Beyond it, a fetch starts only if its registry has no other.
+  static constexpr std::int64_t kMaxFetchCount = 256;
+
+  struct Read {
+    const Request& request;
+    // The requested bytes, once a fetch has delivered them.
+    std::optional<std::vector<std::byte>> bytes;
+  };
+  struct Fetch {
+    // From then on, reads also use their next source.
+    TimePoint due_time;
+    std::atomic<TimePoint> progress_time;
+    bool is_retry = false;
+    RequestAdmission::Ticket ticket;
+    std::atomic<bool> has_bytes{false};
+
+    void record_bytes() {
+      progress_time = std::chrono::steady_clock::now();
+      has_bytes = true;
+    }
+  };
+  struct Failure {
+    Error error{};
+    TimePoint time;
+    // Of consecutive failures.
+    std::uint64_t count = 0;
+  };
+  // The state of a LayerSource. The maps are by span index.
+  struct Source {
+    explicit Source(Duration retry_timeout) : timeout(retry_timeout) {}
+
+    std::map<std::size_t, Fetch> fetches;
+    std::map<std::size_t, Failure> failures;
+    // Other credentials end the delay after a failure.
+    std::size_t credentials_hash = 0;
+    std::uint64_t total_failure_count = 0;
+    // Whether its latest fetch failed or was slow. Reads do not wait for such a source alone.
+    bool is_degraded = false;
+    RetryTimeout timeout;
+  };
+  template <typename T>
+  struct CacheEntry {
+    std::shared_ptr<T> value;
+    TimePoint use_time;
+  };
+  // One way to get the page of a read.
+  struct Candidate {
+    LayerSource origin;
+    std::shared_ptr<Source> source;
+    // Null, with kWholeBlob, if the layer table must be loaded first.
+    std::shared_ptr<SpanFetcher> fetcher;
+    std::size_t span_index = kWholeBlob;
+  };
+  // Of a read's candidates, the one with the greatest state decides whether it waits.
+  enum class FetchState { refused, failing, slow, on_time };
+
+  // Returns true if it has filled the output, and an error if the read must not wait any longer.
+  // Otherwise it starts the fetches that the read needs now.
+  [[nodiscard]] Result<bool> advance_read(const Request& request);
+  [[nodiscard]] Result<Candidate> prepare_candidate(const Request& request,
+                                                    const LayerSource& origin);
+  [[nodiscard]] std::shared_ptr<SpanFetcher> add_fetcher(const ImageLayer& layer, OpenLayer table);
+  // Sets `error` if the candidate has failed.
+  [[nodiscard]] FetchState advance_candidate(const Request& request, const Candidate& candidate,
+                                             Error& error);
+  // These two require `mutex_`.
+  void start_fetch(const Candidate& candidate, std::uint32_t page_index);
+  void join_ended_threads();
+
+  // These run on the thread of a fetch.
+  void fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch);
+  [[nodiscard]] Status load_table(const LayerSource& origin, Fetch& fetch);
+  void deliver_page(const Digest& digest, Bytes page);
+  void finish_fetch(const Candidate& candidate, const Status& status);
+
+  Context& context_;
+  // By registry, blob and tenant, so that one that stalls leaves fetches for the others.
+  RequestAdmission admission_{kMaxFetchCount};
+  std::mutex mutex_;
+  std::condition_variable_any fetch_ended_;
+  std::uint64_t ended_fetch_count_ = 0;
+  // By the digest of the page.
+  std::multimap<Digest, Read*> reads_;
+  // By tenant and name.
+  std::map<std::pair<std::string, std::string>, CacheEntry<Source>> sources_;
+  // By the name of the layer table.
+  std::map<std::string, CacheEntry<SpanFetcher>> fetchers_;
+  std::vector<std::future<void>> threads_;
+};
+
+}  // namespace rackpool::image

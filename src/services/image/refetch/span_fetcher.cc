@@ -1,0 +1,223 @@
+#include "services/image/refetch/span_fetcher.h"
+
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "core/base/waiting.h"
+#include "services/image/storage/page_inserter.h"
+
+namespace rackpool::image {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// A span of more checkpoint intervals than this is large.
+constexpr std::uint64_t kLargeSpanIntervalCount = 4;
+// Pages that nobody reads get a quarter of the pool, so a larger span would evict its own start.
+constexpr std::uint64_t kPoolShareDivisor = 4;
+// A request is answered with the page and those that follow it.
+constexpr std::uint32_t kAnswerPageCount = 8;
+constexpr Duration kMinRequestPollInterval = 200us;
+constexpr Duration kMaxRequestPollInterval = 10ms;
+
+// Tables and the containers' writable layers need the rest of the file system more.
+bool has_space_for_spill(int descriptor) {
+  struct statvfs status{};
+  return ::fstatvfs(descriptor, &status) == 0 && status.f_bavail > status.f_blocks / 10;
+}
+
+// One batch of lookups covers all request pages of a span.
+std::string make_request_name(const std::string& span_name, std::uint32_t page_index) {
+  return span_name + "/" + std::to_string(page_index % page_cache::kMaxPageBatchSize);
+}
+
+}  // namespace
+
+SpanFetcher::SpanFetcher(Context& context, OpenLayer layer)
+    : context_(context),
+      layer_(std::move(layer)),
+      reader_(layer_.table),
+      fetch_times_(reader_.get_span_count()),
+      is_spilled_(get_pages().size()),
+      is_insert_pending_(get_pages().size()) {}
+
+Status SpanFetcher::fetch_page(const Request& request) {
+  if (!reader_.find_span(request.page_index)) {
+    return make_error(ErrorCode::corrupt, "the layer table has a page without a location");
+  }
+  const PageRecord& record = get_pages()[request.page_index];
+  const std::size_t span_index = *reader_.find_span(request.page_index);
+  const std::string name = make_name("span", {request.source_name, std::to_string(span_index)});
+  const std::uint64_t span_bytes = reader_.get_span_bytes(span_index);
+  const bool is_large =
+      span_bytes > kLargeSpanIntervalCount * context_.options.checkpoint_interval_bytes;
+  RACKPOOL_ASSIGN(capacity_bytes, context_.pool.get_capacity_bytes());
+  const bool should_insert = !is_large || span_bytes <= capacity_bytes / kPoolShareDivisor;
+
+  std::vector<std::byte> page(record.size);
+  const auto read_page = [&]() -> Result<bool> {
+    RACKPOOL_ASSIGN(is_present, context_.pool.probe_page(make_content_key(record.digest), 0, page));
+    if (!is_present && !read_local_page(request.page_index, 0, page)) return false;
+    request.on_page(record.digest, page);
+    return true;
+  };
+  const auto request_page = [&](Duration stall_duration) -> Status {
+    request.on_wait(stall_duration);
+    if (!is_large) return {};
+    RACKPOOL_TRY(
+        context_.pool.insert_page(make_shared_key(make_request_name(name, request.page_index)),
+                                  std::as_bytes(std::span(&request.page_index, 1))));
+    return {};
+  };
+  const auto load_span = [&](const std::function<void()>& report_progress) -> Status {
+    TimePoint poll_time;
+    const auto report_and_answer = [&]() -> Status {
+      report_progress();
+      if (!is_large || Clock::now() - poll_time < kMaxRequestPollInterval) return {};
+      RACKPOOL_TRY(answer_requests(name));
+      poll_time = Clock::now();
+      return {};
+    };
+    RACKPOOL_ASSIGN(is_spilled,
+                    download_span(request, span_index, should_insert, report_and_answer));
+    if (!is_large || !is_spilled) return {};
+    request.on_serve();
+    return serve_span(name, request.stop_token, report_progress);
+  };
+  return context_.pool.run_single_flight({.name = name,
+                                          .is_loaded = read_page,
+                                          .load = load_span,
+                                          .stall_timeout = context_.options.stall_timeout,
+                                          .stop_token = request.stop_token,
+                                          .on_wait = request_page});
+}
+
+Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span_index,
+                                        bool should_insert,
+                                        const std::function<Status()>& on_progress) {
+  std::unique_lock lock(mutex_);
+  const auto fetch_time = fetch_times_[span_index];
+  lock.unlock();
+  bool is_spilling = !should_insert || (fetch_time && Clock::now() - *fetch_time < kSpillTimeout);
+  const auto fetch_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
+    return request.fetch_range(
+        range, [&](Bytes bytes) { return on_progress().and_then([&] { return sink(bytes); }); });
+  };
+  PageInserter inserter(context_.pool);
+  const auto store_page = [&](std::uint32_t page_index, Bytes page) -> Status {
+    const Digest& digest = get_pages()[page_index].digest;
+    is_spilling = is_spilling && spill_page(page_index, page);
+    request.on_page(digest, page);
+    if (should_insert || !is_spilling || page_index == request.page_index) {
+      return inserter.add_page(make_content_key(digest).name, page);
+    }
+    const std::lock_guard pending_lock(mutex_);
+    is_insert_pending_[page_index] = true;
+    return {};
+  };
+  ++context_.refetch_count;
+  MemoryBudget::Charge window(context_.refetch_memory_budget);
+  RACKPOOL_TRY(reader_.read_span(span_index, fetch_range, store_page,
+                                 [&](std::uint64_t size) { return window.charge_memory(size); }));
+  RACKPOOL_ASSIGN(uncached_count, inserter.finish());
+  context_.uncached_page_count += uncached_count;
+  lock.lock();
+  fetch_times_[span_index] = Clock::now();
+  return is_spilling;
+}
+
+Result<bool> SpanFetcher::answer_requests(const std::string& span_name) {
+  std::array<std::string, page_cache::kMaxPageBatchSize> names;
+  std::array<std::uint32_t, names.size()> page_indexes{};
+  std::array<Lookup, names.size()> lookups;
+  for (std::uint32_t slot = 0; slot < names.size(); ++slot) {
+    names[slot] = make_request_name(span_name, slot);
+    lookups[slot] = {make_shared_key(names[slot]),
+                     std::as_writable_bytes(std::span(&page_indexes[slot], 1))};
+  }
+  RACKPOOL_TRY(context_.pool.look_up_pages(lookups, page_cache::PageAccess::probe));
+  bool has_answered = false;
+  for (std::uint32_t slot = 0; slot < names.size(); ++slot) {
+    if (!is_page_hit(lookups[slot])) continue;
+    for (std::uint64_t count = 0; count < kAnswerPageCount; ++count) {
+      const std::vector<std::byte> page = load_spilled_page(page_indexes[slot] + count);
+      if (page.empty()) break;
+      const Digest& digest = get_pages()[page_indexes[slot] + count].digest;
+      RACKPOOL_TRY(context_.pool.insert_page(make_content_key(digest), page));
+      has_answered = true;
+    }
+    // A waiter whose page has not been downloaded yet repeats its request.
+    RACKPOOL_TRY(context_.pool.erase_page(lookups[slot].key));
+  }
+  return has_answered;
+}
+
+Status SpanFetcher::serve_span(const std::string& span_name, const std::stop_token& stop_token,
+                               const std::function<void()>& report_progress) {
+  TimePoint answer_time = Clock::now();
+  // Only the end of this call lets any node download a lost page again.
+  const std::uint64_t lost_page_count = lost_page_count_;
+  while (!stop_token.stop_requested() && lost_page_count_ == lost_page_count &&
+         Clock::now() - answer_time < kSpillTimeout) {
+    report_progress();
+    RACKPOOL_ASSIGN(has_answered, answer_requests(span_name));
+    if (has_answered) answer_time = Clock::now();
+    sleep_unless_stopped(std::clamp<Duration>((Clock::now() - answer_time) / 8,
+                                              kMinRequestPollInterval, kMaxRequestPollInterval),
+                         stop_token);
+  }
+  return {};
+}
+
+// The spill file is only a cache, so a failure to write it is not an error.
+bool SpanFetcher::spill_page(std::uint32_t page_index, Bytes page) {
+  const std::lock_guard lock(mutex_);
+  if (!spill_file_) {
+    spill_file_ = create_unnamed_file(context_.options.directory).value_or(FileDescriptor());
+  }
+  if (!is_spilled_[page_index] && has_space_for_spill(spill_file_.get())) {
+    is_spilled_[page_index] =
+        write_at_offset(spill_file_.get(), std::uint64_t{page_index} * kPageBytes, page)
+            .has_value();
+  }
+  return is_spilled_[page_index];
+}
+
+std::vector<std::byte> SpanFetcher::load_spilled_page(std::uint64_t page_index) {
+  if (const std::lock_guard lock(mutex_);
+      page_index >= is_spilled_.size() || !is_spilled_[page_index]) {
+    return {};
+  }
+  const PageRecord& record = get_pages()[page_index];
+  std::vector<std::byte> page(record.size);
+  // The page may enter the pool, where its key must stand for its bytes.
+  if (::pread(spill_file_.get(), page.data(), page.size(), page_index * kPageBytes) ==
+          std::ssize(page) &&
+      registry::compute_digest(page) == record.digest) {
+    return page;
+  }
+  const std::lock_guard lock(mutex_);
+  is_spilled_[page_index] = false;
+  ++lost_page_count_;
+  return {};
+}
+
+bool SpanFetcher::read_local_page(std::uint32_t page_index, std::uint32_t offset,
+                                  MutableBytes output) {
+  const PageRecord& record = get_pages()[page_index];
+  const bool is_hole = !reader_.find_span(page_index);
+  const auto page = is_hole ? std::vector<std::byte>(record.size) : load_spilled_page(page_index);
+  if (page.empty() || (is_hole && registry::compute_digest(page) != record.digest)) return false;
+  std::copy_n(page.begin() + offset, output.size(), output.begin());
+  std::unique_lock lock(mutex_);
+  if (!is_hole && !is_insert_pending_[page_index]) return true;
+  is_insert_pending_[page_index] = false;
+  lock.unlock();
+  std::ignore = context_.pool.insert_page(make_content_key(record.digest), page);
+  return true;
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,83 @@
+// Fetching the spans of one blob again, once in the rack.
+//
+// A span normally goes into the pool. If the pool cannot keep it, every read would fetch it again,
+// so the node also writes it to a spill file: when it fetches the span twice in a short time, and
+// at once for a span that is too large for the pool, such as a whole zstd frame.
+//
+// The node that has spilled a large span keeps its load lock, and serves it to the rack. A waiter
+// stores the index of the page that it needs in a request page, and the holder copies that page
+// from the spill file into the pool.
+#pragma once
+
+#include <chrono>
+#include <mutex>
+
+#include "services/image/pull/layer_provider.h"
+#include "services/image/unpack/span_reader.h"
+
+namespace rackpool::image {
+
+// How long a fetch counts as recent, and how long an unused spill file is kept.
+inline constexpr Duration kSpillTimeout = std::chrono::seconds(60);
+
+// Thread-safe.
+class SpanFetcher {
+ public:
+  SpanFetcher(Context& context, OpenLayer layer);
+
+  [[nodiscard]] std::span<const PageRecord> get_pages() const { return layer_.table.shared.pages; }
+  [[nodiscard]] const SpanReader& get_reader() const { return reader_; }
+
+  struct Request {
+    // Names the blob in its repository. Only fetches with the same name wait for each other.
+    std::string source_name;
+    RangeSource fetch_range;
+    std::uint32_t page_index = 0;
+    // Receives that page, and each other page that this call downloads.
+    std::function<void(const Digest&, Bytes page)> on_page;
+    // Called while another node's fetch of the span is awaited, with the time since its progress.
+    std::function<void(Duration stall_duration)> on_wait;
+    // Called when the download has ended and the call goes on to serve the span. No other function
+    // of the request is called afterwards.
+    std::function<void()> on_serve;
+    std::stop_token stop_token;
+  };
+  // After it has spilled a large span, it returns only once no node has asked for a page of it for
+  // kSpillTimeout.
+  [[nodiscard]] Status fetch_page(const Request& request);
+
+  // Fills `output` from `offset` of the page, and returns true, if the spill file holds it or if it
+  // lies in a hole of a sparse file.
+  [[nodiscard]] bool read_local_page(std::uint32_t page_index, std::uint32_t offset,
+                                     MutableBytes output);
+
+ private:
+  // Returns whether the spill file holds the whole span. Without `should_insert`, only the pages
+  // that are not spilled go into the pool.
+  [[nodiscard]] Result<bool> download_span(const Request& request, std::size_t span_index,
+                                           bool should_insert,
+                                           const std::function<Status()>& on_progress);
+  // Returns whether it has answered a request.
+  [[nodiscard]] Result<bool> answer_requests(const std::string& span_name);
+  [[nodiscard]] Status serve_span(const std::string& span_name, const std::stop_token& stop_token,
+                                  const std::function<void()>& report_progress);
+  [[nodiscard]] bool spill_page(std::uint32_t page_index, Bytes page);
+  // Returns no bytes unless the spill file holds the page.
+  [[nodiscard]] std::vector<std::byte> load_spilled_page(std::uint64_t page_index);
+
+  Context& context_;
+  const OpenLayer layer_;
+  const SpanReader reader_;
+
+  std::mutex mutex_;
+  std::vector<std::optional<TimePoint>> fetch_times_;
+  // A sparse file with page i at offset i * kPageBytes. Set at most once.
+  FileDescriptor spill_file_;
+  std::vector<bool> is_spilled_;
+  // Spilled pages that bypassed the pool. Their first read inserts them.
+  std::vector<bool> is_insert_pending_;
+  // Of spilled pages that could not be read back.
+  std::atomic<std::uint64_t> lost_page_count_{0};
+};
+
+}  // namespace rackpool::image

@@ -1,0 +1,30 @@
+#include "services/image/storage/document_cache.h"
+
+namespace rackpool::image {
+
+registry::DocumentCache make_document_cache(PoolAccess& pool,
+                                            const registry::Repository& repository) {
+  const auto make_page_name = [&](const Digest& digest) {
+    return make_name("document", {repository.to_string(), digest.to_hex()});
+  };
+  const auto find_document = [=, &pool](const Digest& digest) {
+    std::string text(kPageBytes, '\0');
+    const auto read_page = [&](Session& session) {
+      return page_cache::read_page(session, make_shared_key(make_page_name(digest)), 0,
+                                   std::as_writable_bytes(std::span(text)))
+          .map([&](std::size_t size) { text.resize(size); });
+    };
+    return pool.run_once(read_page) ? text : "";
+  };
+  const auto store_document = [=, &pool](const Digest& digest, std::string_view text) {
+    if (text.size() > kPageBytes) return;
+    std::ignore = pool.run_once([&](Session& session) {
+      return page_cache::insert_page(session, make_shared_key(make_page_name(digest)),
+                                     to_bytes(text))
+          .map([](bool) {});
+    });
+  };
+  return {find_document, store_document};
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,250 @@
+#include "services/image/storage/table_store.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "core/base/errors.h"
+#include "services/image/storage/page_inserter.h"
+
+namespace rackpool::image {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Exceeds any table within the default limits, and bounds the work that a damaged head causes.
+constexpr std::uint64_t kMaxTableBytes = std::uint64_t{16} << 30;
+constexpr std::size_t kCopyBufferBytes = page_cache::kMaxPageBatchSize * kPageBytes;
+// Cached tables leave a tenth of the file system free, or this much.
+constexpr std::uint64_t kMaxReservedBytes = 1 << 30;
+constexpr std::string_view kIncompletePrefix = "incomplete.";
+
+bool is_incomplete(const fs::path& path) {
+  return path.filename().native().starts_with(kIncompletePrefix);
+}
+
+std::vector<fs::path> list_table_files(const fs::path& directory) {
+  std::error_code error;
+  std::vector<fs::path> paths(fs::directory_iterator(directory, error), {});
+  std::erase_if(paths, is_incomplete);
+  return paths;
+}
+
+// Returns zero for an absent file.
+std::uint64_t get_file_size(const fs::path& path) {
+  std::error_code error;
+  const std::uint64_t size = fs::file_size(path, error);
+  return error ? 0 : size;
+}
+
+Result<std::optional<MappedTable>> ignore_lost_copy(Result<MappedTable> table) {
+  if (has_error(table, ErrorCode::not_found) || has_error(table, ErrorCode::corrupt)) {
+    return std::nullopt;
+  }
+  return table;
+}
+
+std::string make_body_name(const std::string& name, std::uint64_t checksum, std::uint64_t offset) {
+  return name + "/" + std::to_string(checksum) + "/" + std::to_string(offset / kPageBytes);
+}
+
+}  // namespace
+
+TableStore::TableStore(PoolAccess& pool, fs::path directory, std::uint64_t budget_bytes)
+    : pool_(pool),
+      directory_(std::move(directory)),
+      budget_bytes_(budget_bytes != 0 ? budget_bytes : fs::space(directory_).capacity / 2) {
+  for (const fs::path& path : fs::directory_iterator(directory_)) {
+    stored_bytes_ += get_file_size(path);
+    if (is_incomplete(path)) delete_file(path);
+  }
+}
+
+std::shared_ptr<const void> TableStore::hold_tables(std::span<const std::string> names) {
+  const auto tables = std::make_shared<std::vector<std::shared_ptr<HeldTable>>>();
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : names) {
+    auto& table = tables->emplace_back(find_hold(name));
+    if (!table) holds_[name] = table = std::make_shared<HeldTable>();
+  }
+  return tables;
+}
+
+std::shared_ptr<TableStore::HeldTable> TableStore::find_hold(const std::string& name) const {
+  const auto entry = holds_.find(name);
+  return entry == holds_.end() ? nullptr : entry->second.lock();
+}
+
+Result<MappedTable> TableStore::create_table(const std::string& name,
+                                             const std::function<Status(int)>& write_table) {
+  {
+    const std::lock_guard lock(mutex_);
+    RACKPOOL_TRY(reserve_space(0));
+  }
+  // There is no fsync: a table that a power loss has truncated fails its checksum and is rebuilt.
+  std::string temporary_path = directory_ / concatenate(kIncompletePrefix, "XXXXXX");
+  const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file) return make_system_error(concatenate("cannot create a file in ", directory_));
+  const auto store_table = [&]() -> Result<MappedTable> {
+    RACKPOOL_TRY(write_table(file.get()));
+    RACKPOOL_ASSIGN(table, map_table(name, file.get()));
+    const std::lock_guard lock(mutex_);
+    delete_file(directory_ / name);
+    RACKPOOL_TRY(reserve_space(table.get_bytes().size()));
+    if (std::rename(temporary_path.c_str(), (directory_ / name).c_str()) != 0) {
+      return make_system_error(concatenate("cannot rename ", temporary_path));
+    }
+    stored_bytes_ += table.get_bytes().size();
+    if (const auto hold = find_hold(name)) *hold = table;
+    return table;
+  };
+  Result<MappedTable> table = store_table();
+  if (!table) ::unlink(temporary_path.c_str());
+  return table;
+}
+
+Result<MappedTable> TableStore::map_table(const std::string& name, int descriptor) {
+  Result<MappedTable> table = MappedTable::map(descriptor);
+  if (has_error(table, ErrorCode::corrupt) && std::has_single_bit(++damaged_table_count_)) {
+    spdlog::warn("discarding damaged table {} ({} so far): {}", name, damaged_table_count_.load(),
+                 table.error().describe());
+  }
+  return table;
+}
+
+Status TableStore::publish_table(const std::string& name, const MappedTable& table) {
+  const Bytes bytes = table.get_bytes();
+  const Head head{bytes.size(), table.get_checksum()};
+  PageInserter inserter(pool_);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
+    const Bytes page = bytes.subspan(offset, std::min<std::size_t>(kPageBytes, head.size - offset));
+    RACKPOOL_TRY(inserter.add_page(make_body_name(name, head.checksum, offset), page));
+  }
+  RACKPOOL_ASSIGN(uncached_count, inserter.finish());
+  if (uncached_count > 0) return {};
+  return pool_.replace_page(make_shared_key(name), std::as_bytes(std::span(&head, 1)))
+      .map([](bool) {});
+}
+
+std::optional<MappedTable> TableStore::find_on_disk(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<HeldTable> hold = find_hold(name);
+  if (hold && *hold) return *hold;
+  const FileDescriptor file(::open((directory_ / name).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return std::nullopt;
+  lock.unlock();
+  const Result<MappedTable> table = map_table(name, file.get());
+  lock.lock();
+  if (hold && *hold) return *hold;
+  if (has_error(table, ErrorCode::corrupt)) delete_file(directory_ / name);
+  if (!table) return std::nullopt;
+  if (hold) *hold = *table;
+  return *table;
+}
+
+Result<std::optional<MappedTable>> TableStore::find_table(const std::string& name) {
+  if (auto table = find_on_disk(name)) return table;
+  RACKPOOL_ASSIGN(head, read_head(name));
+  if (!head) return std::nullopt;
+  return ignore_lost_copy(
+      create_table(name, [&](int descriptor) { return copy_from_pool(name, *head, descriptor); }));
+}
+
+Result<std::optional<MappedTable>> TableStore::read_table(const std::string& name) {
+  if (auto table = find_on_disk(name)) return table;
+  RACKPOOL_ASSIGN(head, read_head(name));
+  if (!head) return std::nullopt;
+  const FileDescriptor file(::memfd_create("table", MFD_CLOEXEC));
+  if (!file) return make_system_error("cannot create a memory file");
+  return ignore_lost_copy(copy_from_pool(name, *head, file.get()).and_then([&] {
+    return map_table(name, file.get());
+  }));
+}
+
+Result<std::optional<TableStore::Head>> TableStore::read_head(const std::string& name) {
+  Head head;
+  RACKPOOL_ASSIGN(is_present, pool_.probe_page(make_shared_key(name), 0,
+                                               std::as_writable_bytes(std::span(&head, 1))));
+  if (!is_present || head.size > kMaxTableBytes) return std::nullopt;
+  return head;
+}
+
+Status TableStore::copy_from_pool(const std::string& name, const Head& head, int descriptor) {
+  std::vector<std::byte> buffer(std::min<std::uint64_t>(kCopyBufferBytes, head.size));
+  for (std::uint64_t start = 0; start < head.size; start += buffer.size()) {
+    const auto part = std::span(buffer).first(std::min(buffer.size(), head.size - start));
+    std::array<std::string, page_cache::kMaxPageBatchSize> page_names;
+    std::vector<Lookup> lookups;
+    for (std::size_t offset = 0; offset < part.size(); offset += kPageBytes) {
+      std::string& page_name = page_names[lookups.size()];
+      page_name = make_body_name(name, head.checksum, start + offset);
+      lookups.push_back(
+          {make_shared_key(page_name),
+           part.subspan(offset, std::min<std::size_t>(kPageBytes, part.size() - offset))});
+    }
+    RACKPOOL_TRY(pool_.look_up_pages(lookups, page_cache::PageAccess::read));
+    if (!std::ranges::all_of(lookups, is_page_hit)) return make_error(ErrorCode::not_found);
+    RACKPOOL_TRY(write_at_offset(descriptor, start, part));
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> TableStore::list_page_names(const std::string& name) {
+  RACKPOOL_ASSIGN(head, read_head(name));
+  std::vector<std::string> pages;
+  if (!head) return pages;
+  pages.push_back(name);
+  for (std::uint64_t offset = 0; offset < head->size; offset += kPageBytes) {
+    pages.push_back(make_body_name(name, head->checksum, offset));
+  }
+  return pages;
+}
+
+// A pull adds its record before it releases its hold, and may do both while the names are listed.
+// Its entry then still is in `holds_`, since expired entries are erased only before the listing.
+bool TableStore::delete_unused_tables(
+    const std::function<std::set<std::string>()>& list_used_names) {
+  std::unique_lock lock(mutex_);
+  std::erase_if(holds_, [](const auto& entry) { return entry.second.expired(); });
+  lock.unlock();
+  const std::set<std::string> used_names = list_used_names();
+  std::vector<fs::path> paths = list_table_files(directory_);
+  std::erase_if(paths, [&](const fs::path& path) { return used_names.contains(path.filename()); });
+  lock.lock();
+  const std::size_t held_count =
+      std::erase_if(paths, [&](const fs::path& path) { return holds_.contains(path.filename()); });
+  for (const fs::path& path : paths) delete_file(path);
+  return held_count == 0;
+}
+
+Status TableStore::reserve_space(std::uint64_t size) {
+  const auto lacks_space = [&] {
+    std::error_code error;
+    const fs::space_info space = fs::space(directory_, error);
+    return stored_bytes_ + size > budget_bytes_ ||
+           space.available < std::min(space.capacity / 10, kMaxReservedBytes);
+  };
+  if (!lacks_space()) return {};
+  std::multimap<fs::file_time_type, fs::path> cached_files;
+  for (const fs::path& path : list_table_files(directory_)) {
+    std::error_code error;
+    if (!find_hold(path.filename())) cached_files.emplace(fs::last_write_time(path, error), path);
+  }
+  for (auto file = cached_files.begin(); file != cached_files.end() && lacks_space(); ++file) {
+    delete_file(file->second);
+  }
+  if (stored_bytes_ + size <= budget_bytes_) return {};
+  return make_error(ErrorCode::full,
+                    concatenate("the tables of this node's open images need ", stored_bytes_ + size,
+                                " bytes, but the budget for ", directory_, " is ", budget_bytes_));
+}
+
+void TableStore::delete_file(const fs::path& path) {
+  stored_bytes_ -= std::min(stored_bytes_, get_file_size(path));
+  ::unlink(path.c_str());
+}
+
+}  // namespace rackpool::image

@@ -1,0 +1,82 @@
+// Tables by name, on this node's disk and in the pool. Either copy may be lost at any time.
+//
+// In the pool, a table is a head page, which is published last, and body pages whose keys contain
+// the table's checksum. Two tables of one name, for example with different checkpoints, never mix.
+//
+// On disk, the tables that nobody holds are a cache. The oldest are deleted when the tables exceed
+// their budget or the file system is nearly full.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "services/image/format/table_file.h"
+#include "services/image/storage/pool_access.h"
+
+namespace rackpool::image {
+
+// Thread-safe.
+class TableStore {
+ public:
+  // `budget_bytes` is StoreOptions::table_budget_bytes.
+  TableStore(PoolAccess& pool, std::filesystem::path directory, std::uint64_t budget_bytes);
+
+  // Keeps the tables on disk, and mapped once they are found, for as long as the result exists.
+  // They need not exist yet. The result may outlive the store.
+  [[nodiscard]] std::shared_ptr<const void> hold_tables(std::span<const std::string> names);
+
+  // Stores on disk the table that `write_table` writes to the descriptor that it receives. Fails
+  // with `full` if the held tables then exceed the budget.
+  [[nodiscard]] Result<MappedTable> create_table(const std::string& name,
+                                                 const std::function<Status(int)>& write_table);
+  // Copies `table` to the pool, as far as it fits.
+  [[nodiscard]] Status publish_table(const std::string& name, const MappedTable& table);
+  // Returns the table from disk, or else copies it from the pool to disk.
+  [[nodiscard]] Result<std::optional<MappedTable>> find_table(const std::string& name);
+  // As find_table, but it stores nothing on disk.
+  [[nodiscard]] Result<std::optional<MappedTable>> read_table(const std::string& name);
+
+  // Returns the table's pages in the pool, or none if its head is absent.
+  [[nodiscard]] Result<std::vector<std::string>> list_page_names(const std::string& name);
+  // Deletes each table on disk that `list_used_names` omits. Returns false if it had to keep one
+  // because it is held. One thread calls it at a time.
+  [[nodiscard]] bool delete_unused_tables(
+      const std::function<std::set<std::string>()>& list_used_names);
+
+  [[nodiscard]] std::uint64_t get_damaged_table_count() const { return damaged_table_count_; }
+
+ private:
+  struct Head {
+    std::uint64_t size = 0;
+    std::uint64_t checksum = 0;
+  };
+
+  using HeldTable = std::optional<MappedTable>;
+
+  // Checks the table's checksum, and reports a mismatch.
+  [[nodiscard]] Result<MappedTable> map_table(const std::string& name, int descriptor);
+  [[nodiscard]] std::optional<MappedTable> find_on_disk(const std::string& name);
+  // Deletes cached tables until `size` more bytes fit. This and the next two require `mutex_`.
+  [[nodiscard]] Status reserve_space(std::uint64_t size);
+  [[nodiscard]] std::shared_ptr<HeldTable> find_hold(const std::string& name) const;
+  void delete_file(const std::filesystem::path& path);
+  [[nodiscard]] Result<std::optional<Head>> read_head(const std::string& name);
+  // Fails with `not_found` if a page is absent.
+  [[nodiscard]] Status copy_from_pool(const std::string& name, const Head& head, int descriptor);
+
+  PoolAccess& pool_;
+  const std::filesystem::path directory_;
+  const std::uint64_t budget_bytes_;
+  std::atomic<std::uint64_t> damaged_table_count_{0};
+
+  // Also orders the renames and deletions in `directory_`.
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<HeldTable>> holds_;
+  std::uint64_t stored_bytes_ = 0;
+};
+
+}  // namespace rackpool::image

@@ -1,0 +1,179 @@
+#include "services/image/store.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include "core/base/errors.h"
+#include "services/image/maintenance.h"
+#include "services/image/pull/puller.h"
+
+namespace rackpool::image {
+
+struct detail::StoreState {
+  StoreState(Node& node, registry::Client& client, StoreOptions options)
+      : context(node, client, std::move(options)) {}
+
+  Context context;
+  std::atomic<std::uint64_t> pull_count{0};
+  std::atomic<std::uint64_t> failed_pull_count{0};
+  DurationHistogram pull_durations;
+  Puller puller{context};
+  Refetcher refetcher{context};
+  Maintenance maintenance{context, refetcher};
+};
+
+namespace {
+
+using detail::StoreState;
+
+Status remove_records(StoreState& state, std::span<const RecordPointer> records,
+                      std::string_view image_name,
+                      const std::function<bool(const ImageRecord&)>& matches) {
+  bool is_found = false;
+  for (const RecordPointer& record : records) {
+    if (record->is_removed || !matches(*record)) continue;
+    RACKPOOL_TRY(state.context.catalog.mark_removed(*record));
+    is_found = true;
+  }
+  if (!is_found) {
+    return make_error(ErrorCode::not_found,
+                      concatenate("the tenant has no image ", image_name, " on this node"));
+  }
+  state.maintenance.delete_unused_files();
+  return {};
+}
+
+std::vector<ImageVersion> describe_versions(std::span<const RecordPointer> records) {
+  std::vector<ImageVersion> versions;
+  for (const RecordPointer& record : records) {
+    if (record->is_removed) continue;
+    versions.push_back(
+        {record->reference, record->manifest_digest, get_chain_id(record->layers), record->pin});
+  }
+  return versions;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> Store::open(Node& node, registry::Client& client,
+                                           StoreOptions options) {
+  // This also creates the default logger before several threads can use it.
+  spdlog::debug("opening the image store in {}", options.directory.native());
+  for (const char* name : {"tables", "records"}) {
+    std::error_code error;
+    std::filesystem::create_directories(options.directory / name, error);
+    if (error) {
+      return make_error(ErrorCode::io_error, concatenate("cannot create ", options.directory / name,
+                                                         ": ", error.message()));
+    }
+  }
+  if (::chmod(options.directory.c_str(), S_IRWXU) != 0) {
+    return make_system_error(concatenate("cannot restrict access to ", options.directory));
+  }
+  return std::unique_ptr<Store>(
+      new Store(std::make_unique<StoreState>(node, client, std::move(options))));
+}
+
+Store::Store(std::unique_ptr<StoreState> state) : state_(std::move(state)) {}
+
+Store::~Store() = default;
+
+Result<Image> Store::pull(const PullRequest& request) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  Result<Image> image = state_->puller.pull_image(request);
+  ++(image ? state_->pull_count : state_->failed_pull_count);
+  if (image) {
+    state_->pull_durations.record_duration(std::chrono::steady_clock::now() - start_time);
+  } else {
+    state_->maintenance.report_failed_pull();
+  }
+  return image;
+}
+
+Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id) {
+  if (auto chain = state_->maintenance.find_chain(tenant, chain_id)) return Chain(std::move(chain));
+  Context& context = state_->context;
+  if (const RecordPointer record = context.catalog.find_record(tenant, chain_id)) {
+    const auto layers = *record->find_chain(chain_id);
+    RACKPOOL_ASSIGN(tree,
+                    state_->puller.share_tree(*record, layers, context.stop_source.get_token()));
+    Chain chain(state_->maintenance.add_chain(
+        std::make_shared<detail::ChainState>(context, state_->refetcher, record, layers, tree)));
+    // Until the chain was open, nothing kept its last record from being deleted.
+    if (context.catalog.find_record(tenant, chain_id)) return chain;
+  }
+  return make_error(ErrorCode::not_found, concatenate("the tenant has pulled no image with chain ",
+                                                      chain_id.to_string(), " on this node"));
+}
+
+Result<std::vector<ImageUsage>> Store::list_images(std::optional<std::string_view> tenant,
+                                                   ListScope scope,
+                                                   std::vector<NodeId>* omitted_node_ids) {
+  RACKPOOL_ASSIGN(images, state_->maintenance.list_images(scope, omitted_node_ids));
+  std::erase_if(images,
+                [&](const auto& image) { return tenant && image.record->tenant != tenant; });
+  return measure_images(state_->context, images);
+}
+
+Result<std::map<std::string, TenantImageUsage>> Store::list_tenants(
+    std::vector<NodeId>* omitted_node_ids) {
+  RACKPOOL_ASSIGN(images, state_->maintenance.list_images(ListScope::rack, omitted_node_ids));
+  return measure_tenants(state_->context, images);
+}
+
+Status Store::publish_images() {
+  // A fenced node fails at once, where publishing would wait for its rejoin.
+  RACKPOOL_TRY(state_->context.pool.run_once(&Session::check_attached));
+  return state_->maintenance.publish_images();
+}
+
+std::vector<ImageVersion> Store::find_images(std::string_view tenant,
+                                             const registry::Reference& reference) const {
+  return describe_versions(state_->context.catalog.find_records(tenant, reference));
+}
+
+std::vector<ImageVersion> Store::find_images(std::string_view tenant,
+                                             const Digest& chain_id) const {
+  auto versions = describe_versions(state_->context.catalog.find_records(tenant, chain_id));
+  std::erase_if(versions,
+                [&](const ImageVersion& version) { return version.chain_id != chain_id; });
+  return versions;
+}
+
+Status Store::remove_image(std::string_view tenant, const registry::Reference& reference) {
+  return remove_records(*state_, state_->context.catalog.find_records(tenant, reference),
+                        reference.to_string(),
+                        [](const ImageRecord& record) { return record.pin.empty(); });
+}
+
+Status Store::unpin_image(std::string_view tenant, std::string_view pin,
+                          const Digest& manifest_digest) {
+  return remove_records(*state_, state_->context.catalog.find_records(tenant, manifest_digest),
+                        manifest_digest.to_string(), [&](const ImageRecord& record) {
+                          return record.pin == pin && record.manifest_digest == manifest_digest;
+                        });
+}
+
+std::vector<std::pair<std::string, Digest>> Store::list_pinned_images(std::string_view pin) const {
+  std::vector<std::pair<std::string, Digest>> images;
+  for (const RecordPointer& record : state_->context.catalog.list_records()) {
+    if (!record->is_removed && record->pin == pin)
+      images.emplace_back(record->tenant, record->manifest_digest);
+  }
+  return images;
+}
+
+StoreCounters Store::get_counters() const {
+  const Context& context = state_->context;
+  return {.pull_count = state_->pull_count,
+          .failed_pull_count = state_->failed_pull_count,
+          .layer_hit_count = context.layer_hit_count,
+          .layer_load_count = context.layer_load_count,
+          .refetch_count = context.refetch_count,
+          .uncached_page_count = context.uncached_page_count,
+          .damaged_table_count = context.tables.get_damaged_table_count(),
+          .pull_durations = state_->pull_durations.get_counts(),
+          .protected_bytes = state_->maintenance.get_protected_bytes()};
+}
+
+}  // namespace rackpool::image

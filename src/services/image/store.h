@@ -1,0 +1,113 @@
+// One node's images: pulling them into the pool and reading their files.
+//
+// Every call survives a fence of the node: it opens a new session and retries, and fails with
+// `unavailable` only after StoreOptions::retry_timeout.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "services/image/catalog/types.h"
+
+namespace rackpool::image {
+
+namespace detail {
+class ChainState;
+struct StoreState;
+}  // namespace detail
+
+// A tenant's open chain of layers. While it or a copy exists, its pages are protected from eviction
+// and its tables stay on disk. Copies are cheap, and must not outlive the store. Thread-safe.
+class Chain {
+ public:
+  [[nodiscard]] const Digest& get_chain_id() const;
+  [[nodiscard]] const FileTree& get_tree() const;
+
+  // Fetches missing pages from the registries of `tenants`, in this order; by default, from those
+  // of the chain's tenant. The retry timeout counts from `arrival_time`.
+  [[nodiscard]] Status read(const ImageRange& range,
+                            TimePoint arrival_time = std::chrono::steady_clock::now(),
+                            std::span<const std::string> tenants = {}) const;
+  // As `read`, but returns false instead of waiting for the registry or for a rejoin, and for any
+  // error.
+  [[nodiscard]] bool read_cached(const ImageRange& range) const;
+
+  // A trace is an evictable page of the tenant's own, of up to kMaxValueBytes. Loading never waits
+  // for a rejoin.
+  [[nodiscard]] StoredTrace load_trace() const;
+  [[nodiscard]] Status store_trace(std::string_view bytes) const;
+
+  // Fetches every page that the pool lacks.
+  [[nodiscard]] Status prefetch(const std::stop_token& stop_token = {}) const;
+  // A chain is idle while no container runs on it. The pages of any other count as being in use,
+  // because a container's repeated reads stay in its kernel's cache. A new chain is idle.
+  void set_idle(bool is_idle) const;
+
+ private:
+  friend class Store;
+  explicit Chain(std::shared_ptr<detail::ChainState> state) : state_(std::move(state)) {}
+  std::shared_ptr<detail::ChainState> state_;
+};
+
+// Thread-safe. `node` and `client` must outlive it, and no call may be in progress when it is
+// destroyed.
+class Store {
+ public:
+  // Needs neither the registry nor the pool.
+  [[nodiscard]] static Result<std::unique_ptr<Store>> open(Node& node, registry::Client& client,
+                                                           StoreOptions options);
+  ~Store();
+
+  // Resolves the reference at the registry, and loads the layers that the pool lacks or that the
+  // tenant must prove access to. Also replaces the tenant's credentials for the repository, in open
+  // chains too. Earlier versions of the reference that have no pin are deleted once they are
+  // unused. Identical concurrent pulls share their work.
+  [[nodiscard]] Result<Image> pull(const PullRequest& request);
+
+  // Opens the chain of any layer of an image that `tenant` has pulled on this node, before a
+  // restart too, and otherwise fails with `not_found`. A chain that was open before needs neither
+  // the registry nor the pool. Cheap if the chain is open already.
+  [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id);
+
+  // Lists the images of `tenant`, or all if it is nullopt. Those of another node are as it last
+  // published them, which it does within a second of a change. `omitted_node_ids`, unless null,
+  // receives the nodes whose lists have no space in the pool.
+  [[nodiscard]] Result<std::vector<ImageUsage>> list_images(
+      std::optional<std::string_view> tenant, ListScope scope = ListScope::node,
+      std::vector<NodeId>* omitted_node_ids = nullptr);
+  // Returns the images of the whole rack, summed by tenant.
+  [[nodiscard]] Result<std::map<std::string, TenantImageUsage>> list_tenants(
+      std::vector<NodeId>* omitted_node_ids = nullptr);
+  // Publishes this node's list of images now.
+  [[nodiscard]] Status publish_images();
+
+  // Return the tenant's images on this node. They do not access the pool.
+  [[nodiscard]] std::vector<ImageVersion> find_images(std::string_view tenant,
+                                                      const registry::Reference& reference) const;
+  [[nodiscard]] std::vector<ImageVersion> find_images(std::string_view tenant,
+                                                      const Digest& chain_id) const;
+
+  // Removes the image from this node's list. Chains that are open keep working; once the last is
+  // closed, the tables and credentials are deleted. Pages stay in the pool until they are evicted.
+  [[nodiscard]] Status remove_image(std::string_view tenant, const registry::Reference& reference);
+
+  // As remove_image, for an image that was pulled with `pin`.
+  [[nodiscard]] Status unpin_image(std::string_view tenant, std::string_view pin,
+                                   const Digest& manifest_digest);
+
+  // Returns the tenant and the manifest digest of each image that has `pin`.
+  [[nodiscard]] std::vector<std::pair<std::string, Digest>> list_pinned_images(
+      std::string_view pin) const;
+
+  [[nodiscard]] StoreCounters get_counters() const;
+
+ private:
+  explicit Store(std::unique_ptr<detail::StoreState> state);
+  std::unique_ptr<detail::StoreState> state_;
+};
+
+}  // namespace rackpool::image

@@ -1,0 +1,240 @@
+#include "services/image/unpack/layer_loader.h"
+
+#include <atomic>
+#include <cstring>
+
+#include "core/base/errors.h"
+#include "services/image/decode/gzip_decoder.h"
+#include "services/image/unpack/archive_reader.h"
+
+namespace rackpool::image {
+namespace {
+
+constexpr std::size_t kInputBlockBytes = 512 << 10;
+constexpr std::size_t kOutputBlockBytes = 1 << 20;
+constexpr std::size_t kSpeculationBlockBytes = 4 << 20;
+// Also the number of speculations in progress.
+constexpr std::size_t kInputQueueLength = 10;
+constexpr std::size_t kOutputQueueLength = 6;
+
+// Computes the digest of a sequence of blocks on a thread of its own.
+class HashStage {
+ public:
+  explicit HashStage(std::size_t queue_length) : blocks_(queue_length) {}
+  ~HashStage() { blocks_.close(); }
+
+  void add_block(Block block) { blocks_.push(std::move(block)); }
+
+  Digest finish() {
+    blocks_.close();
+    thread_.join();
+    return hasher_.finish();
+  }
+
+ private:
+  Channel<Block> blocks_;
+  registry::Hasher hasher_;
+  std::jthread thread_{[this] {
+    while (const auto block = blocks_.pop()) hasher_.update(block->get_bytes());
+  }};
+};
+
+// A worker's speculation on one input block. The worker and the decompression stage race to claim
+// it, so that on a busy machine the stage inflates the block itself instead of waiting.
+class SpeculationTask {
+ public:
+  SpeculationTask() = default;
+  SpeculationTask(WorkerPool& workers, const Block& input, BufferPool& buffers)
+      : state_(std::make_shared<State>()) {
+    // The task may outlive the load, so it owns no buffer unless it wins the claim.
+    done_ = workers.submit_task([state = state_, bytes = input.get_bytes(), &buffers] {
+      if (!state->is_claimed.test_and_set()) state->result = inflate_speculatively(bytes, buffers);
+    });
+  }
+  SpeculationTask(SpeculationTask&&) = default;
+  ~SpeculationTask() { static_cast<void>(take_result()); }
+
+  std::optional<Speculation> take_result() {
+    const auto state = std::move(state_);
+    if (!state || !state->is_claimed.test_and_set()) return std::nullopt;
+    done_.wait();
+    return std::exchange(state->result, std::nullopt);
+  }
+
+ private:
+  struct State {
+    std::atomic_flag is_claimed;
+    std::optional<Speculation> result;
+  };
+  std::shared_ptr<State> state_;
+  std::future<void> done_;
+};
+
+struct InputItem {
+  Block block;
+  SpeculationTask speculation;
+};
+
+class LayerLoader {
+ public:
+  LayerLoader(const LayerLoadRequest& request, WorkerPool& workers)
+      : request_(request),
+        workers_(workers),
+        writer_(request.table_descriptor),
+        cutter_(workers, request.store_page) {}
+
+  Status load() {
+    {
+      const std::jthread downloader([this] { end_stage(download_blob(), input_); });
+      const std::jthread decompressor([this] { end_stage(decompress_blob(), output_); });
+      end_stage(read_stream(), output_);
+    }
+    RACKPOOL_TRY(status_);
+    if (const Digest digest = blob_hash_.finish(); digest != request_.blob.digest) {
+      return make_error(ErrorCode::corrupt,
+                        concatenate("digest mismatch: the bytes have digest ", digest.to_string()));
+    }
+    summary_.diff_id = stream_hash_.finish();
+    return write_table();
+  }
+
+ private:
+  // Keeps the first error, which is the cause of the others, and stops all stages after it.
+  template <typename T>
+  void end_stage(const Status& status, Channel<T>& channel) {
+    if (!status) {
+      if (const std::lock_guard lock(mutex_); status_) status_ = status;
+      stop_source_.request_stop();
+      input_.close();
+      output_.close();
+    }
+    channel.close();
+  }
+
+  Status download_blob() {
+    Block block = input_buffers_.allocate_block();
+    const auto append_bytes = [&](Bytes bytes) -> Status {
+      while (!bytes.empty()) {
+        const std::size_t size = std::min(bytes.size(), kInputBlockBytes - block.size);
+        std::memcpy(block.data.get() + block.size, bytes.data(), size);
+        block.size += size;
+        bytes = bytes.subspan(size);
+        if (block.size == kInputBlockBytes) {
+          RACKPOOL_TRY(push_input(std::exchange(block, input_buffers_.allocate_block())));
+        }
+      }
+      return {};
+    };
+    RACKPOOL_TRY(request_.stream_blob(append_bytes, stop_source_.get_token()));
+    return block.size == 0 ? Status{} : push_input(block);
+  }
+
+  Status push_input(const Block& block) {
+    if (summary_.blob_bytes == 0) summary_.compression = detect_compression(block.get_bytes());
+    summary_.blob_bytes += block.size;
+    blob_hash_.add_block(block);
+    // An empty queue means that the download is the slower stage.
+    const bool should_speculate = request_.inflate_in_parallel &&
+                                  summary_.compression == Compression::gzip && !input_.is_empty();
+    const bool is_accepted = input_.push(
+        {block, should_speculate ? SpeculationTask(workers_, block, speculation_buffers_)
+                                 : SpeculationTask()});
+    return is_accepted ? Status{} : make_error(ErrorCode::unavailable);
+  }
+
+  Status decompress_blob() {
+    while (auto item = input_.pop()) {
+      if (!decoder_) decoder_ = create_decoder(summary_.compression, make_decoder_options());
+      if (auto speculation = item->speculation.take_result()) {
+        RACKPOOL_TRY(static_cast<GzipDecoder&>(*decoder_).decode_with_speculation(
+            item->block.get_bytes(), std::move(*speculation)));
+      } else {
+        RACKPOOL_TRY(decoder_->decode(item->block.get_bytes()));
+      }
+    }
+    return decoder_ ? decoder_->finish() : Status{};
+  }
+
+  DecoderOptions make_decoder_options() {
+    return {.buffers = &output_buffers_,
+            .on_output = [this](const Block& block) { return push_output(block); },
+            .on_checkpoint =
+                [this](const CheckpointRecord& checkpoint, Bytes window) {
+                  checkpoints_.push_back(checkpoint);
+                  return writer_.append_records(LayerSection::windows, window);
+                },
+            .checkpoint_interval_bytes = request_.checkpoint_interval_bytes};
+  }
+
+  Status push_output(const Block& block) {
+    summary_.stream_bytes += block.size;
+    RACKPOOL_TRY(check_limit("the uncompressed size", summary_.stream_bytes,
+                             request_.limits.max_layer_bytes));
+    window_bytes_ = std::min(decoder_->get_window_bytes(), summary_.stream_bytes);
+    stream_hash_.add_block(block);
+    return output_.push(block) ? Status{} : make_error(ErrorCode::unavailable);
+  }
+
+  Status read_stream() {
+    Status memory_status;
+    const auto read_block = [&] {
+      memory_status = memory_status.and_then([&] { return check_memory(); });
+      return memory_status ? output_.pop() : std::nullopt;
+    };
+    Status status = read_archive(read_block, cutter_, request_.limits, listing_);
+    RACKPOOL_TRY(memory_status);
+    RACKPOOL_TRY(status);
+    return cutter_.finish();
+  }
+
+  Status check_memory() const {
+    if (!request_.check_memory) return {};
+    return request_.check_memory(std::span(listing_.entries).size_bytes() +
+                                     std::span(listing_.xattrs).size_bytes() +
+                                     listing_.strings.bytes.size(),
+                                 window_bytes_);
+  }
+
+  Status write_table() {
+    RACKPOOL_TRY(writer_.append_records(LayerSection::checkpoints, checkpoints_));
+    RACKPOOL_TRY(writer_.append_records(LayerSection::summary, std::array{summary_}));
+    RACKPOOL_TRY(writer_.append_records(LayerSection::entries, listing_.entries));
+    RACKPOOL_TRY(writer_.append_records(LayerSection::xattrs, listing_.xattrs));
+    RACKPOOL_TRY(writer_.append_records(LayerSection::strings, listing_.strings.bytes));
+    RACKPOOL_TRY(cutter_.write_sections(writer_));
+    return writer_.finish();
+  }
+
+  const LayerLoadRequest& request_;
+  WorkerPool& workers_;
+  BufferPool input_buffers_{kInputBlockBytes};
+  BufferPool output_buffers_{kOutputBlockBytes};
+  BufferPool speculation_buffers_{kSpeculationBlockBytes};
+  Channel<InputItem> input_{kInputQueueLength};
+  Channel<Block> output_{kOutputQueueLength};
+  HashStage blob_hash_{kInputQueueLength};
+  HashStage stream_hash_{kOutputQueueLength};
+
+  std::mutex mutex_;
+  Status status_;
+  std::stop_source stop_source_;
+
+  // The download stage writes `compression` and `blob_bytes`. The decompression stage writes
+  // `stream_bytes`, `checkpoints_` and the windows.
+  LayerSummary summary_;
+  std::vector<CheckpointRecord> checkpoints_;
+  std::unique_ptr<Decoder> decoder_;
+  std::atomic<std::uint64_t> window_bytes_{0};
+  TableWriter writer_;
+  PageCutter cutter_;
+  ArchiveListing listing_;
+};
+
+}  // namespace
+
+Status load_layer(const LayerLoadRequest& request, WorkerPool& workers) {
+  RACKPOOL_TRY(check_limit("the blob size", request.blob.size, request.limits.max_layer_bytes));
+  return LayerLoader(request, workers).load();
+}
+
+}  // namespace rackpool::image

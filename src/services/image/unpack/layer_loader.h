@@ -1,0 +1,38 @@
+// Streaming one layer into pages and a layer table.
+//
+// Each stage has a thread and a bounded queue, so memory does not grow with the file contents:
+//
+//   download -+- decompress -+- read the archive, cut pages -- workers: hash and store pages
+//             |              +- hash the stream
+//             +- hash the blob
+//             +- workers: inflate ahead of the decompression stage
+#pragma once
+
+#include "services/image/format/limits.h"
+#include "services/image/unpack/page_cutter.h"
+#include "services/registry/client.h"
+#include "services/support/channel.h"
+
+namespace rackpool::image {
+
+struct LayerLoadRequest {
+  // The digest and size that the blob must have.
+  registry::Descriptor blob;
+  // Passes the blob to its first argument. Must end soon after a request on its second.
+  std::function<Status(const registry::BlobSink&, const std::stop_token&)> stream_blob;
+  PageSink store_page;
+  // An empty file that receives the layer table.
+  int table_descriptor = -1;
+  std::uint64_t checkpoint_interval_bytes = 0;
+  // Whether workers inflate a gzip stream ahead. It takes up to twice the processor time.
+  bool inflate_in_parallel = false;
+  ImageLimits limits;
+  // Receives the memory that depends on the layer's contents, whenever it may have grown: that of
+  // the table so far, and that of the decoder. An error ends the load. Optional.
+  std::function<Status(std::uint64_t table_bytes, std::uint64_t window_bytes)> check_memory;
+};
+
+// Completes the table only if the blob matches its digest. The table records the computed diffID.
+[[nodiscard]] Status load_layer(const LayerLoadRequest& request, WorkerPool& workers);
+
+}  // namespace rackpool::image

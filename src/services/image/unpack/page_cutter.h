@@ -1,0 +1,83 @@
+// Cutting a layer's file contents into pages, which worker threads hash and store.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <future>
+
+#include "services/image/format/table_file.h"
+#include "services/support/buffer_pool.h"
+#include "services/support/channel.h"
+
+namespace rackpool::image {
+
+// Called on several threads at once.
+using PageSink = std::function<Status(const Digest& digest, Bytes page)>;
+
+// The pages and their order depend only on the uncompressed stream. Not thread-safe.
+class PageCutter {
+ public:
+  PageCutter(WorkerPool& workers, PageSink sink);
+  ~PageCutter();
+
+  // Starts a file of `inode.size` bytes, at least 1, whose data starts at `stream_offset`. Sets
+  // `inode.first` and `inode.second`. `inode` must last until `end_file`, by when it has got
+  // k32BitProgramFlag if that applies.
+  [[nodiscard]] Status begin_file(InodeRecord& inode, std::uint64_t stream_offset);
+  // Adds `data` at `file_offset`. Bytes of the file that no call covers are zero.
+  [[nodiscard]] Status add_data(std::uint64_t file_offset, Bytes data, std::uint64_t stream_offset);
+  [[nodiscard]] Status end_file();
+
+  [[nodiscard]] std::size_t get_extent_count() const { return extents_.size(); }
+  // The size of the sections that `write_sections` would append now.
+  [[nodiscard]] std::uint64_t get_table_bytes() const {
+    return pages_.size() * sizeof(PageRecord) + extents_.size() * sizeof(ExtentRecord);
+  }
+
+  // Waits until every page is stored.
+  [[nodiscard]] Status finish();
+  // Appends the sections `pages` and `extents`.
+  [[nodiscard]] Status write_sections(TableWriter& writer) const;
+
+ private:
+  // A page that is being filled.
+  struct OpenPage {
+    std::uint32_t index = 0;
+    std::uint32_t size = 0;
+  };
+
+  [[nodiscard]] std::uint32_t add_page_record();
+  // Appends `size` bytes to the current file: those of `data`, or zeros if it is null.
+  [[nodiscard]] Status append_bytes(const std::byte* data, std::uint64_t size,
+                                    std::uint64_t stream_offset);
+  void add_extent(const ExtentRecord& extent);
+  [[nodiscard]] Status close_pack();
+  // Adds the page that ends the batch's buffer to the batch.
+  [[nodiscard]] Status close_page(OpenPage& page);
+  [[nodiscard]] Status submit_batch();
+  [[nodiscard]] Status wait_for_batches(std::size_t max_pending_count);
+
+  WorkerPool& workers_;
+  const PageSink sink_;
+  BufferPool buffers_;
+  // Workers write the digests through pointers, which a deque keeps valid.
+  std::deque<PageRecord> pages_;
+  std::vector<ExtentRecord> extents_;
+  bool has_zero_page_ = false;
+
+  InodeRecord* inode_ = nullptr;
+  std::uint64_t file_size_ = 0;
+  std::uint64_t file_offset_ = 0;
+  // Of a large file. Its bytes follow those of `batch_` in the same buffer.
+  OpenPage page_;
+  // The page that small files are added to.
+  OpenPage pack_;
+  std::vector<std::byte> pack_bytes_;
+  std::uint64_t pack_stream_offset_ = 0;
+
+  Block batch_;
+  std::vector<PageRecord*> batch_pages_;
+  std::deque<std::future<Status>> pending_batches_;
+};
+
+}  // namespace rackpool::image

@@ -1,0 +1,106 @@
+#include "services/mount/containerd_containers.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "core/base/file_descriptor.h"
+#include "services/mount/layers/process_mounts.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+// How long containerd gets to delete the tasks of killed containers. It may not be running.
+constexpr auto kTaskDeletionTimeout = std::chrono::seconds(5);
+constexpr auto kPollInterval = std::chrono::milliseconds(20);
+
+std::string read_root_options(const fs::path& process_directory) {
+  for (const MountEntry& mount : read_process_mounts(process_directory)) {
+    if (mount.mount_point == "/") return mount.options;
+  }
+  return {};
+}
+
+// Returns an empty string if `options` lacks the option.
+std::string get_option(const std::string& options, const std::string& name) {
+  const std::size_t option_start = options.find("," + name + "=");
+  if (option_start == std::string::npos) return {};
+  const std::size_t start = option_start + name.size() + 2;
+  return options.substr(start, options.find(',', start) - start);
+}
+
+// The working directory of a pod's shim is the bundle of its sandbox.
+bool is_sandbox(const fs::path& process_directory, const std::string& upper_directory,
+                const std::vector<MountEntry>& host_mounts) {
+  std::ifstream status(process_directory / "status");
+  std::string line;
+  while (std::getline(status, line) && !line.starts_with("PPid:\t")) {
+  }
+  std::error_code error;
+  const fs::path root =
+      fs::read_symlink("/proc/" + line.substr(line.find('\t') + 1) + "/cwd", error) / "rootfs";
+  const auto mount = std::ranges::find(host_mounts, root.native(), &MountEntry::mount_point);
+  return mount != host_mounts.end() && get_option(mount->options, "upperdir") == upper_directory;
+}
+
+// Returns the upper directory of each container. Signal 0 only lists them.
+std::set<fs::path> signal_containers(const ContainerSelection& selection, int signal_number,
+                                     bool includes_sandboxes = true) {
+  std::error_code error;
+  std::set<fs::path> snapshots_directories;
+  for (const fs::path& path : selection.snapshots_directories) {
+    fs::path directory = fs::canonical(path, error);
+    if (!error) snapshots_directories.insert(std::move(directory));
+  }
+  if (snapshots_directories.empty()) return {};
+
+  const std::vector<MountEntry> host_mounts = read_process_mounts("/proc/self");
+  std::set<fs::path> upper_directories;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc", error)) {
+    // Opened before the mounts are read, so that it never refers to a later user of the pid.
+    const FileDescriptor process(::open(entry.path().c_str(), O_DIRECTORY | O_CLOEXEC));
+    const std::string options = read_root_options(entry.path());
+    // The files of a snapshot on disk are in SNAPSHOTS/data/ID/fs. The pool's layers lie lowest.
+    const fs::path upper_directory = get_option(options, "upperdir");
+    const fs::path ancestor = upper_directory.parent_path().parent_path().parent_path();
+    if (!snapshots_directories.contains(fs::canonical(ancestor, error)) ||
+        (selection.needs_pool_layer && get_option(options, "lowerdir").ends_with("/fs")) ||
+        (!includes_sandboxes && is_sandbox(entry.path(), upper_directory, host_mounts))) {
+      continue;
+    }
+    upper_directories.insert(upper_directory);
+    ::syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0);
+  }
+  return upper_directories;
+}
+
+}  // namespace
+
+std::size_t count_containerd_containers(const ContainerSelection& selection) {
+  return signal_containers(selection, 0).size();
+}
+
+// containerd 2 asks a pod's shim to exit only when it deletes the sandbox's task, and the shim
+// stays for ever if it then has another task. Deleting a task unmounts its root.
+std::size_t kill_containerd_containers(const ContainerSelection& selection) {
+  auto upper_directories = signal_containers(selection, SIGKILL, /*includes_sandboxes=*/false);
+  const auto is_killed_root = [&](const MountEntry& mount) {
+    return upper_directories.contains(get_option(mount.options, "upperdir"));
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kTaskDeletionTimeout;
+  while (std::ranges::any_of(read_process_mounts("/proc/self"), is_killed_root) &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  upper_directories.merge(signal_containers(selection, SIGKILL));
+  return upper_directories.size();
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,150 @@
+#include "services/mount/fuse/keeper.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mount.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "core/base/errors.h"
+#include "core/base/waiting.h"
+#include "services/mount/layers/layer_mounts.h"
+#include "services/support/process.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kKeeperTimeout = std::chrono::seconds(10);
+// The keeper cannot sleep on the device, because each request would wake it.
+constexpr auto kAbortCheckInterval = std::chrono::seconds(1);
+
+// The keeper's only message: its pid, with the device and the journal as SCM_RIGHTS.
+struct KeeperMessage {
+  using Descriptors = std::array<int, 2>;
+
+  KeeperMessage() = default;
+  KeeperMessage(const KeeperMessage&) = delete;
+
+  pid_t pid = 0;
+  iovec payload{&pid, sizeof pid};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Descriptors))> control{};
+  msghdr header{.msg_iov = &payload,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+};
+
+// Returns a new socket after `operation`, which is bind or connect, on the keeper's address. On a
+// failure it returns none, and errno says why.
+FileDescriptor open_socket(const fs::path& directory, decltype(&::connect) operation) {
+  const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!parent) return {};
+  // The directory's own path may exceed the 107 bytes of sun_path.
+  sockaddr_un address{.sun_family = AF_UNIX};
+  concatenate("/proc/self/fd/", parent.get(), "/", kKeeperSocketName)
+      .copy(address.sun_path, sizeof address.sun_path - 1);
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!socket || TEMP_FAILURE_RETRY(operation(socket.get(), reinterpret_cast<sockaddr*>(&address),
+                                              sizeof address)) != 0) {
+    return {};
+  }
+  return socket;
+}
+
+void send_descriptors(const FileDescriptor& connection, const MountDescriptors& descriptors) {
+  KeeperMessage message;
+  message.pid = ::getpid();
+  const KeeperMessage::Descriptors numbers{descriptors.device.get(), descriptors.journal.get()};
+  cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+  *rights = {CMSG_LEN(sizeof numbers), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(rights), numbers.data(), sizeof numbers);
+  ::sendmsg(connection.get(), &message.header, MSG_NOSIGNAL);
+}
+
+Status remove_subdirectory_mounts(const fs::path& directory) {
+  std::error_code error;
+  const fs::directory_iterator entries(directory, error);
+  return remove_mount_points(std::vector<fs::path>(begin(entries), end(entries)));
+}
+
+}  // namespace
+
+bool MountDescriptors::is_aborted() const {
+  pollfd entry{.fd = device.get()};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
+Result<Keeper> start_keeper(const fs::path& program, const fs::path& directory,
+                            const MountDescriptors& descriptors) {
+  ::unlink((directory / kKeeperSocketName).c_str());
+  const FileDescriptor listener = open_socket(directory, ::bind);
+  if (!listener || ::listen(listener.get(), SOMAXCONN) != 0) {
+    return make_system_error(concatenate("listen on ", directory / kKeeperSocketName));
+  }
+  // The argument only identifies the process in a listing.
+  RACKPOOL_ASSIGN(pid, spawn_process({program, directory},
+                                     {.is_detached = true,
+                                      .descriptors = {listener.get(), descriptors.device.get(),
+                                                      descriptors.journal.get()}}));
+  return Keeper{pid, open_process(pid)};
+}
+
+Result<std::optional<KeptMount>> connect_to_keeper(const fs::path& directory) {
+  const FileDescriptor connection = open_socket(directory, ::connect);
+  if (!connection && (errno == ENOENT || errno == ECONNREFUSED)) return std::nullopt;
+  if (!connection) return make_system_error(concatenate("connect to the keeper of ", directory));
+  if (!wait_until_readable(connection, kKeeperTimeout)) {
+    return make_error(ErrorCode::timeout,
+                      concatenate("the keeper of ", directory, " did not answer within ",
+                                  kKeeperTimeout.count(), " s"));
+  }
+  KeeperMessage message;
+  // A keeper that exits resets the connections that it has not accepted.
+  if (::recvmsg(connection.get(), &message.header, MSG_CMSG_CLOEXEC) <= 0) return std::nullopt;
+  KeeperMessage::Descriptors numbers{};
+  const cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
+  if (rights == nullptr || rights->cmsg_len != CMSG_LEN(sizeof numbers)) {
+    return make_error(ErrorCode::io_error,
+                      concatenate("cannot receive the descriptors of ", directory));
+  }
+  std::memcpy(numbers.data(), CMSG_DATA(rights), sizeof numbers);
+  return KeptMount{{message.pid, open_process(message.pid)},
+                   {FileDescriptor(numbers[0]), FileDescriptor(numbers[1])}};
+}
+
+void run_keeper() {
+  const FileDescriptor listener(kFirstInheritedDescriptor);
+  const MountDescriptors descriptors{FileDescriptor(kFirstInheritedDescriptor + 1),
+                                     FileDescriptor(kFirstInheritedDescriptor + 2)};
+  while (!descriptors.is_aborted()) {
+    if (!wait_until_readable(listener, kAbortCheckInterval)) continue;
+    send_descriptors(FileDescriptor(::accept(listener.get(), nullptr, nullptr)), descriptors);
+  }
+}
+
+Status remove_mount(const fs::path& directory) {
+  if (::access(directory.c_str(), F_OK) != 0) return {};
+  {
+    RACKPOOL_ASSIGN(mount, connect_to_keeper(directory));
+    if (mount && mount->keeper.process) {
+      ::kill(mount->keeper.pid, SIGKILL);
+      std::ignore = wait_until_readable(mount->keeper.process, kKeeperTimeout);
+      ::waitpid(mount->keeper.pid, nullptr, WNOHANG);
+    }
+  }  // The last descriptor closes here, which aborts the mount.
+  RACKPOOL_TRY(remove_mount_points(std::array{directory / kImagesName}));
+  ::unlink((directory / kLoopMarkerName).c_str());
+  // Version 0.1.0 had its FUSE mount here.
+  ::umount2((directory / kRootsName).c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
+  RACKPOOL_TRY(remove_subdirectory_mounts(directory / kRootsName));
+  return remove_subdirectory_mounts(directory / kLayersName);
+}
+
+}  // namespace rackpool::mount

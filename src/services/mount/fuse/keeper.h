@@ -1,0 +1,60 @@
+// The keeper is a process that holds a mount's descriptors, so that the kernel does not abort the
+// mount when its server dies. It gives them to each process that connects to its socket, and it
+// exits when the mount is gone.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "core/base/file_descriptor.h"
+#include "rackpool/result.h"
+
+namespace rackpool::mount {
+
+struct MountDescriptors {
+  // /dev/fuse.
+  FileDescriptor device;
+  // The memory file of the request journal.
+  FileDescriptor journal;
+
+  [[nodiscard]] bool is_aborted() const;
+};
+
+struct Keeper {
+  pid_t pid = 0;
+  // Readable once the keeper has ended.
+  FileDescriptor process;
+};
+
+struct KeptMount {
+  Keeper keeper;
+  MountDescriptors descriptors;
+};
+
+// In all of these, `directory` is MountOptions::directory.
+
+// The caller reaps the keeper if that ends first.
+[[nodiscard]] Result<Keeper> start_keeper(const std::filesystem::path& program,
+                                          const std::filesystem::path& directory,
+                                          const MountDescriptors& descriptors);
+
+// Returns nullopt if no keeper is running.
+[[nodiscard]] Result<std::optional<KeptMount>> connect_to_keeper(
+    const std::filesystem::path& directory);
+
+// The keeper program's main loop, on the descriptors that it inherited from `start_keeper`.
+void run_keeper();
+
+// Other modes of the keeper's program. The directory follows each of these arguments, and then the
+// mode's operands. The first takes a tree's name.
+inline constexpr const char* kMountArgument = "--mount";
+// Takes the parameters of mount_mapped_layers.
+inline constexpr const char* kMapIdsArgument = "--map-ids";
+// Takes paths relative to the directory.
+inline constexpr const char* kUnmountArgument = "--unmount";
+
+// Ends the keeper and unmounts everything. No server may be running. Every uncached read of a
+// layer fails from then on.
+[[nodiscard]] Status remove_mount(const std::filesystem::path& directory);
+
+}  // namespace rackpool::mount

@@ -1,0 +1,88 @@
+#include "services/mount/fuse_mount.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include "core/base/errors.h"
+#include "core/base/waiting.h"
+#include "services/mount/layers/mount_layout.h"
+#include "services/support/process.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<FileDescriptor> mount_device(const fs::path& mount_point) {
+  FileDescriptor device(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  // `allow_other` is for the reads that EROFS makes in any user's thread. The root directory admits
+  // root only.
+  const std::string options = concatenate(
+      "fd=", device.get(), ",rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other");
+  if (!device || ::mkdir(mount_point.c_str(), 0700) != 0 ||
+      ::mount("rackpool", mount_point.c_str(), "fuse.rackpool", MS_RDONLY | MS_NOSUID | MS_NODEV,
+              options.c_str()) != 0) {
+    return make_system_error(
+        concatenate("mount FUSE on ", mount_point, " (that needs root and /dev/fuse)"));
+  }
+  return device;
+}
+
+}  // namespace
+
+Status FuseMount::ensure_serving() {
+  if (is_serving()) return ensure_keeper();
+  if (!channel_) {
+    const Status status = resume_mount();
+    if (status || has_error(status, ErrorCode::timeout)) return status;
+    if (!has_error(status, ErrorCode::not_found)) {
+      spdlog::warn("replacing the FUSE mount: {}", status.error().describe());
+    }
+  }
+  return create_mount();
+}
+
+Status FuseMount::ensure_keeper() {
+  if (!is_serving()) return {};
+  if (keeper_.process) {
+    if (!wait_until_readable(keeper_.process, {})) return {};
+    ::waitpid(keeper_.pid, nullptr, WNOHANG);
+    keeper_ = {};
+  }
+  RACKPOOL_ASSIGN(keeper, start_keeper(options_.keeper_program, options_.directory,
+                                       channel_->get_descriptors()));
+  keeper_ = std::move(keeper);
+  return {};
+}
+
+Status FuseMount::resume_mount() {
+  RACKPOOL_ASSIGN(mount, connect_to_keeper(options_.directory));
+  if (!mount || mount->descriptors.is_aborted()) return make_error(ErrorCode::not_found);
+  keeper_ = std::move(mount->keeper);
+  return start_channel(std::move(mount->descriptors));
+}
+
+Status FuseMount::create_mount() {
+  channel_.reset();
+  keeper_ = {};
+  options_.on_new_mount();
+  RACKPOOL_TRY(remove_mount(options_.directory));
+  RACKPOOL_ASSIGN(journal, RequestJournal::create_file());
+  RACKPOOL_ASSIGN(device, mount_device(options_.directory / kImagesName));
+  RACKPOOL_TRY(start_channel({std::move(device), std::move(journal)}));
+  return ensure_keeper();
+}
+
+Status FuseMount::start_channel(MountDescriptors descriptors) {
+  RACKPOOL_ASSIGN(
+      channel, FuseChannel::create(std::move(descriptors), get_fuse_operations(), &file_system_));
+  file_system_.channel = channel.get();
+  RACKPOOL_TRY(channel->start());
+  channel_ = std::move(channel);
+  return {};
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,209 @@
+#include "services/mount/fuse_operations.h"
+
+#include <algorithm>
+#include <set>
+
+#include "core/base/errors.h"
+#include "core/base/units.h"
+#include "services/image/format/erofs_format.h"
+#include "services/mount/prefetch/file_read_ahead.h"
+
+namespace rackpool::mount {
+namespace {
+
+using image::erofs::kBlockBytes;
+
+// Images are immutable and inode numbers are never reused, so the kernel's caches never expire.
+constexpr double kCacheTimeoutSeconds = 1e9;
+// A read of this size takes longer than waking another worker.
+constexpr std::size_t kLongReadBytes = 512 << 10;
+
+FileSystem& get_file_system(fuse_req_t request) {
+  return *static_cast<FileSystem*>(::fuse_req_userdata(request));
+}
+
+// Replies with `error_number` and returns null if the layer is not served.
+std::shared_ptr<const ServedLayer> find_layer(fuse_req_t request, std::uint64_t number,
+                                              int error_number) {
+  auto layer = get_file_system(request).layers.find_layer(number);
+  if (!layer) ::fuse_reply_err(request, error_number);
+  return layer;
+}
+
+struct stat build_attributes(fuse_ino_t inode_number, mode_t mode, std::uint64_t size) {
+  struct stat status{};
+  status.st_ino = inode_number;
+  status.st_mode = mode;
+  status.st_nlink = 1;
+  status.st_size = size;
+  return status;
+}
+
+struct stat build_attributes(const ServedLayer& layer) {
+  return build_attributes(layer.number, S_IFREG | S_IRUSR, layer.get_tree().get_image_bytes());
+}
+
+void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
+  // Everything else is off. FUSE_CAP_AUTO_INVAL_DATA would check attributes before each read.
+  // EROFS reads contents directly, so its read-ahead is asynchronous only with FUSE_CAP_ASYNC_DIO.
+  connection->want =
+      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS);
+  // libfuse derives the largest read from this.
+  connection->max_write = kMaxReadBytes;
+  // The kernel holds back all reads above this count, and deferred requests are part of it.
+  connection->max_background = kMaxDeferredRequestCount / 2;
+  connection->congestion_threshold = connection->max_background;
+}
+
+void handle_lookup(fuse_req_t request, fuse_ino_t /*parent_number*/, const char* name) {
+  const auto layer = find_layer(request, parse_integer<std::uint64_t>(name).value_or(0), ENOENT);
+  if (!layer) return;
+  const fuse_entry_param entry{.ino = layer->number,
+                               .attr = build_attributes(*layer),
+                               .attr_timeout = kCacheTimeoutSeconds,
+                               .entry_timeout = kCacheTimeoutSeconds};
+  ::fuse_reply_entry(request, &entry);
+}
+
+void handle_getattr(fuse_req_t request, fuse_ino_t inode_number, fuse_file_info* /*file*/) {
+  struct stat status = build_attributes(FUSE_ROOT_ID, S_IFDIR | S_IRUSR | S_IXUSR, 0);
+  if (inode_number != FUSE_ROOT_ID) {
+    const auto layer = find_layer(request, inode_number, ESTALE);
+    if (!layer) return;
+    status = build_attributes(*layer);
+  }
+  ::fuse_reply_attr(request, &status, kCacheTimeoutSeconds);
+}
+
+// After ENOSYS the kernel opens and closes without a request, and keeps its caches across opens.
+void handle_open(fuse_req_t request, fuse_ino_t /*inode_number*/, fuse_file_info* /*file*/) {
+  ::fuse_reply_err(request, ENOSYS);
+}
+
+// The root lists nothing, so that a walk of the rack directory reads no image.
+void handle_readdir(fuse_req_t request, fuse_ino_t /*inode_number*/, std::size_t /*size*/,
+                    off_t /*position*/, fuse_file_info* /*file*/) {
+  ::fuse_reply_buf(request, nullptr, 0);
+}
+
+// A READ request.
+struct LayerRead {
+  // Invalid after the reply.
+  fuse_req_t request = nullptr;
+  std::shared_ptr<const ServedLayer> layer;
+  std::uint64_t offset = 0;
+  std::size_t size = 0;
+  pid_t thread_id = 0;
+  TimePoint arrival_time = std::chrono::steady_clock::now();
+
+  // The bytes are valid until the thread's next call.
+  [[nodiscard]] MutableBytes get_buffer() const {
+    struct alignas(kBlockBytes) Buffer : std::array<std::byte, kMaxReadBytes> {};
+    thread_local const auto buffer = std::make_unique_for_overwrite<Buffer>();
+    // The kernel would take a short reply for zeros.
+    RACKPOOL_ASSERT(size <= kMaxReadBytes);
+    return {buffer->data(), size};
+  }
+
+  void reply_with_data(Bytes data) const {
+    if (offset >= layer->get_tree().get_metadata().size()) {
+      get_file_system(request).read_bytes.fetch_add(size, std::memory_order_relaxed);
+    }
+    get_file_system(request).read_durations.record_duration(std::chrono::steady_clock::now() -
+                                                            arrival_time);
+    ::fuse_reply_buf(request, reinterpret_cast<const char*>(data.data()), data.size());
+  }
+};
+
+// Returns `first_tenant`, and then each other tenant that uses `layer`.
+std::vector<std::string> list_tenants(const ServedLayer& layer, const std::string& first_tenant) {
+  std::vector<std::string> tenants{first_tenant};
+  std::set<std::string_view> listed_tenants{first_tenant};
+  for (const LayerUser& user : layer.users) {
+    if (listed_tenants.insert(user.tree->tenant).second) tenants.push_back(user.tree->tenant);
+  }
+  return tenants;
+}
+
+// Another tenant's container that needs the same page waits for this request, and sends none of
+// its own. So the registry of any tenant that uses the layer may answer it.
+void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUser& user) {
+  const auto current_layer = file_system.layers.find_layer(read.layer->number);
+  const MutableBytes buffer = read.get_buffer();
+  if (current_layer &&
+      user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time,
+                            list_tenants(*current_layer, user.tree->tenant))) {
+    return read.reply_with_data(buffer);
+  }
+  ++file_system.failed_read_count;
+  ::fuse_reply_err(read.request, EIO);
+}
+
+void defer_read(FileSystem& file_system, const LayerRead& read) {
+  ++file_system.deferred_read_count;
+  const LayerUser* user =
+      read.layer->find_user(file_system.container_roots.find_root(read.thread_id).tree_number);
+  if (user == nullptr) user = &read.layer->users.back();
+  file_system.channel->defer_request({user->tree->tenant, read.layer->number},
+                                     [=, &file_system](bool is_dropped) {
+                                       if (!is_dropped)
+                                         return read_blocking(file_system, read, *user);
+                                       ::fuse_reply_err(read.request, EIO);
+                                     });
+}
+
+// Reads ahead of a program's miss, and records both for the trace of its container.
+void observe_miss(FileSystem& file_system, const LayerRead& read) {
+  const std::uint32_t first_block = read.offset / kBlockBytes;
+  const image::FileRecord* const file = read.layer->get_tree().find_file(first_block);
+  if (file == nullptr || file_system.prefetcher.has_thread(read.thread_id)) return;
+  const LayerUser& any_user = read.layer->users.front();
+  std::vector<BlockRange> ranges;
+  if (first_block == file->first_block) ranges = choose_read_ahead(*read.layer, *file);
+  prefetch_blocks(file_system.prefetcher, *any_user.tree, ranges);
+
+  if (!file_system.tracer.is_recording()) return;
+  const ContainerRoot root = file_system.container_roots.find_root(read.thread_id);
+  const LayerUser* const user = read.layer->find_user(root.tree_number);
+  if (user == nullptr) return;
+  const std::uint32_t block_count = image::erofs::count_blocks(read.size);
+  ranges.insert(ranges.begin(), {0, first_block, block_count});
+  for (BlockRange& range : ranges) range.layer_index = user->layer_index;
+  file_system.tracer.record_misses(root, ranges);
+}
+
+void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, off_t offset,
+                 fuse_file_info* /*file*/) {
+  const pid_t thread_id = ::fuse_req_ctx(request)->pid;
+  const LayerRead read{request, find_layer(request, inode_number, ESTALE),
+                       static_cast<std::uint64_t>(offset), size, thread_id};
+  if (!read.layer) return;
+  FileSystem& file_system = get_file_system(request);
+  if (size >= kLongReadBytes) file_system.channel->request_worker();
+  const LayerUser& any_user = read.layer->users.front();
+  const MutableBytes buffer = read.get_buffer();
+  if (any_user.tree->chain.read_cached({any_user.layer_index, read.offset, buffer})) {
+    read.reply_with_data(buffer);
+  } else if (file_system.prefetcher.has_thread(thread_id)) {
+    // A prediction fetches nothing. The kernel repeats the request if a program needs the page.
+    ::fuse_reply_err(request, EIO);
+  } else {
+    defer_read(file_system, read);
+  }
+  observe_miss(file_system, read);
+}
+
+}  // namespace
+
+const fuse_lowlevel_ops& get_fuse_operations() {
+  static constexpr fuse_lowlevel_ops kOperations{.init = handle_init,
+                                                 .lookup = handle_lookup,
+                                                 .getattr = handle_getattr,
+                                                 .open = handle_open,
+                                                 .read = handle_read,
+                                                 .opendir = handle_open,
+                                                 .readdir = handle_readdir};
+  return kOperations;
+}
+
+}  // namespace rackpool::mount

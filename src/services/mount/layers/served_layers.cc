@@ -1,0 +1,61 @@
+#include "services/mount/layers/served_layers.h"
+
+#include <algorithm>
+
+namespace rackpool::mount {
+
+const LayerUser* ServedLayer::find_user(std::uint64_t tree_number) const {
+  const auto user =
+      std::ranges::find(users, tree_number, [](const auto& other) { return other.tree->number; });
+  return user == users.end() ? nullptr : &*user;
+}
+
+void ServedLayers::add_tree(const std::shared_ptr<const Tree>& tree) {
+  const image::FileTree& files = tree->chain.get_tree();
+  const std::scoped_lock lock(mutex_);
+  for (const std::uint32_t index : files.list_mounted_layers()) {
+    const std::uint64_t number = tree->layer_numbers[index];
+    auto& current = layers_[number];
+    ServedLayer layer = current ? *current : ServedLayer{number};
+    if (!current) {
+      layer.is_file_requested =
+          std::make_shared<std::vector<std::atomic<bool>>>(files.layers[index].get_files().size());
+    }
+    layer.users.push_back({tree, index});
+    current = std::make_shared<const ServedLayer>(std::move(layer));
+    numbers_[files.layers[index].get_identity()] = number;
+  }
+}
+
+std::vector<std::uint64_t> ServedLayers::remove_tree(const Tree& tree) {
+  const image::FileTree& files = tree.chain.get_tree();
+  std::vector<std::uint64_t> unused_numbers;
+  const std::scoped_lock lock(mutex_);
+  for (const std::uint32_t index : files.list_mounted_layers()) {
+    const std::uint64_t number = tree.layer_numbers[index];
+    ServedLayer layer = *layers_.at(number);
+    std::erase_if(layer.users, [&](const LayerUser& user) { return user.tree.get() == &tree; });
+    if (layer.users.empty()) {
+      unused_numbers.push_back(number);
+      layers_.erase(number);
+      numbers_.erase(files.layers[index].get_identity());
+    } else {
+      layers_[number] = std::make_shared<const ServedLayer>(std::move(layer));
+    }
+  }
+  return unused_numbers;
+}
+
+std::shared_ptr<const ServedLayer> ServedLayers::find_layer(std::uint64_t number) const {
+  const std::shared_lock lock(mutex_);
+  const auto entry = layers_.find(number);
+  return entry == layers_.end() ? nullptr : entry->second;
+}
+
+std::uint64_t ServedLayers::find_number(const image::Digest& identity) const {
+  const std::shared_lock lock(mutex_);
+  const auto entry = numbers_.find(identity);
+  return entry == numbers_.end() ? 0 : entry->second;
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,63 @@
+// The layers that the FUSE mount serves, and the trees that use them.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+#include <string>
+
+#include "services/image/store.h"
+
+namespace rackpool::mount {
+
+// One tenant's attached chain.
+struct Tree {
+  std::uint64_t number = 0;
+  std::string tenant;
+  image::Chain chain;
+  // For each layer of the chain, its ServedLayer::number, or 0 if it is not mounted.
+  std::vector<std::uint64_t> layer_numbers;
+};
+
+struct LayerUser {
+  std::shared_ptr<const Tree> tree;
+  std::uint32_t layer_index = 0;
+};
+
+// One EROFS image. All trees of the node that have a layer with its identity share it.
+struct ServedLayer {
+  // The name of the image's file and of its mount, and the file's inode number. Never reused.
+  std::uint64_t number = 0;
+  // Never empty. Any of them can read the image.
+  std::vector<LayerUser> users;
+  // For each file, whether its first block was requested. Only choose_read_ahead uses it.
+  std::shared_ptr<std::vector<std::atomic<bool>>> is_file_requested;
+
+  [[nodiscard]] const image::LayerTree& get_tree() const {
+    return users.front().tree->chain.get_tree().layers[users.front().layer_index];
+  }
+  // Returns null if that tree does not use the layer.
+  [[nodiscard]] const LayerUser* find_user(std::uint64_t tree_number) const;
+};
+
+// Thread-safe. A change replaces a ServedLayer, so that readers need no lock to use one.
+class ServedLayers {
+ public:
+  void add_tree(const std::shared_ptr<const Tree>& tree);
+  // Returns the numbers of the layers that no other tree uses, which are no longer served.
+  [[nodiscard]] std::vector<std::uint64_t> remove_tree(const Tree& tree);
+
+  // Returns null if no layer has this number.
+  [[nodiscard]] std::shared_ptr<const ServedLayer> find_layer(std::uint64_t number) const;
+  // Returns 0 if no layer has this identity.
+  [[nodiscard]] std::uint64_t find_number(const image::Digest& identity) const;
+
+ private:
+  mutable std::shared_mutex mutex_;
+  std::map<std::uint64_t, std::shared_ptr<const ServedLayer>> layers_;
+  std::map<image::Digest, std::uint64_t> numbers_;
+};
+
+}  // namespace rackpool::mount

@@ -1,0 +1,59 @@
+#include "services/mount/mount_helper.h"
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <climits>
+
+#include "core/base/errors.h"
+#include "core/base/waiting.h"
+#include "services/mount/fuse/keeper.h"
+#include "services/mount/layers/mount_layout.h"
+#include "services/support/process.h"
+
+namespace rackpool::mount {
+
+namespace fs = std::filesystem;
+
+Status MountHelper::run_mode(const char* mode, std::vector<std::string> operands) const {
+  const FileDescriptor report(::memfd_create("rackpool-mount-error", MFD_CLOEXEC));
+  if (!report) return make_system_error("create a memory file");
+  Status status = run_process(make_command(mode, std::move(operands)), {report.get()});
+  std::array<char, PATH_MAX> message{};
+  if (!status && ::pread(report.get(), message.data(), message.size() - 1, 0) > 0) {
+    status.error().message = message.data();
+  }
+  return status;
+}
+
+std::vector<std::string> MountHelper::find_mount_points(
+    const std::function<bool(const std::string& name)>& matches) const {
+  std::vector<std::string> paths;
+  for (const char* parent : {kRootsName, kLayersName}) {
+    std::error_code error;
+    for (const fs::path& path : fs::directory_iterator(options_.directory / parent, error)) {
+      if (matches(path.filename())) paths.push_back(parent / path.filename());
+    }
+  }
+  return paths;
+}
+
+FileDescriptor MountHelper::start_unmount(std::vector<std::string> relative_paths) {
+  const auto pid = spawn_process(make_command(kUnmountArgument, std::move(relative_paths)),
+                                 {.is_detached = true});
+  if (!pid) return {};
+  unmount_pids_.push_back(*pid);
+  return open_process(*pid);
+}
+
+void MountHelper::reap_processes() {
+  std::erase_if(unmount_pids_, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
+}
+
+std::vector<std::string> MountHelper::make_command(const char* mode,
+                                                   std::vector<std::string> operands) const {
+  operands.insert(operands.begin(), {options_.keeper_program, mode, options_.directory});
+  return operands;
+}
+
+}  // namespace rackpool::mount

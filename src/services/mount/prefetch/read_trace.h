@@ -1,0 +1,61 @@
+// What the starts of one tenant's image read, and how each start corrects that record.
+//
+// A start reveals only its misses: a range that was replayed causes no request, whether or not the
+// container reads it. So a range enters the replayed part when two starts in a row have missed it,
+// and each update withholds a few ranges, which return only if the next start misses them.
+#pragma once
+
+#include <vector>
+
+#include "services/image/format/file_tree.h"
+
+namespace rackpool::mount {
+
+// Consecutive blocks of a layer's image, all in one file.
+struct BlockRange {
+  std::uint32_t layer_index = 0;
+  std::uint32_t first_block = 0;
+  std::uint32_t block_count = 0;
+
+  friend bool operator==(const BlockRange&, const BlockRange&) = default;
+};
+
+// Limits of each of a trace's two parts. A trace fits in one page of the pool.
+inline constexpr std::size_t kMaxTraceRangeCount = 30'000;
+inline constexpr std::uint64_t kMaxTraceBlockCount = 1 << 19;
+
+struct ReadTrace {
+  // In the order of their first use.
+  std::vector<BlockRange> replayed_ranges;
+  // Replayed once another start misses them.
+  std::vector<BlockRange> candidate_ranges;
+  // Seconds since 1970. Zero for a trace that no second start has corrected yet.
+  std::uint64_t update_time_s = 0;
+};
+
+[[nodiscard]] std::uint64_t count_blocks(std::span<const BlockRange> ranges);
+
+// What one start has revealed.
+struct StartObservation {
+  std::vector<BlockRange> missed_ranges;
+  // The parts of `missed_ranges` that the container probably did not read.
+  std::vector<BlockRange> speculative_ranges;
+  // For each layer, whether the node's cache had none of it before the start. Only then does the
+  // absence of a miss show that a range was not read.
+  std::vector<bool> was_layer_cold;
+  std::uint64_t time_s = 0;
+};
+
+// Returns the ends of the long runs of `missed_ranges`, which the kernel adds to what is read.
+[[nodiscard]] std::vector<BlockRange> find_speculative_ranges(
+    std::span<const BlockRange> missed_ranges, const image::FileTree& tree);
+
+[[nodiscard]] ReadTrace update_trace(const ReadTrace& trace, const StartObservation& start);
+
+// The encoding names each file by a hash of its path and one of its contents, so that it also
+// applies to other versions of the image.
+[[nodiscard]] std::string encode_trace(const ReadTrace& trace, const image::FileTree& tree);
+// Accepts any bytes. Every range of the result lies in a file of a mounted layer of `tree`.
+[[nodiscard]] ReadTrace decode_trace(std::string_view bytes, const image::FileTree& tree);
+
+}  // namespace rackpool::mount

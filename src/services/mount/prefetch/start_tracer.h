@@ -1,0 +1,75 @@
+// Replaying an image's trace when its first container starts on this node, and recording what that
+// container still misses (journal/start-traces.md).
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <optional>
+#include <thread>
+
+#include "services/mount/layers/mount_table.h"
+#include "services/mount/layers/served_layers.h"
+#include "services/mount/prefetch/prefetcher.h"
+#include "services/mount/prefetch/read_trace.h"
+#include "services/support/channel.h"
+
+namespace rackpool::mount {
+
+// Has `ranges` of `tree` read into the kernel's cache.
+void prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const BlockRange> ranges);
+
+// Thread-safe. No method waits for the pool. `prefetcher` must outlive it.
+class StartTracer {
+ public:
+  explicit StartTracer(Prefetcher& prefetcher) : prefetcher_(prefetcher) {}
+
+  // Call it once `tree` is mounted. See StartObservation for `was_layer_cold`.
+  void begin_start(std::shared_ptr<const Tree> tree, std::vector<bool> was_layer_cold);
+  // Ends the recording of the tree, if there is one, without storing it.
+  void cancel_recording(std::uint64_t tree_number);
+
+  [[nodiscard]] bool is_recording() const { return is_recording_; }
+  // Records `ranges` if `root` is that of the first container of a tree that is being recorded.
+  void record_misses(const ContainerRoot& root, std::span<const BlockRange> ranges);
+
+  // Totals since the tracer was created.
+  [[nodiscard]] std::uint64_t get_replayed_bytes() const { return replayed_bytes_; }
+  [[nodiscard]] std::uint64_t get_stored_trace_count() const { return stored_trace_count_; }
+
+ private:
+  struct Recording {
+    std::shared_ptr<const Tree> tree;
+    // What was replayed. Null until it has been loaded.
+    std::shared_ptr<const ReadTrace> trace;
+    StartObservation start;
+    std::optional<std::size_t> container_hash;
+    TimePoint end_time;
+    TimePoint last_miss_time;
+    // Set while there are misses that have not been stored.
+    std::optional<TimePoint> store_deadline;
+    // How long the container must miss nothing before a store. It doubles with each store.
+    Duration quiet_duration{};
+  };
+
+  void replay_trace(const Tree& tree);
+  void store_traces(const std::stop_token& stop_token);
+  // Removes the recordings that have ended, and returns copies of those to store now. The caller
+  // holds `mutex_`.
+  [[nodiscard]] std::vector<Recording> take_due_recordings();
+  void store_trace(Recording& recording);
+
+  Prefetcher& prefetcher_;
+  std::atomic<std::uint64_t> replayed_bytes_ = 0;
+  std::atomic<std::uint64_t> stored_trace_count_ = 0;
+  // Whether `recordings_` has an element.
+  std::atomic<bool> is_recording_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable_any recording_added_;
+  // By tree number.
+  std::map<std::uint64_t, Recording> recordings_;
+  image::WorkerPool replay_workers_{2};
+  std::jthread store_thread_;
+};
+
+}  // namespace rackpool::mount

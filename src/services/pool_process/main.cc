@@ -1,0 +1,83 @@
+// rackpool-pool: holds a pool's memory and serves the fabric contract over TCP, or serves the
+// mailboxes of a native pool.
+
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <fstream>
+#include <iostream>
+
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "core/fabric/native/mailbox_server.h"
+#include "rackpool/pool.h"
+#include "services/pool_process/pool_server.h"
+
+namespace rackpool::tcp {
+namespace {
+
+// A rack of 1,000 nodes holds several thousand connections. Every lease depends on this process,
+// so it also asks for a higher priority, which needs CAP_SYS_NICE.
+void raise_limits() {
+  raise_descriptor_limit();
+  constexpr int kNiceValue = -15;
+  setpriority(PRIO_PROCESS, 0, kNiceValue);
+  // With autogroups, a nice value counts only inside its session, and a detached process has its
+  // own.
+  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceValue;
+}
+
+Status serve_mailboxes(const std::filesystem::path& pool_file, const sigset_t& stop_signals) {
+  RACKPOOL_ASSIGN(server,
+                  native::open_system_host(pool_file).and_then(native::MailboxServer::start));
+  std::cout << "listening on mailboxes\n" << std::flush;
+  constexpr timespec kCheckInterval{.tv_sec = 1, .tv_nsec = 0};
+  while (sigtimedwait(&stop_signals, nullptr, &kCheckInterval) < 0) {
+    RACKPOOL_TRY(server->check_pool());
+  }
+  return server->shut_down();
+}
+
+Status serve_until_signal(const PoolServerOptions& options) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  raise_limits();
+  RACKPOOL_TRY(migrate_pool(options.pool_file));
+  RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
+  if (file.get_geometry().is_native != 0) return serve_mailboxes(options.pool_file, signals);
+  RACKPOOL_ASSIGN(server, PoolServer::start(options));
+  std::cout << "listening on " << server->get_address() << '\n' << std::flush;
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  return server->shut_down();
+}
+
+}  // namespace
+}  // namespace rackpool::tcp
+
+int main(int argc, char** argv) {
+  rackpool::tcp::PoolServerOptions options;
+  CLI::App parser(
+      "Serves a RackPool pool file to nodes over TCP, or through its mailboxes if it is native.",
+      "rackpool-pool");
+  parser.add_option("--pool-file", options.pool_file, "An existing pool file")->required();
+  parser.add_option("--listen", options.listen_address, "HOST:PORT; port 0 selects a free port")
+      ->capture_default_str();
+  parser.add_option("--credentials", options.credentials_directory,
+                    "The directory from 'rackpool credentials'; required unless HOST is loopback");
+  parser.add_option("--threads", options.thread_count, "Default: one for each core")
+      ->check(CLI::Range(0, 1024));
+  try {
+    parser.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? 0 : 2;
+  }
+  const rackpool::Status status = rackpool::tcp::serve_until_signal(options);
+  if (status) return 0;
+  std::cerr << "rackpool-pool: " << status.error().describe() << '\n';
+  return status.error().code == rackpool::ErrorCode::invalid_argument ? 2 : 1;
+}

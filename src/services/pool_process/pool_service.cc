@@ -1,0 +1,122 @@
+#include "services/pool_process/pool_service.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+
+namespace rackpool::tcp {
+
+bool has_peer_closed(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
+}
+
+PoolService::PoolService(PoolFile file, std::unique_ptr<PoolMapping> mapping)
+    : file_(std::move(file)),
+      mapping_(std::move(mapping)),
+      port_locks_(file_.get_geometry().port_count),
+      holders_(port_locks_.size()) {}
+
+Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, PoolFile::open(path));
+  RACKPOOL_TRY(file.lock_for_pool_process());
+  // A mapping of `file` itself would hold the lock until the kernel releases a killed process's
+  // address space, which can be after a supervisor has started its successor.
+  RACKPOOL_ASSIGN(unlocked_file, PoolFile::open(path));
+  if (!unlocked_file.is_same_file(file)) {
+    return make_error(ErrorCode::conflict, concatenate("pool file ", path, " is being replaced"));
+  }
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(unlocked_file));
+  const Device& device = mapping->get_device();
+  for (std::uint32_t id = 0; id < device.get_geometry().port_count; ++id) {
+    device.detach(device.load_port(NodeId{id}).incarnation);
+  }
+  return std::unique_ptr<PoolService>(new PoolService(std::move(file), std::move(mapping)));
+}
+
+Status PoolService::check_pool(std::uint64_t pool_id) const {
+  if (!mapping_->is_intact()) {
+    return make_error(ErrorCode::corrupt,
+                      "the pool process lost its memory: its file was truncated or overwritten, or "
+                      "its file system is full");
+  }
+  const std::uint64_t own_id = file_.get_geometry().pool_id;
+  if (pool_id == 0 || pool_id == own_id) return {};
+  return make_error(ErrorCode::corrupt,
+                    concatenate("pool ", std::hex, pool_id, " was replaced by pool ", own_id));
+}
+
+Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_record_word,
+                                        Incarnation predecessor, int socket) {
+  const Device& device = get_device();
+  RACKPOOL_TRY(device.check_node_id(node_id));
+  FaultState& faults = mapping_->get_fault_state(node_id);
+  RACKPOOL_TRY(faults.check_attachable(node_id));
+  faults.set_latency_profile(device.get_geometry().round_trip_latency_ns != 0);
+  const std::scoped_lock lock(attach_mutex_);
+  const PortWord port = device.load_port(node_id);
+  Holder& holder = holders_[to_integer(node_id)];
+  if ((port.state != PortState::attached || port.incarnation == predecessor ||
+       has_peer_closed(holder.socket)) &&
+      device.begin_revocation(port.incarnation)) {
+    finish_revocation(port.incarnation);
+  }
+  RACKPOOL_ASSIGN(incarnation, device.attach(node_id, first_record_word));
+  holder = {incarnation, socket};
+  // This frees the port of a silent machine after 10 s, even if no node is left to fence it.
+  constexpr int kKeepaliveIdleSeconds = 3;
+  setsockopt(socket, IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIdleSeconds,
+             sizeof kKeepaliveIdleSeconds);
+  return incarnation;
+}
+
+void PoolService::release(Incarnation incarnation) {
+  get_device().detach(incarnation);
+  const std::scoped_lock lock(attach_mutex_);
+  Holder& holder = holders_[to_integer(get_node_id(incarnation))];
+  if (holder.incarnation == incarnation) holder = {};
+}
+
+void PoolService::execute(Incarnation issuer, std::span<WordOperation> operations) {
+  const Device& device = get_device();
+  std::shared_lock shared(get_port_mutex(issuer), std::defer_lock);
+  std::unique_lock exclusive(get_port_mutex(issuer), std::defer_lock);
+  const bool may_change_permission =
+      std::ranges::any_of(operations, [&](const WordOperation& operation) {
+        return operation.is_atomic() && !device.is_control_word(operation.offset);
+      });
+  may_change_permission ? exclusive.lock() : shared.lock();
+  for (WordOperation& operation : operations) device.execute(issuer, operation);
+  // Before the response, so that a file that lacks any acknowledged commit is refused.
+  if (std::ranges::any_of(operations, &WordOperation::is_atomic)) mapping_->record_progress();
+}
+
+void PoolService::write_lines(Incarnation issuer, const LineWrite& write) {
+  const std::shared_lock lock(get_port_mutex(issuer));
+  get_device().write_lines(issuer, write);
+}
+
+void PoolService::revoke(Incarnation issuer, Incarnation victim) {
+  {
+    // Released before the wait, because two nodes may be revoking each other.
+    const std::shared_lock lock(get_port_mutex(issuer));
+    if (issuer == Incarnation::none || !get_device().is_attached(issuer) ||
+        !get_device().begin_revocation(victim)) {
+      return;
+    }
+  }
+  finish_revocation(victim);
+}
+
+void PoolService::finish_revocation(Incarnation victim) {
+  PortLock& port_lock = port_locks_[to_integer(get_node_id(victim))];
+  const std::scoped_lock send_lock(port_lock.send_mutex);
+  const std::scoped_lock lock(port_lock.mutex);
+  get_device().finish_revocation(victim);
+}
+
+}  // namespace rackpool::tcp

@@ -1,0 +1,84 @@
+// The pool device inside the pool process: the device rules over the mapped pool file, and a
+// revocation that waits for the operations that are being executed.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
+#include <span>
+#include <vector>
+
+#include "core/fabric/pool_file/pool_mapping.h"
+
+namespace rackpool::tcp {
+
+// False for a negative descriptor.
+[[nodiscard]] bool has_peer_closed(int socket);
+
+// Thread-safe.
+class PoolService {
+ public:
+  // Becomes the file's only writer, and detaches the incarnations of earlier pool processes.
+  [[nodiscard]] static Result<std::unique_ptr<PoolService>> open(const std::filesystem::path& path);
+
+  [[nodiscard]] const Device& get_device() const { return mapping_->get_device(); }
+  [[nodiscard]] const PoolMapping& get_mapping() const { return *mapping_; }
+  // Fails with `corrupt` if the memory was lost, or if `pool_id` is neither 0 nor this pool's.
+  [[nodiscard]] Status check_pool(std::uint64_t pool_id) const;
+
+  // The port is free again once the peer closes `socket`, even before its event loop notices. The
+  // descriptor must stay open until `release`, which detaches the incarnation.
+  [[nodiscard]] Result<Incarnation> attach(NodeId node_id, std::uint64_t first_record_word,
+                                           Incarnation predecessor, int socket = -1);
+  void release(Incarnation incarnation);
+  void execute(Incarnation issuer, std::span<WordOperation> operations);
+  void write_lines(Incarnation issuer, const LineWrite& write);
+  // Calls `read(address)`, which must not block, if `range` is whole lines of the segments and
+  // `issuer` is an attached incarnation. Its revocation waits for the call.
+  template <typename Reader>
+  void access_segments(Incarnation issuer, PoolRange range, Reader read) {
+    const Device& device = get_device();
+    const std::shared_lock lock(port_locks_[to_integer(get_node_id(issuer))].send_mutex);
+    if (issuer != Incarnation::none && device.is_attached(issuer) &&
+        device.is_line_range(range.offset, range.size) &&
+        range.offset >= device.get_geometry().get_segment_offset(SegmentId{0})) {
+      read(device.get_address(range.offset));
+    }
+  }
+  void revoke(Incarnation issuer, Incarnation victim);
+
+  // Writes the pool to its file system, so that it survives a restart of the machine. No other
+  // call may overlap or follow.
+  [[nodiscard]] Status persist() const { return file_.mark_synchronised(); }
+
+ private:
+  struct alignas(kLineBytes) PortLock {
+    // Held shared from an operation's checks to its last store. A thread that takes it exclusively
+    // after changing a port or a permission has waited for every operation that saw the old state.
+    // Reads into a buffer need no lock, because they repeat the attachment check afterwards.
+    std::shared_mutex mutex;
+    // The same for `access_segments`, whose long calls would starve a change of permission.
+    std::shared_mutex send_mutex;
+  };
+
+  struct Holder {
+    Incarnation incarnation = Incarnation::none;
+    int socket = -1;
+  };
+
+  PoolService(PoolFile file, std::unique_ptr<PoolMapping> mapping);
+
+  [[nodiscard]] std::shared_mutex& get_port_mutex(Incarnation incarnation) {
+    return port_locks_[to_integer(get_node_id(incarnation))].mutex;
+  }
+  void finish_revocation(Incarnation victim);
+
+  PoolFile file_;
+  std::unique_ptr<PoolMapping> mapping_;
+  std::vector<PortLock> port_locks_;
+  std::mutex attach_mutex_;
+  // Guarded by `attach_mutex_`.
+  std::vector<Holder> holders_;
+};
+
+}  // namespace rackpool::tcp

@@ -1,0 +1,255 @@
+#include "services/registry/client.h"
+
+#include "core/base/errors.h"
+#include "core/base/runtime.h"
+#include "core/base/waiting.h"
+#include "services/registry/endpoint_client.h"
+
+namespace rackpool::registry {
+namespace {
+
+using Scope = Failure::Scope;
+
+constexpr std::string_view kManifestTypes =
+    "application/vnd.oci.image.index.v1+json, application/vnd.oci.image.manifest.v1+json, "
+    "application/vnd.docker.distribution.manifest.list.v2+json, "
+    "application/vnd.docker.distribution.manifest.v2+json";
+// Bounds a transfer whose every attempt delivers a few bytes and then fails.
+constexpr unsigned kMaxTotalAttemptCount = 1000;
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
+
+// The random part keeps the nodes of a rack from retrying together.
+Duration get_retry_delay(Duration first_delay, unsigned failure_count, Duration retry_after) {
+  const Duration delay = first_delay * (1U << std::min(failure_count - 1, 16U));
+  const Duration random_delay = delay + get_system_runtime().get_random_duration(delay / 2);
+  return std::min(std::max(random_delay, retry_after), kMaxRetryDelay);
+}
+
+Error add_context(const std::string& context, const Error& error) {
+  return {error.code, context + ": " + error.describe()};
+}
+
+}  // namespace
+
+struct Client::State {
+  explicit State(ClientOptions client_options) : options(std::move(client_options)) {}
+
+  Attempt<void> fetch_with_retries(const Endpoint& endpoint, const RepositoryRequest& request,
+                                   unsigned max_attempt_count) {
+    for (unsigned attempt_count = 1, failure_count = 0;; ++attempt_count) {
+      const std::uint64_t delivered_bytes = request.download.get_delivered_bytes();
+      Attempt<void> result = endpoint_client.attempt_request(endpoint, request);
+      if (result || result.error().scope != Scope::attempt) return result;
+      const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
+      failure_count = has_progressed ? 0 : failure_count + 1;
+      if (failure_count >= max_attempt_count || attempt_count == kMaxTotalAttemptCount) {
+        result.error().error.message += concatenate(" (after ", attempt_count, " attempts)");
+        return result;
+      }
+      const Duration delay = has_progressed ? Duration{}
+                                            : get_retry_delay(options.retry_delay, failure_count,
+                                                              result.error().retry_after);
+      sleep_unless_stopped(delay, request.stop_token);
+      if (request.stop_token.stop_requested()) {
+        return make_failure(ErrorCode::io_error, "the request was cancelled", Scope::call);
+      }
+      ++retry_count;
+    }
+  }
+
+  // Reports the last endpoint's error, prefixed by `context` unless it came from the sink.
+  Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
+    RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry));
+    Error last_error{};
+    for (const Endpoint& endpoint : endpoints) {
+      // The next endpoint is a faster retry than a delay at this one.
+      const bool is_last = &endpoint == &endpoints.back();
+      auto result = fetch_with_retries(endpoint, request, is_last ? options.max_attempt_count : 1);
+      if (result) return {};
+      if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
+      last_error = add_context(context, result.error().error);
+    }
+    return tl::unexpected(std::move(last_error));
+  }
+
+  bool has_used_redirect_credentials(const std::string& registry, const Keychain& keychain) const {
+    return std::ranges::any_of(keychain.get_entries(), [&](const auto& entry) {
+      return entry.second.is_for_redirect ||
+             endpoint_client.has_redirected(registry, entry.first, entry.second);
+    });
+  }
+
+  Result<std::string> fetch_document(const Reference& reference, const Keychain& keychain,
+                                     const std::string& resource, DocumentDownload::Options limits,
+                                     const std::stop_token& stop_token,
+                                     const DocumentCache* cache) {
+    const std::optional<Digest> cache_key = cache ? limits.expected_digest : std::nullopt;
+    if (cache_key) {
+      std::string text = cache->find_document(*cache_key);
+      if (compute_digest(to_bytes(text)) == cache_key) return text;
+    }
+    DocumentDownload download(std::move(limits));
+    Status status =
+        fetch_from_endpoints({reference.repository, keychain, resource, download, stop_token},
+                             "image " + reference.to_string());
+    metadata_bytes += download.get_received_bytes();
+    RACKPOOL_TRY(status);
+    std::string text = download.take_text();
+    if (cache_key && !has_used_redirect_credentials(reference.repository.registry, keychain)) {
+      cache->store_document(*cache_key, text);
+    }
+    return text;
+  }
+
+  // Without `digest`, fetches the tag of `reference`.
+  Result<std::string> fetch_manifest_text(const Reference& reference,
+                                          const std::optional<Digest>& digest,
+                                          const Keychain& keychain,
+                                          const std::stop_token& stop_token,
+                                          const DocumentCache* cache = nullptr) {
+    return fetch_document(
+        reference, keychain, "manifests/" + (digest ? digest->to_string() : reference.tag),
+        {std::string(kManifestTypes), kMaxManifestBytes, digest}, stop_token, cache);
+  }
+
+  // Follows indexes down to the platform's manifest, and stores its digest in `image`.
+  Result<Manifest> fetch_manifest(ResolvedImage& image, const Keychain& keychain,
+                                  const std::stop_token& stop_token, const DocumentCache* cache) {
+    std::optional<Digest> digest = image.reference.digest;
+    for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
+      RACKPOOL_ASSIGN(text, fetch_manifest_text(image.reference, digest, keychain, stop_token,
+                                                depth > 0 ? cache : nullptr));
+      auto manifest = parse_manifest(text, options.platform);
+      if (!manifest) return reject_image(image, manifest.error());
+      if (depth == 0) image.resolved_digest = compute_digest(to_bytes(text));
+      if (manifest->candidate_digests.empty()) {
+        image.manifest_digest = compute_digest(to_bytes(text));
+        return manifest;
+      }
+      digest = manifest->candidate_digests.front();
+    }
+    return reject_image(image,
+                        {ErrorCode::invalid_argument,
+                         concatenate("indexes nest deeper than ", kMaxIndexDepth, " levels")});
+  }
+
+  static tl::unexpected<Error> reject_image(const ResolvedImage& image, const Error& error) {
+    return tl::unexpected(add_context("image " + image.reference.to_string(), error));
+  }
+
+  const ClientOptions options;
+  HttpTransport transport{options};
+  EndpointClient endpoint_client{options, transport};
+  std::atomic<std::uint64_t> blob_bytes{0};
+  std::atomic<std::uint64_t> metadata_bytes{0};
+  std::atomic<std::uint64_t> retry_count{0};
+};
+
+Client::Client(ClientOptions options) : state_(std::make_unique<State>(std::move(options))) {}
+
+Client::~Client() = default;
+
+Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Keychain& keychain,
+                                            const std::stop_token& stop_token,
+                                            const DocumentCache* cache) {
+  ResolvedImage image{.reference = reference};
+  RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token, cache));
+  image.config_digest = manifest.config_digest;
+  RACKPOOL_ASSIGN(text, state_->fetch_document(
+                            reference, keychain, "blobs/" + image.config_digest.to_string(),
+                            {"*/*", kMaxConfigBytes, image.config_digest}, stop_token, cache));
+  auto config = parse_image_config(text);
+  if (!config) return State::reject_image(image, config.error());
+  // Some tools give layers a wrong media type. Docker accepts that, although containerd does not.
+  if (config->diff_ids.size() == manifest.listed_blobs.size())
+    manifest.layers = manifest.listed_blobs;
+  if (config->diff_ids.size() != manifest.layers.size()) {
+    return State::reject_image(
+        image, {ErrorCode::corrupt, concatenate("the manifest has ", manifest.layers.size(),
+                                                " layers, but the configuration has ",
+                                                config->diff_ids.size(), " diff_ids")});
+  }
+  for (std::size_t index = 0; index < manifest.layers.size(); ++index) {
+    image.layers.push_back({std::move(manifest.layers[index]), config->diff_ids[index]});
+  }
+  image.runtime_config = std::move(config->runtime_config);
+  return image;
+}
+
+Result<Digest> Client::find_manifest(const Reference& index, const Digest& config_digest,
+                                     const Keychain& keychain) {
+  constexpr std::size_t kMaxFetchCount = 16;
+  std::vector<std::optional<Digest>> digests{index.digest};
+  for (std::size_t next = 0; next < std::min(digests.size(), kMaxFetchCount); ++next) {
+    RACKPOOL_ASSIGN(text, state_->fetch_manifest_text(index, digests[next], keychain, {}));
+    RACKPOOL_ASSIGN(manifest, parse_manifest(text, state_->options.platform));
+    if (manifest.config_digest == config_digest) return compute_digest(to_bytes(text));
+    digests.insert(digests.end(), manifest.candidate_digests.begin(),
+                   manifest.candidate_digests.end());
+  }
+  return make_error(ErrorCode::not_found,
+                    concatenate("image ", index.to_string(),
+                                " has no manifest for this platform with the configuration ",
+                                config_digest.to_string()));
+}
+
+Status Client::stream_blob(const Repository& repository, const Keychain& keychain,
+                           const Descriptor& blob, const BlobSink& sink,
+                           const std::stop_token& stop_token) {
+  return stream_blob_range(repository, keychain, blob, {0, blob.size}, sink, stop_token);
+}
+
+Status Client::stream_blob_range(const Repository& repository, const Keychain& keychain,
+                                 const Descriptor& blob, ByteRange range, const BlobSink& sink,
+                                 const std::stop_token& stop_token) {
+  const std::string digest = blob.digest.to_string();
+  if (range.offset > blob.size || range.length > blob.size - range.offset) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the range of ", range.length, " bytes at offset ", range.offset,
+                                  " exceeds the ", blob.size, " bytes of blob ", digest));
+  }
+  if (range.length == 0 && blob.size != 0) return {};
+  BlobDownload download(blob.size, range, sink, state_->blob_bytes);
+  return state_->fetch_from_endpoints(
+      {repository, keychain, "blobs/" + digest, download, stop_token},
+      "blob " + repository.to_string() + "@" + digest);
+}
+
+Status Client::check_blob_access(const Repository& repository, const Keychain& keychain,
+                                 const Descriptor& blob, const std::stop_token& stop_token) {
+  // GET rather than HEAD: some registries refuse HEAD, and it would prove a weaker permission.
+  return stream_blob_range(
+      repository, keychain, blob, {0, std::min<std::uint64_t>(blob.size, 1)},
+      [](Bytes) { return Status{}; }, stop_token);
+}
+
+Keychain Client::select_credentials(const std::string& registry, const Keychain& keychain) const {
+  Keychain selected;
+  for (auto [host, credentials] : keychain.get_entries()) {
+    credentials.is_for_redirect |=
+        state_->endpoint_client.has_redirected(registry, host, credentials);
+    if (credentials.is_for_redirect) selected.set_credentials(host, credentials);
+  }
+  selected.set_credentials(registry, keychain.get_credentials(registry));
+  for (const Endpoint& endpoint :
+       list_endpoints(state_->options, registry).value_or(std::vector<Endpoint>())) {
+    selected.set_credentials(endpoint.credentials_host,
+                             keychain.get_credentials(endpoint.credentials_host));
+  }
+  return selected;
+}
+
+bool Client::has_used_redirect_credentials(const std::string& registry,
+                                           const Keychain& keychain) const {
+  return state_->has_used_redirect_credentials(registry, keychain);
+}
+
+ClientCounters Client::get_counters() const {
+  return {.blob_bytes = state_->blob_bytes,
+          .metadata_bytes = state_->metadata_bytes,
+          .request_count = state_->transport.get_request_count(),
+          .retry_count = state_->retry_count,
+          .connection_count = state_->transport.get_connection_count()};
+}
+
+}  // namespace rackpool::registry

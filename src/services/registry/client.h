@@ -1,0 +1,106 @@
+// A client of the OCI distribution protocol.
+//
+// Error codes: `not_found` (no such image or blob), `access_denied` (the registry refused the
+// credentials), `corrupt` (bytes do not match their digest or size, or a document is malformed),
+// `invalid_argument` (a limit is exceeded, or a format is unsupported) and `io_error` (the registry
+// is unreachable or failing, after bounded retries).
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <stop_token>
+
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+#include "services/registry/client_options.h"
+#include "services/registry/keychain.h"
+#include "services/registry/manifest.h"
+#include "services/registry/reference.h"
+
+namespace rackpool::registry {
+
+// Receives consecutive parts of a blob on the calling thread, each byte once, retries included. It
+// may block. An error ends the transfer, and is returned unchanged.
+using BlobSink = std::function<Status(Bytes)>;
+
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+// Keeps the manifests and configurations that one repository has served.
+struct DocumentCache {
+  // The client verifies the result, so any other text means that the document is absent.
+  std::function<std::string(const Digest&)> find_document;
+  std::function<void(const Digest&, std::string_view text)> store_document;
+};
+
+// Totals since the client was constructed.
+struct ClientCounters {
+  // Response body bytes of blob requests, discarded ones included.
+  std::uint64_t blob_bytes = 0;
+  // Response body bytes of manifests and configurations.
+  std::uint64_t metadata_bytes = 0;
+  std::uint64_t request_count = 0;
+  std::uint64_t retry_count = 0;
+  std::uint64_t connection_count = 0;
+};
+
+// Thread-safe, and starts no long-lived thread. Keeps connections and tokens for reuse; a token is
+// reused only with the credentials that obtained it. Each call blocks, and ends with `io_error`
+// within about a second of a request on `stop_token`. The process must ignore SIGPIPE.
+class Client {
+ public:
+  explicit Client(ClientOptions options = {});
+  ~Client();
+
+  // Asks the registry for the manifest on every call, which also proves access to it. The documents
+  // that this one names may come from `cache`.
+  [[nodiscard]] Result<ResolvedImage> resolve_image(const Reference& reference,
+                                                    const Keychain& keychain,
+                                                    const std::stop_token& stop_token = {},
+                                                    const DocumentCache* cache = nullptr);
+
+  // Returns the digest of the manifest under `index` that has the configuration `config_digest`.
+  // Clients may prefer different manifests among those that suit the platform.
+  [[nodiscard]] Result<Digest> find_manifest(const Reference& index, const Digest& config_digest,
+                                             const Keychain& keychain);
+
+  // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can
+  // hash on another thread.
+  [[nodiscard]] Status stream_blob(const Repository& repository, const Keychain& keychain,
+                                   const Descriptor& blob, const BlobSink& sink,
+                                   const std::stop_token& stop_token = {});
+
+  // Delivers exactly the bytes of `range`, which lies inside the blob, or fails. Also correct with
+  // a registry that ignores ranges.
+  [[nodiscard]] Status stream_blob_range(const Repository& repository, const Keychain& keychain,
+                                         const Descriptor& blob, ByteRange range,
+                                         const BlobSink& sink,
+                                         const std::stop_token& stop_token = {});
+
+  // Succeeds only if the registry serves `blob` from `repository` to these credentials now. Costs
+  // one request for one byte. The result is never cached.
+  [[nodiscard]] Status check_blob_access(const Repository& repository, const Keychain& keychain,
+                                         const Descriptor& blob,
+                                         const std::stop_token& stop_token = {});
+
+  // Returns the part of `keychain` that requests for the images of `registry` can use: the entries
+  // of the registry, of its mirrors, and of the hosts that it has redirected to.
+  [[nodiscard]] Keychain select_credentials(const std::string& registry,
+                                            const Keychain& keychain) const;
+  // Whether `registry` has redirected to another host that required credentials of `keychain`.
+  // Bytes that were fetched with it may then be unavailable to others who can read the same
+  // repository.
+  [[nodiscard]] bool has_used_redirect_credentials(const std::string& registry,
+                                                   const Keychain& keychain) const;
+
+  [[nodiscard]] ClientCounters get_counters() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace rackpool::registry

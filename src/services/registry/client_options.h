@@ -1,0 +1,44 @@
+// The operator's settings for registry access.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "rackpool/types.h"
+#include "services/registry/manifest.h"
+
+namespace rackpool::registry {
+
+struct HostOptions {
+  // A PEM file of certificate authorities to trust for this host, besides the system's.
+  std::filesystem::path ca_file;
+  // PEM files for a host that requires a client certificate.
+  std::filesystem::path client_certificate_file;
+  std::filesystem::path client_key_file;
+  // Permits plain HTTP to this host. Loopback hosts need no permission.
+  bool allow_plain_http = false;
+  // Tried in order before the registry itself: [http://|https://]HOST[:PORT][/PATH_PREFIX].
+  std::vector<std::string> mirrors;
+  // Whether to try the registry itself after its mirrors have failed.
+  bool fall_back_to_registry = true;
+};
+
+struct ClientOptions {
+  // By HOST or HOST:PORT, as in image references.
+  std::map<std::string, HostOptions> hosts;
+  // Docker's layout: HOST[:PORT]/*.crt are further authorities for that host.
+  std::filesystem::path certificates_directory = "/etc/docker/certs.d";
+  Platform platform;
+  Duration connect_timeout = std::chrono::seconds(10);
+  // How long a response may deliver less than 1 KiB before the attempt fails.
+  Duration stall_timeout = std::chrono::seconds(15);
+  // How many consecutive attempts may fail without progress. A mirror that is followed by another
+  // endpoint gets one.
+  unsigned max_attempt_count = 5;
+  // The delay before the second attempt. It doubles with each further one.
+  Duration retry_delay = std::chrono::milliseconds(100);
+};
+
+}  // namespace rackpool::registry

@@ -1,0 +1,118 @@
+#include "services/registry/credential_helper.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+
+#include "core/base/errors.h"
+#include "core/base/waiting.h"
+#include "services/registry/json_document.h"
+#include "services/registry/reference.h"
+#include "services/registry/text.h"
+
+namespace rackpool::registry {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t kMaxOutputBytes = std::size_t{1} << 20;
+
+struct ProgramResult {
+  bool succeeded = false;
+  std::string output;
+};
+
+// Returns nullopt at `deadline`, or after kMaxOutputBytes.
+std::optional<std::string> read_until_end(const FileDescriptor& descriptor,
+                                          Clock::time_point deadline) {
+  std::string output;
+  std::array<char, 4096> buffer{};
+  while (output.size() <= kMaxOutputBytes && Clock::now() < deadline &&
+         wait_until_readable(descriptor, deadline - Clock::now())) {
+    const ssize_t byte_count = ::read(descriptor.get(), buffer.data(), buffer.size());
+    if (byte_count <= 0) return output;
+    output.append(buffer.data(), byte_count);
+  }
+  return std::nullopt;
+}
+
+Result<pid_t> spawn_helper(const std::string& program, int input, int output) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
+  std::array<const char*, 3> arguments{program.c_str(), "get", nullptr};
+  pid_t pid = 0;
+  const int error = ::posix_spawnp(&pid, program.c_str(), &actions, nullptr,
+                                   const_cast<char**>(arguments.data()), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) {
+    return make_error(ErrorCode::io_error,
+                      concatenate("cannot run the credential helper ", quote_text(program), ": ",
+                                  std::generic_category().message(error)));
+  }
+  return pid;
+}
+
+Result<ProgramResult> run_helper_program(const std::string& program, std::string_view input,
+                                         Duration timeout) {
+  const FileDescriptor input_file(::memfd_create("credential-helper-input", MFD_CLOEXEC));
+  std::array<int, 2> pipe_ends{};
+  if (!input_file || ::pwrite(input_file.get(), input.data(), input.size(), 0) < 0 ||
+      ::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
+    return make_system_error("create the credential helper's streams");
+  }
+  const FileDescriptor reader(pipe_ends[0]);
+  FileDescriptor writer(pipe_ends[1]);
+  RACKPOOL_ASSIGN(pid, spawn_helper(program, input_file.get(), writer.get()));
+  writer = {};
+
+  const auto deadline = Clock::now() + timeout;
+  const FileDescriptor process = open_process(pid);
+  auto output = read_until_end(reader, deadline);
+  const bool has_finished =
+      output && (!process || wait_until_readable(process, deadline - Clock::now()));
+  if (!has_finished) ::kill(pid, SIGKILL);
+  int wait_status = 0;
+  TEMP_FAILURE_RETRY(::waitpid(pid, &wait_status, 0));
+  if (!has_finished) {
+    return make_error(ErrorCode::io_error,
+                      concatenate("the credential helper ", quote_text(program),
+                                  " exceeded its timeout or its output limit of 1 MiB"));
+  }
+  return ProgramResult{wait_status == 0, std::move(*output)};
+}
+
+}  // namespace
+
+Result<std::optional<Credentials>> run_credential_helper(std::string_view helper_name,
+                                                         std::string_view registry,
+                                                         Duration timeout) {
+  if (helper_name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      "invalid credential helper name " + quote_text(helper_name));
+  }
+  const std::string program = concatenate("docker-credential-", helper_name);
+  const std::string_view server = registry == kDockerHub ? "https://index.docker.io/v1/" : registry;
+  RACKPOOL_ASSIGN(result, run_helper_program(program, server, timeout));
+  if (!result.succeeded) {
+    if (trim_whitespace(result.output) == "credentials not found in native keychain") return {};
+    // The output is not quoted, because it may hold a secret.
+    return make_error(
+        ErrorCode::io_error,
+        concatenate("the credential helper ", quote_text(program), " failed for ", server));
+  }
+  const auto reply = parse_json_object(result.output, "the output of " + quote_text(program));
+  if (!reply) return make_error(ErrorCode::io_error, reply.error().message);
+  std::string username = get_string_member(*reply, "Username");
+  std::string secret = get_string_member(*reply, "Secret");
+  if (username.empty() && secret.empty()) return {};
+  if (username == "<token>") return Credentials{.identity_token = std::move(secret)};
+  return Credentials{.username = std::move(username), .password = std::move(secret)};
+}
+
+}  // namespace rackpool::registry

@@ -1,0 +1,112 @@
+// The receiving side of a request, whose state lasts across retries and mirrors.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "services/registry/client.h"
+#include "services/registry/http_transport.h"
+
+namespace rackpool::registry {
+
+// Why one attempt failed.
+struct Failure {
+  enum class Scope {
+    attempt,   // Another attempt at the same endpoint may succeed.
+    endpoint,  // Only another endpoint may succeed.
+    call,      // The caller cancelled, or its sink failed.
+  };
+  Error error;
+  Scope scope = Scope::endpoint;
+  Duration retry_after{};
+};
+
+template <typename T>
+using Attempt = tl::expected<T, Failure>;
+
+[[nodiscard]] inline tl::unexpected<Failure> make_failure(
+    ErrorCode code, std::string message, Failure::Scope scope = Failure::Scope::endpoint) {
+  return tl::unexpected(Failure{{code, std::move(message)}, scope});
+}
+
+class Download : public BodyReader {
+ public:
+  // Returns the headers of the next attempt.
+  [[nodiscard]] virtual std::vector<std::string> get_request_headers() const = 0;
+  // Returns how many bytes no further attempt has to fetch.
+  [[nodiscard]] virtual std::uint64_t get_delivered_bytes() const = 0;
+  // Whether the caller has every byte, even though the connection then failed.
+  [[nodiscard]] virtual bool is_complete() const = 0;
+  // Validates a 2xx response that ended without a transport failure.
+  [[nodiscard]] virtual Attempt<void> finish_attempt() = 0;
+};
+
+// A document that is held in memory. Each attempt starts it again.
+class DocumentDownload final : public Download {
+ public:
+  struct Options {
+    std::string accepted_types;
+    std::size_t max_bytes = 0;
+    // Default: the digest in the response's Docker-Content-Digest header, if any.
+    std::optional<Digest> expected_digest;
+  };
+
+  explicit DocumentDownload(Options options) : options_(std::move(options)) {}
+
+  bool begin_body(const HttpResponse& response) override;
+  bool read_body(Bytes bytes) override;
+  [[nodiscard]] std::vector<std::string> get_request_headers() const override;
+  [[nodiscard]] std::uint64_t get_delivered_bytes() const override { return 0; }
+  [[nodiscard]] bool is_complete() const override { return false; }
+  [[nodiscard]] Attempt<void> finish_attempt() override;
+
+  [[nodiscard]] std::string take_text() { return std::move(text_); }
+  [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
+
+ private:
+  Options options_;
+  std::string text_;
+  std::string announced_digest_;
+  bool is_oversized_ = false;
+  std::uint64_t received_bytes_ = 0;
+};
+
+// A range of a blob. Each attempt resumes after the last byte that the sink received.
+class BlobDownload final : public Download {
+ public:
+  BlobDownload(std::uint64_t blob_size, ByteRange range, const BlobSink& sink,
+               std::atomic<std::uint64_t>& received_bytes)
+      : blob_size_(blob_size),
+        range_(range),
+        next_offset_(range.offset),
+        sink_(sink),
+        received_bytes_(received_bytes) {}
+
+  bool begin_body(const HttpResponse& response) override;
+  bool read_body(Bytes bytes) override;
+  [[nodiscard]] std::vector<std::string> get_request_headers() const override;
+  [[nodiscard]] std::uint64_t get_delivered_bytes() const override {
+    return next_offset_ - range_.offset;
+  }
+  [[nodiscard]] bool is_complete() const override {
+    return !failure_ && range_.length != 0 && next_offset_ == get_end_offset();
+  }
+  [[nodiscard]] Attempt<void> finish_attempt() override;
+
+ private:
+  [[nodiscard]] std::uint64_t get_end_offset() const { return range_.offset + range_.length; }
+  bool reject_response(std::string message);
+
+  const std::uint64_t blob_size_;
+  const ByteRange range_;
+  // The blob offset of the next byte for the sink.
+  std::uint64_t next_offset_;
+  // The blob offset of the next byte of the current response. At most `next_offset_` until the
+  // range is complete.
+  std::uint64_t response_offset_ = 0;
+  std::optional<Failure> failure_;
+  const BlobSink& sink_;
+  std::atomic<std::uint64_t>& received_bytes_;
+};
+
+}  // namespace rackpool::registry

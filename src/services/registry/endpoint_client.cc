@@ -1,0 +1,287 @@
+#include "services/registry/endpoint_client.h"
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "services/registry/json_document.h"
+
+namespace rackpool::registry {
+namespace {
+
+using Scope = Failure::Scope;
+
+constexpr int kMaxRedirectCount = 10;
+// Authentications within one attempt. The second replaces a token that expired on its way.
+constexpr int kMaxAuthenticationCount = 2;
+constexpr std::size_t kMaxTokenResponseBytes = std::size_t{1} << 20;
+
+template <typename T>
+Attempt<T> to_attempt(Result<T> result) {
+  return std::move(result).map_error([](Error error) { return Failure{std::move(error)}; });
+}
+
+bool is_redirect(long status) {
+  return status == 301 || status == 302 || status == 303 || status == 307 || status == 308;
+}
+
+bool is_refusal(long status) { return status == 401 || status == 403; }
+
+// A TLS server answers plain HTTP with status 400 or by closing the connection, and a plain server
+// fails the TLS handshake.
+bool suggests_other_scheme(const HttpOutcome& outcome) {
+  return outcome.response.status == 400 ||
+         (outcome.response.status == 0 && outcome.failure == TransportFailure::interrupted);
+}
+
+// Returns " (CODE)" for the distribution protocol's error code in `body`. The error's message is
+// left out, because a server may echo credentials in it.
+std::string format_error_code(std::string_view body) {
+  const auto document = parse_json_object(body, "");
+  if (!document) return {};
+  const Json& errors = get_member(*document, "errors");
+  if (!errors.is_array() || errors.empty()) return {};
+  const std::string code = get_string_member(errors.front(), "code");
+  const bool is_identifier =
+      !code.empty() && code.size() <= 32 &&
+      code.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ_") == std::string::npos;
+  return is_identifier ? " (" + code + ")" : "";
+}
+
+Failure classify_status(const HttpResponse& response, const std::string& origin) {
+  const long status = response.status;
+  const std::string answer =
+      concatenate(origin, " answered HTTP ", status, format_error_code(response.error_body));
+  if (is_refusal(status)) return {{ErrorCode::access_denied, "access denied: " + answer}};
+  if (status == 404 || status == 410) return {{ErrorCode::not_found, "not found: " + answer}};
+  if (status == 416) return {{ErrorCode::corrupt, "the blob is truncated: " + answer}};
+  const bool is_transient = status == 408 || status == 429 || (status >= 500 && status != 501);
+  return {{ErrorCode::io_error, answer},
+          is_transient ? Scope::attempt : Scope::endpoint,
+          response.retry_after};
+}
+
+Failure classify_transport_failure(const HttpOutcome& outcome, const std::string& origin) {
+  Failure failure{{ErrorCode::io_error, origin + ": " + outcome.failure_message}, Scope::attempt};
+  if (outcome.failure == TransportFailure::cancelled) failure.scope = Scope::call;
+  if (outcome.failure == TransportFailure::certificate) {
+    failure.scope = Scope::endpoint;
+    failure.error.message += "; check this host's ca_file and client certificate";
+  }
+  return failure;
+}
+
+Digest compute_redirect_key(const std::string& registry, const std::string& target,
+                            const Credentials& credentials) {
+  return AuthorizationCache::compute_key(registry + " " + normalize_registry(target), credentials);
+}
+
+}  // namespace
+
+Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const RepositoryRequest& request) {
+  if (endpoint.is_scheme_unknown) endpoint.url.is_tls = has_used_tls(endpoint);
+  RACKPOOL_ASSIGN(reply, fetch_resource(endpoint, request));
+  std::string other_scheme_error;
+  if (endpoint.is_scheme_unknown && reply.origin == endpoint.url.get_origin() &&
+      suggests_other_scheme(reply.outcome)) {
+    Endpoint other_endpoint = endpoint;
+    other_endpoint.url.is_tls = !endpoint.url.is_tls;
+    RACKPOOL_ASSIGN(other_reply, fetch_resource(other_endpoint, request));
+    if (!suggests_other_scheme(other_reply.outcome) &&
+        (other_reply.outcome.response.status != 0 ||
+         other_reply.outcome.failure == TransportFailure::certificate)) {
+      endpoint = std::move(other_endpoint);
+      reply = std::move(other_reply);
+      cache_scheme(endpoint);
+    } else if (other_reply.outcome.failure != TransportFailure::none) {
+      other_scheme_error = "; " + other_reply.origin + ": " + other_reply.outcome.failure_message;
+    }
+  }
+  auto result = check_reply(reply, request.download);
+  if (result) return {};
+  result.error().error.message += other_scheme_error;
+  // Storage refuses a signed URL that has expired. The next attempt obtains a new one.
+  if (is_refusal(reply.outcome.response.status) && reply.origin != endpoint.url.get_origin()) {
+    result.error().scope = Scope::attempt;
+  }
+  return result;
+}
+
+Attempt<EndpointClient::Reply> EndpointClient::fetch_resource(const Endpoint& endpoint,
+                                                              const RepositoryRequest& request) {
+  HttpRequest first_request{endpoint.url, request.download.get_request_headers()};
+  first_request.url.target += request.repository.path + "/" + request.resource;
+  if (endpoint.is_mirror) {
+    first_request.url.target += "?ns=" + encode_url_component(request.repository.registry);
+  }
+  return follow_redirects(std::move(first_request), [&](const HttpRequest& http_request) {
+    return send_with_authorization(endpoint, request, http_request);
+  });
+}
+
+Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
+    const Endpoint& endpoint, const RepositoryRequest& request, HttpRequest http_request) {
+  const std::string origin = http_request.url.get_origin();
+  const bool is_endpoint = origin == endpoint.url.get_origin();
+  const Credentials credentials = request.keychain.get_credentials(
+      is_endpoint ? endpoint.credentials_host : http_request.url.get_authority());
+  const Digest cache_key = AuthorizationCache::compute_key(
+      origin + endpoint.url.target + request.repository.path, credentials);
+
+  std::optional<Authorization> authorization = authorizations_.find_entry(cache_key);
+  std::optional<Challenge> challenge;
+  if (authorization && authorization->expiry_time <= std::chrono::steady_clock::now()) {
+    challenge = authorization->challenge;
+  }
+  std::optional<Reply> refusal;
+  for (int authentication_count = 0;;) {
+    if (challenge) {
+      authorizations_.erase_entry(cache_key);
+      auto answer =
+          answer_challenge(endpoint, request, *challenge, credentials, authentication_count++ > 0);
+      // Storage may refuse an expired URL with a challenge that nobody can answer.
+      if (!answer && !is_endpoint && refusal) return std::move(*refusal);
+      RACKPOOL_TRY(answer);
+      authorization = std::move(*answer);
+    }
+    if (authorization) http_request.authorization = authorization->header;
+    RACKPOOL_ASSIGN(reply,
+                    send_request(endpoint, http_request, request.download, request.stop_token));
+    if (!is_refusal(reply.outcome.response.status)) {
+      if (challenge) authorizations_.store_entry(cache_key, std::move(*authorization));
+      if (!is_endpoint && authorization && !credentials.is_anonymous()) {
+        redirects_.store_entry(
+            compute_redirect_key(request.repository.registry, origin, credentials), {});
+      }
+      return std::move(reply);
+    }
+    // Repeating a wrong password could only lock the account.
+    if (authentication_count == kMaxAuthenticationCount ||
+        (challenge && challenge->scheme == "basic")) {
+      return std::move(reply);
+    }
+    challenge = select_challenge(reply.outcome.response.challenges);
+    // Some registries answer an expired token with 403 and no challenge.
+    if (!challenge && authorization) challenge = authorization->challenge;
+    if (!challenge) return std::move(reply);
+    refusal = std::move(reply);
+  }
+}
+
+Attempt<Authorization> EndpointClient::answer_challenge(const Endpoint& endpoint,
+                                                        const RepositoryRequest& request,
+                                                        const Challenge& challenge,
+                                                        const Credentials& credentials,
+                                                        bool is_repeated) {
+  if (!credentials.registry_token.empty()) {
+    RACKPOOL_ASSIGN(header, to_attempt(format_bearer_header(credentials.registry_token)));
+    return Authorization{challenge, std::move(header)};
+  }
+  if (challenge.scheme == "basic") {
+    std::string header = format_basic_header(credentials);
+    if (!header.empty()) return Authorization{challenge, std::move(header)};
+    return make_failure(ErrorCode::access_denied,
+                        concatenate("access denied: ", endpoint.credentials_host,
+                                    " requires a username and a password, and none were given"));
+  }
+  const std::string path =
+      endpoint.url.target.substr(std::string_view("/v2/").size()) + request.repository.path;
+  RACKPOOL_ASSIGN(requests, to_attempt(build_token_requests(challenge, path, credentials)));
+  // A server that ignores the credentials of one method answers it with an anonymous token.
+  if (is_repeated) std::ranges::reverse(requests);
+  auto first = fetch_token(endpoint, challenge, requests.front(), request.stop_token);
+  if (first || requests.size() == 1) return first;
+  auto second = fetch_token(endpoint, challenge, requests.back(), request.stop_token);
+  // An unsupported method's error says less than a refusal of the credentials does.
+  const bool is_first_unsupported =
+      first.error().scope == Scope::endpoint && first.error().error.code == ErrorCode::io_error;
+  const bool is_second_decisive =
+      second || (is_first_unsupported && second.error().error.code == ErrorCode::access_denied);
+  return is_second_decisive ? second : first;
+}
+
+Attempt<Authorization> EndpointClient::fetch_token(const Endpoint& endpoint,
+                                                   const Challenge& challenge, HttpRequest request,
+                                                   const std::stop_token& stop_token) {
+  DocumentDownload download({"application/json", kMaxTokenResponseBytes});
+  request.headers = download.get_request_headers();
+  RACKPOOL_ASSIGN(reply, follow_redirects(request, [&](const HttpRequest& http_request) {
+                    return send_request(endpoint, http_request, download, stop_token);
+                  }));
+  if (auto result = check_reply(reply, download); !result) {
+    Error& error = result.error().error;
+    // OAuth 2 reports invalid credentials with status 400.
+    const long status = reply.outcome.response.status;
+    const bool is_denied = is_refusal(status) || (status == 400 && !request.form.empty());
+    error = {is_denied ? ErrorCode::access_denied : ErrorCode::io_error,
+             "cannot obtain a token: " + error.message};
+    return tl::unexpected(std::move(result.error()));
+  }
+  return to_attempt(parse_token_response(challenge, download.take_text()));
+}
+
+Attempt<EndpointClient::Reply> EndpointClient::send_request(const Endpoint& endpoint,
+                                                            const HttpRequest& request,
+                                                            BodyReader& reader,
+                                                            const std::stop_token& stop_token) {
+  RACKPOOL_TRY(to_attempt(check_url_permitted(options_, endpoint, request.url)));
+  RACKPOOL_ASSIGN(tls, to_attempt(load_tls_settings(options_, endpoint, request.url)));
+  return Reply{transport_.perform_request(request, tls, reader, stop_token),
+               request.url.get_origin()};
+}
+
+Attempt<EndpointClient::Reply> EndpointClient::follow_redirects(HttpRequest request,
+                                                                const Sender& send) {
+  const std::string first_origin = request.url.get_origin();
+  for (int redirect_count = 0; redirect_count <= kMaxRedirectCount; ++redirect_count) {
+    RACKPOOL_ASSIGN(reply, send(request));
+    const HttpResponse& response = reply.outcome.response;
+    if (!is_redirect(response.status) || reply.outcome.failure != TransportFailure::none) {
+      return std::move(reply);
+    }
+    auto url = Url::parse(response.redirect_url);
+    if (!url) {
+      return make_failure(ErrorCode::io_error,
+                          reply.origin + " redirects to a location that is not an HTTP URL");
+    }
+    // Never restored, so that another host cannot choose where a password goes.
+    if (url->get_origin() != first_origin) {
+      request.authorization.clear();
+      request.form.clear();
+    }
+    request.url = std::move(*url);
+  }
+  return make_failure(ErrorCode::io_error, concatenate(first_origin, " redirects more than ",
+                                                       kMaxRedirectCount, " times"));
+}
+
+Attempt<void> EndpointClient::check_reply(const Reply& reply, Download& download) {
+  if (download.is_complete()) return {};
+  if (reply.outcome.failure != TransportFailure::none) {
+    return tl::unexpected(classify_transport_failure(reply.outcome, reply.origin));
+  }
+  if (!reply.outcome.response.is_success()) {
+    return tl::unexpected(classify_status(reply.outcome.response, reply.origin));
+  }
+  return download.finish_attempt();
+}
+
+bool EndpointClient::has_redirected(const std::string& registry, const std::string& host,
+                                    const Credentials& credentials) const {
+  return redirects_.find_entry(compute_redirect_key(registry, host, credentials)).has_value();
+}
+
+bool EndpointClient::has_used_tls(const Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  return tls_hosts_.contains(endpoint.credentials_host);
+}
+
+void EndpointClient::cache_scheme(const Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  if (endpoint.url.is_tls) {
+    tls_hosts_.insert(endpoint.credentials_host);
+  } else {
+    tls_hosts_.erase(endpoint.credentials_host);
+  }
+}
+
+}  // namespace rackpool::registry

@@ -1,0 +1,78 @@
+// One attempt at one endpoint: the choice of scheme, authentication and redirects.
+//
+// Invariants:
+// 1. An Authorization header goes only to the origin that it was made for.
+// 2. Credentials answer only a challenge from the host under which the keychain holds them.
+// 3. No error message holds a credential, a URL's query or free text from a response.
+#pragma once
+
+#include <set>
+
+#include "services/registry/authorization.h"
+#include "services/registry/download.h"
+#include "services/registry/host_policy.h"
+#include "services/registry/http_transport.h"
+
+namespace rackpool::registry {
+
+struct RepositoryRequest {
+  const Repository& repository;
+  const Keychain& keychain;
+  // "manifests/REFERENCE" or "blobs/DIGEST".
+  std::string resource;
+  Download& download;
+  const std::stop_token& stop_token;
+};
+
+// Thread-safe.
+class EndpointClient {
+ public:
+  EndpointClient(const ClientOptions& options, HttpTransport& transport)
+      : options_(options), transport_(transport) {}
+
+  [[nodiscard]] Attempt<void> attempt_request(Endpoint endpoint, const RepositoryRequest& request);
+  // Whether `host` has lately accepted `credentials` for a request that `registry` redirected to
+  // it.
+  [[nodiscard]] bool has_redirected(const std::string& registry, const std::string& host,
+                                    const Credentials& credentials) const;
+
+ private:
+  // The last response of a chain of redirects.
+  struct Reply {
+    HttpOutcome outcome;
+    std::string origin;
+  };
+
+  using Sender = std::function<Attempt<Reply>(const HttpRequest&)>;
+
+  Attempt<Reply> fetch_resource(const Endpoint& endpoint, const RepositoryRequest& request);
+  // Sends `http_request`, to the endpoint or to a redirect's target, and answers that host's
+  // challenge.
+  Attempt<Reply> send_with_authorization(const Endpoint& endpoint, const RepositoryRequest& request,
+                                         HttpRequest http_request);
+  // `is_repeated`: the host has refused the previous answer.
+  Attempt<Authorization> answer_challenge(const Endpoint& endpoint,
+                                          const RepositoryRequest& request,
+                                          const Challenge& challenge,
+                                          const Credentials& credentials, bool is_repeated);
+  Attempt<Authorization> fetch_token(const Endpoint& endpoint, const Challenge& challenge,
+                                     HttpRequest request, const std::stop_token& stop_token);
+  Attempt<Reply> send_request(const Endpoint& endpoint, const HttpRequest& request,
+                              BodyReader& reader, const std::stop_token& stop_token);
+  static Attempt<Reply> follow_redirects(HttpRequest request, const Sender& send);
+  static Attempt<void> check_reply(const Reply& reply, Download& download);
+
+  bool has_used_tls(const Endpoint& endpoint);
+  void cache_scheme(const Endpoint& endpoint);
+
+  const ClientOptions& options_;
+  HttpTransport& transport_;
+  AuthorizationCache authorizations_;
+  // A bounded set for `has_redirected`. The values are unused.
+  AuthorizationCache redirects_;
+  std::mutex mutex_;
+  // The hosts that may use either scheme and last answered over TLS. Guarded by `mutex_`.
+  std::set<std::string> tls_hosts_;
+};
+
+}  // namespace rackpool::registry

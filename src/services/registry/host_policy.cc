@@ -1,0 +1,113 @@
+#include "services/registry/host_policy.h"
+
+#include <cstdlib>
+
+#include "core/base/errors.h"
+#include "services/registry/reference.h"
+#include "services/registry/text.h"
+
+namespace rackpool::registry {
+namespace {
+
+const HostOptions& get_host_options(const ClientOptions& options, const std::string& host) {
+  static const HostOptions defaults;
+  const std::string registry = normalize_registry(host);
+  for (const auto& [name, host_options] : options.hosts) {
+    if (normalize_registry(name) == registry) return host_options;
+  }
+  return defaults;
+}
+
+// `address` is [http://|https://]HOST[:PORT][/PATH_PREFIX].
+Result<Endpoint> parse_endpoint(const ClientOptions& options, const std::string& address) {
+  const bool has_scheme = address.find("://") != std::string::npos;
+  auto url = Url::parse(has_scheme ? address : "https://" + address);
+  if (!url || url->target.find('?') != std::string::npos) {
+    // The address is not quoted, because it may contain a password.
+    return make_error(ErrorCode::invalid_argument,
+                      "a registry or mirror address is not [SCHEME://]HOST[:PORT][/PATH_PREFIX]");
+  }
+  std::string prefix = url->target + (url->target.ends_with('/') ? "" : "/");
+  url->target = prefix.starts_with("/v2/") ? prefix : "/v2" + prefix;
+  const std::string host = normalize_registry(address);
+  const bool may_use_plain_http =
+      url->is_loopback() || get_host_options(options, host).allow_plain_http;
+  return Endpoint{std::move(*url), host,
+                  !has_scheme && may_use_plain_http && !host.ends_with(":443")};
+}
+
+Status append_ca_file(const std::filesystem::path& path, std::string& ca_pem) {
+  if (path.empty()) return {};
+  RACKPOOL_ASSIGN(text, read_text_file(path));
+  const std::size_t start = text.find("-----BEGIN ");
+  if (start == std::string::npos) {
+    return make_error(ErrorCode::invalid_argument, path.string() + " holds no PEM certificate");
+  }
+  ca_pem += text.substr(start) + "\n";
+  return {};
+}
+
+// Adds the authorities and the client certificate of `host` to `tls`.
+Status add_host_files(const ClientOptions& options, const std::string& host, TlsSettings& tls) {
+  const HostOptions& host_options = get_host_options(options, host);
+  RACKPOOL_TRY(append_ca_file(host_options.ca_file, tls.ca_pem));
+  tls.client_certificate_file = host_options.client_certificate_file;
+  tls.client_key_file = host_options.client_key_file;
+  if (options.certificates_directory.empty()) return {};
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(options.certificates_directory / host, error), end;
+       !error && entry != end; entry.increment(error)) {
+    std::filesystem::path path = entry->path();
+    if (path.extension() == ".crt") RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
+    if (path.extension() == ".cert" && tls.client_certificate_file.empty()) {
+      tls.client_certificate_file = path;
+      tls.client_key_file = path.replace_extension(".key");
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
+                                             const std::string& registry) {
+  const HostOptions& host_options = get_host_options(options, registry);
+  std::vector<Endpoint> endpoints;
+  for (const std::string& address : host_options.mirrors) {
+    RACKPOOL_ASSIGN(mirror, parse_endpoint(options, std::string(trim_whitespace(address))));
+    mirror.is_mirror = true;
+    endpoints.push_back(std::move(mirror));
+  }
+  if (endpoints.empty() || host_options.fall_back_to_registry) {
+    RACKPOOL_ASSIGN(
+        endpoint,
+        parse_endpoint(options, registry == kDockerHub ? "registry-1.docker.io" : registry));
+    endpoints.push_back(std::move(endpoint));
+  }
+  return endpoints;
+}
+
+Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoint, const Url& url) {
+  if (url.is_tls || url.get_origin() == endpoint.url.get_origin()) return {};
+  // A remote registry must not direct requests at the services on this machine's loopback.
+  if (url.is_loopback() && endpoint.url.is_loopback()) return {};
+  if (get_host_options(options, url.get_authority()).allow_plain_http) return {};
+  return make_error(ErrorCode::io_error,
+                    concatenate(endpoint.url.get_origin(), " refers to ", url.get_origin(),
+                                ", which uses plain HTTP; set allow_plain_http for ",
+                                url.get_authority(), " to permit it"));
+}
+
+Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoint& endpoint,
+                                      const Url& url) {
+  TlsSettings tls;
+  if (!url.is_tls) return tls;
+  if (const char* path = std::getenv("SSL_CERT_FILE"))
+    RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
+  // As in containerd, these are the endpoint's files wherever it directs the request. With the
+  // target's client certificate, any registry could obtain that host's tokens.
+  RACKPOOL_TRY(add_host_files(options, endpoint.credentials_host, tls));
+  return tls;
+}
+
+}  // namespace rackpool::registry

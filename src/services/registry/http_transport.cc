@@ -1,0 +1,238 @@
+#include "services/registry/http_transport.h"
+
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <array>
+
+#include "core/base/errors.h"
+
+namespace rackpool::registry {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+constexpr std::size_t kMaxIdleHandleCount = 32;
+constexpr long kReceiveBufferBytes = 256 << 10;
+constexpr std::size_t kMaxHeaderBytes = 256 << 10;
+constexpr std::size_t kMaxErrorBodyBytes = 64 << 10;
+// A response that delivers less than this within `stall_timeout` has stalled.
+constexpr std::size_t kMinProgressBytes = 1024;
+
+// The state of one request, shared with libcurl's callbacks.
+struct Exchange {
+  CURL* handle;
+  BodyReader& reader;
+  const std::stop_token& stop_token;
+  Duration stall_timeout;
+  Clock::time_point progress_time = Clock::now();
+  std::size_t bytes_since_progress = 0;
+  std::size_t header_bytes = 0;
+  bool has_begun = false;
+  bool is_ended_by_receiver = false;
+  HttpResponse response;
+};
+
+std::vector<std::string> get_header_values(CURL* handle, const char* name) {
+  std::vector<std::string> values;
+  curl_header* header = nullptr;
+  while (curl_easy_header(handle, name, values.size(), CURLH_HEADER, -1, &header) == CURLHE_OK) {
+    values.emplace_back(header->value);
+  }
+  return values;
+}
+
+std::string get_header_value(CURL* handle, const char* name) {
+  const auto values = get_header_values(handle, name);
+  return values.empty() ? "" : values.front();
+}
+
+bool begin_response(Exchange& exchange) {
+  exchange.has_begun = true;
+  HttpResponse& response = exchange.response;
+  curl_off_t content_length = -1;
+  curl_off_t retry_after_s = 0;
+  curl_easy_getinfo(exchange.handle, CURLINFO_RESPONSE_CODE, &response.status);
+  curl_easy_getinfo(exchange.handle, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &content_length);
+  curl_easy_getinfo(exchange.handle, CURLINFO_RETRY_AFTER, &retry_after_s);
+  if (content_length >= 0) response.content_length = content_length;
+  response.retry_after = std::chrono::seconds(std::clamp<curl_off_t>(retry_after_s, 0, 3600));
+  response.content_range = get_header_value(exchange.handle, "Content-Range");
+  response.content_digest = get_header_value(exchange.handle, "Docker-Content-Digest");
+  response.challenges = get_header_values(exchange.handle, "WWW-Authenticate");
+  return !response.is_success() || exchange.reader.begin_body(response);
+}
+
+bool deliver_body(Exchange& exchange, std::string_view body) {
+  if (!exchange.has_begun && !begin_response(exchange)) return false;
+  if (exchange.response.is_success()) return exchange.reader.read_body(to_bytes(body));
+  exchange.response.error_body += body;
+  return exchange.response.error_body.size() <= kMaxErrorBodyBytes;
+}
+
+std::size_t handle_body(char* data, std::size_t, std::size_t size, void* context) {
+  auto& exchange = *static_cast<Exchange*>(context);
+  exchange.is_ended_by_receiver = !deliver_body(exchange, {data, size});
+  // Read after the delivery, so that time in a blocked reader is not taken for a stall.
+  exchange.bytes_since_progress += size;
+  if (exchange.bytes_since_progress >= kMinProgressBytes) {
+    exchange.bytes_since_progress = 0;
+    exchange.progress_time = Clock::now();
+  }
+  return exchange.is_ended_by_receiver ? CURL_WRITEFUNC_ERROR : size;
+}
+
+// libcurl 7.88 stores headers without limit.
+std::size_t handle_header(char*, std::size_t, std::size_t size, void* context) {
+  auto& exchange = *static_cast<Exchange*>(context);
+  exchange.header_bytes += size;
+  return exchange.header_bytes > kMaxHeaderBytes ? CURL_WRITEFUNC_ERROR : size;
+}
+
+// libcurl calls this at least once a second.
+int handle_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
+  const auto& exchange = *static_cast<Exchange*>(context);
+  return exchange.stop_token.stop_requested() ||
+         Clock::now() - exchange.progress_time > exchange.stall_timeout;
+}
+
+HeaderList build_header_list(const HttpRequest& request) {
+  curl_slist* list = curl_slist_append(nullptr, "User-Agent: rackpool");
+  for (const std::string& header : request.headers) list = curl_slist_append(list, header.c_str());
+  if (!request.authorization.empty()) {
+    list = curl_slist_append(list, ("Authorization: " + request.authorization).c_str());
+  }
+  return {list, curl_slist_free_all};
+}
+
+void set_tls_options(CURL* handle, const TlsSettings& tls) {
+  curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
+  // The hashed directory is searched on demand. The equivalent bundle would be parsed in full for
+  // each handle (journal/registry-client.md).
+  curl_easy_setopt(handle, CURLOPT_CAINFO, static_cast<char*>(nullptr));
+  curl_easy_setopt(handle, CURLOPT_CAPATH, "/etc/ssl/certs");
+  if (!tls.ca_pem.empty()) {
+    curl_blob blob{const_cast<char*>(tls.ca_pem.data()), tls.ca_pem.size(), CURL_BLOB_COPY};
+    curl_easy_setopt(handle, CURLOPT_CAINFO_BLOB, &blob);
+  }
+  if (!tls.client_certificate_file.empty()) {
+    curl_easy_setopt(handle, CURLOPT_SSLCERT, tls.client_certificate_file.c_str());
+  }
+  if (!tls.client_key_file.empty()) {
+    curl_easy_setopt(handle, CURLOPT_SSLKEY, tls.client_key_file.c_str());
+  }
+}
+
+void set_request_options(CURL* handle, const HttpRequest& request, Duration connect_timeout) {
+  curl_easy_setopt(handle, CURLOPT_URL, (request.url.get_origin() + request.url.target).c_str());
+  // One connection for each transfer: HTTP/2 would add framing cost and multiplex nothing.
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kReceiveBufferBytes);
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS,
+                   long{std::chrono::ceil<std::chrono::milliseconds>(connect_timeout).count()});
+  if (request.url.is_loopback()) curl_easy_setopt(handle, CURLOPT_NOPROXY, "*");
+  if (!request.form.empty()) curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.form.c_str());
+}
+
+void set_callbacks(Exchange& exchange) {
+  curl_easy_setopt(exchange.handle, CURLOPT_WRITEFUNCTION, handle_body);
+  curl_easy_setopt(exchange.handle, CURLOPT_WRITEDATA, &exchange);
+  curl_easy_setopt(exchange.handle, CURLOPT_HEADERFUNCTION, handle_header);
+  curl_easy_setopt(exchange.handle, CURLOPT_HEADERDATA, &exchange);
+  curl_easy_setopt(exchange.handle, CURLOPT_XFERINFOFUNCTION, handle_progress);
+  curl_easy_setopt(exchange.handle, CURLOPT_XFERINFODATA, &exchange);
+  curl_easy_setopt(exchange.handle, CURLOPT_NOPROGRESS, 0L);
+}
+
+HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& message) {
+  if (code == CURLE_OK && !exchange.has_begun) begin_response(exchange);
+  char* redirect_url = nullptr;
+  curl_easy_getinfo(exchange.handle, CURLINFO_REDIRECT_URL, &redirect_url);
+  if (redirect_url != nullptr) exchange.response.redirect_url = redirect_url;
+  const auto fail = [&](TransportFailure failure, std::string cause) {
+    return HttpOutcome{std::move(exchange.response), failure, std::move(cause)};
+  };
+  if (code == CURLE_OK || exchange.is_ended_by_receiver) return {std::move(exchange.response)};
+  if (exchange.stop_token.stop_requested()) return fail(TransportFailure::cancelled, "cancelled");
+  switch (code) {
+    case CURLE_ABORTED_BY_CALLBACK:
+      return fail(TransportFailure::stalled,
+                  concatenate("the response stalled for ",
+                              exchange.stall_timeout / std::chrono::milliseconds(1), " ms"));
+    case CURLE_WRITE_ERROR:
+      return fail(TransportFailure::interrupted, "the response headers exceed 256 KiB");
+    case CURLE_COULDNT_RESOLVE_PROXY:
+    case CURLE_COULDNT_RESOLVE_HOST:
+    case CURLE_COULDNT_CONNECT:
+    case CURLE_OPERATION_TIMEDOUT:
+      return fail(TransportFailure::unreachable, message);
+    case CURLE_PEER_FAILED_VERIFICATION:
+    case CURLE_SSL_CACERT_BADFILE:
+    case CURLE_SSL_CERTPROBLEM:
+      return fail(TransportFailure::certificate, message);
+    default:
+      return fail(TransportFailure::interrupted, message);
+  }
+}
+
+}  // namespace
+
+HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const TlsSettings& tls,
+                                           BodyReader& reader, const std::stop_token& stop_token) {
+  std::string origin = request.url.get_origin();
+  Handle handle = acquire_handle(origin);
+  Exchange exchange{handle.get(), reader, stop_token, options_.stall_timeout};
+  const HeaderList headers = build_header_list(request);
+  std::array<char, CURL_ERROR_SIZE> message{};
+  curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(handle.get(), CURLOPT_ERRORBUFFER, message.data());
+  set_request_options(handle.get(), request, options_.connect_timeout);
+  set_tls_options(handle.get(), tls);
+  set_callbacks(exchange);
+
+  const CURLcode code = curl_easy_perform(handle.get());
+  long new_connection_count = 0;
+  curl_easy_getinfo(handle.get(), CURLINFO_NUM_CONNECTS, &new_connection_count);
+  connection_count_ += new_connection_count;
+  ++request_count_;
+  HttpOutcome outcome =
+      build_outcome(exchange, code, message[0] != 0 ? message.data() : curl_easy_strerror(code));
+  curl_easy_reset(handle.get());
+  if (code == CURLE_OK) release_handle(std::move(origin), std::move(handle));
+  return outcome;
+}
+
+HttpTransport::Handle HttpTransport::acquire_handle(const std::string& origin) {
+  // Deferred to the first request, so that an idle node does not initialise OpenSSL.
+  static const CURLcode initialization_code = curl_global_init(CURL_GLOBAL_DEFAULT);
+  RACKPOOL_ASSERT(initialization_code == CURLE_OK);
+  {
+    const std::lock_guard lock(mutex_);
+    const auto idle = std::ranges::find(idle_handles_.rbegin(), idle_handles_.rend(), origin,
+                                        &IdleHandle::origin);
+    if (idle != idle_handles_.rend()) {
+      Handle handle = std::move(idle->handle);
+      idle_handles_.erase(std::next(idle).base());
+      return handle;
+    }
+  }
+  Handle handle(curl_easy_init(), curl_easy_cleanup);
+  RACKPOOL_ASSERT(handle != nullptr);
+  return handle;
+}
+
+void HttpTransport::release_handle(std::string origin, Handle handle) {
+  // Declared first, so that its connection closes after the mutex is released.
+  Handle evicted(nullptr, curl_easy_cleanup);
+  const std::lock_guard lock(mutex_);
+  idle_handles_.push_back({std::move(origin), std::move(handle)});
+  if (idle_handles_.size() > kMaxIdleHandleCount) {
+    evicted = std::move(idle_handles_.front().handle);
+    idle_handles_.pop_front();
+  }
+}
+
+}  // namespace rackpool::registry

@@ -1,0 +1,106 @@
+// Single HTTP exchanges over reused connections. Follows no redirect and repeats no request.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "services/registry/client_options.h"
+#include "services/registry/url.h"
+
+namespace rackpool::registry {
+
+struct TlsSettings {
+  // Authorities in addition to the system's.
+  std::string ca_pem;
+  std::filesystem::path client_certificate_file;
+  std::filesystem::path client_key_file;
+};
+
+struct HttpResponse {
+  // Zero if no response arrived.
+  long status = 0;
+  std::optional<std::uint64_t> content_length;
+  std::string content_range;
+  std::string content_digest;
+  std::vector<std::string> challenges;
+  // Absolute.
+  std::string redirect_url;
+  Duration retry_after{};
+  // The start of the body, if the status is not 2xx.
+  std::string error_body;
+
+  [[nodiscard]] bool is_success() const { return status >= 200 && status < 300; }
+};
+
+// Receives the body of a 2xx response. Either function returns false to end the exchange.
+class BodyReader {
+ public:
+  virtual ~BodyReader() = default;
+  // Called once for each 2xx response, before its body.
+  virtual bool begin_body(const HttpResponse& response) = 0;
+  virtual bool read_body(Bytes bytes) = 0;
+};
+
+struct HttpRequest {
+  Url url;
+  // "Name: value" lines, apart from Authorization.
+  std::vector<std::string> headers;
+  // The value of the Authorization header, if not empty.
+  std::string authorization;
+  // If not empty, the request is a POST of this form.
+  std::string form;
+};
+
+enum class TransportFailure {
+  none,
+  unreachable,  // No connection was established.
+  interrupted,  // The peer closed or reset the connection, or spoke another protocol.
+  stalled,
+  certificate,
+  cancelled,
+};
+
+struct HttpOutcome {
+  HttpResponse response;
+  TransportFailure failure = TransportFailure::none;
+  std::string failure_message;
+};
+
+// Thread-safe.
+class HttpTransport {
+ public:
+  explicit HttpTransport(const ClientOptions& options) : options_(options) {}
+
+  [[nodiscard]] HttpOutcome perform_request(const HttpRequest& request, const TlsSettings& tls,
+                                            BodyReader& reader, const std::stop_token& stop_token);
+
+  [[nodiscard]] std::uint64_t get_request_count() const { return request_count_; }
+  [[nodiscard]] std::uint64_t get_connection_count() const { return connection_count_; }
+
+ private:
+  // A libcurl easy handle, which keeps its connection open.
+  using Handle = std::unique_ptr<void, void (*)(void*)>;
+  struct IdleHandle {
+    std::string origin;
+    Handle handle;
+  };
+
+  Handle acquire_handle(const std::string& origin);
+  void release_handle(std::string origin, Handle handle);
+
+  const ClientOptions& options_;
+  std::mutex mutex_;
+  // Least recently used first. Guarded by `mutex_`.
+  std::deque<IdleHandle> idle_handles_;
+  std::atomic<std::uint64_t> request_count_{0};
+  std::atomic<std::uint64_t> connection_count_{0};
+};
+
+}  // namespace rackpool::registry

@@ -1,0 +1,79 @@
+// Image indexes, manifests and configurations, in the OCI and Docker schema 2 formats.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "rackpool/result.h"
+#include "services/registry/digest.h"
+#include "services/registry/reference.h"
+
+namespace rackpool::registry {
+
+inline constexpr std::size_t kMaxManifestBytes = std::size_t{4} << 20;
+inline constexpr std::size_t kMaxConfigBytes = std::size_t{8} << 20;
+inline constexpr std::size_t kMaxIndexDepth = 4;
+inline constexpr std::size_t kMaxLayerCount = 1024;
+
+struct Platform {
+  std::string os = "linux";
+  std::string architecture = "amd64";
+  std::string variant;
+};
+
+// Names a blob of a repository.
+struct Descriptor {
+  Digest digest;
+  std::uint64_t size = 0;
+  // The image's claim. It may misstate a layer's compression.
+  std::string media_type;
+};
+
+struct Layer {
+  Descriptor blob;
+  // The configuration's claim about the uncompressed bytes. Not verified by this layer.
+  Digest diff_id;
+};
+
+// What a container runtime needs from the configuration.
+struct RuntimeConfig {
+  std::vector<std::string> entrypoint;
+  std::vector<std::string> command;
+  std::vector<std::string> environment;
+  std::string working_directory;
+  std::string user;
+};
+
+// A manifest and its configuration, both verified against their digests.
+struct ResolvedImage {
+  Reference reference;
+  // The digest of the index or manifest that `reference` names.
+  Digest resolved_digest;
+  // The digest of the platform's manifest, not of an index.
+  Digest manifest_digest;
+  Digest config_digest;
+  // Bottom layer first.
+  std::vector<Layer> layers;
+  RuntimeConfig runtime_config;
+};
+
+struct Manifest {
+  // An index's manifests that suit the platform, best first. For an index, nothing else is set.
+  std::vector<Digest> candidate_digests;
+  Digest config_digest;
+  // Every descriptor in the `layers` member, and those among them that containerd takes for layers.
+  std::vector<Descriptor> listed_blobs;
+  std::vector<Descriptor> layers;
+};
+
+struct ImageConfig {
+  std::vector<Digest> diff_ids;
+  RuntimeConfig runtime_config;
+};
+
+// Parses an index or a manifest. Fails with `not_found` if an index has no entry for `platform`.
+[[nodiscard]] Result<Manifest> parse_manifest(std::string_view text, const Platform& platform);
+[[nodiscard]] Result<ImageConfig> parse_image_config(std::string_view text);
+
+}  // namespace rackpool::registry

@@ -1,0 +1,45 @@
+// Image references in Docker's syntax: [registry/]path[:tag][@digest].
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "rackpool/result.h"
+#include "services/registry/digest.h"
+
+namespace rackpool::registry {
+
+inline constexpr std::string_view kDockerHub = "docker.io";
+
+struct Repository {
+  // HOST or HOST:PORT in lower case, for example "docker.io" or "127.0.0.1:5000".
+  std::string registry;
+  // For example "library/debian".
+  std::string path;
+
+  // Returns "registry/path".
+  [[nodiscard]] std::string to_string() const;
+
+  friend auto operator<=>(const Repository&, const Repository&) = default;
+};
+
+struct Reference {
+  Repository repository;
+  // Empty only if `digest` is set.
+  std::string tag;
+  // Takes precedence over `tag`.
+  std::optional<Digest> digest;
+
+  // Expands short names: "debian" is "docker.io/library/debian:latest".
+  [[nodiscard]] static Result<Reference> parse(std::string_view text);
+  // Returns the expanded form, which `parse` accepts.
+  [[nodiscard]] std::string to_string() const;
+
+  friend bool operator==(const Reference&, const Reference&) = default;
+};
+
+// Returns the value of Repository::registry for a host name or a URL, as they occur in Docker's
+// config.json: "https://index.docker.io/v1/" gives "docker.io".
+[[nodiscard]] std::string normalize_registry(std::string_view host_or_url);
+
+}  // namespace rackpool::registry

@@ -1,0 +1,195 @@
+#include "services/snapshotter/image_proxy.h"
+
+#include <grpcpp/create_channel.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "core/base/errors.h"
+#include "services/snapshotter/image_tagger.h"
+
+namespace rackpool::snapshotter {
+namespace {
+
+constexpr std::chrono::milliseconds kMaxReconnectDelay{1000};
+
+std::shared_ptr<grpc::Channel> create_channel(const std::filesystem::path& socket_path) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, "localhost");
+  // By default, calls could fail for two minutes after containerd has restarted.
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kMaxReconnectDelay.count());
+  return grpc::CreateCustomChannel("unix:" + socket_path.string(),
+                                   grpc::InsecureChannelCredentials(), arguments);
+}
+
+// Follows containerd's order of precedence.
+Result<registry::Credentials> parse_credentials(const cri::PullImageRequest::AuthConfig& auth,
+                                                const std::string& registry_name) {
+  if (!auth.server_address().empty() &&
+      registry::normalize_registry(auth.server_address()) != registry_name) {
+    return {};
+  }
+  if (!auth.username().empty()) return registry::Credentials{auth.username(), auth.password()};
+  if (!auth.identity_token().empty())
+    return registry::Credentials{.identity_token = auth.identity_token()};
+  if (!auth.auth().empty()) return registry::decode_auth_field(auth.auth());
+  return registry::Credentials{.registry_token = auth.registry_token()};
+}
+
+// CRI has room for one host's credentials: the registry's, or else those of a mirror or a
+// redirect's target. Without `server_address`, containerd would send them to any host that asks.
+void set_credentials(cri::PullImageRequest& request, const Pull& pull) {
+  request.clear_auth();
+  const auto& entries = pull.keychain.get_entries();
+  if (entries.empty()) return;
+  const auto registry_entry = entries.find(pull.reference.repository.registry);
+  const auto& [host, credentials] =
+      registry_entry == entries.end() ? *entries.begin() : *registry_entry;
+  cri::PullImageRequest::AuthConfig& auth = *request.mutable_auth();
+  auth.set_server_address("https://" +
+                          (host == registry::kDockerHub ? "registry-1.docker.io" : host));
+  auth.set_identity_token(credentials.identity_token);
+  auth.set_registry_token(credentials.registry_token);
+  // containerd prefers a username to an identity token, and config.json may have both.
+  if (!credentials.identity_token.empty()) return;
+  auth.set_username(credentials.username);
+  auth.set_password(credentials.password);
+}
+
+// The image and the runtime handler, which may select the snapshotter, determine a pull's effect.
+std::string compute_pull_key(const cri::PullImageRequest& request) {
+  const auto& annotations = request.sandbox_config().annotations();
+  const auto handler = annotations.find("io.containerd.cri.runtime-handler");
+  return concatenate(request.image().image(), " ", request.image().runtime_handler(), " ",
+                     handler == annotations.end() ? "" : handler->second);
+}
+
+grpc::StatusCode get_grpc_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::invalid_argument:
+      return grpc::INVALID_ARGUMENT;
+    case ErrorCode::access_denied:
+      return grpc::PERMISSION_DENIED;
+    case ErrorCode::not_found:
+      return grpc::NOT_FOUND;
+    case ErrorCode::corrupt:
+      return grpc::DATA_LOSS;
+    default:
+      return grpc::UNKNOWN;
+  }
+}
+
+}  // namespace
+
+ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller,
+                       registry::Client& registry_client, const Options& options,
+                       std::filesystem::path state_directory, Counters& counters)
+    : snapshots_(snapshots),
+      puller_(puller),
+      registry_client_(registry_client),
+      options_(options),
+      state_directory_(std::move(state_directory)),
+      counters_(counters),
+      channel_(create_channel(options.containerd_socket)),
+      containerd_(cri::ImageService::NewStub(channel_)) {}
+
+// Between two connection attempts gRPC fails calls at once, even if containerd is back by then.
+void ImageProxy::wait_for_containerd() {
+  channel_->WaitForConnected(std::chrono::system_clock::now() + 3 * kMaxReconnectDelay);
+}
+
+// containerd 1.6 reports a directory for a proxy plugin that it never creates. The kubelet then has
+// no statistics, and evicts nothing from a full disk.
+grpc::Status ImageProxy::ImageFsInfo(Context* context, const Message* request,
+                                     cri::ImageFsInfoResponse* response) {
+  grpc::Status status = forward_request(&Stub::ImageFsInfo, *context, *request, response);
+  for (const auto& usage : response->image_filesystems()) {
+    const std::filesystem::path directory = usage.fs_id().mountpoint();
+    if (directory.filename() != "io.containerd.snapshotter.v1.rackpool") continue;
+    if (::symlink(state_directory_.c_str(), directory.c_str()) != 0 && errno != EEXIST) {
+      spdlog::warn(make_system_error("cannot create " + directory.string()).value().describe());
+    }
+  }
+  return status;
+}
+
+template <typename T>
+RpcResult<T> ImageProxy::refuse_on_error(Result<T> result) {
+  return std::move(result).map_error([this](const Error& error) {
+    ++counters_.refused_pull_count;
+    spdlog::warn("refused a CRI pull: {}", error.describe());
+    return grpc::Status(get_grpc_code(error.code), error.describe());
+  });
+}
+
+grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest* request,
+                                   cri::PullImageResponse* response) {
+  ++counters_.proxied_pull_count;
+  grpc::Status status = set_response(pull_and_forward(*context, *request), response);
+  puller_.unpin_unused_images();
+  return status;
+}
+
+RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& context,
+                                                               cri::PullImageRequest request) {
+  RACKPOOL_ASSIGN(reference, refuse_on_error(registry::Reference::parse(request.image().image())));
+  RACKPOOL_ASSIGN(credentials, refuse_on_error(parse_credentials(request.auth(),
+                                                                 reference.repository.registry)));
+  const std::string& pod_namespace = request.sandbox_config().metadata().pod_namespace();
+  const std::string tenant =
+      options_.tenant_from_namespace && !pod_namespace.empty() ? pod_namespace : options_.tenant;
+  std::shared_ptr<const Pull> pull = puller_.pull_image(tenant, reference, credentials, context);
+  RACKPOOL_TRY(refuse_on_error(pull->image));
+
+  // containerd's calls of Prepare find `pull` while this call waits.
+  const registry::Reference resolved{reference.repository, "", pull->image->resolved_digest};
+  request.mutable_image()->set_image(resolved.to_string());
+  set_credentials(request, *pull);
+  RACKPOOL_ASSIGN(response, forward_pull(context, request));
+
+  // containerd's image id is the configuration's digest. Its versions prefer different manifests of
+  // an index, and the one that it selected is the one to verify.
+  RACKPOOL_ASSIGN(image_id, refuse_on_error(registry::Digest::parse(response.image_ref())));
+  if (image_id != pull->image->config_digest) {
+    RACKPOOL_ASSIGN(manifest_digest, refuse_on_error(registry_client_.find_manifest(
+                                         resolved, image_id, pull->keychain)));
+    pull = puller_.pull_image(tenant, {reference.repository, "", manifest_digest}, credentials,
+                              context);
+    RACKPOOL_TRY(refuse_on_error(pull->image));
+  }
+  if (!reference.digest) {
+    const grpc::Status status = tag_image(channel_, context, resolved.to_string(),
+                                          reference.to_string(), response.image_ref());
+    if (!status.ok()) return tl::unexpected(status);
+  }
+  // containerd may have reused another tenant's snapshot. The pod that follows this pull should
+  // depend on its own tenant's credentials and quota.
+  RACKPOOL_TRY(snapshots_.reassign_pool_snapshots(
+      {tenant, pull->image->chain_id, pull->image->manifest_digest}));
+  return response;
+}
+
+// containerd commits several transactions for each pull, one at a time, so simultaneous pulls of
+// one image share one request. A failure is not shared: it may come from that caller's
+// cancellation.
+RpcResult<cri::PullImageResponse> ImageProxy::forward_pull(const Context& context,
+                                                           const cri::PullImageRequest& request) {
+  const std::string key = compute_pull_key(request);
+  std::promise<RpcResult<cri::PullImageResponse>> promise;
+  std::unique_lock lock(mutex_);
+  const auto [entry, is_first] = forwarded_pulls_.try_emplace(key, promise.get_future());
+  const auto first_result = entry->second;
+  lock.unlock();
+  if (!is_first && first_result.get()) return first_result.get();
+
+  RpcResult<cri::PullImageResponse> result;
+  const grpc::Status status = forward_request(&Stub::PullImage, context, request, &*result);
+  if (!status.ok()) result = tl::unexpected(status);
+  lock.lock();
+  if (is_first) forwarded_pulls_.erase(entry);
+  promise.set_value(result);
+  return result;
+}
+
+}  // namespace rackpool::snapshotter

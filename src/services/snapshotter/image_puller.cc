@@ -1,0 +1,152 @@
+#include "services/snapshotter/image_puller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "core/base/waiting.h"
+
+namespace rackpool::snapshotter {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr const char* kPinName = "containerd";
+constexpr Duration kRetentionTime = std::chrono::minutes(1);
+constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(100);
+
+// An image that does not fit would be read correctly, but from the registry again and again, so a
+// copy on the node's disk is better. A load that evicts its own pages reports none as uncached; a
+// full index does.
+Status check_image_fits(const image::Image& image, const Backend& backend) {
+  RACKPOOL_ASSIGN(capacity_bytes, backend.get_page_capacity());
+  if (image.size_bytes <= capacity_bytes && image.uncached_page_count <= image.page_count / 10)
+    return {};
+  return make_error(
+      ErrorCode::full,
+      concatenate(image.reference.to_string(), " has ", image.size_bytes,
+                  " bytes; the pool has capacity for ", capacity_bytes, " and refused ",
+                  image.uncached_page_count, " of its ", image.page_count, " pages"));
+}
+
+}  // namespace
+
+std::optional<PinnedChain> Pull::find_chain(const registry::Digest& chain_id) const {
+  if (!image || std::ranges::count(image->layers, chain_id, &image::ImageLayer::chain_id) == 0) {
+    return std::nullopt;
+  }
+  return PinnedChain{tenant, chain_id, image->manifest_digest};
+}
+
+std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
+                                                    const registry::Reference& reference,
+                                                    const registry::Credentials& credentials,
+                                                    const grpc::ServerContext& context) {
+  std::unique_lock lock(mutex_);
+  const auto entry = running_pulls_.emplace(tenant, RunningPull{context});
+  pull_started_.notify_one();
+  lock.unlock();
+  const auto pull = std::make_shared<Pull>(Pull{tenant, reference});
+  pull->image = pull_into_store(*pull, credentials, entry->second.stop_source.get_token());
+  if (pull->image) pull->capacity_status = check_image_fits(*pull->image, backend_);
+  lock.lock();
+  running_pulls_.erase(entry);
+  finished_pulls_.push_front(pull);
+  return pull;
+}
+
+// gRPC's synchronous interface reports a cancellation only when it is polled.
+void ImagePuller::stop_cancelled_pulls(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    pull_started_.wait(lock, stop_token, [this] { return !running_pulls_.empty(); });
+    for (auto& entry : running_pulls_) {
+      if (entry.second.context.IsCancelled()) entry.second.stop_source.request_stop();
+    }
+    lock.unlock();
+    sleep_unless_stopped(kCancellationPollInterval, stop_token);
+  }
+}
+
+Result<image::Image> ImagePuller::pull_into_store(Pull& pull,
+                                                  const registry::Credentials& credentials,
+                                                  const std::stop_token& stop_token) {
+  const std::string& registry_name = pull.reference.repository.registry;
+  image::PullRequest request{pull.tenant, pull.reference};
+  request.keychain.set_credentials(registry_name, credentials);
+  if (credentials.is_anonymous() && !options_.auth_file.empty()) {
+    RACKPOOL_ASSIGN(keychain, registry::Keychain::load(options_.auth_file, registry_name));
+    request.keychain = std::move(keychain);
+    request.auth_file = options_.auth_file;
+  }
+  request.stop_token = stop_token;
+  request.pin = kPinName;
+  request.is_for_start = true;
+  Result<image::Image> image = backend_.store->pull(request);
+  pull.keychain = backend_.registry_client->select_credentials(registry_name, request.keychain);
+  return image;
+}
+
+std::shared_ptr<const Pull> ImagePuller::obtain_pull(
+    const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
+    const grpc::ServerContext& context) {
+  std::shared_ptr<const Pull> pull = find_pull(chain_id, reference);
+  const bool is_new = !pull && reference;
+  if (is_new) pull = pull_image(options_.tenant, *reference, {}, context);
+  const std::lock_guard lock(mutex_);
+  if (is_new && !context.IsCancelled()) {
+    retained_pulls_.push_back({pull, Clock::now() + kRetentionTime});
+  }
+  // containerd asks for the top layer last.
+  std::erase_if(retained_pulls_, [&](const RetainedPull& retained) {
+    return retained.pull->image && retained.pull->image->chain_id == chain_id;
+  });
+  return pull;
+}
+
+std::shared_ptr<const Pull> ImagePuller::find_pull(
+    const registry::Digest& chain_id, const std::optional<registry::Reference>& reference) {
+  const std::lock_guard lock(mutex_);
+  const auto pulls = list_existing_pulls();
+  for (const auto& pull : pulls) {
+    if (pull->find_chain(chain_id)) return pull;
+  }
+  const auto pull =
+      std::ranges::find(pulls, reference, [](const auto& other) { return other->reference; });
+  return pull == pulls.end() ? nullptr : *pull;
+}
+
+void ImagePuller::unpin_unused_images() {
+  const std::lock_guard lock(mutex_);
+  // Pulls first: a snapshot is stored before the last pointer to its pull goes.
+  std::set<std::pair<std::string, registry::Digest>> used_images;
+  for (const auto& pull : list_existing_pulls()) {
+    if (pull->image) used_images.emplace(pull->tenant, pull->image->manifest_digest);
+  }
+  for (const PinnedChain& chain : snapshots_.list_pinned_chains()) {
+    used_images.emplace(chain.tenant, chain.manifest_digest);
+  }
+  for (const auto& [tenant, manifest_digest] : backend_.store->list_pinned_images(kPinName)) {
+    // A running pull may have pinned an image of its tenant that nothing refers to yet.
+    if (running_pulls_.contains(tenant) || used_images.contains({tenant, manifest_digest}))
+      continue;
+    if (const Status status = backend_.store->unpin_image(tenant, kPinName, manifest_digest);
+        !status) {
+      spdlog::warn("cannot unpin {}: {}", manifest_digest.to_string(), status.error().describe());
+    }
+  }
+}
+
+std::vector<std::shared_ptr<const Pull>> ImagePuller::list_existing_pulls() {
+  std::erase_if(retained_pulls_,
+                [](const RetainedPull& retained) { return retained.expiry_time < Clock::now(); });
+  std::erase_if(finished_pulls_, [](const auto& pointer) { return pointer.expired(); });
+  std::vector<std::shared_ptr<const Pull>> pulls;
+  for (const auto& pointer : finished_pulls_) {
+    if (auto pull = pointer.lock()) pulls.push_back(std::move(pull));
+  }
+  return pulls;
+}
+
+}  // namespace rackpool::snapshotter

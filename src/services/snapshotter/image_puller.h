@@ -1,0 +1,86 @@
+// Pulls images into the pool on behalf of containerd, and keeps them pinned in the image store for
+// as long as a pull or a snapshot refers to them.
+#pragma once
+
+#include <grpcpp/server_context.h>
+
+#include <condition_variable>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "services/snapshotter/backend.h"
+#include "services/snapshotter/options.h"
+#include "services/snapshotter/snapshot_store.h"
+
+namespace rackpool::snapshotter {
+
+// One finished pull. Its image stays pinned while a pointer to it exists.
+struct Pull {
+  std::string tenant;
+  registry::Reference reference;
+  // The credentials that the pull could use.
+  registry::Keychain keychain;
+  Result<image::Image> image;
+  // Fails if the image is verified but the pool cannot hold it.
+  Status capacity_status;
+
+  // Returns the chain `chain_id`, if the pull succeeded and verified it.
+  [[nodiscard]] std::optional<PinnedChain> find_chain(const registry::Digest& chain_id) const;
+};
+
+// Thread-safe.
+class ImagePuller {
+ public:
+  ImagePuller(Backend backend, SnapshotStore& snapshots, const Options& options)
+      : backend_(std::move(backend)), snapshots_(snapshots), options_(options) {}
+
+  // Anonymous `credentials` select those of Options::auth_file. Cancelling `context` ends the pull.
+  [[nodiscard]] std::shared_ptr<const Pull> pull_image(const std::string& tenant,
+                                                       const registry::Reference& reference,
+                                                       const registry::Credentials& credentials,
+                                                       const grpc::ServerContext& context);
+
+  // Returns the pull that decides whether the pool serves `chain_id`: an existing one, such as the
+  // proxy's, or else a new one of `reference` for Options::tenant. The new one is kept for the
+  // image's further layers, for at most a minute. Returns null if there is neither.
+  [[nodiscard]] std::shared_ptr<const Pull> obtain_pull(
+      const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
+      const grpc::ServerContext& context);
+
+  void unpin_unused_images();
+
+ private:
+  struct RunningPull {
+    const grpc::ServerContext& context;
+    std::stop_source stop_source;
+  };
+  struct RetainedPull {
+    std::shared_ptr<const Pull> pull;
+    std::chrono::steady_clock::time_point expiry_time;
+  };
+
+  Result<image::Image> pull_into_store(Pull& pull, const registry::Credentials& credentials,
+                                       const std::stop_token& stop_token);
+  void stop_cancelled_pulls(const std::stop_token& stop_token);
+  std::shared_ptr<const Pull> find_pull(const registry::Digest& chain_id,
+                                        const std::optional<registry::Reference>& reference);
+  // Newest first. The caller holds `mutex_`.
+  std::vector<std::shared_ptr<const Pull>> list_existing_pulls();
+
+  const Backend backend_;
+  SnapshotStore& snapshots_;
+  const Options& options_;
+  // Guards the members below.
+  std::mutex mutex_;
+  std::list<std::weak_ptr<const Pull>> finished_pulls_;
+  std::list<RetainedPull> retained_pulls_;
+  // By tenant.
+  std::multimap<std::string, RunningPull> running_pulls_;
+  std::condition_variable_any pull_started_;
+  std::jthread cancellation_thread_{std::bind_front(&ImagePuller::stop_cancelled_pulls, this)};
+};
+
+}  // namespace rackpool::snapshotter

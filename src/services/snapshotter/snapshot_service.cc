@@ -1,0 +1,145 @@
+#include "services/snapshotter/snapshot_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/base/errors.h"
+#include "services/registry/text.h"
+
+namespace rackpool::snapshotter {
+namespace {
+
+// An image's layer annotations can set these two labels, so they only say what to pull. Access is
+// decided by the registry, and the chain id is computed from the pulled bytes.
+constexpr const char* kImageLabel = "containerd.io/snapshot/cri.image-ref";
+constexpr const char* kManifestLabel = "containerd.io/snapshot/cri.manifest-digest";
+
+constexpr int kMaxListBatchSize = 100;
+
+std::string get_label(const api::CreateRequest& request, const char* name) {
+  const auto label = request.labels().find(name);
+  return label == request.labels().end() ? "" : label->second;
+}
+
+// containerd's key for unpacking a layer is "NAMESPACE/NUMBER/extract-UNIQUE CHAIN_ID". A pod's
+// annotations can put any label on its container's snapshot, but cannot choose that key.
+bool is_unpack_key(const std::string& key) { return key.find("/extract-") != std::string::npos; }
+
+std::optional<registry::Reference> parse_image_labels(const api::CreateRequest& request) {
+  const auto reference = registry::Reference::parse(get_label(request, kImageLabel));
+  const auto manifest_digest = registry::Digest::parse(get_label(request, kManifestLabel));
+  if (!reference || !manifest_digest) return std::nullopt;
+  return registry::Reference{reference->repository, reference->tag, *manifest_digest};
+}
+
+// containerd sends one filter only, `labels."containerd.io/snapshot.ref"==CHAIN_ID,parent=="NAME"`,
+// and checks each result against it again. Returns its CHAIN_ID.
+std::optional<std::string> parse_target_filter(const api::ListRequest& request) {
+  const std::string prefix = concatenate("labels.\"", kTargetLabel, "\"==");
+  if (request.filters_size() != 1 || !request.filters(0).starts_with(prefix)) return std::nullopt;
+  std::string target = request.filters(0).substr(prefix.size());
+  target = target.substr(0, target.find(','));
+  return registry::Digest::parse(target) ? std::optional(target) : std::nullopt;
+}
+
+}  // namespace
+
+grpc::Status SnapshotService::Prepare(Context* context, const api::CreateRequest* request,
+                                      api::MountList* response) {
+  if (is_unpack_key(request->key())) {
+    const RpcResult<bool> is_served = serve_layer_from_pool(*context, *request);
+    if (!is_served) return is_served.error();
+    if (*is_served) return {grpc::ALREADY_EXISTS, "the pool serves this layer"};
+  }
+  return set_response(snapshots_.create_snapshot(api::ACTIVE, *request), response);
+}
+
+RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
+                                                       const api::CreateRequest& request) {
+  const auto chain_id = registry::Digest::parse(get_label(request, kTargetLabel));
+  const auto pull =
+      chain_id ? puller_.obtain_pull(*chain_id, parse_image_labels(request), context) : nullptr;
+  if (context.IsCancelled()) return tl::unexpected(grpc::Status::CANCELLED);
+  if (!pull) {
+    return record_fallback(
+        request, FallbackReason::no_labels,
+        "the pull has no image labels; pull through CRI with disable_snapshot_annotations = false");
+  }
+  if (!pull->image)
+    return record_fallback(request, FallbackReason::pull_failed, pull->image.error().describe());
+  const auto chain = pull->find_chain(*chain_id);
+  if (!chain) {
+    return record_fallback(
+        request, FallbackReason::wrong_labels,
+        "the labelled image " + pull->reference.to_string() + " has no such layer");
+  }
+  if (!pull->capacity_status) {
+    return record_fallback(request, FallbackReason::pool_full,
+                           pull->capacity_status.error().describe());
+  }
+  RACKPOOL_TRY(snapshots_.create_pool_snapshot(request, *chain));
+  ++counters_.pool_layer_count;
+  return true;
+}
+
+bool SnapshotService::record_fallback(const api::CreateRequest& request, FallbackReason reason,
+                                      std::string_view cause) {
+  const auto index = static_cast<std::size_t>(reason);
+  ++counters_.fallback_layer_counts[index];
+  spdlog::warn("containerd unpacks {} itself ({}): {}", registry::quote_text(request.key()),
+               kFallbackReasonNames[index], cause);
+  return false;
+}
+
+grpc::Status SnapshotService::View(Context*, const api::CreateRequest* request,
+                                   api::MountList* response) {
+  return set_response(snapshots_.create_snapshot(api::VIEW, *request), response);
+}
+
+grpc::Status SnapshotService::Mounts(Context*, const api::KeyRequest* request,
+                                     api::MountList* response) {
+  return set_response(snapshots_.get_mounts(request->key()), response);
+}
+
+grpc::Status SnapshotService::Commit(Context*, const api::CommitRequest* request, api::Empty*) {
+  return get_grpc_status(snapshots_.commit_snapshot(*request));
+}
+
+grpc::Status SnapshotService::Remove(Context*, const api::KeyRequest* request, api::Empty*) {
+  return get_grpc_status(snapshots_.remove_snapshot(request->key()));
+}
+
+grpc::Status SnapshotService::Stat(Context*, const api::KeyRequest* request,
+                                   api::InfoResponse* response) {
+  return set_response(snapshots_.get_info(request->key()), response->mutable_info());
+}
+
+grpc::Status SnapshotService::Update(Context*, const api::UpdateRequest* request,
+                                     api::InfoResponse* response) {
+  return set_response(snapshots_.update_labels(*request), response->mutable_info());
+}
+
+grpc::Status SnapshotService::List(Context*, const api::ListRequest* request,
+                                   grpc::ServerWriter<api::InfoList>* writer) {
+  api::InfoList batch;
+  for (api::Info& info : snapshots_.list_snapshots(parse_target_filter(*request))) {
+    if (batch.info_size() == kMaxListBatchSize) {
+      if (!writer->Write(batch)) return grpc::Status::CANCELLED;
+      batch.Clear();
+    }
+    *batch.add_info() = std::move(info);
+  }
+  writer->WriteLast(batch, {});
+  return grpc::Status::OK;
+}
+
+grpc::Status SnapshotService::Usage(Context*, const api::KeyRequest* request,
+                                    api::DiskUsage* response) {
+  return set_response(snapshots_.measure_usage(request->key()), response);
+}
+
+grpc::Status SnapshotService::Cleanup(Context*, const api::Empty*, api::Empty*) {
+  puller_.unpin_unused_images();
+  return get_grpc_status(snapshots_.remove_unused_data());
+}
+
+}  // namespace rackpool::snapshotter

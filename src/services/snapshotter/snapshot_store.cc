@@ -1,0 +1,423 @@
+#include "services/snapshotter/snapshot_store.h"
+
+#include <google/protobuf/util/time_util.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstring>
+#include <ranges>
+#include <set>
+
+#include "core/base/errors.h"
+#include "services/mount/layers/layer_mounts.h"
+
+namespace rackpool::snapshotter {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kUserMapLabel = "containerd.io/snapshot/uidmapping";
+constexpr const char* kGroupMapLabel = "containerd.io/snapshot/gidmapping";
+
+google::protobuf::Timestamp get_current_time() {
+  return google::protobuf::util::TimeUtil::NanosecondsToTimestamp(
+      Duration(std::chrono::system_clock::now().time_since_epoch()).count());
+}
+
+std::string encode_digest(const registry::Digest& digest) {
+  return {digest.bytes.begin(), digest.bytes.end()};
+}
+
+registry::Digest decode_digest(const std::string& bytes) {
+  registry::Digest digest;
+  std::memcpy(digest.bytes.data(), bytes.data(), std::min(bytes.size(), digest.bytes.size()));
+  return digest;
+}
+
+PoolChain encode_chain(const PinnedChain& chain) {
+  PoolChain encoded;
+  encoded.set_tenant(chain.tenant);
+  encoded.set_chain_id(encode_digest(chain.chain_id));
+  encoded.set_manifest_digest(encode_digest(chain.manifest_digest));
+  return encoded;
+}
+
+PinnedChain decode_chain(const PoolChain& chain) {
+  return {chain.tenant(), decode_digest(chain.chain_id()), decode_digest(chain.manifest_digest())};
+}
+
+// Restores invariant 2 after a client has set the labels of `record`.
+void reset_target_label(Record& record) {
+  auto& labels = *record.mutable_info()->mutable_labels();
+  labels.erase(kTargetLabel);
+  if (record.has_pool_chain()) {
+    labels[kTargetLabel] = decode_digest(record.pool_chain().chain_id()).to_string();
+  }
+}
+
+// The user namespace of the container that a snapshot is for.
+struct IdMaps {
+  mount::IdMap users;
+  mount::IdMap groups;
+};
+
+RpcResult<std::optional<IdMaps>> parse_id_maps(const api::Info& info) {
+  const auto& labels = info.labels();
+  if (!labels.contains(kUserMapLabel) || !labels.contains(kGroupMapLabel)) return std::nullopt;
+  const auto users = mount::IdMap::parse(labels.at(kUserMapLabel));
+  const auto groups = mount::IdMap::parse(labels.at(kGroupMapLabel));
+  if (users && groups) return IdMaps{*users, *groups};
+  return make_rpc_error(grpc::INVALID_ARGUMENT, (users ? groups : users).error().describe());
+}
+
+// Without the capability `remap-ids`, containerd passes the maps too, but has already changed every
+// owner in a local layer.
+bool is_owned_by_root(const fs::path& layer_path) {
+  struct stat status{};
+  return ::lstat(layer_path.c_str(), &status) == 0 && status.st_uid == 0;
+}
+
+api::MountList build_mount(const char* type, const std::string& source,
+                           const std::vector<std::string>& options) {
+  api::MountList mounts;
+  api::Mount& mount = *mounts.add_mounts();
+  mount.set_type(type);
+  mount.set_source(source);
+  mount.mutable_options()->Assign(options.begin(), options.end());
+  return mounts;
+}
+
+// `lower_paths` has the topmost layer first.
+api::MountList build_mounts(api::Kind kind, const fs::path& files_path, const fs::path& work_path,
+                            const std::vector<fs::path>& lower_paths,
+                            const std::string& inode_option) {
+  const bool is_active = kind == api::ACTIVE;
+  if (lower_paths.empty())
+    return build_mount("bind", files_path, {is_active ? "rw" : "ro", "rbind"});
+  if (!is_active && lower_paths.size() == 1)
+    return build_mount("bind", lower_paths[0], {"ro", "rbind"});
+  std::vector<std::string> options = {"index=off"};
+  if (!inode_option.empty()) options.push_back(inode_option);
+  if (is_active) {
+    options.push_back("workdir=" + work_path.string());
+    options.push_back("upperdir=" + files_path.string());
+  }
+  std::string lower_option;
+  for (const fs::path& path : lower_paths) {
+    lower_option += (lower_option.empty() ? "lowerdir=" : ":") + path.string();
+  }
+  options.push_back(std::move(lower_option));
+  return build_mount("overlay", "overlay", options);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path& directory,
+                                                                 mount::MountServer& mount_server) {
+  // containerd splits the overlay options at these characters, and knows no escape for them.
+  if (directory.string().find_first_of(",:\\") != std::string::npos) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("containerd cannot mount layers from ", directory,
+                                  ": the path contains a comma, a colon or a backslash"));
+  }
+  RACKPOOL_ASSIGN(state_directory, StateDirectory::open_directory(directory));
+  RACKPOOL_ASSIGN(records, state_directory.load_records());
+  RACKPOOL_ASSIGN(data_ids, state_directory.list_data_ids());
+  std::unique_ptr<SnapshotStore> store(new SnapshotStore(state_directory, mount_server));
+  for (const std::uint64_t id : data_ids) store->next_id_ = std::max(store->next_id_, id + 1);
+  std::ranges::sort(records, {}, &Record::id);
+  for (Record& record : records) {
+    // A parent has a lower id than its children, which also rules out a cycle.
+    const std::string& parent = record.info().parent();
+    if (!parent.empty() && !store->records_.contains(parent)) {
+      return make_error(ErrorCode::corrupt,
+                        concatenate("the parent of snapshot record ", record.id(), " in ",
+                                    directory, " is missing"));
+    }
+    store->next_id_ = std::max(store->next_id_, record.id() + 1);
+    store->records_.emplace(record.info().name(), record);
+  }
+  return store;
+}
+
+RpcResult<api::MountList> SnapshotStore::create_snapshot(api::Kind kind,
+                                                         const api::CreateRequest& request) {
+  {
+    const std::lock_guard lock(mutex_);
+    RACKPOOL_ASSIGN(record, build_record(kind, request));
+    // The labels of a layer that containerd unpacks can come from the image's annotations.
+    if (request.labels().contains(kTargetLabel)) {
+      record.mutable_info()->mutable_labels()->erase(kUserMapLabel);
+    }
+    RACKPOOL_ASSIGN(maps, parse_id_maps(record.info()));
+    const auto [lower_paths, chain] = find_lower_layers(record);
+    if (chain != nullptr) *record.mutable_mounted_chain() = *chain;
+    RACKPOOL_TRY(to_rpc_result(directory_.create_data(
+        record.id(), lower_paths.empty() ? fs::path() : lower_paths.front())));
+    if (maps && ::lchown(directory_.get_files_path(record.id()).c_str(), maps->users.root_host_id,
+                         maps->groups.root_host_id) != 0) {
+      RACKPOOL_TRY(to_rpc_result(Status(make_system_error("set the owner of " + request.key()))));
+    }
+    RACKPOOL_TRY(store_record(std::move(record)));
+  }
+  auto mounts = get_mounts(request.key());
+  // If the removal fails too, containerd's garbage collection repeats it.
+  if (!mounts) static_cast<void>(remove_snapshot(request.key()));
+  return mounts;
+}
+
+RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& request,
+                                                    const PinnedChain& chain) {
+  const std::lock_guard lock(mutex_);
+  const std::string chain_id = encode_digest(chain.chain_id);
+  for (const Record& record : std::views::values(records_)) {
+    if (record.pool_chain().chain_id() == chain_id && record.info().parent() == request.parent())
+      return {};
+  }
+  RACKPOOL_ASSIGN(record, build_record(api::COMMITTED, request));
+  *record.mutable_pool_chain() = encode_chain(chain);
+  return store_record(std::move(record));
+}
+
+RpcResult<void> SnapshotStore::reassign_pool_snapshots(const PinnedChain& chain) {
+  const std::lock_guard lock(mutex_);
+  const PoolChain new_chain = encode_chain(chain);
+  for (const Record& record : std::views::values(records_)) {
+    const PoolChain& old_chain = record.pool_chain();
+    if (old_chain.chain_id() != new_chain.chain_id() ||
+        (old_chain.tenant() == new_chain.tenant() &&
+         old_chain.manifest_digest() == new_chain.manifest_digest())) {
+      continue;
+    }
+    Record updated = record;
+    *updated.mutable_pool_chain() = new_chain;
+    RACKPOOL_TRY(store_record(std::move(updated)));
+  }
+  return {};
+}
+
+RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request) {
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(active, find_record(request.key()));
+  if (active->info().kind() != api::ACTIVE) {
+    return make_rpc_error(grpc::FAILED_PRECONDITION,
+                          "snapshot " + request.key() + " is not active");
+  }
+  if (request.name().empty() ||
+      (!request.parent().empty() && request.parent() != active->info().parent())) {
+    return make_rpc_error(grpc::INVALID_ARGUMENT,
+                          "a commit needs a name and cannot change the parent");
+  }
+  if (records_.contains(request.name())) {
+    return make_rpc_error(grpc::ALREADY_EXISTS, "snapshot " + request.name() + " already exists");
+  }
+  RACKPOOL_TRY(release_mounts(*active));
+  Record record = *active;
+  record.clear_mounted_chain();
+  api::Info& info = *record.mutable_info();
+  info.set_name(request.name());
+  info.set_kind(api::COMMITTED);
+  *info.mutable_labels() = request.labels();
+  *info.mutable_created_at() = *info.mutable_updated_at() = get_current_time();
+  RACKPOOL_TRY(store_record(std::move(record)));
+  records_.erase(request.key());
+  return {};
+}
+
+RpcResult<api::Info> SnapshotStore::update_labels(const api::UpdateRequest& request) {
+  constexpr std::string_view kLabelPrefix = "labels.";
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(current, find_record(request.info().name()));
+  Record record = *current;
+  auto& labels = *record.mutable_info()->mutable_labels();
+  const auto& new_labels = request.info().labels();
+  if (request.update_mask().paths().empty()) labels = new_labels;
+  for (const std::string& path : request.update_mask().paths()) {
+    if (path == "labels") {
+      labels = new_labels;
+    } else if (path.starts_with(kLabelPrefix)) {
+      const std::string label = path.substr(kLabelPrefix.size());
+      labels.erase(label);
+      if (new_labels.contains(label) && !new_labels.at(label).empty())
+        labels[label] = new_labels.at(label);
+    } else {
+      return make_rpc_error(grpc::INVALID_ARGUMENT,
+                            "the snapshot field " + path + " cannot be updated");
+    }
+  }
+  *record.mutable_info()->mutable_updated_at() = get_current_time();
+  RACKPOOL_TRY(store_record(std::move(record)));
+  return current->info();
+}
+
+RpcResult<void> SnapshotStore::remove_snapshot(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  if (std::ranges::any_of(std::views::values(records_),
+                          [&](const Record& other) { return other.info().parent() == name; })) {
+    return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + name + " has a child");
+  }
+  // Before the record goes, so that a crash in between leaves no chain attached for ever.
+  RACKPOOL_TRY(release_mounts(*record));
+  RACKPOOL_TRY(to_rpc_result(directory_.remove_record(record->id())));
+  records_.erase(name);
+  return {};
+}
+
+RpcResult<void> SnapshotStore::remove_unused_data() {
+  const std::lock_guard removal_lock(removal_mutex_);
+  std::unique_lock lock(mutex_);
+  RACKPOOL_ASSIGN(data_ids, to_rpc_result(directory_.list_data_ids()));
+  std::set<std::uint64_t> unused_ids(data_ids.begin(), data_ids.end());
+  for (const Record& record : std::views::values(records_)) unused_ids.erase(record.id());
+  lock.unlock();
+  Status result;
+  for (const std::uint64_t id : unused_ids) {
+    if (Status status = directory_.remove_data(id); !status) result = std::move(status);
+  }
+  return to_rpc_result(result);
+}
+
+RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  const std::uint64_t id = record->id();
+  const api::Kind kind = record->info().kind();
+  if (kind == api::COMMITTED) {
+    return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + name + " is committed");
+  }
+  std::vector<fs::path> lower_paths = find_lower_layers(*record).local_paths;
+  RACKPOOL_ASSIGN(maps, parse_id_maps(record->info()));
+  const bool needs_mapping = maps && (lower_paths.empty() || is_owned_by_root(lower_paths.front()));
+  std::optional<PinnedChain> chain;
+  if (record->has_mounted_chain()) chain = decode_chain(record->mounted_chain());
+  // An attach may wait for the pool. The record keeps other snapshots from detaching the chain.
+  lock.unlock();
+  std::string inode_option;
+  if (chain) {
+    // The container hold keeps the kernel's cache of the tree between short-lived containers.
+    RACKPOOL_TRY(to_rpc_result(
+        mount_server_.attach(chain->tenant, chain->chain_id, mount::Holder::container)));
+    RACKPOOL_ASSIGN(root, to_rpc_result(mount_server_.attach(chain->tenant, chain->chain_id,
+                                                             mount::Holder::snapshotter)));
+    const auto tree = mount::TreeLayout::parse_root(root);
+    RACKPOOL_ASSIGN(plan, to_rpc_result(mount::plan_overlay(tree)));
+    for (const std::string& lower_name : plan.lower_names) {
+      lower_paths.push_back(tree.get_layers_directory() / lower_name);
+    }
+    inode_option = plan.inode_option;
+  }
+  if (needs_mapping) {
+    // containerd could map the layers itself, but it would map every mount under their common
+    // parent. The tree's marker, which is last, is empty and must keep its name.
+    const auto layer_paths = std::span(lower_paths).first(lower_paths.size() - (chain ? 1 : 0));
+    RACKPOOL_TRY(to_rpc_result(mount_server_.map_ids(id, maps->users, maps->groups, layer_paths)));
+  }
+  return build_mounts(kind, directory_.get_files_path(id), directory_.get_work_path(id),
+                      lower_paths, inode_option);
+}
+
+RpcResult<api::Info> SnapshotStore::get_info(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  return record->info();
+}
+
+RpcResult<api::DiskUsage> SnapshotStore::measure_usage(const std::string& name) {
+  std::unique_lock lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(name));
+  if (record->has_pool_chain()) return {};
+  const std::uint64_t id = record->id();
+  lock.unlock();
+  return directory_.measure_data(id);
+}
+
+std::vector<api::Info> SnapshotStore::list_snapshots(const std::optional<std::string>& target) {
+  const std::lock_guard lock(mutex_);
+  std::vector<api::Info> infos;
+  for (const Record& record : std::views::values(records_)) {
+    if (!target ||
+        (record.has_pool_chain() && record.info().labels().at(kTargetLabel) == *target)) {
+      infos.push_back(record.info());
+    }
+  }
+  return infos;
+}
+
+std::vector<PinnedChain> SnapshotStore::list_pinned_chains() {
+  const std::lock_guard lock(mutex_);
+  std::vector<PinnedChain> chains;
+  for (const Record& record : std::views::values(records_)) {
+    if (record.has_pool_chain()) chains.push_back(decode_chain(record.pool_chain()));
+    if (record.has_mounted_chain()) chains.push_back(decode_chain(record.mounted_chain()));
+  }
+  return chains;
+}
+
+RpcResult<Record*> SnapshotStore::find_record(const std::string& name) {
+  const auto entry = records_.find(name);
+  if (entry == records_.end())
+    return make_rpc_error(grpc::NOT_FOUND, "snapshot " + name + " does not exist");
+  return &entry->second;
+}
+
+RpcResult<Record> SnapshotStore::build_record(api::Kind kind, const api::CreateRequest& request) {
+  if (request.key().empty())
+    return make_rpc_error(grpc::INVALID_ARGUMENT, "the snapshot key is empty");
+  if (records_.contains(request.key())) {
+    return make_rpc_error(grpc::ALREADY_EXISTS, "snapshot " + request.key() + " already exists");
+  }
+  if (!request.parent().empty()) {
+    RACKPOOL_ASSIGN(parent, find_record(request.parent()));
+    if (parent->info().kind() != api::COMMITTED) {
+      return make_rpc_error(grpc::INVALID_ARGUMENT,
+                            "the parent " + request.parent() + " is not committed");
+    }
+  }
+  Record record;
+  record.set_id(next_id_++);
+  api::Info& info = *record.mutable_info();
+  info.set_name(request.key());
+  info.set_parent(request.parent());
+  info.set_kind(kind);
+  *info.mutable_labels() = request.labels();
+  *info.mutable_created_at() = *info.mutable_updated_at() = get_current_time();
+  return record;
+}
+
+RpcResult<void> SnapshotStore::store_record(Record record) {
+  reset_target_label(record);
+  RACKPOOL_TRY(to_rpc_result(directory_.save_record(record)));
+  Record& stored = records_[record.info().name()];
+  stored = std::move(record);
+  return {};
+}
+
+SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record) const {
+  LowerLayers layers;
+  for (const Record* layer = &record; !layers.chain && !layer->info().parent().empty();) {
+    layer = &records_.at(layer->info().parent());
+    if (layer->has_pool_chain()) {
+      layers.chain = &layer->pool_chain();
+    } else {
+      layers.local_paths.push_back(directory_.get_files_path(layer->id()));
+    }
+  }
+  return layers;
+}
+
+RpcResult<void> SnapshotStore::release_mounts(const Record& record) {
+  if (record.info().labels().contains(kUserMapLabel)) mount_server_.unmap_ids(record.id());
+  if (!record.has_mounted_chain()) return {};
+  const PoolChain& chain = record.mounted_chain();
+  for (const Record& other : std::views::values(records_)) {
+    if (other.id() != record.id() && other.mounted_chain().chain_id() == chain.chain_id() &&
+        other.mounted_chain().tenant() == chain.tenant()) {
+      return {};
+    }
+  }
+  return to_rpc_result(mount_server_.detach(chain.tenant(), decode_digest(chain.chain_id()),
+                                            mount::Holder::snapshotter));
+}
+
+}  // namespace rackpool::snapshotter

@@ -1,0 +1,88 @@
+// The node's snapshots, with the semantics of containerd's overlayfs snapshotter.
+//
+// A local snapshot keeps its files on the node's disk. A pool snapshot is always committed, and
+// stands for a chain of layers in the image store.
+//
+// Invariants:
+// 1. A record's parent has a record.
+// 2. Only a pool snapshot has the label kTargetLabel. containerd adopts any committed snapshot with
+//    that label, so a local one that kept it could pose as another image's layer.
+// 3. A chain is attached to the mount only while it is the `mounted_chain` of a record.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "services/mount/mount_server.h"
+#include "services/snapshotter/grpc_status.h"
+#include "services/snapshotter/state_directory.h"
+
+namespace rackpool::snapshotter {
+
+// The chain id that containerd requests a snapshot for.
+inline constexpr const char* kTargetLabel = "containerd.io/snapshot.ref";
+
+// A chain of an image that is pinned in the image store.
+struct PinnedChain {
+  std::string tenant;
+  registry::Digest chain_id;
+  registry::Digest manifest_digest;
+};
+
+// Thread-safe.
+class SnapshotStore {
+ public:
+  [[nodiscard]] static Result<std::unique_ptr<SnapshotStore>> open_store(
+      const std::filesystem::path& directory, mount::MountServer& mount_server);
+
+  // `kind` is ACTIVE or VIEW.
+  [[nodiscard]] RpcResult<api::MountList> create_snapshot(api::Kind kind,
+                                                          const api::CreateRequest& request);
+  // Does nothing if `request.parent` already has a pool snapshot of this chain id as a child.
+  [[nodiscard]] RpcResult<void> create_pool_snapshot(const api::CreateRequest& request,
+                                                     const PinnedChain& chain);
+  // Makes later snapshots above the chain id of `chain` use its tenant and its image.
+  [[nodiscard]] RpcResult<void> reassign_pool_snapshots(const PinnedChain& chain);
+  [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
+  [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
+  // Leaves the snapshot's files to `remove_unused_data`.
+  [[nodiscard]] RpcResult<void> remove_snapshot(const std::string& name);
+  [[nodiscard]] RpcResult<void> remove_unused_data();
+
+  [[nodiscard]] RpcResult<api::MountList> get_mounts(const std::string& name);
+  [[nodiscard]] RpcResult<api::Info> get_info(const std::string& name);
+  // A pool snapshot uses none of the node's disk.
+  [[nodiscard]] RpcResult<api::DiskUsage> measure_usage(const std::string& name);
+  // With `target`, lists only the pool snapshots of that chain id.
+  [[nodiscard]] std::vector<api::Info> list_snapshots(const std::optional<std::string>& target);
+  [[nodiscard]] std::vector<PinnedChain> list_pinned_chains();
+
+ private:
+  // What lies under a snapshot: local layers, topmost first, and then at most one chain.
+  struct LowerLayers {
+    std::vector<std::filesystem::path> local_paths;
+    const PoolChain* chain = nullptr;
+  };
+
+  SnapshotStore(StateDirectory directory, mount::MountServer& mount_server)
+      : directory_(std::move(directory)), mount_server_(mount_server) {}
+
+  // The callers of these functions hold `mutex_`.
+  RpcResult<Record*> find_record(const std::string& name);
+  RpcResult<Record> build_record(api::Kind kind, const api::CreateRequest& request);
+  RpcResult<void> store_record(Record record);
+  LowerLayers find_lower_layers(const Record& record) const;
+  RpcResult<void> release_mounts(const Record& record);
+
+  const StateDirectory directory_;
+  mount::MountServer& mount_server_;
+  std::mutex mutex_;
+  // By name. Guarded by `mutex_`, as is `next_id_`.
+  std::map<std::string, Record> records_;
+  std::uint64_t next_id_ = 1;
+  // Keeps two calls of `remove_unused_data` from removing the same tree.
+  std::mutex removal_mutex_;
+};
+
+}  // namespace rackpool::snapshotter

@@ -1,0 +1,136 @@
+#include "services/snapshotter/state_directory.h"
+
+#include <fcntl.h>
+#include <fts.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <charconv>
+#include <unordered_set>
+
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "services/support/process.h"
+
+namespace rackpool::snapshotter {
+namespace {
+
+namespace fs = std::filesystem;
+
+using TreeWalk = std::unique_ptr<FTS, decltype(&fts_close)>;
+
+Status sync_directory(const fs::path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || ::fsync(directory.get()) != 0)
+    return make_system_error("sync " + path.string());
+  return {};
+}
+
+// Sets `mode` whatever the umask is.
+Status create_directory(const fs::path& path, mode_t mode) {
+  if ((::mkdir(path.c_str(), mode) != 0 && errno != EEXIST) || ::chmod(path.c_str(), mode) != 0) {
+    return make_system_error("create " + path.string());
+  }
+  return {};
+}
+
+// Returns the entries of `directory` whose names are numbers.
+Result<std::vector<std::uint64_t>> list_ids(const fs::path& directory) {
+  std::vector<std::uint64_t> ids;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    std::uint64_t id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), id);
+    if (std::to_string(id) == name) ids.push_back(id);
+  }
+  if (error)
+    return make_error(ErrorCode::io_error, concatenate("list ", directory, ": ", error.message()));
+  return ids;
+}
+
+}  // namespace
+
+Result<StateDirectory> StateDirectory::open_directory(const fs::path& path) {
+  StateDirectory directory(path);
+  for (const fs::path& name : {path, directory.records_, directory.data_}) {
+    RACKPOOL_TRY(create_directory(name, 0700));
+  }
+  RACKPOOL_TRY(sync_directory(path));
+  RACKPOOL_TRY(sync_directory(path.parent_path()));
+  return directory;
+}
+
+Result<std::vector<Record>> StateDirectory::load_records() const {
+  RACKPOOL_ASSIGN(ids, list_ids(records_));
+  std::vector<Record> records;
+  for (const std::uint64_t id : ids) {
+    const fs::path path = records_ / std::to_string(id);
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) return make_system_error("open " + path.string());
+    Record& record = records.emplace_back();
+    if (!record.ParseFromFileDescriptor(file.get()) || record.id() != id || !record.has_info()) {
+      return make_error(ErrorCode::corrupt,
+                        concatenate("the snapshot record ", path, " is damaged"));
+    }
+  }
+  return records;
+}
+
+Status StateDirectory::save_record(const Record& record) const {
+  const fs::path path = records_ / std::to_string(record.id());
+  const fs::path temporary_path = records_.parent_path() / "record.new";
+  const FileDescriptor file(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!file || !record.SerializeToFileDescriptor(file.get()) || ::fdatasync(file.get()) != 0 ||
+      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error("write " + path.string());
+  }
+  return sync_directory(records_);
+}
+
+Status StateDirectory::remove_record(std::uint64_t id) const {
+  const fs::path path = records_ / std::to_string(id);
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT)
+    return make_system_error("remove " + path.string());
+  return sync_directory(records_);
+}
+
+Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_files) const {
+  RACKPOOL_TRY(create_directory(get_data_path(id), 0700));
+  RACKPOOL_TRY(create_directory(get_files_path(id), 0755));
+  RACKPOOL_TRY(create_directory(get_work_path(id), 0711));
+  struct stat parent{};
+  if (!parent_files.empty() &&
+      (::lstat(parent_files.c_str(), &parent) != 0 ||
+       ::lchown(get_files_path(id).c_str(), parent.st_uid, parent.st_gid) != 0)) {
+    return make_system_error("copy the owner of " + parent_files.string());
+  }
+  return {};
+}
+
+Result<std::vector<std::uint64_t>> StateDirectory::list_data_ids() const { return list_ids(data_); }
+
+Status StateDirectory::remove_data(std::uint64_t id) const {
+  return mount::remove_container_files(get_data_path(id));
+}
+
+api::DiskUsage StateDirectory::measure_data(std::uint64_t id) const {
+  std::string root = get_files_path(id);
+  const std::array<char*, 2> roots{root.data(), nullptr};
+  const TreeWalk walk(::fts_open(roots.data(), FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
+                      fts_close);
+  api::DiskUsage usage;
+  std::unordered_set<ino_t> linked_inodes;
+  while (const FTSENT* entry = walk ? ::fts_read(walk.get()) : nullptr) {
+    if (entry->fts_info == FTS_DP || entry->fts_errno != 0) continue;
+    const struct stat& status = *entry->fts_statp;
+    if (status.st_nlink > 1 && !linked_inodes.insert(status.st_ino).second) continue;
+    usage.set_size(usage.size() + status.st_blocks * S_BLKSIZE);
+    usage.set_inodes(usage.inodes() + 1);
+  }
+  return usage;
+}
+
+}  // namespace rackpool::snapshotter

@@ -1,0 +1,55 @@
+// The files of the snapshots on the node's disk:
+//
+//   records/ID    a Record, replaced atomically
+//   data/ID/fs    the snapshot's own files, in overlayfs's format
+//   data/ID/work  overlayfs's work directory
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "rackpool/result.h"
+#include "services/snapshotter/record.pb.h"
+
+namespace rackpool::snapshotter {
+
+namespace api = containerd::services::snapshots::v1;
+
+// Every change of a record is on disk when its call returns, because containerd's own database
+// then refers to it. Calls of `save_record` must not overlap.
+class StateDirectory {
+ public:
+  [[nodiscard]] static Result<StateDirectory> open_directory(const std::filesystem::path& path);
+
+  // Fails if any record is damaged: without it, the snapshot's data would be deleted.
+  [[nodiscard]] Result<std::vector<Record>> load_records() const;
+  [[nodiscard]] Status save_record(const Record& record) const;
+  [[nodiscard]] Status remove_record(std::uint64_t id) const;
+
+  // The root of the new files gets the owner of `parent_files`, unless that path is empty.
+  [[nodiscard]] Status create_data(std::uint64_t id,
+                                   const std::filesystem::path& parent_files) const;
+  [[nodiscard]] Result<std::vector<std::uint64_t>> list_data_ids() const;
+  [[nodiscard]] Status remove_data(std::uint64_t id) const;
+  // Counts a hard-linked file once. Tolerates files that a container changes meanwhile.
+  [[nodiscard]] api::DiskUsage measure_data(std::uint64_t id) const;
+
+  [[nodiscard]] std::filesystem::path get_files_path(std::uint64_t id) const {
+    return get_data_path(id) / "fs";
+  }
+  [[nodiscard]] std::filesystem::path get_work_path(std::uint64_t id) const {
+    return get_data_path(id) / "work";
+  }
+
+ private:
+  explicit StateDirectory(const std::filesystem::path& path)
+      : records_(path / "records"), data_(path / "data") {}
+  [[nodiscard]] std::filesystem::path get_data_path(std::uint64_t id) const {
+    return data_ / std::to_string(id);
+  }
+
+  std::filesystem::path records_;
+  std::filesystem::path data_;
+};
+
+}  // namespace rackpool::snapshotter

@@ -1,0 +1,5 @@
+# Files, processes, queues and buffers that several services use.
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_library(rackpool_support STATIC ${sources})
+target_link_libraries(rackpool_support PUBLIC rackpool_core)

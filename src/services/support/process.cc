@@ -1,0 +1,85 @@
+#include "services/support/process.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+
+namespace rackpool::mount {
+
+Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
+                            const SpawnOptions& options) {
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  // The copies lie above every target number, so that no dup2 overwrites a later source.
+  const int descriptor_end = kFirstInheritedDescriptor + options.descriptors.size();
+  std::vector<FileDescriptor> copies;
+  for (int target = kFirstInheritedDescriptor; const int source : options.descriptors) {
+    copies.emplace_back(::fcntl(source, F_DUPFD_CLOEXEC, descriptor_end));
+    ::posix_spawn_file_actions_adddup2(&actions, copies.back().get(), target++);
+  }
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, descriptor_end);
+  if (options.is_detached) {
+    for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+      ::posix_spawn_file_actions_addopen(&actions, stream, "/dev/null", O_RDWR, 0);
+    }
+  }
+
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::posix_spawnattr_setsigmask(&attributes, &signals);
+  ::sigfillset(&signals);
+  ::posix_spawnattr_setsigdefault(&attributes, &signals);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF |
+                                              (options.is_detached ? POSIX_SPAWN_SETSID : 0));
+
+  std::vector<char*> pointers(arguments.size() + 1);
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    pointers[index] = const_cast<char*>(arguments[index].c_str());
+  }
+  pid_t pid = 0;
+  const int error =
+      ::posix_spawnp(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
+  ::posix_spawnattr_destroy(&attributes);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (error == 0) return pid;
+  return make_error(ErrorCode::io_error, concatenate("start ", arguments[0], ": ",
+                                                     std::generic_category().message(error)));
+}
+
+Status run_process(const std::vector<std::string>& arguments, std::vector<int> descriptors) {
+  RACKPOOL_ASSIGN(
+      pid, spawn_process(arguments, {.is_detached = true, .descriptors = std::move(descriptors)}));
+  int status = 0;
+  TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
+  if (status == 0) return {};
+  return make_error(ErrorCode::io_error, concatenate(arguments.front(), " failed on ",
+                                                     arguments.back(), " with status ", status));
+}
+
+Status remove_container_files(const std::filesystem::path& path) {
+  return run_process({"rm", "-rf", "--one-file-system", "--", path});
+}
+
+void close_descriptors_except(std::vector<int> kept) {
+  const int null_device = ::open("/dev/null", O_RDWR);
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (std::ranges::find(kept, stream) == kept.end()) ::dup2(null_device, stream);
+  }
+  std::ranges::sort(kept);
+  int first = kFirstInheritedDescriptor;
+  for (const int number : kept) {
+    if (number > first) ::close_range(first, number - 1, 0);
+    first = std::max(first, number + 1);
+  }
+  ::closefrom(first);
+}
+
+}  // namespace rackpool::mount

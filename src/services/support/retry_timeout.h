@@ -1,0 +1,56 @@
+// The timeout of the reads that wait for one thing, such as a registry or a rejoin.
+//
+// When a read fails, the kernel repeats it once for each process that waits for the same page. A
+// repeat must not wait for a second timeout, so a read that arrives within kRepeatInterval of an
+// expired one has expired too.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <mutex>
+
+#include "core/base/runtime.h"
+
+namespace rackpool::image {
+
+// Thread-safe.
+class RetryTimeout {
+ public:
+  explicit RetryTimeout(Duration timeout) : timeout_(timeout) {}
+
+  [[nodiscard]] Duration get_duration() const { return timeout_; }
+
+  [[nodiscard]] bool has_expired(TimePoint arrival_time) const {
+    const std::lock_guard lock(mutex_);
+    return std::chrono::steady_clock::now() - arrival_time >= timeout_ ||
+           std::ranges::any_of(repeat_intervals_, [&](const Interval& interval) {
+             return arrival_time >= interval.start_time && arrival_time < interval.end_time;
+           });
+  }
+
+  // Records that a read fails because it has expired.
+  void record_expiry() {
+    const std::lock_guard lock(mutex_);
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (repeat_intervals_.empty() || now >= repeat_intervals_.back().end_time) {
+      repeat_intervals_.push_back({.start_time = now});
+    }
+    repeat_intervals_.back().end_time = now + kRepeatInterval;
+    while (now - repeat_intervals_.front().end_time > timeout_) repeat_intervals_.pop_front();
+  }
+
+ private:
+  static constexpr Duration kRepeatInterval = std::chrono::milliseconds(500);
+
+  struct Interval {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
+  const Duration timeout_;
+  mutable std::mutex mutex_;
+  // A repeat may still be waiting for its one attempt when a later interval begins.
+  std::deque<Interval> repeat_intervals_;
+};
+
+}  // namespace rackpool::image

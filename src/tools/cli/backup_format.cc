@@ -1,0 +1,128 @@
+#include "tools/cli/backup_format.h"
+
+#include <xxhash.h>
+
+#include <cstring>
+
+#include "core/base/errors.h"
+
+namespace rackpool::cli {
+namespace {
+
+constexpr std::string_view kMagic = "RackPool export\n";
+constexpr char kFormatVersion = 1;
+
+struct BlockHeader {
+  std::uint64_t payload_bytes;
+  std::uint64_t checksum;
+};
+
+struct [[gnu::packed]] RecordHeader {
+  std::uint8_t tenant_bytes;
+  std::uint16_t key_bytes;
+  std::uint32_t value_bytes;
+};
+
+constexpr std::size_t kMaxPayloadBytes =
+    kBackupBlockBytes + sizeof(RecordHeader) + kMaxTenantBytes + kMaxKeyBytes + kMaxValueBytes;
+
+std::uint64_t compute_checksum(std::string_view payload, std::uint64_t previous_checksum) {
+  return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
+}
+
+}  // namespace
+
+void append_record(const BackupRecord& record, std::string& payload) {
+  const RecordHeader header{static_cast<std::uint8_t>(record.key.tenant.size()),
+                            static_cast<std::uint16_t>(record.key.name.size()),
+                            static_cast<std::uint32_t>(record.value.size())};
+  payload.append(reinterpret_cast<const char*>(&header), sizeof header)
+      .append(record.key.tenant)
+      .append(record.key.name)
+      .append(reinterpret_cast<const char*>(record.value.data()), record.value.size());
+}
+
+Result<BackupRecord> take_record(std::string_view& payload) {
+  RecordHeader header{};
+  std::memcpy(&header, payload.data(), std::min(sizeof header, payload.size()));
+  if (payload.size() <
+      sizeof header + header.tenant_bytes + header.key_bytes + header.value_bytes) {
+    return make_error(ErrorCode::corrupt, "a record of the export extends beyond its block");
+  }
+  const auto take_bytes = [&](std::size_t size) {
+    return std::exchange(payload, payload.substr(size)).substr(0, size);
+  };
+  take_bytes(sizeof header);
+  return BackupRecord{{take_bytes(header.tenant_bytes), take_bytes(header.key_bytes)},
+                      to_bytes(take_bytes(header.value_bytes))};
+}
+
+Status BackupWriter::write_header(std::string_view tenant) {
+  std::fwrite(kMagic.data(), 1, kMagic.size(), file_);
+  return write_block(concatenate(kFormatVersion, tenant));
+}
+
+Status BackupWriter::write_block(std::string_view payload) {
+  const std::scoped_lock lock(mutex_);
+  checksum_ = compute_checksum(payload, checksum_);
+  const BlockHeader header{payload.size(), checksum_};
+  if (std::fwrite(&header, sizeof header, 1, file_) != 1 ||
+      std::fwrite(payload.data(), 1, payload.size(), file_) != payload.size() ||
+      std::fflush(file_) != 0) {
+    return make_system_error(concatenate("cannot write ", name_));
+  }
+  return {};
+}
+
+Status BackupReader::read_bytes(void* output, std::size_t size) {
+  const std::size_t byte_count = std::fread(output, 1, size, file_);
+  offset_ += byte_count;
+  if (byte_count == size) return {};
+  if (std::ferror(file_) != 0) return make_system_error(concatenate("cannot read ", name_));
+  return make_error(ErrorCode::corrupt,
+                    concatenate(name_, " is truncated after ", offset_, " bytes"));
+}
+
+Result<std::string> BackupReader::read_header() {
+  std::string text(kMagic);
+  const Status status = read_bytes(text.data(), text.size());
+  if (text != kMagic) {
+    return make_error(ErrorCode::corrupt, concatenate(name_, " is not a RackPool export"));
+  }
+  if (!status) return tl::unexpected(status.error());
+  RACKPOOL_TRY(read_block(text));
+  if (text[0] != kFormatVersion) {
+    return make_error(ErrorCode::corrupt,
+                      concatenate(name_, " has export format version ", +text[0],
+                                  "; this release reads ", +kFormatVersion));
+  }
+  return text.substr(1);
+}
+
+Result<bool> BackupReader::read_block(std::string& payload) {
+  const std::scoped_lock lock(mutex_);
+  if (last_result_.value_or(false)) last_result_ = read_next_block(payload);
+  return last_result_;
+}
+
+Result<bool> BackupReader::read_next_block(std::string& payload) {
+  const auto make_damage_error = [this, block_offset = offset_](std::string_view cause) {
+    return make_error(ErrorCode::corrupt,
+                      concatenate(name_, " is damaged: the block at byte ", block_offset, cause));
+  };
+  BlockHeader header{};
+  RACKPOOL_TRY(read_bytes(&header, sizeof header));
+  if (header.payload_bytes > kMaxPayloadBytes) {
+    return make_damage_error(concatenate(" claims a size of ", header.payload_bytes, " bytes"));
+  }
+  payload.resize(header.payload_bytes);
+  RACKPOOL_TRY(read_bytes(payload.data(), payload.size()));
+  checksum_ = compute_checksum(payload, checksum_);
+  if (checksum_ != header.checksum) return make_damage_error(" has a wrong checksum");
+  if (payload.empty() && std::fgetc(file_) != EOF) {
+    return make_damage_error(" ends the export, but more bytes follow");
+  }
+  return !payload.empty();
+}
+
+}  // namespace rackpool::cli

@@ -1,0 +1,44 @@
+// What the commands that pull an image have in common.
+#pragma once
+
+#include "services/registry/manifest.h"
+#include "tools/cli/command.h"
+
+namespace rackpool::cli {
+
+struct PulledImage {
+  // The expanded reference and the manifest's digest.
+  std::string reference;
+  std::string digest;
+  registry::RuntimeConfig runtime_config;
+  // The read-only root, if the image was mounted.
+  std::filesystem::path root_directory;
+};
+
+enum class ImageAction {
+  pull,
+  // Also fetches the pages that were evicted.
+  prefetch,
+  // Mounts the image until `rackpool remove`.
+  mount,
+  // Mounts the image until its last container has been gone for a while.
+  mount_for_container,
+};
+
+// The arguments IMAGE, --auth-file and --quiet.
+class ImageRequest {
+ public:
+  void add_options(CLI::App& parser);
+
+  // Has the node perform `action`. Shows the pull's progress if standard error is a terminal, and
+  // for `pull` and `prefetch` also if it is not.
+  [[nodiscard]] Result<PulledImage> send_request(const GlobalOptions& options,
+                                                 ImageAction action) const;
+
+ private:
+  std::string image_;
+  std::string auth_file_;
+  bool is_quiet_ = false;
+};
+
+}  // namespace rackpool::cli

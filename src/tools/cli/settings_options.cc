@@ -1,0 +1,60 @@
+#include "tools/cli/settings_options.h"
+
+namespace rackpool::cli {
+namespace {
+
+template <typename Handle>
+Result<Handle> open_pool(const SettingsOptions& settings_options, const GlobalOptions& options,
+                         Result<Handle> (*open)(const PoolLocation&)) {
+  RACKPOOL_ASSIGN(settings, settings_options.load_settings());
+  Result<Handle> handle =
+      open({options.rack_directory, settings.pool_address, settings.credentials_directory});
+  if (!has_error(handle, ErrorCode::not_found)) return handle;
+  return make_error(ErrorCode::unavailable,
+                    concatenate("no rack is up in ", options.rack_directory.native(), " (",
+                                handle.error().describe(), ")"));
+}
+
+}  // namespace
+
+void SettingsOptions::add_options(CLI::App& parser, daemon::SettingScope scope) {
+  parser.add_option("--config", settings_file_, "TOML settings, which flags override")
+      ->type_name("FILE");
+  daemon::Settings settings;
+  for (const daemon::SettingField& field : daemon::list_setting_fields(settings)) {
+    if ((field.scopes & scope) == 0) continue;
+    const auto store_text = [this, key = field.key](const std::string& text) {
+      text_by_key_[key] = text;
+    };
+    parser.add_option_function<std::string>(field.flag, store_text, field.description)
+        ->type_name(field.get_type_name());
+  }
+}
+
+Result<daemon::Settings> SettingsOptions::load_settings() const {
+  RACKPOOL_ASSIGN(settings, settings_file_.empty() ? daemon::Settings()
+                                                   : daemon::load_settings(settings_file_));
+  for (const daemon::SettingField& field : daemon::list_setting_fields(settings)) {
+    const auto text = text_by_key_.find(field.key);
+    if (text == text_by_key_.end()) continue;
+    settings.explicit_keys.insert(field.key);
+    if (const Status status = field.assign_text(text->second, std::filesystem::current_path());
+        !status) {
+      return make_error(status.error().code, concatenate(field.flag, ": ", status.error().message));
+    }
+  }
+  RACKPOOL_TRY(daemon::validate_settings(settings));
+  return std::move(settings);
+}
+
+Result<Inspector> SettingsOptions::open_inspector(const GlobalOptions& options) const {
+  return open_pool<Inspector>(*this, options, Inspector::open);
+}
+
+Result<Node> SettingsOptions::join_rack(const GlobalOptions& options) const {
+  return open_pool<Node>(*this, options, [](const PoolLocation& location) {
+    return Node::join({.location = location});
+  });
+}
+
+}  // namespace rackpool::cli

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "rackpool/node.h"
+#include "rackpool/pool.h"
+#include "services/daemon/settings.h"
+#include "tools/cli/command.h"
+
+namespace rackpool::cli {
+
+// --config, and the flags that override that file's settings.
+class SettingsOptions {
+ public:
+  void add_options(CLI::App& parser, daemon::SettingScope scope);
+  [[nodiscard]] Result<daemon::Settings> load_settings() const;
+  // Connects to the pool that --pool-address names, or else to the rack's pool.
+  [[nodiscard]] Result<Inspector> open_inspector(const GlobalOptions& options) const;
+  // Joins that pool as an application.
+  [[nodiscard]] Result<Node> join_rack(const GlobalOptions& options) const;
+
+ private:
+  std::string settings_file_;
+  std::map<std::string, std::string> text_by_key_;
+};
+
+}  // namespace rackpool::cli

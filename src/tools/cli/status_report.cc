@@ -1,0 +1,139 @@
+#include "tools/cli/status_report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/units.h"
+#include "services/daemon/pool_status.h"
+#include "services/support/files.h"
+#include "tools/cli/table.h"
+#include "tools/rack/process.h"
+
+namespace rackpool::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json get_process_id_json(const daemon::ProcessLayout& layout) {
+  const std::optional<pid_t> pid = rack::find_process_id(layout);
+  return pid ? Json(*pid) : Json();
+}
+
+Json make_node_json(const daemon::RackLayout& rack, const NodeStatus& node) {
+  const daemon::ProcessLayout layout = rack.get_node(node.id);
+  const bool is_local = ::access(layout.directory.c_str(), F_OK) == 0;
+  const Result<std::string> metrics_address = daemon::read_file(layout.get_metrics_address_file());
+  return {{"id", node.id},
+          {"state", daemon::get_state_name(node.state)},
+          {"incarnation", node.incarnation},
+          {"pid", get_process_id_json(layout)},
+          {"snapshotter_socket", is_local ? Json(layout.get_snapshotter_socket()) : Json()},
+          {"metrics_address", metrics_address ? Json(*metrics_address) : Json()},
+          {"is_revoked", node.is_revoked},
+          {"is_quarantined", node.is_quarantined},
+          {"quarantined_bytes", node.quarantined_bytes},
+          {"pinned_bytes", node.pinned_bytes},
+          {"lag_epochs", node.lag_epochs},
+          {"owned_bytes", node.owned_bytes},
+          {"exposed_bytes", node.exposed_bytes},
+          {"value_bytes", node.value_bytes},
+          {"page_bytes", node.page_bytes},
+          {"pending_reclaim_bytes", node.pending_reclaim_bytes},
+          {"page_hit_count", node.page_hit_count},
+          {"page_miss_count", node.page_miss_count}};
+}
+
+Json make_pool_json(const daemon::RackLayout& rack, const PoolStatus& status) {
+  using Milliseconds = std::chrono::duration<double, std::milli>;
+  const PoolOptions& options = status.options;
+  return {{"id", fmt::format("{:016x}", status.pool_id)},
+          {"capacity_bytes", status.capacity_bytes},
+          {"free_bytes", status.free_bytes},
+          {"pending_reclaim_bytes", status.pending_reclaim_bytes},
+          {"free_segment_bytes", status.free_segment_bytes},
+          {"unrecovered_segment_count", status.unrecovered_segment_count},
+          {"quarantined_bytes", daemon::PoolTotals(status).quarantined_bytes},
+          {"pinned_bytes", status.pinned_bytes},
+          {"is_native", options.is_native},
+          {"epoch", status.epoch},
+          {"safe_epoch", status.safe_epoch},
+          {"pid", get_process_id_json(rack.get_pool_process())},
+          {"node_count", options.node_count},
+          {"index_capacity", options.index_capacity},
+          {"segment_bytes", options.segment_bytes},
+          {"renew_deadline_ms", Milliseconds(options.renew_deadline).count()},
+          {"lease_duration_ms", Milliseconds(options.lease_duration).count()},
+          {"tick_interval_ms", Milliseconds(options.tick_interval).count()},
+          {"cache_mode", options.cache_mode == CacheMode::fast ? "fast" : "adversarial"}};
+}
+
+TableRow make_node_row(const daemon::RackLayout& rack, const NodeStatus& node) {
+  const std::optional<pid_t> pid = rack::find_process_id(rack.get_node(node.id));
+  TableRow row{fmt::to_string(fmt::underlying(node.id)),
+               node.is_quarantined ? "quarantined" : daemon::get_state_name(node.state),
+               pid ? fmt::to_string(*pid) : "-", fmt::to_string(fmt::underlying(node.incarnation))};
+  if (node.state != NodeState::live) return row;
+  row.insert(row.end(),
+             {fmt::to_string(node.lag_epochs), format_size(node.value_bytes),
+              format_size(node.page_bytes), format_size(node.pending_reclaim_bytes),
+              format_percentage(node.page_hit_count, node.page_hit_count + node.page_miss_count)});
+  return row;
+}
+
+std::string describe_grace_period(const PoolStatus& status, const daemon::PoolTotals& totals) {
+  std::string text = fmt::format("epoch {}, safe epoch {}", status.epoch, status.safe_epoch);
+  if (const auto& node = totals.slowest_node; node && node->lag_epochs > 0) {
+    text += fmt::format("; held back most by node {} (lag {}, about {})", fmt::underlying(node->id),
+                        node->lag_epochs,
+                        format_duration(status.options.tick_interval * node->lag_epochs));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_pool_summary(const PoolStatus& status) {
+  const daemon::PoolTotals totals(status);
+  const std::uint64_t used_bytes =
+      status.capacity_bytes - std::min(status.free_bytes, status.capacity_bytes);
+  const std::string quarantine =
+      status.options.is_native
+          ? fmt::format(", {} pinned, {} quarantined", format_size(status.pinned_bytes),
+                        format_size(totals.quarantined_bytes))
+          : "";
+  return format_table(
+      {{"Nodes:",
+        fmt::format("{} live, {} fenced, {} absent", totals.get_node_count(NodeState::live),
+                    totals.get_node_count(NodeState::fenced),
+                    totals.get_node_count(NodeState::absent))},
+       {"Pool:", fmt::format("{} of {} used ({}), {} awaiting reclamation{}",
+                             format_size(used_bytes), format_size(status.capacity_bytes),
+                             format_percentage(used_bytes, status.capacity_bytes),
+                             format_size(status.pending_reclaim_bytes), quarantine)},
+       {"Contents:",
+        fmt::format("{} of values, {} of pages, page hit ratio {}", format_size(totals.value_bytes),
+                    format_size(totals.page_bytes),
+                    format_percentage(totals.page_hit_count,
+                                      totals.page_hit_count + totals.page_miss_count))},
+       {"Leases:", fmt::format("renew deadline {}, lease duration {}",
+                               format_duration(status.options.renew_deadline),
+                               format_duration(status.options.lease_duration))},
+       {"Grace period:", describe_grace_period(status, totals)}});
+}
+
+std::string format_node_table(const daemon::RackLayout& rack, std::span<const NodeStatus> nodes) {
+  std::vector<TableRow> rows{
+      {"NODE", "STATE", "PID", "INCARNATION", "LAG", "VALUES", "PAGES", "RECLAIM", "HIT RATIO"}};
+  for (const NodeStatus& node : nodes) rows.push_back(make_node_row(rack, node));
+  return format_table(rows);
+}
+
+std::string format_status_json(const daemon::RackLayout& rack, const PoolStatus& status) {
+  Json nodes = Json::array();
+  for (const NodeStatus& node : status.nodes) nodes.push_back(make_node_json(rack, node));
+  const Json document{{"pool", make_pool_json(rack, status)}, {"nodes", std::move(nodes)}};
+  return document.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace rackpool::cli

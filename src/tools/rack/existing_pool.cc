@@ -1,0 +1,56 @@
+#include "tools/rack/existing_pool.h"
+
+#include "core/base/errors.h"
+#include "core/base/units.h"
+
+namespace rackpool::rack {
+namespace {
+
+std::string describe_value(const daemon::SettingField& field) {
+  if (const auto* size = std::get_if<daemon::SizeTarget>(&field.target)) {
+    return format_size(*size->byte_count);
+  }
+  if (const auto* duration = std::get_if<Duration*>(&field.target))
+    return format_duration(**duration);
+  return field.format_value();
+}
+
+}  // namespace
+
+Status check_pool_matches(daemon::Settings settings, const PoolOptions& existing) {
+  if (existing.is_native != settings.is_native()) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the existing pool was created ",
+                                  existing.is_native ? "with" : "without", " --transport native"));
+  }
+  daemon::Settings actual = settings;
+  actual.pool = existing;
+  // A pool's size is rounded down to whole segments.
+  if (settings.pool.pool_bytes - existing.pool_bytes < existing.segment_bytes) {
+    settings.pool.pool_bytes = existing.pool_bytes;
+  }
+  daemon::Settings defaults;
+  const auto expected_fields = daemon::list_setting_fields(settings);
+  const auto actual_fields = daemon::list_setting_fields(actual);
+  const auto default_fields = daemon::list_setting_fields(defaults);
+  for (std::size_t index = 0; index < expected_fields.size(); ++index) {
+    const daemon::SettingField& field = expected_fields[index];
+    const std::string value = field.format_value();
+    // Where the default is zero, that value lets RackPool choose.
+    const bool is_automatic =
+        value.starts_with('0') && value == default_fields[index].format_value();
+    if (!settings.explicit_keys.contains(field.key) || is_automatic ||
+        value == actual_fields[index].format_value()) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate(field.flag, " (", field.key, ") is ", describe_value(field),
+                    ", but the existing pool has ", describe_value(actual_fields[index]),
+                    ", which is fixed at creation; omit the setting, or move the values to a new "
+                    "pool with 'rackpool export' and 'rackpool import'"));
+  }
+  return {};
+}
+
+}  // namespace rackpool::rack

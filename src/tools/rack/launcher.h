@@ -1,0 +1,36 @@
+// Starts the processes of a rack on this machine. tools/rack/teardown.h stops them.
+#pragma once
+
+#include <span>
+
+#include "services/daemon/layout.h"
+#include "services/daemon/settings.h"
+
+namespace rackpool::rack {
+
+// Creates the pool, starts every process and returns when all nodes are live. A failure leaves
+// nothing behind.
+[[nodiscard]] Status start_rack(const daemon::RackLayout& rack, const daemon::Settings& settings);
+
+// Kills the processes that are running, starts new ones with the same settings, and returns when
+// those are ready.
+[[nodiscard]] Status restart_nodes(const daemon::RackLayout& rack,
+                                   std::span<const NodeId> node_ids);
+[[nodiscard]] Status restart_pool_process(const daemon::RackLayout& rack);
+
+enum class StartMode {
+  // Replaces the calling process, and returns only on failure.
+  foreground,
+  // Returns when the new process is ready.
+  detached,
+};
+
+// Starts only the pool process, on the rack's pool if it has one and otherwise on a new one.
+[[nodiscard]] Status start_pool_process(const daemon::RackLayout& rack, daemon::Settings settings,
+                                        StartMode mode);
+// Starts only the node `settings.node_id`, which joins the pool at `settings.pool_address` or, if
+// that is empty, the rack's pool.
+[[nodiscard]] Status start_node(const daemon::RackLayout& rack, const daemon::Settings& settings,
+                                StartMode mode);
+
+}  // namespace rackpool::rack

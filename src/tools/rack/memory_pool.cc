@@ -1,0 +1,151 @@
+#include "tools/rack/memory_pool.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <fstream>
+#include <thread>
+
+#include "core/base/cores.h"
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "core/base/runtime.h"
+#include "core/base/units.h"
+
+namespace rackpool::rack {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The link `pool` is made first and removed last, so its target records what to clean up.
+constexpr const char* kMountPointName = "pool-memory";
+constexpr std::string_view kSharedMemoryPrefix = "/dev/shm/rackpool-";
+
+std::uint64_t get_available_memory_bytes() {
+  std::ifstream memory_info("/proc/meminfo");
+  std::string field;
+  while (memory_info >> field && field != "MemAvailable:") {
+  }
+  std::uint64_t kibibyte_count = 0;
+  memory_info >> kibibyte_count;
+  // In a container, this is the container's limit. The word "max" stands for none.
+  std::uint64_t limit_bytes = 0;
+  if (!(std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes)) return kibibyte_count << 10;
+  return std::min(kibibyte_count << 10, limit_bytes);
+}
+
+Status check_capacity(std::uint64_t required_bytes, std::uint64_t available_bytes,
+                      std::string_view resource) {
+  if (required_bytes <= available_bytes) return {};
+  return make_error(ErrorCode::full,
+                    concatenate("the pool needs ", format_size(required_bytes), ", but ", resource,
+                                " has only ", format_size(available_bytes), " available"));
+}
+
+Status create_pool_link(const fs::path& link, const fs::path& target) {
+  if (::symlink(target.c_str(), link.c_str()) == 0) return {};
+  if (errno == EEXIST) {
+    return make_error(ErrorCode::conflict, concatenate(link.native(), " already exists"));
+  }
+  return make_system_error(concatenate("cannot create ", link.native()));
+}
+
+// Returns false if this process is not permitted to mount file systems.
+Result<bool> mount_huge_page_tmpfs(const fs::path& mount_point) {
+  if (::mkdir(mount_point.c_str(), 0700) != 0) {
+    return make_system_error(concatenate("cannot create ", mount_point.native()));
+  }
+  if (::mount("rackpool", mount_point.c_str(), "tmpfs", MS_NOSUID | MS_NODEV | MS_NOEXEC,
+              "huge=always,size=100%,mode=0700") == 0) {
+    return true;
+  }
+  ::rmdir(mount_point.c_str());
+  return false;
+}
+
+// The first touch of a huge page can take milliseconds, under a kernel lock that other nodes' read
+// sections wait for, or in an event loop of the pool process. See journal/slow-networks.md.
+Status populate_pool(const fs::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) return make_system_error(concatenate("cannot open ", path.native()));
+  constexpr std::size_t kPartBytes = std::size_t{64} << 20;
+  const std::size_t size = ::lseek(file.get(), 0, SEEK_END);
+  void* const mapping = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (mapping == MAP_FAILED) return make_system_error("cannot map the pool");
+  std::atomic<std::size_t> next_offset{0};
+  std::vector<std::jthread> threads(get_core_count());
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t offset = 0; (offset = next_offset.fetch_add(kPartBytes)) < size;) {
+        ::madvise(static_cast<std::byte*>(mapping) + offset, std::min(kPartBytes, size - offset),
+                  MADV_POPULATE_WRITE);
+      }
+    });
+  }
+  threads.clear();
+  ::munmap(mapping, size);
+  return {};
+}
+
+Status create_checked_pool(const fs::path& path, const PoolOptions& options) {
+  const std::uint64_t space_bytes = fs::space(path.parent_path()).available;
+  const auto check_size = [&](std::uint64_t size) -> Status {
+    RACKPOOL_TRY(check_capacity(size, get_available_memory_bytes(), "this machine's memory"));
+    return check_capacity(size, space_bytes, path.parent_path().native());
+  };
+  RACKPOOL_TRY(check_size(options.pool_bytes));
+  // The file also holds the control region.
+  RACKPOOL_ASSIGN(file_bytes, compute_pool_file_bytes(options));
+  RACKPOOL_TRY(check_size(file_bytes));
+  RACKPOOL_TRY(create_pool(path, options));
+  return populate_pool(path);
+}
+
+Status create_pool_behind_link(const fs::path& rack_directory, const PoolOptions& options) {
+  RACKPOOL_ASSIGN(is_mounted, mount_huge_page_tmpfs(rack_directory / kMountPointName));
+  if (is_mounted) return create_checked_pool(rack_directory / kMountPointName / "pool", options);
+  const fs::path path =
+      concatenate(kSharedMemoryPrefix, std::hex, get_system_runtime().get_random());
+  ::unlink((rack_directory / "pool").c_str());
+  RACKPOOL_TRY(create_pool_link(rack_directory / "pool", path));
+  return create_checked_pool(path, options);
+}
+
+}  // namespace
+
+Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& options) {
+  std::error_code error;
+  if (fs::create_directories(rack_directory, error)) ::chmod(rack_directory.c_str(), 0700);
+  RACKPOOL_TRY(create_pool_link(rack_directory / "pool", fs::path(kMountPointName) / "pool"));
+  Status status = create_pool_behind_link(rack_directory, options);
+  if (!status) std::ignore = remove_memory_pool(rack_directory);
+  return status;
+}
+
+Status remove_memory_pool(const fs::path& rack_directory) {
+  const fs::path link = rack_directory / "pool";
+  std::error_code error;
+  const fs::path target = fs::read_symlink(link, error);
+  if (target == fs::path(kMountPointName) / "pool") {
+    const fs::path mount_point = rack_directory / kMountPointName;
+    ::umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+    if (::rmdir(mount_point.c_str()) != 0 && errno != ENOENT && errno != ENOTEMPTY) {
+      return make_system_error(concatenate("cannot remove ", mount_point.native()));
+    }
+  } else if (target.native().starts_with(kSharedMemoryPrefix) &&
+             target.parent_path() == "/dev/shm") {
+    if (::unlink(target.c_str()) != 0 && errno != ENOENT) {
+      return make_system_error(concatenate("cannot remove ", target.native()));
+    }
+  } else {
+    return {};
+  }
+  if (::unlink(link.c_str()) == 0) return {};
+  return make_system_error(concatenate("cannot remove ", link.native()));
+}
+
+}  // namespace rackpool::rack

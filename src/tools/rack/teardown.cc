@@ -1,0 +1,150 @@
+#include "tools/rack/teardown.h"
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "core/base/errors.h"
+#include "core/base/file_descriptor.h"
+#include "core/base/units.h"
+#include "services/container/container.h"
+#include "services/mount/containerd_containers.h"
+#include "services/mount/fuse/keeper.h"
+#include "tools/rack/memory_pool.h"
+#include "tools/rack/process.h"
+
+namespace rackpool::rack {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using daemon::ProcessLayout;
+
+constexpr Duration kLeaveTimeout = std::chrono::seconds(5);
+constexpr Duration kSignalTimeout = std::chrono::seconds(30);
+
+Result<std::vector<Process>> find_processes(std::span<const ProcessLayout> layouts) {
+  raise_descriptor_limit();
+  std::vector<Process> processes;
+  for (const ProcessLayout& layout : layouts) {
+    RACKPOOL_ASSIGN(process, Process::find_lock_holder(layout));
+    if (process) processes.push_back(std::move(*process));
+  }
+  return processes;
+}
+
+Result<std::vector<Process>> signal_processes(std::span<const ProcessLayout> layouts,
+                                              int signal_number) {
+  RACKPOOL_ASSIGN(processes, find_processes(layouts));
+  for (const Process& process : processes) RACKPOOL_TRY(process.send_signal(signal_number));
+  return std::move(processes);
+}
+
+template <typename Predicate>
+bool wait_until_all(const std::vector<Process>& processes, Duration timeout, Predicate predicate) {
+  const TimePoint deadline = Clock::now() + timeout;
+  for (const Process& process : processes) {
+    while (!std::invoke(predicate, process)) {
+      if (Clock::now() >= deadline) return false;
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+  }
+  return true;
+}
+
+bool wait_for_exits(const std::vector<Process>& processes, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  return std::ranges::all_of(
+      processes, [&](const Process& process) { return process.wait_for_exit(deadline); });
+}
+
+tl::unexpected<Error> make_signal_timeout_error(std::string_view signal_name) {
+  return make_error(ErrorCode::timeout,
+                    concatenate("a process is still running ", format_duration(kSignalTimeout),
+                                " after ", signal_name));
+}
+
+mount::ContainerSelection select_all_containers(const daemon::RackLayout& rack) {
+  mount::ContainerSelection selection;
+  for (const NodeId node_id : list_local_nodes(rack)) {
+    selection.snapshots_directories.push_back(rack.get_node(node_id).get_snapshots_directory());
+  }
+  return selection;
+}
+
+Status check_no_containerd_containers(const daemon::RackLayout& rack) {
+  const std::size_t container_count =
+      mount::count_containerd_containers(select_all_containers(rack));
+  if (container_count == 0) return {};
+  return make_error(
+      ErrorCode::conflict,
+      concatenate("containerd has ", container_count, " running container",
+                  container_count == 1 ? "" : "s", " on the rack in ", rack.directory.native(),
+                  "; drain the node first, or kill the containers with --force"));
+}
+
+}  // namespace
+
+Status kill_processes(std::span<const ProcessLayout> layouts) {
+  RACKPOOL_ASSIGN(processes, signal_processes(layouts, SIGKILL));
+  if (wait_for_exits(processes, kSignalTimeout)) return {};
+  return make_signal_timeout_error("SIGKILL");
+}
+
+Status terminate_processes(std::span<const ProcessLayout> layouts) {
+  RACKPOOL_ASSIGN(processes, signal_processes(layouts, SIGTERM));
+  for (const Process& process : processes) RACKPOOL_TRY(process.send_signal(SIGCONT));
+  if (wait_for_exits(processes, kLeaveTimeout)) return {};
+  return kill_processes(layouts);
+}
+
+Status pause_processes(std::span<const ProcessLayout> layouts) {
+  RACKPOOL_ASSIGN(processes, signal_processes(layouts, SIGSTOP));
+  if (wait_until_all(processes, kSignalTimeout, &Process::is_stopped)) return {};
+  return make_signal_timeout_error("SIGSTOP");
+}
+
+Status resume_processes(std::span<const ProcessLayout> layouts) {
+  RACKPOOL_TRY(signal_processes(layouts, SIGCONT));
+  return {};
+}
+
+Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*rack_lock*/,
+                        const StopOptions& options) {
+  std::vector<ProcessLayout> layouts;
+  for (const NodeId node_id : list_local_nodes(rack)) layouts.push_back(rack.get_node(node_id));
+  layouts.push_back(rack.get_pool_process());
+  const std::span nodes = std::span(layouts).first(layouts.size() - 1);
+  RACKPOOL_ASSIGN(processes, find_processes(layouts));
+  // Nodes need the pool process in order to leave.
+  RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
+  RACKPOOL_TRY(terminate_processes(nodes));
+  RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
+  // After the nodes, so that containerd can start no replacement.
+  mount::kill_containerd_containers(select_all_containers(rack));
+  for (const ProcessLayout& node : nodes) {
+    mount::kill_containers(node.get_containers_directory());
+    RACKPOOL_TRY(mount::remove_mount(node.get_mount_directory()));
+  }
+  RACKPOOL_TRY(detach_rack_mounts(rack));
+  for (const ProcessLayout& node : nodes) {
+    RACKPOOL_TRY(mount::remove_containers(node.get_containers_directory()));
+  }
+  RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy));
+  wait_until_all(processes, options.reap_timeout, std::not_fn(&Process::has_pid));
+  return {};
+}
+
+Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& options) {
+  Result<FileDescriptor> lock = lock_rack(rack);
+  if (has_error(lock, ErrorCode::not_found)) return false;
+  RACKPOOL_TRY(lock);
+  if (!has_rack_files(rack) && !has_kept_snapshots(rack)) {
+    if (errno == EACCES) return make_system_error(rack.get_nodes_directory().native());
+    // A program that uses only create_memory_pool may have crashed.
+    return remove_memory_pool(rack.directory).map([] { return false; });
+  }
+  if (!options.kills_containerd_containers) RACKPOOL_TRY(check_no_containerd_containers(rack));
+  return stop_locked_rack(rack, *lock, options).map([] { return true; });
+}
+
+}  // namespace rackpool::rack

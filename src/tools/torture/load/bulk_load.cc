@@ -1,0 +1,124 @@
+#include "tools/torture/load/bulk_load.h"
+
+namespace rackpool::torture {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxBulkValueBytes = 400;
+// A client that falls further behind drops the rest.
+constexpr double kMaxBacklogSeconds = 0.5;
+// One in this many batches records its lookups of recorded keys.
+constexpr std::uint64_t kBatchSampleInterval = 8;
+
+}  // namespace
+
+bool is_recorded_key(std::uint32_t key) {
+  return key < kFirstBulkKey || (key - kFirstBulkKey) % 251 == 0;
+}
+
+BulkLoad::BulkLoad(RecordingSession& session, const Workload& workload, std::uint32_t node)
+    : session_(session),
+      workload_(workload),
+      next_initial_rank_(node),
+      last_time_(get_timestamp()),
+      outputs_(kBatchSize * kMaxBulkValueBytes) {}
+
+Duration BulkLoad::run_due_calls() {
+  const Timestamp start = get_timestamp();
+  const double elapsed_s = static_cast<double>(start - std::exchange(last_time_, start)) / 1e9;
+  const auto add_due = [&](double& due, double rack_rate) {
+    const double rate = rack_rate / workload_.node_count;
+    due = std::min(due + (rate * elapsed_s), (rate * kMaxBacklogSeconds) + kBatchSize);
+  };
+  add_due(due_lookups_, workload_.load.bulk_lookups_per_s);
+  add_due(due_updates_, workload_.load.bulk_updates_per_s);
+
+  // Lookups and updates advance in proportion to their rates.
+  constexpr int kMaxStepCount = 4096;
+  bool has_due_call = true;
+  for (int step = 0; step < kMaxStepCount && has_due_call && session_.is_usable(); ++step) {
+    const bool is_batch_due = due_lookups_ >= kBatchSize;
+    const bool is_update_due = due_updates_ >= 1;
+    has_due_call = is_batch_due || is_update_due;
+    if (is_batch_due && (!is_update_due || due_lookups_ * workload_.load.bulk_updates_per_s >
+                                               due_updates_ * workload_.load.bulk_lookups_per_s)) {
+      due_lookups_ -= kBatchSize;
+      run_batch();
+    } else if (is_update_due) {
+      --due_updates_;
+      run_update();
+    }
+    if (step % 16 == 0 && Duration(get_timestamp() - start) > 50ms) break;
+  }
+  session_.record_progress(std::exchange(lookup_count_, 0), std::exchange(hit_count_, 0),
+                           std::exchange(update_count_, 0));
+  // The rack's wake-ups stay at 20,000 a second at most.
+  return has_due_call ? 0ms : std::max<Duration>(2ms, workload_.node_count * 50us);
+}
+
+void BulkLoad::run_batch() {
+  Random& random = session_.get_random();
+  std::array<std::uint32_t, kBatchSize> keys{};
+  for (std::size_t i = 0; i < kBatchSize; ++i) {
+    keys[i] = kFirstBulkKey + random.draw_skewed(workload_.load.bulk_key_count);
+    names_[i] = KeyName(keys[i]);
+    lookups_[i].key = names_[i].get_key();
+    lookups_[i].output = MutableBytes(outputs_).subspan(i * kMaxBulkValueBytes, kMaxBulkValueBytes);
+  }
+  Record batch = session_.begin_call(RecordKind::read);
+  const Status status = session_.get_session().get_batch(lookups_);
+  if (!status) {
+    session_.record_call(batch, status);
+    return;
+  }
+
+  const bool is_sampled = random.draw_one_in(kBatchSampleInterval);
+  records_.clear();
+  for (std::size_t i = 0; i < kBatchSize; ++i) {
+    const Result<ValueInfo>& result = lookups_[i].result;
+    ValueHeader header;
+    const Outcome outcome =
+        result ? verify_value(keys[i], result->size,
+                              lookups_[i].output.first(std::min(result->size, kMaxBulkValueBytes)),
+                              header)
+               : to_outcome(result.error().code);
+    if (is_answer(outcome) && !(is_sampled && is_recorded_key(keys[i]))) {
+      ++lookup_count_;
+      hit_count_ += outcome == Outcome::ok ? 1 : 0;
+      continue;
+    }
+    if (batch.end == 0) batch.end = get_timestamp();
+    Record& call = records_.emplace_back(batch);
+    call.subject = keys[i];
+    call.outcome = outcome;
+    call.value = header.id;
+    if (result) call.version = digest_version(result->version);
+  }
+  session_.append_records(records_);
+}
+
+void BulkLoad::run_update() {
+  Random& random = session_.get_random();
+  std::uint32_t rank = random.draw_skewed(workload_.load.bulk_key_count);
+  if (next_initial_rank_ < workload_.load.bulk_key_count && random.draw_one_in(2)) {
+    rank = std::exchange(next_initial_rank_, next_initial_rank_ + workload_.node_count);
+  }
+  const std::uint32_t key = kFirstBulkKey + rank;
+  const std::size_t size = random.draw_between(kMinValueBytes, kMaxBulkValueBytes);
+  if (is_recorded_key(key)) {
+    session_.put_value(key, size);
+    return;
+  }
+  const KeyName name(key);
+  const Result<Version> result = session_.get_session().put(
+      name.get_key(), session_.make_value(session_.make_header(key, size)));
+  if (result) {
+    ++update_count_;
+  } else {
+    // No read of this key is in the history, so the start of the call does not matter.
+    session_.record_call(session_.begin_call(RecordKind::put, key), result);
+  }
+}
+
+}  // namespace rackpool::torture

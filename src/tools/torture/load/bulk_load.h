@@ -1,0 +1,45 @@
+// Batched lookups and updates at millions of calls a second.
+//
+// Every value is verified. Only a sample of the keys, the hottest included, has a history: all of
+// their writes and some of their reads. Leaving out a read cannot make a history wrong.
+#pragma once
+
+#include "tools/torture/load/recording_session.h"
+#include "tools/torture/load/workload.h"
+
+namespace rackpool::torture {
+
+// Whether the writes of the key with this index are in the history.
+[[nodiscard]] bool is_recorded_key(std::uint32_t key);
+
+class BulkLoad {
+ public:
+  BulkLoad(RecordingSession& session, const Workload& workload, std::uint32_t node);
+
+  // Issues the calls that are due, for a few milliseconds at most. Returns how long to sleep.
+  [[nodiscard]] Duration run_due_calls();
+
+ private:
+  static constexpr std::size_t kBatchSize = 16;
+
+  void run_batch();
+  void run_update();
+
+  RecordingSession& session_;
+  const Workload& workload_;
+  // The next key of this node's share that has had no first value.
+  std::uint32_t next_initial_rank_;
+  Timestamp last_time_;
+  double due_lookups_ = 0;
+  double due_updates_ = 0;
+  // Since the last progress record.
+  std::uint64_t lookup_count_ = 0;
+  std::uint64_t hit_count_ = 0;
+  std::uint64_t update_count_ = 0;
+  std::array<KeyName, kBatchSize> names_;
+  std::array<Lookup, kBatchSize> lookups_;
+  std::vector<std::byte> outputs_;
+  std::vector<Record> records_;
+};
+
+}  // namespace rackpool::torture
