@@ -21,11 +21,11 @@ if(RACKPOOL_SANITIZER)
 endif()
 add_native_simulator_test(seeds --seed-count 3000)
 
-# One test for each row of the manual's table: | `mutant` | defect | promise | checker |
-set(manual ${PROJECT_SOURCE_DIR}/docs/native.md)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${manual})
+# One test for each row of mutants.md: | `mutant` | defect | promise | checker |
+set(mutant_table ${CMAKE_CURRENT_SOURCE_DIR}/mutants.md)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${mutant_table})
 set(row_pattern "^\\| `([a-z_]+)` \\|[^|]+\\| P[^|]+\\| `([a-z_]+)` \\|$")
-file(STRINGS ${manual} rows REGEX ${row_pattern})
+file(STRINGS ${mutant_table} rows REGEX ${row_pattern})
 foreach(row IN LISTS rows)
   string(REGEX MATCH ${row_pattern} row "${row}")
   add_native_simulator_test(mutant.${CMAKE_MATCH_1} --mutant ${CMAKE_MATCH_1}

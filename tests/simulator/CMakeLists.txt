@@ -42,11 +42,11 @@ foreach(scenario insert replace erase transaction lock page_load eviction cleani
                      --schedule-count ${schedule_count})
 endforeach()
 
-# One test for each row of the manual's table: | `mutant` | defect | promise | checker | features |
-set(manual ${PROJECT_SOURCE_DIR}/docs/simulator.md)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${manual})
+# One test for each row of mutants.md: | `mutant` | defect | promise | checker | features |
+set(mutant_table ${CMAKE_CURRENT_SOURCE_DIR}/mutants.md)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${mutant_table})
 set(row_pattern "^\\| `([a-z_]+)` \\|[^|]+\\| P[^|]+\\| `([a-z_]+)` \\| ([a-z_ ]+) \\|$")
-file(STRINGS ${manual} rows REGEX ${row_pattern})
+file(STRINGS ${mutant_table} rows REGEX ${row_pattern})
 foreach(row IN LISTS rows)
   string(REGEX MATCH ${row_pattern} row "${row}")
   separate_arguments(features UNIX_COMMAND ${CMAKE_MATCH_3})

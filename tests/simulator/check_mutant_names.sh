@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks that the manual lists exactly the mutants of the source, and that their names are in the
+# Checks that the mutants.md files list exactly the mutants of the source, and that their names are in the
 # simulation library but not in the release library.
 # Usage: check_mutant_names.sh SOURCE_DIRECTORY RELEASE_LIBRARY SIMULATION_LIBRARY
 set -euo pipefail
@@ -8,10 +8,10 @@ release_library=$2
 simulation_library=$3
 
 names=$(grep -rhoP '(?<!#define )RACKPOOL_MUTANT\(\K\w+' "$source_directory/src" | sort -u)
-documented_names=$(sed -sn '/^## Mutants/,/^## /p' "$source_directory"/docs/{simulator,native}.md |
+documented_names=$(cat "$source_directory"/tests/{simulator,native_simulator}/mutants.md |
   grep -oP '^\| .\K\w+(?=. \|[^|]+\| P\d)' | sort)
 if ! diff <(echo "$names") <(echo "$documented_names"); then
-  echo "the mutants in src/ (<) differ from the tables in docs/ (>)"
+  echo "the mutants in src/ (<) differ from the tables in tests/ (>)"
   exit 1
 fi
 if ! diff <(echo "$names") <(grep -aoF -f <(echo "$names") "$simulation_library" | sort -u); then
