@@ -2,6 +2,7 @@
 // show function only; tests/native_simulator checks the flushes and fences.
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <list>
 #include <thread>
 
@@ -167,6 +168,46 @@ TEST_F(NativeTest, OtherHostIsQuarantinedUntilAnOperatorConfirms) {
   EXPECT_THAT(fabric_->attach({}).error().message, HasSubstr("rackpool fence --node 0"));
   EXPECT_TRUE(fabric_->confirm_fence(NodeId{0}));
   EXPECT_TRUE(fabric_->attach({}));
+}
+
+TEST_F(NativeTest, ChildProcessDoesNotInheritTheLockOfAnIncarnation) {
+  const auto host = open_system_host(pool_.get_path()).value();
+  const Incarnation incarnation{kMaxNodeCount};
+  auto node_mapping = host->map_pool(incarnation).value();
+  auto server_mapping = host->map_pool_for_server().value();
+  const ChildProcess child([] { return pause(); });
+  std::this_thread::sleep_for(50ms);
+  EXPECT_TRUE(host->is_locked(incarnation));
+  node_mapping.reset();
+  server_mapping.reset();
+  EXPECT_TRUE(wait_until([&] { return !host->is_locked(incarnation); }));
+  EXPECT_TRUE(wait_until([&] { return host->map_pool_for_server().has_value(); }));
+}
+
+TEST_F(NativeTest, NodeThatRevokesItselfEndsItsQuarantineWithoutItsDestructor) {
+  const auto server = MailboxServer::start(make_other_host()).value();
+  TestPort port(*fabric_, runtime_, 0);
+  port.revoke_one(port.get_incarnation());
+  WordOperation load{.offset = Geometry::get_port_offset(NodeId{0})};
+  fabric_->open_inspection_link().value()->execute({&load, 1});
+  EXPECT_TRUE(PortWord::decode(load.result).is_free());
+}
+
+TEST_F(NativeTest, LinkOfAnEarlierPoolReleasesNoIncarnationOfTheNewOne) {
+  auto server = start_server().value();
+  auto old_link = fabric_->attach({}).value();
+  old_link->detach();
+  server.reset();
+  Geometry geometry = geometry_;
+  ++geometry.pool_id;
+  const TemporaryPool new_pool(geometry);
+  std::fstream(pool_.get_path()) << std::ifstream(new_pool.get_path()).rdbuf();
+
+  server = start_server().value();
+  TestPort port(*pool_.open_pool().value(), runtime_, 0);
+  ASSERT_EQ(port.get_incarnation(), old_link->get_incarnation());
+  old_link.reset();
+  EXPECT_TRUE(port.is_attached());
 }
 
 TEST_F(NativeTest, OnlyTheRequestLinesAndTheUnsealedTailAreWritable) {

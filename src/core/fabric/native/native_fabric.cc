@@ -62,6 +62,13 @@ bool NativeFabric::is_served_by_this_host() const {
   return ServerClaim(*mapping_, layout_, host_->get_id()).is_held();
 }
 
+Status NativeFabric::check_pool() const {
+  const std::byte* const pool_id = mapping_->for_loads + offsetof(PoolHeader, geometry.pool_id);
+  invalidate_range(pool_id, kWordBytes);
+  if (load_cached_word(pool_id) == get_geometry().pool_id) return {};
+  return make_error(ErrorCode::corrupt, "the pool was overwritten or has lost its memory");
+}
+
 Result<PortLine> NativeFabric::send_request(
     HostRequest request, Duration timeout,
     const std::function<bool(const PortLine&)>& is_done) const {
@@ -70,6 +77,8 @@ Result<PortLine> NativeFabric::send_request(
   Backoff backoff(runtime, 200us, 20ms);
   request.host = host_->get_id();
   do {
+    // A new pool in the same memory uses the same incarnations.
+    RACKPOOL_TRY(check_pool());
     request.nonce = runtime.get_random();
     {
       const ProtectionKeyScope scope(mapping_->protection_key);
@@ -118,6 +127,14 @@ Status NativeFabric::release_incarnations(std::span<const Incarnation> incarnati
   for (const Incarnation incarnation : incarnations)
     RACKPOOL_TRY(send_release(incarnation, timeout));
   return {};
+}
+
+void NativeFabric::release_own_incarnation(Incarnation incarnation) const {
+  const PortWord port = load_port_line(get_node_id(incarnation)).get_port();
+  if (is_released(port, incarnation)) return;
+  // Only a revocation shows that a pool process has been serving.
+  std::ignore =
+      release_incarnations({&incarnation, 1}, port.is_quarantined ? kRequestTimeout : 100ms);
 }
 
 void NativeFabric::release_unmapped_incarnations() const {

@@ -26,9 +26,10 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   [[nodiscard]] const MailboxLayout& get_layout() const { return layout_; }
   [[nodiscard]] Runtime& get_runtime() const { return host_->get_runtime(); }
   [[nodiscard]] bool is_served_by_this_host() const;
-  // Revokes `incarnations` and ends their quarantine. They ran on this host and have no mapping.
-  [[nodiscard]] Status release_incarnations(std::span<const Incarnation> incarnations,
-                                            Duration timeout) const;
+  // Fails with `corrupt` once the pool's memory was lost, or holds another pool.
+  [[nodiscard]] Status check_pool() const;
+  // Revokes `incarnation`, whose mapping this process has closed, and ends its quarantine.
+  void release_own_incarnation(Incarnation incarnation) const;
   // Does that for every quarantined incarnation for which it is allowed.
   void release_unmapped_incarnations() const;
 
@@ -43,6 +44,9 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   [[nodiscard]] Result<PortLine> send_request(
       HostRequest request, Duration timeout,
       const std::function<bool(const PortLine&)>& is_done) const;
+  // No process has a mapping for `incarnations`.
+  [[nodiscard]] Status release_incarnations(std::span<const Incarnation> incarnations,
+                                            Duration timeout) const;
   [[nodiscard]] Status send_release(Incarnation incarnation, Duration timeout) const;
   // Returns whether the word at a position of the file changes soon.
   [[nodiscard]] bool observe_change(std::uint64_t position) const;

@@ -31,14 +31,12 @@ NativeLink::NativeLink(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Map
   });
 }
 
-NativeLink::~NativeLink() {
-  quarantine_monitor_.stop();
+NativeLink::~NativeLink() { release_port(); }
+
+// After a failure, another process of this host or the port's next attach releases it.
+void NativeLink::release_port() {
   mapping_->close();
-  // After a failure, another process of this host or the port's next attach releases it.
-  constexpr Duration kReleaseTimeout = std::chrono::milliseconds(100);
-  if (incarnation_ != Incarnation::none) {
-    std::ignore = fabric_->release_incarnations({&incarnation_, 1}, kReleaseTimeout);
-  }
+  if (incarnation_ != Incarnation::none) fabric_->release_own_incarnation(incarnation_);
 }
 
 void NativeLink::detach() { mapping_->close(); }
@@ -169,7 +167,7 @@ void NativeLink::revoke(std::span<const Incarnation> incarnations) {
                                 return operation.operand != to_integer(incarnation_);
                               }).empty();
   execute_in_pool_process(operations);
-  if (includes_self && incarnation_ != Incarnation::none) detach();
+  if (includes_self && incarnation_ != Incarnation::none) release_port();
 }
 
 }  // namespace rackpool::native

@@ -50,6 +50,7 @@ class NativeLink final : public Link {
   void store_wild_line(const LineWrite& write);
 
  private:
+  void release_port();
   void wait_for_faulty_link();
   // Detaches the link unless `write` lies in its writable ranges.
   [[nodiscard]] bool check_writable(const LineWrite& write);
