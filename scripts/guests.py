@@ -1,7 +1,7 @@
-"""Boots QEMU guests with Debian's Linux 6.12, in software emulation, on one shared memory device.
+"""Boots QEMU guests with the Linux of Debian's trixie-backports, on one shared memory device.
 
 A guest sees this machine's files through a private writable layer, and `directory`/shared as
-/shared. HOST_ADDRESS leads to this machine's loopback address.
+/shared. HOST_ADDRESS leads to this machine's loopback address. The processors are emulated.
 """
 
 import base64
@@ -21,32 +21,52 @@ from pathlib import Path
 from typing import Any
 
 CACHE_DIRECTORY = Path.home() / ".cache/rackpool/guests"
-KERNEL_PACKAGE = "linux-image-6.12-amd64"
-MODULES = ("crc32c_generic", "virtio_pci", "virtio_console", "virtio_net", "9pnet_virtio", "9p",
-           "overlay", "fuse", "erofs", "loop", "nfit", "nd_pmem", "dax_pmem", "device_dax",
-           "dm_mod")
+# Zero-copy mounts need Linux 6.17 or later.
+KERNEL_SUITE = "trixie-backports"
+MODULES = ("virtio_pci", "virtio_console", "virtio_net", "9pnet_virtio", "9p", "overlay", "fuse",
+           "erofs", "loop", "nfit", "nd_pmem", "dax_pmem", "device_dax", "dm_mod")
 INIT_SCRIPT = Path(__file__).with_name("guest_init.sh")
 HOST_ADDRESS = "10.0.2.2"
 BOOT_TIMEOUT_S = 600
 
 
+def download_kernel(root: Path) -> None:
+    """Uses this machine's Debian mirror, with package lists of its own in `root`."""
+    mirror = subprocess.check_output(
+        ["apt-get", "indextargets", "--format", "$(REPO_URI)", "Label: Debian"],
+        text=True).split()[0]
+    (root / "sources.list").write_text(
+        "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] "
+        f"{mirror} {KERNEL_SUITE} main\n")
+    (root / "lists").mkdir()
+    options = [f"-oDir::Etc::SourceList={root}/sources.list", "-oDir::Etc::SourceParts=-",
+               f"-oDir::State::Lists={root}/lists", "-oDir::State::Status=/dev/null",
+               f"-oDir::Cache={root}"]
+    subprocess.run(["apt-get", *options, "update", "-qq"], check=True)
+    [version] = re.findall(r"Depends: linux-image-(\S+)", subprocess.check_output(
+        ["apt-cache", *options, "depends", "linux-image-amd64"], text=True, env={"LC_ALL": "C"}))
+    packages = [f"linux-{part}-{version}" for part in ("base", "binary", "modules")]
+    subprocess.run(["apt-get", *options, "download", "-qq", *packages], cwd=root, check=True)
+
+
 def unpack_packages(root: Path) -> None:
     """Downloads the guest's packages into `root`, without installing them on this machine."""
     subprocess.run(["apt-get", "update", "-qq"], check=True)
-    kernel = re.findall(r"Depends: (\S+)", subprocess.check_output(
-        ["apt-cache", "depends", KERNEL_PACKAGE], text=True, env={"LC_ALL": "C"}))
-    subprocess.run(["apt-get", "download", "-qq", *kernel, "busybox-static", "qemu-guest-agent"],
+    download_kernel(root)
+    subprocess.run(["apt-get", "download", "-qq", "busybox-static", "qemu-guest-agent"],
                    cwd=root, check=True)
     for package in root.glob("*.deb"):
         subprocess.run(["dpkg", "-x", package, root], check=True)
+    (root / "lib").mkdir(exist_ok=True)
+    (root / "usr/lib/modules").rename(root / "lib/modules")
 
 
 def extract_boot_files(output_directory: Path) -> None:
     """Writes `kernel`, and in `initramfs/` the programs and the modules in their load order."""
     with tempfile.TemporaryDirectory(dir=output_directory.parent) as directory:
         unpack_packages(root := Path(directory))
-        [kernel], initramfs = root.glob("boot/vmlinuz-*"), root / "output/initramfs"
-        version = kernel.name.removeprefix("vmlinuz-")
+        [kernel], initramfs = root.glob("lib/modules/*/vmlinuz"), root / "output/initramfs"
+        version = kernel.parent.name
         subprocess.run(["depmod", "--basedir", root, version], check=True)
         commands = subprocess.check_output(
             ["modprobe", "--config", "/dev/null", "--dirname", root, "--set-version", version,
@@ -64,7 +84,7 @@ def extract_boot_files(output_directory: Path) -> None:
 
 def write_boot_files(directory: Path) -> None:
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    cached = CACHE_DIRECTORY / "-".join(MODULES)
+    cached = CACHE_DIRECTORY / "-".join((KERNEL_SUITE, *MODULES))
     with open(CACHE_DIRECTORY / "lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not cached.exists():
