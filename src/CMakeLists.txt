@@ -4,6 +4,8 @@ find_package(tl-expected REQUIRED)
 
 add_subdirectory(core)
 if(RACKPOOL_BUILD_TOOLS)
+  # An empty optional or an index out of range aborts the process, in release builds too.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
   rackpool_add_subdirectories(services)
   rackpool_add_subdirectories(tools)
 endif()

@@ -39,8 +39,40 @@ struct Error {
   [[nodiscard]] std::string describe() const;
 };
 
+// Prints `error` and aborts the process. Called when the value of a failed Result is read.
+[[noreturn, gnu::cold]] void abort_on_unchecked_result(const Error& error) noexcept;
+
+// A value or an Error. It is a tl::expected whose operator* and operator-> abort the process if it
+// holds an Error, instead of returning undefined bytes.
 template <typename T>
-using Result = tl::expected<T, Error>;
+class Result : public tl::expected<T, Error> {
+  using Expected = tl::expected<T, Error>;
+
+ public:
+  using Expected::Expected;
+  Result() = default;
+  Result(const Expected& other) : Expected(other) {}
+  Result(Expected&& other) : Expected(std::move(other)) {}
+
+  auto& operator*() & { return *operator->(); }
+  auto& operator*() const& { return *operator->(); }
+  auto&& operator*() && { return std::move(*operator->()); }
+
+  T* operator->() {
+    require_value();
+    return Expected::operator->();
+  }
+  const T* operator->() const {
+    require_value();
+    return Expected::operator->();
+  }
+
+ private:
+  void require_value() const {
+    if (!this->has_value()) abort_on_unchecked_result(this->error());
+  }
+};
+
 using Status = Result<void>;
 
 [[nodiscard]] inline tl::unexpected<Error> make_error(ErrorCode code, std::string message = {}) {
@@ -49,8 +81,12 @@ using Status = Result<void>;
 
 // Returns whether `result` holds an error with `code`.
 template <typename T>
-[[nodiscard]] bool has_error(const Result<T>& result, ErrorCode code) {
+[[nodiscard]] bool has_error(const tl::expected<T, Error>& result, ErrorCode code) {
   return !result && result.error().code == code;
 }
 
 }  // namespace rackpool
+
+// Lets the functions that are passed to and_then and or_else return a Result.
+template <typename T>
+struct tl::detail::is_expected_impl<rackpool::Result<T>> : std::true_type {};

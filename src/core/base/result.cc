@@ -1,5 +1,8 @@
 #include "rackpool/result.h"
 
+#include <cstdio>
+#include <cstdlib>
+
 namespace rackpool {
 
 std::string_view to_string(ErrorCode code) {
@@ -32,6 +35,12 @@ std::string_view to_string(ErrorCode code) {
 
 std::string Error::describe() const {
   return message.empty() ? std::string(to_string(code)) : message;
+}
+
+void abort_on_unchecked_result(const Error& error) noexcept {
+  std::fprintf(stderr, "rackpool: read the value of a Result that holds the error: %s\n",
+               error.describe().c_str());
+  std::abort();
 }
 
 }  // namespace rackpool

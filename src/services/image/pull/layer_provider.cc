@@ -251,7 +251,7 @@ Status LayerProvider::run_load(const ImageLayer& layer,
 Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
                                             const std::function<void()>& on_download) {
   std::optional<OpenLayer> opened;
-  const auto find_table = [&] {
+  const auto find_table = [&]() -> Result<bool> {
     return find_layer_table(context_, layer).map([&](const auto& found) {
       return !!(opened = found);
     });
