@@ -49,6 +49,7 @@ struct CommandEntry {
   std::string name;
   CommandGroup group;
   std::string description;
+  // Null for a command of forwarded_commands.h that this program lacks.
   std::unique_ptr<Command> command;
 };
 

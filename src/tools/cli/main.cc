@@ -1,5 +1,7 @@
 // The `rackpool` command: parses the global options and dispatches to a subcommand.
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <iostream>
@@ -9,6 +11,8 @@
 #include "core/base/units.h"
 #include "services/daemon/client.h"
 #include "tools/cli/command.h"
+#include "tools/cli/forwarded_commands.h"
+#include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
 
 namespace rackpool::cli {
@@ -66,7 +70,7 @@ void add_commands(CLI::App& parser, GlobalOptions& options, const Command* selec
     if (selected_command != nullptr && entry.command.get() != selected_command) continue;
     CLI::App& subcommand = *parser.add_subcommand(entry.name, entry.description);
     subcommand.group(kGroupTitles.at(static_cast<std::size_t>(entry.group)));
-    entry.command->add_options(subcommand);
+    if (entry.command) entry.command->add_options(subcommand);
     add_global_options(subcommand, options);
   }
 }
@@ -94,7 +98,9 @@ NodeId get_default_node(const daemon::RackLayout& rack) {
   return node_ids.empty() ? NodeId{0} : node_ids.front();
 }
 
-Result<int> run_command_line(std::vector<std::string> arguments) {
+// `program_arguments` is the program's name and its arguments, and a null pointer follows it.
+Result<int> run_command_line(std::span<char*> program_arguments) {
+  std::vector<std::string> arguments(program_arguments.begin() + 1, program_arguments.end());
   GlobalOptions options;
   CLI::App parser("One page cache and one index for a rack, in a non-coherent memory pool.",
                   "rackpool");
@@ -107,6 +113,11 @@ Result<int> run_command_line(std::vector<std::string> arguments) {
   std::string help_command = "rackpool";
   if (const std::size_t index = find_command_index(arguments); index < arguments.size()) {
     RACKPOOL_ASSIGN(found_command, find_command(arguments[index]));
+    if (found_command == nullptr) {
+      const std::filesystem::path program = rack::get_sibling_program(kTestingProgram);
+      ::execv(program.c_str(), program_arguments.data());
+      return make_system_error(concatenate("cannot run ", program));
+    }
     command = found_command;
     help_command += " " + arguments[index];
     if (command->accepts_trailing_arguments()) {
@@ -139,7 +150,7 @@ Result<int> run_command_line(std::vector<std::string> arguments) {
 int main(int argc, char** argv) {
   rackpool::Result<int> exit_code;
   try {
-    exit_code = rackpool::cli::run_command_line({argv + 1, argv + argc});
+    exit_code = rackpool::cli::run_command_line({argv, argv + argc});
   } catch (const std::exception& error) {
     exit_code = rackpool::make_error(rackpool::ErrorCode::io_error, error.what());
   }

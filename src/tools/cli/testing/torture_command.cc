@@ -6,6 +6,7 @@
 
 #include "core/node/access.h"
 #include "tools/cli/command.h"
+#include "tools/cli/forwarded_commands.h"
 #include "tools/torture/torture.h"
 
 namespace rackpool::cli {
@@ -197,9 +198,8 @@ class TortureCommand : public Command {
   CLI::App* node_parser_ = nullptr;
 };
 
-const CommandRegistration<TortureCommand> registration(
-    "torture", CommandGroup::testing,
-    "Check every promise on real processes under load and faults");
+const CommandRegistration<TortureCommand> registration("torture", CommandGroup::testing,
+                                                       kTortureDescription);
 
 }  // namespace
 }  // namespace rackpool::cli

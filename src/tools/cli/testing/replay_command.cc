@@ -10,6 +10,7 @@
 #include "core/base/units.h"
 #include "core/node/access.h"
 #include "tools/cli/command.h"
+#include "tools/cli/forwarded_commands.h"
 
 namespace rackpool::cli {
 namespace {
@@ -123,8 +124,8 @@ class ReplayCommand final : public Command {
   replay::ReplayOptions options_;
 };
 
-const CommandRegistration<ReplayCommand> registration(
-    "replay", CommandGroup::testing, "Run a workload file on a rack of its own and write a report");
+const CommandRegistration<ReplayCommand> registration("replay", CommandGroup::testing,
+                                                      kReplayDescription);
 
 }  // namespace
 }  // namespace rackpool::cli

@@ -1,0 +1,12 @@
+// The commands that `rackpool` lists, but whose code is in the program rackpool-testing.
+#pragma once
+
+namespace rackpool::cli {
+
+inline constexpr const char* kTestingProgram = "rackpool-testing";
+inline constexpr const char* kReplayDescription =
+    "Run a workload file on a rack of its own and write a report";
+inline constexpr const char* kTortureDescription =
+    "Check every promise on real processes under load and faults";
+
+}  // namespace rackpool::cli
