@@ -303,15 +303,17 @@ TEST_F(ChainTest, RemovalBetweenAPullAndItsOpenWaitsForThePull) {
   EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 0; }));
 }
 
-TEST_F(ChainTest, PinnedImageOutlivesRemoval) {
+TEST_F(ChainTest, SnapshotterImageOutlivesRemoval) {
   options_.protection_interval = 100ms;
   start_rack(1);
-  Image image = get_store().pull({.tenant = "a", .reference = reference_, .pin = "user"}).value();
+  Image image = get_store()
+                    .pull({.tenant = "a", .reference = reference_, .owner = Owner::snapshotter})
+                    .value();
   image.hold.reset();
   EXPECT_THAT(get_store().remove_image("a", reference_), FailsWith(ErrorCode::not_found, ""));
   restart_store(0);
   ASSERT_THAT(get_store().open_chain("a", image.chain_id), IsOk());
-  ASSERT_THAT(get_store().unpin_image("a", "user", image.manifest_digest), IsOk());
+  ASSERT_THAT(get_store().release_snapshotter_image("a", image.manifest_digest), IsOk());
   EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 0; }));
 }
 

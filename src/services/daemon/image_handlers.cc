@@ -35,11 +35,6 @@ Result<registry::Reference> parse_reference(const Message& request) {
   return registry::Reference::parse(request.at("image").get_ref<const std::string&>());
 }
 
-// Keeps an image that `rackpool mount` has mounted in the list, even after its tag has moved.
-std::string get_mount_pin(const registry::Reference& reference) {
-  return "mount " + reference.to_string();
-}
-
 Result<image::PullRequest> parse_pull_request(const Message& request, Connection& connection) {
   RACKPOOL_ASSIGN(reference, parse_reference(request));
   RACKPOOL_ASSIGN(keychain, registry::Keychain::parse(request.at("keychain").get<std::string>()));
@@ -86,12 +81,12 @@ Result<Message> handle_mount(ImageServices& services, const Message& request,
   const std::string& tenant = get_tenant(request);
   RACKPOOL_ASSIGN(pull_request, parse_pull_request(request, connection));
   pull_request.is_for_start = true;
-  if (holder == mount::Holder::command) pull_request.pin = get_mount_pin(pull_request.reference);
+  if (holder == mount::Holder::command) pull_request.owner = image::Owner::mount_command;
   RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
   RACKPOOL_ASSIGN(root, services.mounts->attach(tenant, image.chain_id, holder));
   // No further container starts from an earlier version of the tag, so it need not stay cached.
   for (const image::ImageVersion& version : services.store->find_images(tenant, image.reference)) {
-    if (!version.pin.empty() || version.chain_id == image.chain_id) continue;
+    if (version.owner != image::Owner::tag || version.chain_id == image.chain_id) continue;
     services.mounts->cancel_idle_timeout(tenant, version.chain_id);
   }
   Message result = describe_image(image);
@@ -154,25 +149,6 @@ Result<Message> publish_images(ImageServices& services, const Message&, Connecti
   return Message::object();
 }
 
-// Running containers and containerd's snapshots keep a tree attached all the same.
-Status remove_version(ImageServices& services, const std::string& tenant,
-                      const image::ImageVersion& version) {
-  const auto is_mounted_by_another_name = [&](const image::ImageVersion& other) {
-    return other.reference != version.reference && other.pin == get_mount_pin(other.reference);
-  };
-  if (std::ranges::none_of(services.store->find_images(tenant, version.chain_id),
-                           is_mounted_by_another_name)) {
-    for (const mount::Holder holder : {mount::Holder::command, mount::Holder::container}) {
-      RACKPOOL_TRY(services.mounts->detach(tenant, version.chain_id, holder));
-    }
-  }
-  Status status = version.pin.empty()
-                      ? services.store->remove_image(tenant, version.reference)
-                      : services.store->unpin_image(tenant, version.pin, version.manifest_digest);
-  // One call removes all versions without a pin.
-  return has_error(status, ErrorCode::not_found) ? Status{} : status;
-}
-
 // Removes every version that was pulled by the reference.
 Result<Message> remove_image(LazyImageServices& lazy_services, const Message& request,
                              Connection&) {
@@ -183,13 +159,17 @@ Result<Message> remove_image(LazyImageServices& lazy_services, const Message& re
   const std::vector<image::ImageVersion> versions = services->store->find_images(tenant, reference);
   if (versions.empty()) return make_error(ErrorCode::not_found);
   for (const image::ImageVersion& version : versions) {
-    if (!version.pin.empty() && version.pin != get_mount_pin(reference)) {
+    if (version.owner == image::Owner::snapshotter) {
       return make_error(ErrorCode::conflict, concatenate("containerd uses ", reference.to_string(),
                                                          "; remove the image there first"));
     }
   }
+  RACKPOOL_TRY(services->store->remove_image(tenant, reference));
   for (const image::ImageVersion& version : versions) {
-    RACKPOOL_TRY(remove_version(*services, tenant, version));
+    if (services->store->has_owner(tenant, version.chain_id, image::Owner::mount_command)) continue;
+    for (const mount::Holder holder : {mount::Holder::command, mount::Holder::container}) {
+      RACKPOOL_TRY(services->mounts->detach(tenant, version.chain_id, holder));
+    }
   }
   return Message::object();
 }

@@ -67,7 +67,6 @@ ChainState::ChainState(Context& context, Refetcher& refetcher, RecordPointer rec
       record_(std::move(record)),
       layers_(layers),
       chain_id_(image::get_chain_id(layers)),
-      table_hold_(context.tables.hold_tables(list_table_names(layers))),
       tree_(std::move(tree)) {}
 
 }  // namespace detail

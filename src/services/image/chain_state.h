@@ -31,7 +31,7 @@ class ChainState {
   const RecordPointer record_;
   const std::span<const ImageLayer> layers_;
   const Digest chain_id_;
-  const std::shared_ptr<const void> table_hold_;
+  // Also keeps the chain's tables on disk.
   const std::shared_ptr<const FileTree> tree_;
   std::atomic<bool> is_idle_{true};
 };

@@ -48,7 +48,7 @@ std::vector<ImageVersion> describe_versions(std::span<const RecordPointer> recor
   for (const RecordPointer& record : records) {
     if (record->is_removed) continue;
     versions.push_back(
-        {record->reference, record->manifest_digest, get_chain_id(record->layers), record->pin});
+        {record->reference, record->manifest_digest, get_chain_id(record->layers), record->owner});
   }
   return versions;
 }
@@ -132,32 +132,32 @@ std::vector<ImageVersion> Store::find_images(std::string_view tenant,
   return describe_versions(state_->context.catalog.find_records(tenant, reference));
 }
 
-std::vector<ImageVersion> Store::find_images(std::string_view tenant,
-                                             const Digest& chain_id) const {
-  auto versions = describe_versions(state_->context.catalog.find_records(tenant, chain_id));
-  std::erase_if(versions,
-                [&](const ImageVersion& version) { return version.chain_id != chain_id; });
-  return versions;
+bool Store::has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const {
+  return std::ranges::any_of(state_->context.catalog.find_records(tenant, chain_id),
+                             [&](const RecordPointer& record) {
+                               return !record->is_removed && record->owner == owner &&
+                                      get_chain_id(record->layers) == chain_id;
+                             });
 }
 
 Status Store::remove_image(std::string_view tenant, const registry::Reference& reference) {
-  return remove_records(*state_, state_->context.catalog.find_records(tenant, reference),
-                        reference.to_string(),
-                        [](const ImageRecord& record) { return record.pin.empty(); });
+  return remove_records(
+      *state_, state_->context.catalog.find_records(tenant, reference), reference.to_string(),
+      [](const ImageRecord& record) { return record.owner != Owner::snapshotter; });
 }
 
-Status Store::unpin_image(std::string_view tenant, std::string_view pin,
-                          const Digest& manifest_digest) {
+Status Store::release_snapshotter_image(std::string_view tenant, const Digest& manifest_digest) {
   return remove_records(*state_, state_->context.catalog.find_records(tenant, manifest_digest),
                         manifest_digest.to_string(), [&](const ImageRecord& record) {
-                          return record.pin == pin && record.manifest_digest == manifest_digest;
+                          return record.owner == Owner::snapshotter &&
+                                 record.manifest_digest == manifest_digest;
                         });
 }
 
-std::vector<std::pair<std::string, Digest>> Store::list_pinned_images(std::string_view pin) const {
+std::vector<std::pair<std::string, Digest>> Store::list_snapshotter_images() const {
   std::vector<std::pair<std::string, Digest>> images;
   for (const RecordPointer& record : state_->context.catalog.list_records()) {
-    if (!record->is_removed && record->pin == pin)
+    if (!record->is_removed && record->owner == Owner::snapshotter)
       images.emplace_back(record->tenant, record->manifest_digest);
   }
   return images;

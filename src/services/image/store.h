@@ -64,8 +64,8 @@ class Store {
 
   // Resolves the reference at the registry, and loads the layers that the pool lacks or that the
   // tenant must prove access to. Also replaces the tenant's credentials for the repository, in open
-  // chains too. Earlier versions of the reference that have no pin are deleted once they are
-  // unused. Identical concurrent pulls share their work.
+  // chains too. Earlier versions of the reference that have no other owner are deleted once they
+  // are unused. Identical concurrent pulls share their work.
   [[nodiscard]] Result<Image> pull(const PullRequest& request);
 
   // Opens the chain of any layer of an image that `tenant` has pulled on this node, before a
@@ -85,23 +85,22 @@ class Store {
   // Publishes this node's list of images now.
   [[nodiscard]] Status publish_images();
 
-  // Return the tenant's images on this node. They do not access the pool.
+  // Returns the tenant's images on this node. It does not access the pool.
   [[nodiscard]] std::vector<ImageVersion> find_images(std::string_view tenant,
                                                       const registry::Reference& reference) const;
-  [[nodiscard]] std::vector<ImageVersion> find_images(std::string_view tenant,
-                                                      const Digest& chain_id) const;
+  // Whether `owner` keeps any image of the tenant whose layers are the chain `chain_id`.
+  [[nodiscard]] bool has_owner(std::string_view tenant, const Digest& chain_id, Owner owner) const;
 
-  // Removes the image from this node's list. Chains that are open keep working; once the last is
-  // closed, the tables and credentials are deleted. Pages stay in the pool until they are evicted.
+  // Removes the image from this node's list, except for Owner::snapshotter. Chains that are open
+  // keep working; once the last is closed, the tables and credentials are deleted. Pages stay in
+  // the pool until they are evicted.
   [[nodiscard]] Status remove_image(std::string_view tenant, const registry::Reference& reference);
 
-  // As remove_image, for an image that was pulled with `pin`.
-  [[nodiscard]] Status unpin_image(std::string_view tenant, std::string_view pin,
-                                   const Digest& manifest_digest);
-
-  // Returns the tenant and the manifest digest of each image that has `pin`.
-  [[nodiscard]] std::vector<std::pair<std::string, Digest>> list_pinned_images(
-      std::string_view pin) const;
+  // As remove_image, for Owner::snapshotter only.
+  [[nodiscard]] Status release_snapshotter_image(std::string_view tenant,
+                                                 const Digest& manifest_digest);
+  // Returns the tenant and the manifest digest of each image of Owner::snapshotter.
+  [[nodiscard]] std::vector<std::pair<std::string, Digest>> list_snapshotter_images() const;
 
   [[nodiscard]] StoreCounters get_counters() const;
 

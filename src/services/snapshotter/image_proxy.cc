@@ -127,7 +127,7 @@ grpc::Status ImageProxy::PullImage(Context* context, const cri::PullImageRequest
                                    cri::PullImageResponse* response) {
   ++counters_.proxied_pull_count;
   grpc::Status status = set_response(pull_and_forward(*context, *request), response);
-  puller_.unpin_unused_images();
+  puller_.release_unused_images();
   return status;
 }
 

@@ -12,7 +12,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr const char* kPinName = "containerd";
 constexpr Duration kRetentionTime = std::chrono::minutes(1);
 constexpr Duration kCancellationPollInterval = std::chrono::milliseconds(100);
 
@@ -32,11 +31,11 @@ Status check_image_fits(const image::Image& image, const Backend& backend) {
 
 }  // namespace
 
-std::optional<PinnedChain> Pull::find_chain(const registry::Digest& chain_id) const {
+std::optional<OwnedChain> Pull::find_chain(const registry::Digest& chain_id) const {
   if (!image || std::ranges::count(image->layers, chain_id, &image::ImageLayer::chain_id) == 0) {
     return std::nullopt;
   }
-  return PinnedChain{tenant, chain_id, image->manifest_digest};
+  return OwnedChain{tenant, chain_id, image->manifest_digest};
 }
 
 std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
@@ -81,7 +80,7 @@ Result<image::Image> ImagePuller::pull_into_store(Pull& pull,
     request.auth_file = options_.auth_file;
   }
   request.stop_token = stop_token;
-  request.pin = kPinName;
+  request.owner = image::Owner::snapshotter;
   request.is_for_start = true;
   Result<image::Image> image = backend_.store->pull(request);
   pull.keychain = backend_.registry_client->select_credentials(registry_name, request.keychain);
@@ -117,23 +116,23 @@ std::shared_ptr<const Pull> ImagePuller::find_pull(
   return pull == pulls.end() ? nullptr : *pull;
 }
 
-void ImagePuller::unpin_unused_images() {
+void ImagePuller::release_unused_images() {
   const std::lock_guard lock(mutex_);
   // Pulls first: a snapshot is stored before the last pointer to its pull goes.
   std::set<std::pair<std::string, registry::Digest>> used_images;
   for (const auto& pull : list_existing_pulls()) {
     if (pull->image) used_images.emplace(pull->tenant, pull->image->manifest_digest);
   }
-  for (const PinnedChain& chain : snapshots_.list_pinned_chains()) {
+  for (const OwnedChain& chain : snapshots_.list_owned_chains()) {
     used_images.emplace(chain.tenant, chain.manifest_digest);
   }
-  for (const auto& [tenant, manifest_digest] : backend_.store->list_pinned_images(kPinName)) {
-    // A running pull may have pinned an image of its tenant that nothing refers to yet.
+  for (const auto& [tenant, manifest_digest] : backend_.store->list_snapshotter_images()) {
+    // A running pull may have recorded an image of its tenant that nothing refers to yet.
     if (running_pulls_.contains(tenant) || used_images.contains({tenant, manifest_digest}))
       continue;
-    if (const Status status = backend_.store->unpin_image(tenant, kPinName, manifest_digest);
+    if (const Status status = backend_.store->release_snapshotter_image(tenant, manifest_digest);
         !status) {
-      spdlog::warn("cannot unpin {}: {}", manifest_digest.to_string(), status.error().describe());
+      spdlog::warn("cannot release {}: {}", manifest_digest.to_string(), status.error().describe());
     }
   }
 }

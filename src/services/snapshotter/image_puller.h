@@ -1,4 +1,4 @@
-// Pulls images into the pool on behalf of containerd, and keeps them pinned in the image store for
+// Pulls images into the pool on behalf of containerd, and keeps them in the image store for
 // as long as a pull or a snapshot refers to them.
 #pragma once
 
@@ -17,7 +17,7 @@
 
 namespace rackpool::snapshotter {
 
-// One finished pull. Its image stays pinned while a pointer to it exists.
+// One finished pull. Its image stays in the store while a pointer to it exists.
 struct Pull {
   std::string tenant;
   registry::Reference reference;
@@ -28,7 +28,7 @@ struct Pull {
   Status capacity_status;
 
   // Returns the chain `chain_id`, if the pull succeeded and verified it.
-  [[nodiscard]] std::optional<PinnedChain> find_chain(const registry::Digest& chain_id) const;
+  [[nodiscard]] std::optional<OwnedChain> find_chain(const registry::Digest& chain_id) const;
 };
 
 // Thread-safe.
@@ -50,7 +50,7 @@ class ImagePuller {
       const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
       const grpc::ServerContext& context);
 
-  void unpin_unused_images();
+  void release_unused_images();
 
  private:
   struct RunningPull {

@@ -138,7 +138,7 @@ grpc::Status SnapshotService::Usage(Context*, const api::KeyRequest* request,
 }
 
 grpc::Status SnapshotService::Cleanup(Context*, const api::Empty*, api::Empty*) {
-  puller_.unpin_unused_images();
+  puller_.release_unused_images();
   return get_grpc_status(snapshots_.remove_unused_data());
 }
 

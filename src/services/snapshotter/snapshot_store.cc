@@ -34,7 +34,7 @@ registry::Digest decode_digest(const std::string& bytes) {
   return digest;
 }
 
-PoolChain encode_chain(const PinnedChain& chain) {
+PoolChain encode_chain(const OwnedChain& chain) {
   PoolChain encoded;
   encoded.set_tenant(chain.tenant);
   encoded.set_chain_id(encode_digest(chain.chain_id));
@@ -42,7 +42,7 @@ PoolChain encode_chain(const PinnedChain& chain) {
   return encoded;
 }
 
-PinnedChain decode_chain(const PoolChain& chain) {
+OwnedChain decode_chain(const PoolChain& chain) {
   return {chain.tenant(), decode_digest(chain.chain_id()), decode_digest(chain.manifest_digest())};
 }
 
@@ -167,7 +167,7 @@ RpcResult<api::MountList> SnapshotStore::create_snapshot(api::Kind kind,
 }
 
 RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& request,
-                                                    const PinnedChain& chain) {
+                                                    const OwnedChain& chain) {
   const std::lock_guard lock(mutex_);
   const std::string chain_id = encode_digest(chain.chain_id);
   for (const Record& record : std::views::values(records_)) {
@@ -179,7 +179,7 @@ RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& re
   return store_record(std::move(record));
 }
 
-RpcResult<void> SnapshotStore::reassign_pool_snapshots(const PinnedChain& chain) {
+RpcResult<void> SnapshotStore::reassign_pool_snapshots(const OwnedChain& chain) {
   const std::lock_guard lock(mutex_);
   const PoolChain new_chain = encode_chain(chain);
   for (const Record& record : std::views::values(records_)) {
@@ -289,7 +289,7 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
   std::vector<fs::path> lower_paths = find_lower_layers(*record).local_paths;
   RACKPOOL_ASSIGN(maps, parse_id_maps(record->info()));
   const bool needs_mapping = maps && (lower_paths.empty() || is_owned_by_root(lower_paths.front()));
-  std::optional<PinnedChain> chain;
+  std::optional<OwnedChain> chain;
   if (record->has_mounted_chain()) chain = decode_chain(record->mounted_chain());
   // An attach may wait for the pool. The record keeps other snapshots from detaching the chain.
   lock.unlock();
@@ -344,9 +344,9 @@ std::vector<api::Info> SnapshotStore::list_snapshots(const std::optional<std::st
   return infos;
 }
 
-std::vector<PinnedChain> SnapshotStore::list_pinned_chains() {
+std::vector<OwnedChain> SnapshotStore::list_owned_chains() {
   const std::lock_guard lock(mutex_);
-  std::vector<PinnedChain> chains;
+  std::vector<OwnedChain> chains;
   for (const Record& record : std::views::values(records_)) {
     if (record.has_pool_chain()) chains.push_back(decode_chain(record.pool_chain()));
     if (record.has_mounted_chain()) chains.push_back(decode_chain(record.mounted_chain()));

@@ -23,8 +23,8 @@ namespace rackpool::snapshotter {
 // The chain id that containerd requests a snapshot for.
 inline constexpr const char* kTargetLabel = "containerd.io/snapshot.ref";
 
-// A chain of an image that is pinned in the image store.
-struct PinnedChain {
+// A chain of an image that the snapshotter owns in the image store.
+struct OwnedChain {
   std::string tenant;
   registry::Digest chain_id;
   registry::Digest manifest_digest;
@@ -41,9 +41,9 @@ class SnapshotStore {
                                                           const api::CreateRequest& request);
   // Does nothing if `request.parent` already has a pool snapshot of this chain id as a child.
   [[nodiscard]] RpcResult<void> create_pool_snapshot(const api::CreateRequest& request,
-                                                     const PinnedChain& chain);
+                                                     const OwnedChain& chain);
   // Makes later snapshots above the chain id of `chain` use its tenant and its image.
-  [[nodiscard]] RpcResult<void> reassign_pool_snapshots(const PinnedChain& chain);
+  [[nodiscard]] RpcResult<void> reassign_pool_snapshots(const OwnedChain& chain);
   [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
   [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
   // Leaves the snapshot's files to `remove_unused_data`.
@@ -56,7 +56,7 @@ class SnapshotStore {
   [[nodiscard]] RpcResult<api::DiskUsage> measure_usage(const std::string& name);
   // With `target`, lists only the pool snapshots of that chain id.
   [[nodiscard]] std::vector<api::Info> list_snapshots(const std::optional<std::string>& target);
-  [[nodiscard]] std::vector<PinnedChain> list_pinned_chains();
+  [[nodiscard]] std::vector<OwnedChain> list_owned_chains();
 
  private:
   // What lies under a snapshot: local layers, topmost first, and then at most one chain.

@@ -13,7 +13,7 @@ namespace {
 
 std::string make_record_name(const ImageRecord& record) {
   return make_name("image", {record.tenant, record.reference.to_string(),
-                             record.manifest_digest.to_hex(), record.pin});
+                             record.manifest_digest.to_hex(), record.encode_owner()});
 }
 
 // The inverted byte keeps any layer or manifest from having the result as its digest.
@@ -134,9 +134,9 @@ Status Catalog::share_credentials(const ImageRecord& record) {
 Status Catalog::store_record(ImageRecord record) {
   const std::string name = make_record_name(record);
   const std::filesystem::path temporary_path = directory_ / "incomplete";
-  // A pinned record is durable, and a power loss must not replace it with an empty file.
+  // A power loss must not replace a durable record with an empty file.
   Status status = write_file(temporary_path, encode_record(record),
-                             /*is_durable=*/!record.pin.empty() && entries_.contains(name));
+                             /*is_durable=*/record.owner != Owner::tag && entries_.contains(name));
   if (status && std::rename(temporary_path.c_str(), (directory_ / name).c_str()) != 0) {
     status = make_system_error(concatenate("cannot rename ", temporary_path));
   }
@@ -176,7 +176,7 @@ Status Catalog::mark_removed(const ImageRecord& record) {
 bool Catalog::is_obsolete(const ImageRecord& record) const {
   const RecordPointer latest = search_index(record.tenant, hash_reference(record.reference), 1)[0];
   return record.is_removed ||
-         (record.pin.empty() && latest->manifest_digest != record.manifest_digest);
+         (record.owner == Owner::tag && latest->manifest_digest != record.manifest_digest);
 }
 
 // The image's own chain needs one record from each repository. A chain of its lower layers needs

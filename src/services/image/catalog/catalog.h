@@ -23,7 +23,7 @@ class Catalog {
   [[nodiscard]] Result<std::shared_ptr<const void>> add_record(ImageRecord record);
   [[nodiscard]] Status mark_removed(const ImageRecord& record);
   // Deletes the obsolete records that no open chain needs, and returns whether there was any. A
-  // record is obsolete if it is removed, or if it has no pin and its reference has a later version.
+  // record is obsolete if it is removed, or if its owner is a tag that has a later version.
   // Those that were obsolete when the catalog was loaded are kept unless `includes_inherited`.
   [[nodiscard]] bool delete_obsolete_records(const ChainPredicate& is_chain_open,
                                              bool includes_inherited);

@@ -34,6 +34,11 @@ std::uint64_t ImageRecord::sum_compressed_bytes() const {
   return size;
 }
 
+std::string ImageRecord::encode_owner() const {
+  if (owner == Owner::mount_command) return "mount " + reference.to_string();
+  return owner == Owner::snapshotter ? "containerd" : "";
+}
+
 // CBOR, because a tenant's name need not be UTF-8.
 std::string encode_record(const ImageRecord& record) {
   json layers = json::array();
@@ -53,7 +58,7 @@ std::string encode_record(const ImageRecord& record) {
                  {"layers", std::move(layers)},
                  {"keychain", record.keychain.serialize()},
                  {"auth_file", record.auth_file.native()},
-                 {"pin", record.pin},
+                 {"pin", record.encode_owner()},
                  {"sequence", record.sequence},
                  {"is_removed", record.is_removed}},
                 bytes);
@@ -73,7 +78,10 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   record.manifest_digest = get_digest(document.at("manifest_digest"));
   record.keychain = registry::Keychain::parse(document.at("keychain").get<std::string>()).value();
   record.auth_file = document.value("auth_file", "");
-  document.at("pin").get_to(record.pin);
+  for (const Owner owner : {Owner::mount_command, Owner::snapshotter, Owner::tag}) {
+    record.owner = owner;
+    if (document.at("pin") == record.encode_owner()) break;
+  }
   document.at("sequence").get_to(record.sequence);
   document.at("is_removed").get_to(record.is_removed);
   for (const json& layer : document.at("layers")) {

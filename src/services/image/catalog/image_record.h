@@ -14,7 +14,7 @@ struct ImageRecord {
   // Holds only the credentials of the image's registry and of its mirrors.
   registry::Keychain keychain;
   std::filesystem::path auth_file;
-  std::string pin;
+  Owner owner = Owner::tag;
   // Greater for a later pull.
   std::uint64_t sequence = 0;
   // Removed from the list, but kept because a chain may still need it.
@@ -23,6 +23,8 @@ struct ImageRecord {
   // Returns the layers of the chain `chain_id`, or nullopt if it is not one of this image's.
   [[nodiscard]] std::optional<std::span<const ImageLayer>> find_chain(const Digest& chain_id) const;
   [[nodiscard]] std::uint64_t sum_compressed_bytes() const;
+  // Returns `owner` as the record's file and its name have it.
+  [[nodiscard]] std::string encode_owner() const;
 };
 
 using RecordPointer = std::shared_ptr<const ImageRecord>;

@@ -58,6 +58,16 @@ struct LayerProgress {
   LayerState state = LayerState::waiting;
 };
 
+// Who keeps a pulled image on this node. An image has one record for each of its owners.
+enum class Owner {
+  // `rackpool pull` and `run`: until Store::remove_image, or until the tag names another version.
+  tag,
+  // `rackpool mount`: until Store::remove_image.
+  mount_command,
+  // containerd: until Store::release_snapshotter_image.
+  snapshotter,
+};
+
 struct PullRequest {
   std::string tenant;
   registry::Reference reference;
@@ -66,9 +76,7 @@ struct PullRequest {
   std::function<void(std::span<const LayerProgress>)> on_progress;
   // Ends the pull with `unavailable`.
   std::stop_token stop_token;
-  // If not empty, names a user of the image that Store::remove_image must not affect. The image
-  // then stays until Store::unpin_image.
-  std::string pin;
+  Owner owner = Owner::tag;
   // The absolute path of the config.json that `keychain` came from, if any. Refetches read it
   // again.
   std::filesystem::path auth_file;
@@ -103,7 +111,8 @@ struct Image {
   Digest config_digest;
   // Bottom layer first.
   std::vector<ImageLayer> layers;
-  // Names the chain of all layers. For an image without layers, the digest of no bytes.
+  // Names the chain of all layers, as the registry's manifest lists them. It does not depend on
+  // `layers`. For an image without layers, the digest of no bytes.
   Digest chain_id;
   registry::RuntimeConfig runtime_config;
   // The file contents of all layers.
@@ -115,13 +124,12 @@ struct Image {
   std::shared_ptr<const void> hold;
 };
 
-// One version of a reference, with one of its pins.
+// One version of a reference, with one of its owners.
 struct ImageVersion {
   registry::Reference reference;
   Digest manifest_digest;
   Digest chain_id;
-  // PullRequest::pin.
-  std::string pin;
+  Owner owner = Owner::tag;
 };
 
 struct ImageUsage {

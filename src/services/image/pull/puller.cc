@@ -84,7 +84,7 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
                      .manifest_digest = resolved->manifest_digest,
                      .keychain = request.keychain,
                      .auth_file = request.auth_file,
-                     .pin = request.pin};
+                     .owner = request.owner};
   // A repeated pull must not change the files of an image that containers may be running on.
   const auto earlier = context_.catalog.find_records(record.tenant, record.manifest_digest, 1);
   const bool is_legacy =
@@ -93,6 +93,7 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
     record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id, .is_legacy = is_legacy});
   }
   compute_chain_ids(record.layers);
+  const Digest manifest_chain_id = get_chain_id(record.layers);
   const auto table_hold = context_.tables.hold_tables(list_table_names(record.layers));
   RACKPOOL_ASSIGN(provided, provide_layers(request, record, stop_token, report));
   // From here on, the claimed diffIDs are known to be the computed ones.
@@ -103,14 +104,14 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
 
   report.begin_phase("record");
   RACKPOOL_ASSIGN(record_hold, context_.catalog.add_record(record));
-  // The holder of a pin stores a durable reference to the image next.
-  if (!record.pin.empty()) context_.catalog.sync_records();
+  // The other owners store a durable reference to the image next.
+  if (record.owner != Owner::tag) context_.catalog.sync_records();
   Image image{.reference = request.reference,
               .resolved_digest = resolved->resolved_digest,
               .manifest_digest = record.manifest_digest,
               .config_digest = resolved->config_digest,
               .layers = record.layers,
-              .chain_id = get_chain_id(record.layers),
+              .chain_id = manifest_chain_id,
               .runtime_config = std::move(resolved->runtime_config),
               .uncached_page_count = provided.uncached_page_count,
               .hold = std::make_shared<std::array<std::shared_ptr<const void>, 2>>(
