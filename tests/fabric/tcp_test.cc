@@ -132,11 +132,16 @@ TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
   SectionTable sections(Epoch{1}, *port);
   SectionStack stack(sections, sections.claim_slot());
   const LeaseTiming timing({.node_count = 200, .renew_deadline = 1s, .tick_interval = 50ms},
-                           port->get_renewal_cost());
+                           port->has_network_latency());
   EXPECT_EQ(timing.compute_renewal_interval(port->get_renewal_cost()), 50ms);
+  const LeaseTiming large_rack_timing(
+      {.node_count = 1000, .renew_deadline = 1s, .tick_interval = 100ms},
+      port->has_network_latency());
+  EXPECT_EQ(large_rack_timing.compute_renewal_interval(port->get_renewal_cost()), 250ms);
   ASSERT_TRUE(fabric->inject_fault(NodeId{0}, LinkFault::delay, 70ms));
   for (int count = 0; count < 12; ++count) EXPECT_EQ(port->load_word(control_), 0);
   EXPECT_EQ(timing.compute_renewal_interval(port->get_renewal_cost()), 250ms);
+  EXPECT_EQ(large_rack_timing.compute_renewal_interval(port->get_renewal_cost()), 250ms);
 
   const TimePoint start = runtime_.get_time();
   const SectionGuard section(stack);

@@ -52,9 +52,11 @@ class Link {
   // Latches the detachment without waiting for the pool, and releases blocked callers.
   virtual void detach() = 0;
 
-  // See Port for these two. Memory takes about 500 ns at 8 GB/s, and a network 100 us at 10 GB/s.
+  // See Port for these three.
+  [[nodiscard]] virtual bool has_network_latency() const { return false; }
+  // Memory takes about 500 ns at 8 GB/s, and a network 100 us at 10 GB/s.
   [[nodiscard]] virtual std::uint64_t get_round_trip_bytes() const {
-    return get_loss_flag() == nullptr ? 4 << 10 : 1 << 20;
+    return has_network_latency() ? 1 << 20 : 4 << 10;
   }
   virtual void wait_for_admission(Duration /*timeout*/) {}
   // The pointers stay valid for the link's lifetime.

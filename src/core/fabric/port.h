@@ -33,15 +33,18 @@ class Port {
 
   [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
+  // Whether round trips can queue in a network, and so take a notable part of a lease.
+  [[nodiscard]] bool has_network_latency() const { return link_->has_network_latency(); }
+  // Whether accesses are now plain loads and stores, so that batching saves no round trip.
+  [[nodiscard]] virtual bool is_direct() const { return false; }
   // How many bytes can be transferred in the fixed time of one round trip. Callers size batches and
-  // speculative loads by it. Zero means that batching saves nothing.
-  [[nodiscard]] virtual std::uint64_t get_round_trip_bytes() const = 0;
+  // speculative loads by it.
+  [[nodiscard]] std::uint64_t get_round_trip_bytes() const {
+    return is_direct() ? 0 : link_->get_round_trip_bytes();
+  }
   // Whether a store through an invalid pointer in this process can reach the control words.
   [[nodiscard]] virtual bool exposes_control_words() const { return false; }
   [[nodiscard]] virtual FabricCounters get_counters() const { return {}; }
-
-  // For PoolStatus only.
-  [[nodiscard]] bool is_remote() const { return link_->get_loss_flag() != nullptr; }
 
   // A thread calls this before its first access. Later calls cost one comparison.
   void register_thread();

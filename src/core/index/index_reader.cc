@@ -212,7 +212,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 // loads the second buckets only for the others.
 [[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
                                                                        std::size_t count) {
-  const bool loads_both = count < kMinDeferringBatchSize || port_.get_round_trip_bytes() != 0;
+  const bool loads_both = count < kMinDeferringBatchSize || !port_.is_direct();
   const BucketArray buckets = layout_.index;
   std::uint64_t* const hashes = hashes_.data();
   PoolOffset* const lines = lines_.data();
@@ -327,8 +327,7 @@ TransactionTrace IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups
     look_up_group({kind, lookups, epoch, found}, 1);
     return trace_;
   }
-  const std::size_t group_size =
-      port_.get_round_trip_bytes() == 0 ? kDirectGroupSize : kMaxBatchSize;
+  const std::size_t group_size = port_.is_direct() ? kDirectGroupSize : kMaxBatchSize;
   for (std::size_t first = 0; first < lookups.size(); first += group_size) {
     const std::size_t count = std::min(group_size, lookups.size() - first);
     look_up_group({kind, lookups.subspan(first, count), epoch,

@@ -263,7 +263,7 @@ bool Transaction::claim_descriptor(Epoch epoch) {
   const std::uint64_t pause_word = port_.load_word(layout_.transactions + kPausePosition);
   if (pause_word != 0) {
     const std::uint64_t skew =
-        LeaseTiming(layout_.parameters, port_.get_renewal_cost()).get_max_epoch_skew();
+        LeaseTiming(layout_.parameters, port_.has_network_latency()).get_max_epoch_skew();
     if (to_integer(epoch) + skew - ~pause_word <= 2 * skew) return false;
   }
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {

@@ -8,7 +8,7 @@ namespace {
 
 // Over a network, a larger rack halves its lease traffic at the price of a longer grace period. Two
 // round trips in each tick of 16 ms are 8,000 a second at this size.
-constexpr std::uint64_t kMaxPromptNodeCount = 64;
+constexpr std::uint64_t kMaxImmediateRenewalNodeCount = 64;
 // A waiter for a lock may exceed its timeout by this much.
 constexpr Duration kMaxLockExtension = std::chrono::seconds(6);
 
@@ -19,9 +19,9 @@ Duration compute_slack(const PoolParameters& parameters) {
 
 }  // namespace
 
-LeaseTiming::LeaseTiming(const PoolParameters& parameters, Duration renewal_cost)
+LeaseTiming::LeaseTiming(const PoolParameters& parameters, bool has_network_latency)
     : parameters(parameters),
-      defers_renewal(renewal_cost != Duration{} && parameters.node_count > kMaxPromptNodeCount),
+      defers_renewal(has_network_latency && parameters.node_count > kMaxImmediateRenewalNodeCount),
       max_heartbeat_age(parameters.renew_deadline),
       max_lease_age(parameters.renew_deadline),
       max_counted_gap(parameters.renew_deadline / 4),
@@ -34,7 +34,7 @@ LeaseTiming::LeaseTiming(const PoolParameters& parameters, Duration renewal_cost
   if (defers_renewal) max_heartbeat_age += compute_slack(parameters) / 8;
   // A section of a dozen round trips slows down with the network. A node that still renews needs no
   // takeover and only a small rollback, so its sections get half of the slack.
-  if (renewal_cost != Duration{}) max_lease_age += compute_slack(parameters) / 2;
+  if (has_network_latency) max_lease_age += compute_slack(parameters) / 2;
 }
 
 // At least four renewals fit in the deadline, so one retransmission does not miss it.

@@ -8,9 +8,9 @@
 namespace rackpool {
 
 struct LeaseTiming {
-  // `renewal_cost` is Port::get_renewal_cost, which is zero unless the fabric is a network.
-  LeaseTiming(const PoolParameters& parameters, Duration renewal_cost);
+  LeaseTiming(const PoolParameters& parameters, bool has_network_latency);
 
+  // `renewal_cost` is Port::get_renewal_cost.
   [[nodiscard]] Duration compute_renewal_interval(Duration renewal_cost) const;
   // By how much the epochs of two healthy nodes can differ, two renewals apart.
   [[nodiscard]] std::uint64_t get_max_epoch_skew() const {

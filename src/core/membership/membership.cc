@@ -50,7 +50,7 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       layout_(layout),
       runtime_(runtime),
       record_offset_(layout.geometry.get_record_offset(get_node_id(port.get_incarnation()))),
-      timing_(layout.parameters, port.get_renewal_cost()),
+      timing_(layout.parameters, port.has_network_latency()),
       epoch_counter_(layout, layout.epoch),
       safe_epoch_counter_(layout, layout.safe_epoch),
       sections_(load_first_epoch(), port),

@@ -105,7 +105,7 @@ PoolStatus read_status(Port& port, const Layout& layout, Runtime& runtime) {
   const Geometry& geometry = layout.geometry;
   SegmentTable table(port, layout, runtime);
   PoolStatus status{.pool_id = geometry.pool_id,
-                    .is_remote = port.is_remote(),
+                    .is_remote = port.has_network_latency(),
                     .options = layout.get_options(),
                     .capacity_bytes = layout.data_end - layout.data_begin};
   status.safe_epoch = port.load_word(layout.safe_epoch);

@@ -57,8 +57,7 @@ Status SessionState::load(const FoundObject& object, std::size_t offset, Mutable
 void SessionState::confirm_batch(std::span<Lookup> lookups, std::span<FoundObject> found,
                                  TransactionTrace trace) {
   // Passes over a network must not keep the caller's section open until the node is fenced.
-  const int first_paused_pass =
-      sections_.is_open() && member_->port.get_renewal_cost() != Duration{} ? 1 : 3;
+  const int first_paused_pass = sections_.is_open() && member_->port.has_network_latency() ? 1 : 3;
   const TransactionTable transactions(member_->port, member_->layout);
   // With an unchanged count, a transaction can have committed only if its markers were in place.
   const std::uint64_t commit_count = transactions.load_commit_count();

@@ -174,8 +174,8 @@ Status SessionWriter::put_batch(std::span<Write> writes) {
 
 std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
   const Layout& layout = member_.layout;
-  const std::size_t max_count = std::min(
-      writes.size(), member_.port.get_round_trip_bytes() == 0 ? kDirectGroupSize : kMaxGroupSize);
+  const std::size_t max_count =
+      std::min(writes.size(), member_.port.is_direct() ? kDirectGroupSize : kMaxGroupSize);
   grow_to(publishes_, max_count);
   KeyHasher hasher(layout, ObjectKind::value);
   std::size_t write_count = 0;

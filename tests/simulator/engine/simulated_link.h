@@ -22,6 +22,7 @@ class SimulatedLink final : public Link {
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override {
     return pool_.options_.is_remote ? &has_lost_round_trip_ : nullptr;
   }
+  [[nodiscard]] bool has_network_latency() const override { return pool_.options_.is_remote; }
   void wait_for_admission(Duration timeout) override {
     pacer_.record_delay(pool_.options_.queueing_delay);
     pacer_.wait_for_admission(timeout);

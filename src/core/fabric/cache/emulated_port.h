@@ -15,8 +15,9 @@ class EmulatedPort final : public Port {
   EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry, Runtime& runtime,
                CacheMode cache_mode, std::size_t cache_bytes);
 
-  [[nodiscard]] std::uint64_t get_round_trip_bytes() const override {
-    return is_direct() ? 0 : get_link().get_round_trip_bytes();
+  // Whether the pool is mapped, the port is attached, and no fault or latency profile is active.
+  [[nodiscard]] bool is_direct() const override {
+    return fault_word_->load(std::memory_order_relaxed) == 0 && is_mapping_attached();
   }
   [[nodiscard]] bool exposes_control_words() const override {
     return device_ != nullptr && get_protection_key() == kNoProtectionKey;
@@ -54,10 +55,6 @@ class EmulatedPort final : public Port {
   void read_lines(const LineRead& read) override;
   void store_wild_line(const LineWrite& write) override;
 
-  // Whether the pool is mapped, the port is attached, and no fault or latency profile is active.
-  [[nodiscard]] bool is_direct() const {
-    return fault_word_->load(std::memory_order_relaxed) == 0 && is_mapping_attached();
-  }
   // A direct access ends with this check, because revocation may replace the mapping at any time.
   [[nodiscard]] bool is_mapping_attached() const {
     order_loads();

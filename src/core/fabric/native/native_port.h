@@ -12,10 +12,6 @@ class NativePort final : public Port {
   // `link` is a NativeLink.
   NativePort(std::unique_ptr<Link> link, const Geometry& geometry);
 
-  [[nodiscard]] std::uint64_t get_round_trip_bytes() const override {
-    return link_.get_round_trip_bytes();
-  }
-
   void load_batch(std::span<const CachedLoad> loads) override;
   void load_and_hash(std::span<const CachedLoad> loads, std::span<std::uint64_t> hashes) override;
   void store(PoolOffset offset, Bytes bytes) override {

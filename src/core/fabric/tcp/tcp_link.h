@@ -49,6 +49,7 @@ class TcpLink final : public Link {
   void detach() override;
   void reserve_lease_channel() override;
   void register_thread() override;
+  [[nodiscard]] bool has_network_latency() const override { return true; }
   void wait_for_admission(Duration timeout) override { pacer_.wait_for_admission(timeout); }
   [[nodiscard]] Duration get_renewal_cost() const override { return pacer_.get_renewal_cost(); }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
