@@ -52,7 +52,8 @@ TEST_F(RoundTripTest, CleaningIsBatched) {
   const std::uint64_t first_count = member.port.get_counters().round_trip_count;
   for (const SegmentState& segment : member.segments.load_sample(0)) {
     const Garbage garbage{segment.id, 2 * kMebibyte, 0};
-    if (segment.is_closed()) member.cleaning.add_due(member.segments.add_garbage({&garbage, 1}));
+    if (segment.is_closed())
+      member.cleaning.enqueue_segments(member.segments.add_garbage({&garbage, 1}));
   }
   ASSERT_TRUE(wait_until([&] { return member.counters->evacuated_bytes != 0; }));
   EXPECT_LT(member.port.get_counters().round_trip_count - first_count, kValueCount);

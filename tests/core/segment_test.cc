@@ -247,7 +247,7 @@ class PlausibleWordTest : public SegmentTest {
     ASSERT_EQ(segments.size(), 1);
     Member& member = get_member(0);
     const Garbage garbage{segments[0].id, kSegmentBytes, 0};
-    member.cleaning.add_due(member.segments.add_garbage({&garbage, 1}));
+    member.cleaning.enqueue_segments(member.segments.add_garbage({&garbage, 1}));
     ASSERT_TRUE(wait_until([&] { return member.segments.load_state(garbage.segment).is_free(); }));
   }
   void flip_slot_bit(const Key& key, int bit) {

@@ -12,7 +12,7 @@ constexpr int kMaxIdleCount = 2;
 
 }  // namespace
 
-Heap::OpenSegment* Heap::find_room(ObjectKind kind, std::uint64_t bytes) {
+Heap::OpenSegment* Heap::find_current_segment(ObjectKind kind, std::uint64_t bytes) {
   for (OpenSegment& segment : segments_) {
     if (segment.is_current && segment.get_kind() == kind &&
         segment.cursor + bytes <= layout_.geometry.get_segment_bytes())
@@ -21,15 +21,15 @@ Heap::OpenSegment* Heap::find_room(ObjectKind kind, std::uint64_t bytes) {
   return nullptr;
 }
 
-bool Heap::has_room(ObjectKind kind, std::uint64_t bytes) {
+bool Heap::has_capacity(ObjectKind kind, std::uint64_t bytes) {
   const std::lock_guard lock(segments_mutex_);
-  return find_room(kind, bytes) != nullptr;
+  return find_current_segment(kind, bytes) != nullptr;
 }
 
 PoolRange Heap::reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes,
                               std::uint64_t aligned_position) {
   const std::lock_guard lock(segments_mutex_);
-  OpenSegment* const segment = find_room(kind, min_bytes);
+  OpenSegment* const segment = find_current_segment(kind, min_bytes);
   if (segment == nullptr) return {};
   if (aligned_position != 0) {
     const std::uint64_t padding_bytes = -(segment->cursor + aligned_position) % kSealBytes;

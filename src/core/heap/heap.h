@@ -100,7 +100,7 @@ class Heap {
   Heap(Port& port, const Layout& layout, SegmentTable& table, std::function<void()> on_activity)
       : port_(port), layout_(layout), table_(table), on_activity_(std::move(on_activity)) {}
 
-  [[nodiscard]] bool has_room(ObjectKind kind, std::uint64_t bytes);
+  [[nodiscard]] bool has_capacity(ObjectKind kind, std::uint64_t bytes);
   // Appends objects of its kind to `segment` from now on.
   void add_segment(const Segment& segment);
 
@@ -126,7 +126,7 @@ class Heap {
     bool is_current = true;
   };
 
-  OpenSegment* find_room(ObjectKind kind, std::uint64_t bytes);
+  OpenSegment* find_current_segment(ObjectKind kind, std::uint64_t bytes);
   // Reserves from `min_bytes` to `max_bytes`, or returns an empty range. With an
   // `aligned_position`, as for `try_append`, it omits the padding that is not needed.
   PoolRange reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes,

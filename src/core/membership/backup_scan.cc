@@ -17,9 +17,9 @@ bool BackupScanTimer::try_claim_scan(Epoch safe_epoch, Epoch deadline_epoch,
   if (has_progress) scan_time_.reset();
   const bool is_due = scan_time_ && now >= *scan_time_;
   if (is_due || !scan_time_) {
-    // It also rises when one of several expired nodes rejoins, and a node that claimed a scan may
-    // fail. The time since the expiry therefore shortens a restarted delay. A quarter remains, so
-    // that the other node's scan can finish.
+    // `has_progress` proves no fence: `safe_epoch` also rises when one of several expired nodes
+    // rejoins, and a node that claimed a scan may fail. So `overdue_tick_count` shortens a
+    // restarted `delay`, down to a quarter, in which the other node's scan can finish.
     const auto overdue_tick_count =
         static_cast<std::int64_t>(has_progress ? count_lag(safe_epoch + 1, deadline_epoch) : 0);
     const Duration delay = timing_.compute_backup_scan_delay(runtime_.get_random());

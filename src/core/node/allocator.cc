@@ -6,28 +6,28 @@ namespace rackpool {
 
 // For how many leases a value waits at most.
 constexpr int kMaxLeaseCount = 5;
-// All nodes together claim at most 1 / kSurveyErrorDivisor of the pool on outdated surveys.
-constexpr std::uint64_t kSurveyErrorDivisor = 256;
-constexpr std::uint64_t kMaxSurveyReuseCount = 15;
+// All nodes together claim at most 1 / kEstimateErrorDivisor of the pool on outdated estimates.
+constexpr std::uint64_t kEstimateErrorDivisor = 256;
+constexpr std::uint64_t kMaxEstimateReuseCount = 15;
 
 // The timeout covers the closing of other nodes' idle segments, their cleaning and a grace period.
 Allocator::Allocator(Member& member)
     : member_(member),
       table_(member.segments),
-      quiet_timeout_(6 * get_sealing_interval(member.layout) +
-                     (member.layout.parameters.incoherence_bound + 16) *
-                         member.layout.parameters.tick_interval),
-      max_survey_reuse_count_(
+      no_progress_timeout_(6 * get_sealing_interval(member.layout) +
+                           (member.layout.parameters.incoherence_bound + 16) *
+                               member.layout.parameters.tick_interval),
+      max_estimate_reuse_count_(
           std::min(member.layout.geometry.segment_count /
-                       (kSurveyErrorDivisor * member.layout.parameters.node_count +
+                       (kEstimateErrorDivisor * member.layout.parameters.node_count +
                         SegmentTable::kSampleSize + 1),
-                   kMaxSurveyReuseCount)) {}
+                   kMaxEstimateReuseCount)) {}
 
 Status Allocator::add_draft(const AllocationRequest& request) {
-  RACKPOOL_TRY(ensure_room(request));
+  RACKPOOL_TRY(ensure_capacity(request));
   const std::uint64_t other_bytes = draft_bytes_.fetch_add(request.bytes);
   if (other_bytes + request.bytes <= member_.layout.geometry.get_segment_bytes() ||
-      other_bytes <= member_.survey_space().estimate_bytes_for_values()) {
+      other_bytes <= member_.estimate_space().estimate_bytes_for_values()) {
     return {};
   }
   remove_draft(request.bytes);
@@ -35,24 +35,25 @@ Status Allocator::add_draft(const AllocationRequest& request) {
   return refuse_allocation(request, Shortage::value_limit);
 }
 
-Status Allocator::ensure_room(const AllocationRequest& request) {
+Status Allocator::ensure_capacity(const AllocationRequest& request) {
   SignalBoard& signals = member_.signals;
   // A value waits through several failures in a row, each of which stalls the grace period until
   // its fence. A page does not: its reader is better served uncached. Sleeps are counted as well as
   // time, so a stopped clock ends the wait too.
   const bool is_value = request.kind == ObjectKind::value;
   const Duration total_timeout =
-      quiet_timeout_ + (is_value ? kMaxLeaseCount : 0) * member_.layout.parameters.lease_duration;
+      no_progress_timeout_ +
+      (is_value ? kMaxLeaseCount : 0) * member_.layout.parameters.lease_duration;
   Duration wait_duration{};
   // Only of the sleeps, so that a thread which gets no processor does not turn into a refusal.
-  Duration quiet_duration{};
+  Duration no_progress_duration{};
   std::optional<SignalBoard::Hold> pressure;
   std::optional<SignalBoard::Hold> priority;
   while (true) {
     const TimePoint attempt_time = member_.runtime.get_time();
     std::unique_lock lock(claim_mutex_);
     const TimePoint locked_time = member_.runtime.get_time();
-    if (member_.heap.has_room(request.kind, request.bytes)) return {};
+    if (member_.heap.has_capacity(request.kind, request.bytes)) return {};
     const Shortage shortage = open_segment(request);
     if (shortage == Shortage::none) return {};
     if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
@@ -71,8 +72,8 @@ Status Allocator::ensure_room(const AllocationRequest& request) {
     }
     priority.reset();
     if (awaits_cleaning) priority.emplace(signals, Signal::value_priority);
-    if (awaits_cleaning || member_.membership.is_grace_period_stalled()) quiet_duration = {};
-    if (wait_duration >= total_timeout || quiet_duration >= quiet_timeout_) {
+    if (awaits_cleaning || member_.membership.is_grace_period_stalled()) no_progress_duration = {};
+    if (wait_duration >= total_timeout || no_progress_duration >= no_progress_timeout_) {
       last_refusal_ = {request.kind, shortage, member_.runtime.get_time(),
                        signals.load_value(Signal::reclamation)};
       return refuse_allocation(request, shortage);
@@ -84,7 +85,7 @@ Status Allocator::ensure_room(const AllocationRequest& request) {
                              signals.get_hold_count(Signal::value_priority) > 1 &&
                              member_.cleaning.help_cleaning();
     const Duration sleep_duration = has_cleaned ? Duration(1) : back_off(attempt_duration);
-    quiet_duration += sleep_duration;
+    no_progress_duration += sleep_duration;
     wait_duration += std::max(sleep_duration, member_.runtime.get_time() - attempt_time);
   }
 }
@@ -111,19 +112,19 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
       return add_segment(*segment);
   }
   const TimePoint now = member_.runtime.get_time();
-  if (survey_ && survey_reuse_count_++ < max_survey_reuse_count_ &&
-      now - survey_time_ < member_.layout.parameters.renew_deadline &&
-      open_surveyed_segment(request, *survey_) == Shortage::none) {
+  if (estimate_ && estimate_reuse_count_++ < max_estimate_reuse_count_ &&
+      now - estimate_time_ < member_.layout.parameters.renew_deadline &&
+      open_sampled_segment(request, *estimate_) == Shortage::none) {
     return Shortage::none;
   }
-  survey_.emplace(member_.survey_space());
-  survey_time_ = now;
-  survey_reuse_count_ = 0;
-  const Shortage shortage = open_surveyed_segment(request, *survey_);
+  estimate_.emplace(member_.estimate_space());
+  estimate_time_ = now;
+  estimate_reuse_count_ = 0;
+  const Shortage shortage = open_sampled_segment(request, *estimate_);
   if (shortage == Shortage::none) return shortage;
   const bool is_within_quota =
-      shortage != Shortage::tenant_quota || get_quota_headroom(request, *survey_) >= 0;
-  survey_.reset();
+      shortage != Shortage::tenant_quota || get_quota_headroom(request, *estimate_) >= 0;
+  estimate_.reset();
   if (is_within_quota) {
     member_.cleaning.request_space({.is_for_values = request.kind == ObjectKind::value,
                                     .is_waiting = true,
@@ -138,58 +139,59 @@ Allocator::Shortage Allocator::add_segment(const Segment& segment) {
   return Shortage::none;
 }
 
-Allocator::Shortage Allocator::open_surveyed_segment(const AllocationRequest& request,
-                                                     SpaceSurvey& survey) {
+Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& request,
+                                                    SpaceEstimate& estimate) {
   const std::uint8_t label = get_label(request.kind);
   const bool is_value = request.kind == ObjectKind::value;
   // A tail is already charged to the quota, so it needs no headroom.
-  const double headroom = get_quota_headroom(request, survey);
-  Shortage shortage = headroom < 1 ? Shortage::tenant_quota : check_limits(request, survey, 1);
+  const double headroom = get_quota_headroom(request, estimate);
+  Shortage shortage = headroom < 1 ? Shortage::tenant_quota : check_limits(request, estimate, 1);
   if (headroom < 0) return shortage;
   std::optional<Segment> segment =
-      table_.open_segment(survey.get_sample(), label, request.bytes, shortage == Shortage::none);
+      table_.open_segment(estimate.get_sample(), label, request.bytes, shortage == Shortage::none);
   const bool is_new = segment && segment->permission.sealed_bytes == 0;
-  if (is_new && is_value && max_survey_reuse_count_ == 0 &&
-      (survey.is_near_quota() || survey.is_near_value_limit())) {
+  if (is_new && is_value && max_estimate_reuse_count_ == 0 &&
+      (estimate.is_near_quota() || estimate.is_near_value_limit())) {
     // Other nodes may have passed the first check at the same time.
     table_.record_tenant(member_.layout.get_segment_offset(segment->id), 1, request.tenant);
-    const SpaceSurvey later = member_.survey_space(survey.get_seed());
+    const SpaceEstimate later = member_.estimate_space(estimate.get_seed());
     shortage = get_quota_headroom(request, later) < 0 ? Shortage::tenant_quota
                                                       : check_limits(request, later, 0);
     if (shortage != Shortage::none) table_.free_segment(*std::exchange(segment, std::nullopt));
   } else if (is_new && !is_value) {
-    member_.page_usage.initialize_segment(segment->id, survey.estimate_page_segment_count());
+    member_.page_usage.initialize_segment(segment->id, estimate.estimate_page_segment_count());
     last_refusal_.reset();
   }
   if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
-  if (survey.is_low()) member_.cleaning.request_space({.is_for_values = is_value});
+  if (estimate.is_low()) member_.cleaning.request_space({.is_for_values = is_value});
   return add_segment(*segment);
 }
 
 Allocator::Shortage Allocator::check_limits(const AllocationRequest& request,
-                                            const SpaceSurvey& survey, int needed_count) {
+                                            const SpaceEstimate& estimate, int needed_count) {
   if (request.kind == ObjectKind::page) {
     // Pages leave a free segment for each value that waits.
     const SignalBoard& signals = member_.signals;
     const bool yields_to_values =
         signals.is_active(Signal::value_priority) &&
-        survey.estimate_free_segment_count() <=
+        estimate.estimate_free_segment_count() <=
             std::max<std::uint64_t>(signals.get_increase(Signal::value_priority), 1);
     return yields_to_values ? Shortage::no_free_segment : Shortage::none;
   }
-  if (!survey.permits_value_segments(needed_count))
-    return survey.can_compact() ? Shortage::needs_compaction : Shortage::value_limit;
+  if (!estimate.permits_value_segments(needed_count))
+    return estimate.can_compact() ? Shortage::needs_compaction : Shortage::value_limit;
   const bool yields_to_cleaners =
-      needed_count != 0 && request.may_wait && survey.are_cleaners_starved();
+      needed_count != 0 && request.may_wait && estimate.are_cleaners_starved();
   return yields_to_cleaners ? Shortage::no_free_segment : Shortage::none;
 }
 
 // The quota is always judged on the same sample. With a new one for each attempt, a tenant would
 // retry until a sample happens to favour it.
-double Allocator::get_quota_headroom(const AllocationRequest& request, const SpaceSurvey& survey) {
-  if (request.kind == ObjectKind::page || !survey.is_near_quota()) return 1;
-  return survey.is_complete() ? survey.get_quota_headroom(request.tenant)
-                              : member_.survey_space(0).get_quota_headroom(request.tenant);
+double Allocator::get_quota_headroom(const AllocationRequest& request,
+                                     const SpaceEstimate& estimate) {
+  if (request.kind == ObjectKind::page || !estimate.is_near_quota()) return 1;
+  return estimate.is_complete() ? estimate.get_quota_headroom(request.tenant)
+                                : member_.estimate_space(0).get_quota_headroom(request.tenant);
 }
 
 // On a pool that stays full, only the first refusal takes a wait. The others are immediate until

@@ -5,7 +5,7 @@
 
 #include "core/base/errors.h"
 #include "core/heap/heap.h"
-#include "core/reclamation/space_survey.h"
+#include "core/reclamation/space_estimate.h"
 
 namespace rackpool {
 
@@ -39,7 +39,7 @@ class Allocator {
         return *offset;
       }
       // It repeats only if other sessions have filled the new segment, or it has become idle.
-      RACKPOOL_TRY(ensure_room(request));
+      RACKPOOL_TRY(ensure_capacity(request));
     }
   }
 
@@ -70,34 +70,34 @@ class Allocator {
     std::uint64_t reclamation_count;
   };
 
-  Status ensure_room(const AllocationRequest& request);
+  Status ensure_capacity(const AllocationRequest& request);
   // Sleeps until the next attempt is due, and returns how long it asked to sleep.
   Duration back_off(Duration attempt_duration);
   Shortage open_segment(const AllocationRequest& request);
-  Shortage open_surveyed_segment(const AllocationRequest& request, SpaceSurvey& survey);
+  Shortage open_sampled_segment(const AllocationRequest& request, SpaceEstimate& estimate);
   Shortage add_segment(const Segment& segment);
-  // Returns why the request may not take a free segment, or `none`. `needed_count` is 0 if `survey`
-  // already shows that segment as taken, and otherwise 1.
-  Shortage check_limits(const AllocationRequest& request, const SpaceSurvey& survey,
+  // Returns why the request may not take a free segment, or `none`. `needed_count` is 0 if
+  // `estimate` already shows that segment as taken, and otherwise 1.
+  Shortage check_limits(const AllocationRequest& request, const SpaceEstimate& estimate,
                         int needed_count);
-  double get_quota_headroom(const AllocationRequest& request, const SpaceSurvey& survey);
+  double get_quota_headroom(const AllocationRequest& request, const SpaceEstimate& estimate);
   bool repeats_refusal(ObjectKind kind, Shortage shortage);
   tl::unexpected<Error> refuse_allocation(const AllocationRequest& request, Shortage shortage);
 
   Member& member_;
   SegmentTable& table_;
   // How long an allocation waits after the last sign that memory may become free.
-  Duration quiet_timeout_;
+  Duration no_progress_timeout_;
   std::atomic<std::uint64_t> draft_bytes_{0};
   // One thread claims at a time, so that a node's threads do not each take a segment.
   Mutex claim_mutex_;
   // By kind: the segment that the heap got last, and may have closed for idleness.
   std::array<std::optional<SegmentId>, 2> last_segments_;
-  // In a large pool, a few claims change too little to need a new survey for each.
-  const std::uint64_t max_survey_reuse_count_;
-  std::optional<SpaceSurvey> survey_;
-  TimePoint survey_time_{};
-  std::uint64_t survey_reuse_count_ = 0;
+  // In a large pool, a few claims change too little to need a new estimate for each.
+  const std::uint64_t max_estimate_reuse_count_;
+  std::optional<SpaceEstimate> estimate_;
+  TimePoint estimate_time_{};
+  std::uint64_t estimate_reuse_count_ = 0;
   std::optional<Refusal> last_refusal_;
 };
 

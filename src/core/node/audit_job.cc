@@ -27,15 +27,17 @@ void AuditJob::stop() {
   worker_.stop();
 }
 
-Leftovers AuditJob::get_leftovers() const {
-  if (needs_audit_ || audit_ || member_.segments.has_unscanned()) return Leftovers::unknown;
-  return needs_takeover_ || quarantine_time_ ? Leftovers::segments : Leftovers::none;
+PendingRecoveryWork AuditJob::get_pending_work() const {
+  if (needs_audit_ || audit_ || member_.segments.has_unscanned())
+    return PendingRecoveryWork::unknown;
+  return needs_takeover_ || quarantine_time_ ? PendingRecoveryWork::segments
+                                             : PendingRecoveryWork::none;
 }
 
-void AuditJob::request_work(Leftovers leftovers) {
-  if (leftovers == Leftovers::none) return;
+void AuditJob::request_work(PendingRecoveryWork pending_work) {
+  if (pending_work == PendingRecoveryWork::none) return;
   needs_takeover_.store(true);
-  if (leftovers == Leftovers::unknown) needs_audit_.store(true);
+  if (pending_work == PendingRecoveryWork::unknown) needs_audit_.store(true);
   wake();
 }
 
@@ -95,13 +97,13 @@ void AuditJob::take_over_segments() {
     }
   }
   table.close_segments(copies);
-  state.record_progress(Leftovers::segments, Leftovers::none);
+  state.record_progress(PendingRecoveryWork::segments, PendingRecoveryWork::none);
 
   // An audit ends with the same search.
   if (needs_audit_.load() || audit_) return;
   table.visit_all([this](const SegmentState& segment) {
     if (segment.is_due(member_.layout.geometry.get_segment_bytes()))
-      member_.cleaning.add_due({&segment.id, 1});
+      member_.cleaning.enqueue_segments({&segment.id, 1});
   });
 }
 
@@ -123,7 +125,7 @@ Duration AuditJob::continue_audit() {
   member_.port.wait_for_admission(parameters.renew_deadline);
   const TimePoint start = member_.runtime.get_time();
   if (audit_->scan_next_part()) {
-    member_.cleaning.add_due(audit_->finish_audit());
+    member_.cleaning.enqueue_segments(audit_->finish_audit());
     audit_.reset();
   }
   const TimePoint end = member_.runtime.get_time();

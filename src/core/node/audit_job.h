@@ -16,10 +16,10 @@ class AuditJob {
 
   void stop();
   // After `stop`: the work that this job had taken on and has not finished.
-  [[nodiscard]] Leftovers get_leftovers() const;
+  [[nodiscard]] PendingRecoveryWork get_pending_work() const;
 
   // Thread-safe. `segments` also repairs malformed permission words.
-  void request_work(Leftovers leftovers);
+  void request_work(PendingRecoveryWork pending_work);
   // Thread-safe. The segment table has unscanned segments.
   void wake();
 

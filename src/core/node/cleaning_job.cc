@@ -29,11 +29,11 @@ void CleaningJob::start() {
   worker_.start("pool-cleaner", ThreadPriority::normal, [this] { return run_step(); });
 }
 
-Leftovers CleaningJob::finish_cleaning() {
-  if (close_destinations(Duration::zero())) return Leftovers::unknown;
+PendingRecoveryWork CleaningJob::finish_cleaning() {
+  if (close_destinations(Duration::zero())) return PendingRecoveryWork::unknown;
   const std::lock_guard lock(mutex_);
-  return retired_.empty() && due_.empty() && deferred_.empty() ? Leftovers::none
-                                                               : Leftovers::segments;
+  return retired_.empty() && due_.empty() && deferred_.empty() ? PendingRecoveryWork::none
+                                                               : PendingRecoveryWork::segments;
 }
 
 void CleaningJob::request_space(SpaceDemand demand) {
@@ -67,7 +67,7 @@ bool CleaningJob::help_cleaning() {
   return has_cleaned;
 }
 
-void CleaningJob::add_due(std::span<const SegmentId> segments) {
+void CleaningJob::enqueue_segments(std::span<const SegmentId> segments) {
   if (segments.empty()) return;
   {
     const std::lock_guard lock(mutex_);
@@ -106,7 +106,7 @@ Duration CleaningJob::run_step() {
 
 void CleaningJob::close_destination(Cleaner& cleaner) {
   cleaner.segments.close_destination();
-  add_due(cleaner.segments.take_due());
+  enqueue_segments(cleaner.segments.take_due());
 }
 
 bool CleaningJob::close_destinations(Duration min_idle_duration) {
@@ -164,13 +164,13 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
     initial_credit_bytes = credit_bytes_;
   }
   member_.port.wait_for_admission(member_.layout.parameters.renew_deadline);
-  const SpaceSurvey survey = member_.survey_space();
+  const SpaceEstimate survey = member_.estimate_space();
   if (std::ranges::any_of(survey.get_sample(), [this](const Segment& segment) {
         return segment.is_malformed(member_.layout.geometry);
       })) {
-    member_.audit.request_work(Leftovers::segments);
+    member_.audit.request_work(PendingRecoveryWork::segments);
   }
-  const SpaceSurvey::Victim victim = survey.choose_victim(
+  const SpaceEstimate::Victim victim = survey.choose_victim(
       demand, member_.page_usage,
       [&](const SegmentState& state) { return is_claimed(cleaner, state); },
       cleaner.segments.get_destination_bytes());
@@ -202,7 +202,7 @@ SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const Segme
     return !worker_.is_stopping();
   });
   if (outcome.retired) add_retired(*outcome.retired);
-  add_due(cleaner.segments.take_due());
+  enqueue_segments(cleaner.segments.take_due());
   SharedCounters& counters = *member_.counters;
   (victim.get_kind() == ObjectKind::page ? counters.evicted_bytes : counters.evacuated_bytes)
       .fetch_add(outcome.removed_bytes, std::memory_order_relaxed);

@@ -6,7 +6,7 @@
 
 #include "core/base/worker.h"
 #include "core/reclamation/segment_cleaner.h"
-#include "core/reclamation/space_survey.h"
+#include "core/reclamation/space_estimate.h"
 #include "core/recovery/rollback.h"
 
 namespace rackpool {
@@ -21,14 +21,14 @@ class CleaningJob {
   void start();
   void stop() { worker_.stop(); }
   // After `stop`: closes the destinations, and returns the work that is left.
-  [[nodiscard]] Leftovers finish_cleaning();
+  [[nodiscard]] PendingRecoveryWork finish_cleaning();
 
   // An allocation has taken one of the last free segments, or has found none.
   void request_space(SpaceDemand demand);
   // Cleans one segment on the calling thread, which is outside any read section, if that is needed
   // and few other threads do. Returns whether it has.
   bool help_cleaning();
-  void add_due(std::span<const SegmentId> segments);
+  void enqueue_segments(std::span<const SegmentId> segments);
   // Frees `segment`, which this node owns as retired, after a grace period from now.
   void add_retired(const Segment& segment);
 

@@ -90,9 +90,10 @@ void Member::leave() {
   {
     const std::unique_lock claim_lock = allocator.block_claims();
     sealing.seal_heap(true);
-    const Leftovers leftovers = std::max(audit.get_leftovers(), cleaning.finish_cleaning());
+    const PendingRecoveryWork pending_work =
+        std::max(audit.get_pending_work(), cleaning.finish_cleaning());
     heap.run_exclusively([&](bool is_settled) {
-      if (is_settled) RecoveryState(port, layout).record_departure(leftovers);
+      if (is_settled) RecoveryState(port, layout).record_departure(pending_work);
       membership.stop();
       const Incarnation incarnation = port.get_incarnation();
       port.store_word(membership.get_record_offset() + offsetof(NodeRecord, departed_incarnation),

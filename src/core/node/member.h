@@ -59,8 +59,10 @@ struct Member {
     }
     return make_fenced_error();
   }
-  [[nodiscard]] SpaceSurvey survey_space(std::uint64_t seed) { return {layout, segments, seed}; }
-  [[nodiscard]] SpaceSurvey survey_space() { return survey_space(runtime.get_random()); }
+  [[nodiscard]] SpaceEstimate estimate_space(std::uint64_t seed) {
+    return {layout, segments, seed};
+  }
+  [[nodiscard]] SpaceEstimate estimate_space() { return estimate_space(runtime.get_random()); }
   void report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const;
 
   const Layout layout;

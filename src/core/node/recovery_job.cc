@@ -24,8 +24,8 @@ void RecoveryJob::request_recovery() {
 void RecoveryJob::roll_back_incarnations() {
   member_.port.register_thread();
   RecoveryState state(member_.port, member_.layout);
-  const Leftovers leftovers = state.get_all_leftovers();
-  if (leftovers != Leftovers::unknown) return member_.audit.request_work(leftovers);
+  const PendingRecoveryWork pending_work = state.get_all_pending_work();
+  if (pending_work != PendingRecoveryWork::unknown) return member_.audit.request_work(pending_work);
   std::vector<Segment> segments = member_.segments.load_owned();
   if (!member_.port.confirm_round_trips()) return;
   std::erase_if(segments, [&](const Segment& segment) {
@@ -35,8 +35,8 @@ void RecoveryJob::roll_back_incarnations() {
   TransactionTable(member_.port, member_.layout).recover_transactions();
   clear_tentative_slots(member_.port, member_.layout, segments);
 
-  if (state.record_progress(Leftovers::unknown, Leftovers::segments)) {
-    member_.audit.request_work(Leftovers::unknown);
+  if (state.record_progress(PendingRecoveryWork::unknown, PendingRecoveryWork::segments)) {
+    member_.audit.request_work(PendingRecoveryWork::unknown);
     member_.report_event(NodeEvent::Kind::recovered, member_.port.get_incarnation(),
                          concatenate("rolled back ", segments.size(), " open segments"));
   }

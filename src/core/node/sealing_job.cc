@@ -18,7 +18,7 @@ void SealingJob::request_sealing() {
 void SealingJob::seal_heap(bool closes_all) {
   const Heap::SealResult result = member_.heap.seal(closes_all);
   member_.counters->freed_block_count.fetch_add(result.discarded_count, std::memory_order_relaxed);
-  member_.cleaning.add_due(result.due);
+  member_.cleaning.enqueue_segments(result.due);
 }
 
 Duration SealingJob::run_step() {

@@ -90,7 +90,7 @@ Status PagePinner::pin_segment(std::uint32_t segment_index) {
   const SegmentId segment{segment_index};
   const bool was_pinned = pins.is_pinned(segment);
   pins.add_pin(segment);
-  const bool is_permitted = was_pinned || member.survey_space().permits_pins();
+  const bool is_permitted = was_pinned || member.estimate_space().permits_pins();
   RACKPOOL_TRY(member.check_attached());
   if (!is_permitted)
     return make_error(ErrorCode::full, "half of the segments without values are pinned");
@@ -115,7 +115,7 @@ Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
   for (const SegmentId segment : pins.list_pins(member.get_id())) {
     if (retained.contains(segment)) continue;
     pins.remove_pin(segment);
-    member.cleaning.add_due({&segment, 1});
+    member.cleaning.enqueue_segments({&segment, 1});
   }
   if (retained.empty()) std::ignore = member.port.compare_exchange(host_offset, host, 0);
   return member.check_attached();

@@ -112,7 +112,7 @@ Status evict_all_pages(Session& session) {
   member.segments.visit_all([&member](const SegmentState& segment) {
     if (segment.get_kind() != ObjectKind::page || segment.is_retired()) return;
     member.page_usage.mark_segment(segment.id);
-    member.cleaning.add_due({&segment.id, 1});
+    member.cleaning.enqueue_segments({&segment.id, 1});
   });
   return session.check_attached();
 }

@@ -118,11 +118,11 @@ bool SegmentCleaner::remove_pending() {
   }
   while (!objects.empty()) {
     if (!open_destination(get_block_bytes(objects[0].size_class))) return false;
-    const std::uint64_t room_bytes = get_destination_bytes();
+    const std::uint64_t free_bytes = get_destination_bytes();
     std::size_t count = 0;
     std::uint64_t total_bytes = 0;
     while (count < objects.size() &&
-           total_bytes + get_block_bytes(objects[count].size_class) <= room_bytes) {
+           total_bytes + get_block_bytes(objects[count].size_class) <= free_bytes) {
       total_bytes += get_block_bytes(objects[count++].size_class);
     }
     if (!move_objects(objects.first(count), total_bytes)) return false;

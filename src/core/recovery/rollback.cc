@@ -8,8 +8,8 @@ namespace rackpool {
 namespace {
 
 // Zero for a port without a revoked incarnation, as in a new pool.
-std::uint64_t encode_recovery_word(Incarnation incarnation, Leftovers leftovers) {
-  return mix_bits(to_integer(incarnation) >> kNodeIdBits | to_integer(leftovers) << 32);
+std::uint64_t encode_recovery_word(Incarnation incarnation, PendingRecoveryWork pending_work) {
+  return mix_bits(to_integer(incarnation) >> kNodeIdBits | to_integer(pending_work) << 32);
 }
 
 // Returns the latest revoked incarnation of `port`, whose attach count is 0 if there is none.
@@ -56,33 +56,34 @@ RecoveryState::RecoveryState(Port& port, const Layout& layout) : port_(port), la
   }
 }
 
-Leftovers RecoveryState::get_leftovers(NodeId node_id) const {
+PendingRecoveryWork RecoveryState::get_pending_work(NodeId node_id) const {
   const PortWord& port = ports_[to_integer(node_id)];
-  for (const Leftovers leftovers : {Leftovers::none, Leftovers::segments}) {
+  for (const PendingRecoveryWork pending_work :
+       {PendingRecoveryWork::none, PendingRecoveryWork::segments}) {
     for (const Incarnation incarnation : {get_last_revoked(port), port.incarnation}) {
-      if (words_[to_integer(node_id)] == encode_recovery_word(incarnation, leftovers))
-        return incarnation == get_last_revoked(port) ? leftovers : Leftovers::none;
+      if (words_[to_integer(node_id)] == encode_recovery_word(incarnation, pending_work))
+        return incarnation == get_last_revoked(port) ? pending_work : PendingRecoveryWork::none;
     }
   }
-  return Leftovers::unknown;
+  return PendingRecoveryWork::unknown;
 }
 
-Leftovers RecoveryState::get_all_leftovers() const {
-  Leftovers leftovers = Leftovers::none;
+PendingRecoveryWork RecoveryState::get_all_pending_work() const {
+  PendingRecoveryWork pending_work = PendingRecoveryWork::none;
   for (std::uint32_t id = 0; id < ports_.size(); ++id)
-    leftovers = std::max(leftovers, get_leftovers(NodeId{id}));
-  return leftovers;
+    pending_work = std::max(pending_work, get_pending_work(NodeId{id}));
+  return pending_work;
 }
 
 bool RecoveryState::is_unrecovered(const Permission& permission) const {
   return permission.owner != Incarnation::none && is_revoked(permission.owner, ports_) &&
-         get_leftovers(get_node_id(permission.owner)) == Leftovers::unknown;
+         get_pending_work(get_node_id(permission.owner)) == PendingRecoveryWork::unknown;
 }
 
-bool RecoveryState::record_progress(Leftovers finished, Leftovers remaining) {
+bool RecoveryState::record_progress(PendingRecoveryWork finished, PendingRecoveryWork remaining) {
   std::vector<WordOperation> changes;
   for (std::uint32_t id = 0; id < ports_.size(); ++id) {
-    if (get_leftovers(NodeId{id}) == finished)
+    if (get_pending_work(NodeId{id}) == finished)
       changes.push_back(make_change(NodeId{id}, get_last_revoked(ports_[id]), remaining));
   }
   port_.execute(changes);
@@ -90,20 +91,20 @@ bool RecoveryState::record_progress(Leftovers finished, Leftovers remaining) {
       changes, [](const WordOperation& change) { return change.result != change.operand; });
 }
 
-void RecoveryState::record_departure(Leftovers leftovers) {
+void RecoveryState::record_departure(PendingRecoveryWork pending_work) {
   const NodeId node_id = get_node_id(port_.get_incarnation());
-  leftovers = std::max(leftovers, get_leftovers(node_id));
-  if (leftovers == Leftovers::unknown) return;
-  RACKPOOL_EVENT(departure_recorded, to_integer(leftovers));
-  WordOperation change = make_change(node_id, port_.get_incarnation(), leftovers);
+  pending_work = std::max(pending_work, get_pending_work(node_id));
+  if (pending_work == PendingRecoveryWork::unknown) return;
+  RACKPOOL_EVENT(departure_recorded, to_integer(pending_work));
+  WordOperation change = make_change(node_id, port_.get_incarnation(), pending_work);
   port_.execute({&change, 1});
 }
 
 WordOperation RecoveryState::make_change(NodeId node_id, Incarnation incarnation,
-                                         Leftovers leftovers) const {
+                                         PendingRecoveryWork pending_work) const {
   return {.kind = WordOperation::Kind::compare_exchange,
           .offset = layout_.recovery_words + to_integer(node_id) * kWordBytes,
-          .operand = encode_recovery_word(incarnation, leftovers),
+          .operand = encode_recovery_word(incarnation, pending_work),
           .expected = words_[to_integer(node_id)]};
 }
 

@@ -7,7 +7,7 @@
 namespace rackpool {
 
 // What the revoked incarnations of one node id have left for other nodes to do.
-enum class Leftovers : std::uint64_t {
+enum class PendingRecoveryWork : std::uint64_t {
   none,
   // Segments that are still theirs, or wait for a cleaning.
   segments,
@@ -16,7 +16,8 @@ enum class Leftovers : std::uint64_t {
 };
 
 // A snapshot of the port words, and of each port's recovery word. That is a hash of an incarnation
-// and of the leftovers of all incarnations up to it, so a stray store only causes another recovery.
+// and of the pending work of all incarnations up to it, so a stray store only causes another
+// recovery.
 class RecoveryState {
  public:
   RecoveryState(Port& port, const Layout& layout);
@@ -29,21 +30,22 @@ class RecoveryState {
     return incarnation != Incarnation::none && id < ports_.size() &&
            ports_[id].incarnation == incarnation;
   }
-  [[nodiscard]] Leftovers get_leftovers(NodeId node_id) const;
+  [[nodiscard]] PendingRecoveryWork get_pending_work(NodeId node_id) const;
   // The maximum over all node ids.
-  [[nodiscard]] Leftovers get_all_leftovers() const;
+  [[nodiscard]] PendingRecoveryWork get_all_pending_work() const;
   // Whether the owner of the segment is revoked and not rolled back yet.
   [[nodiscard]] bool is_unrecovered(const Permission& permission) const;
 
-  // Lowers the leftovers to `remaining` for each node id that has `finished` in the snapshot.
+  // Lowers the pending work to `remaining` for each node id that has `finished` in the snapshot.
   // Returns whether that included any which no other node had lowered before.
-  bool record_progress(Leftovers finished, Leftovers remaining);
-  // Records the `leftovers` of this incarnation, which must revoke itself without a further write.
-  void record_departure(Leftovers leftovers);
+  bool record_progress(PendingRecoveryWork finished, PendingRecoveryWork remaining);
+  // Records the `pending_work` of this incarnation, which must revoke itself without a further
+  // write.
+  void record_departure(PendingRecoveryWork pending_work);
 
  private:
   [[nodiscard]] WordOperation make_change(NodeId node_id, Incarnation incarnation,
-                                          Leftovers leftovers) const;
+                                          PendingRecoveryWork pending_work) const;
 
   Port& port_;
   const Layout& layout_;

@@ -26,8 +26,8 @@ void Pacer::record_delay(Duration delay) {
   queueing_delay_.store(average + (sample - average) / (sample > average ? 4 : 16));
 }
 
-// A renewal is two packets into the pool's machine, so leases take 8,000 a second at most. They
-// give way before calls do, since that only delays reuse: to a twentieth at kSaturatedDelay.
+// A renewal is two packets into the pool's machine, so renewals take at most 8,000 packets/s. At
+// kSaturatedDelay, the renewal cost rises from 250 us to 5.25 ms, which only delays reuse.
 Duration Pacer::get_renewal_cost() const {
   return 250us + std::max(queueing_delay_.load() - kToleratedDelay, Duration{}) / 2;
 }

@@ -1,4 +1,4 @@
-#include "core/reclamation/space_survey.h"
+#include "core/reclamation/space_estimate.h"
 
 #include <algorithm>
 #include <cmath>
@@ -27,7 +27,7 @@ double get_garbage_share(const SegmentState* state) {
 
 }  // namespace
 
-SpaceSurvey::SpaceSurvey(const Layout& layout, SegmentTable& table, std::uint64_t seed)
+SpaceEstimate::SpaceEstimate(const Layout& layout, SegmentTable& table, std::uint64_t seed)
     : layout_(layout),
       segment_bytes_(layout.geometry.get_segment_bytes()),
       seed_(seed),
@@ -53,19 +53,19 @@ SpaceSurvey::SpaceSurvey(const Layout& layout, SegmentTable& table, std::uint64_
 
 // The rate of cleaning is proportional to the spare segments, each of which is retired for a grace
 // period, and its yield to the garbage. Their product is greatest when the two are equal.
-bool SpaceSurvey::are_cleaners_starved() const {
+bool SpaceEstimate::are_cleaners_starved() const {
   return free_count_ + page_count_ <= std::min(retired_count_, reserved_count_) / 2 &&
          get_spare_count() < value_garbage_count_;
 }
 
 // The gain must exceed the fillers that the cleaning itself writes, or it would never end.
-bool SpaceSurvey::is_worth_cleaning(const SegmentState& state) const {
+bool SpaceEstimate::is_worth_cleaning(const SegmentState& state) const {
   const std::uint64_t batch_count = state.get_live_bytes() / SegmentCleaner::kBatchBytes + 2;
   return holds_values(state) && state.is_closed() &&
          (state.get_live_bytes() == 0 || state.garbage_bytes >= batch_count * kSealBytes);
 }
 
-bool SpaceSurvey::can_compact() const {
+bool SpaceEstimate::can_compact() const {
   return std::ranges::any_of(sample_, [this](const SegmentState& state) {
     return has_label(state.permission, kCopyLabel) ||
            has_label(state.permission, kUnscannedLabel) ||
@@ -74,19 +74,19 @@ bool SpaceSurvey::can_compact() const {
   });
 }
 
-double SpaceSurvey::get_quota_count() const {
+double SpaceEstimate::get_quota_count() const {
   const double count = static_cast<double>(sample_.size()) - pinned_count_;
   // At least one segment is left for the other tenants.
   return std::max(1.0, std::min(std::floor(count * layout_.parameters.tenant_quota_percent / 100),
                                 count - reserved_count_ - 1));
 }
 
-bool SpaceSurvey::is_near_quota() const {
+bool SpaceEstimate::is_near_quota() const {
   return layout_.parameters.tenant_quota_percent != 100 &&
          sample_.size() - get_spare_count() + 1 > get_quota_count() / 2;
 }
 
-double SpaceSurvey::get_quota_headroom(std::string_view tenant) const {
+double SpaceEstimate::get_quota_headroom(std::string_view tenant) const {
   const std::uint64_t tag = get_tenant_tag(layout_, tenant);
   double headroom = get_quota_count();
   for (const SegmentState& state : sample_) {
@@ -104,7 +104,7 @@ double SpaceSurvey::get_quota_headroom(std::string_view tenant) const {
   return headroom;
 }
 
-std::uint64_t SpaceSurvey::estimate_bytes_for_values() const {
+std::uint64_t SpaceEstimate::estimate_bytes_for_values() const {
   double bytes =
       (static_cast<double>(sample_.size()) - reserved_count_ - pinned_count_) * segment_bytes_;
   for (const SegmentState& state : sample_)
@@ -112,7 +112,7 @@ std::uint64_t SpaceSurvey::estimate_bytes_for_values() const {
   return scale_count(std::max(bytes, 0.0));
 }
 
-SpaceSurvey::Victim SpaceSurvey::choose_victim(
+SpaceEstimate::Victim SpaceEstimate::choose_victim(
     SpaceDemand demand, const PageUsage& usage,
     const std::function<bool(const SegmentState&)>& is_claimed,
     std::uint64_t destination_bytes) const {

@@ -19,7 +19,7 @@ struct SpaceDemand {
   bool needs_tail = false;
 };
 
-class SpaceSurvey {
+class SpaceEstimate {
  public:
   struct Victim {
     // Null if no cleaning is needed or possible.
@@ -28,7 +28,7 @@ class SpaceSurvey {
     bool is_last_resort = false;
   };
 
-  SpaceSurvey(const Layout& layout, SegmentTable& table, std::uint64_t seed);
+  SpaceEstimate(const Layout& layout, SegmentTable& table, std::uint64_t seed);
 
   [[nodiscard]] std::uint64_t get_seed() const { return seed_; }
   [[nodiscard]] bool is_complete() const {
