@@ -17,6 +17,12 @@
 
 namespace rackpool {
 
+// An object is sealed by the first sealing that begins after its flush. The promise is 100 ms, so
+// this leaves twice as long again for the sealing itself.
+[[nodiscard]] inline Duration get_sealing_interval(const Layout& layout) {
+  return std::min<Duration>(layout.parameters.renew_deadline / 10, std::chrono::milliseconds(32));
+}
+
 class Heap;
 
 // What appenders have left for the sealing thread.

@@ -23,6 +23,9 @@ struct Garbage {
   std::uint32_t is_page : 1;
 };
 
+// Receives segments that should be cleaned now.
+using DueSegmentHandler = std::function<void(std::span<const SegmentId>)>;
+
 // Thread-safe.
 class SegmentTable {
  public:

@@ -45,6 +45,13 @@ Status check_pool_history(Link& link, const Layout& layout, Epoch seen_epoch) {
   return make_lost_epoch_error();
 }
 
+tl::unexpected<Error> make_fenced_error(Incarnation incarnation) {
+  RACKPOOL_EVENT(fence_reported);
+  return make_error(ErrorCode::fenced,
+                    concatenate("node ", to_integer(get_node_id(incarnation)), " (incarnation ",
+                                to_integer(incarnation), ") is fenced"));
+}
+
 Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimePoint attach_time)
     : port_(port),
       layout_(layout),

@@ -35,6 +35,8 @@ struct Attachment {
 // `seen_epoch`, which an earlier incarnation of this node adopted.
 [[nodiscard]] Status check_pool_history(Link& link, const Layout& layout, Epoch seen_epoch);
 
+[[nodiscard]] tl::unexpected<Error> make_fenced_error(Incarnation incarnation);
+
 class Membership {
  public:
   // All run on the agent or fencer thread, and must not block.

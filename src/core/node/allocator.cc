@@ -1,7 +1,5 @@
 #include "core/node/allocator.h"
 
-#include "core/node/member.h"
-
 namespace rackpool {
 
 // For how many leases a value waits at most.
@@ -11,82 +9,88 @@ constexpr std::uint64_t kEstimateErrorDivisor = 256;
 constexpr std::uint64_t kMaxEstimateReuseCount = 15;
 
 // The timeout covers the closing of other nodes' idle segments, their cleaning and a grace period.
-Allocator::Allocator(Member& member)
-    : member_(member),
-      table_(member.segments),
-      no_progress_timeout_(6 * get_sealing_interval(member.layout) +
-                           (member.layout.parameters.incoherence_bound + 16) *
-                               member.layout.parameters.tick_interval),
-      max_estimate_reuse_count_(
-          std::min(member.layout.geometry.segment_count /
-                       (kEstimateErrorDivisor * member.layout.parameters.node_count +
-                        SegmentTable::kSampleSize + 1),
-                   kMaxEstimateReuseCount)) {}
+Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
+                     SignalBoard& signals, SegmentTable& table, Heap& heap, PageUsage& page_usage,
+                     SharedCounters& counters)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      membership_(membership),
+      signals_(signals),
+      table_(table),
+      heap_(heap),
+      page_usage_(page_usage),
+      counters_(counters),
+      no_progress_timeout_(6 * get_sealing_interval(layout) +
+                           (layout.parameters.incoherence_bound + 16) *
+                               layout.parameters.tick_interval),
+      max_estimate_reuse_count_(std::min(
+          layout.geometry.segment_count / (kEstimateErrorDivisor * layout.parameters.node_count +
+                                           SegmentTable::kSampleSize + 1),
+          kMaxEstimateReuseCount)) {}
 
 Status Allocator::add_draft(const AllocationRequest& request) {
   RACKPOOL_TRY(ensure_capacity(request));
   const std::uint64_t other_bytes = draft_bytes_.fetch_add(request.bytes);
-  if (other_bytes + request.bytes <= member_.layout.geometry.get_segment_bytes() ||
-      other_bytes <= member_.estimate_space().estimate_bytes_for_values()) {
+  if (other_bytes + request.bytes <= layout_.geometry.get_segment_bytes() ||
+      other_bytes <= estimate_space(runtime_.get_random()).estimate_bytes_for_values()) {
     return {};
   }
   remove_draft(request.bytes);
-  RACKPOOL_TRY(member_.check_attached());
+  if (!port_.is_attached()) return make_fenced_error(port_.get_incarnation());
   return refuse_allocation(request, Shortage::value_limit);
 }
 
 Status Allocator::ensure_capacity(const AllocationRequest& request) {
-  SignalBoard& signals = member_.signals;
   // A value waits through several failures in a row, each of which stalls the grace period until
   // its fence. A page does not: its reader is better served uncached. Sleeps are counted as well as
   // time, so a stopped clock ends the wait too.
   const bool is_value = request.kind == ObjectKind::value;
   const Duration total_timeout =
-      no_progress_timeout_ +
-      (is_value ? kMaxLeaseCount : 0) * member_.layout.parameters.lease_duration;
+      no_progress_timeout_ + (is_value ? kMaxLeaseCount : 0) * layout_.parameters.lease_duration;
   Duration wait_duration{};
   // Only of the sleeps, so that a thread which gets no processor does not turn into a refusal.
   Duration no_progress_duration{};
   std::optional<SignalBoard::Hold> pressure;
   std::optional<SignalBoard::Hold> priority;
   while (true) {
-    const TimePoint attempt_time = member_.runtime.get_time();
+    const TimePoint attempt_time = runtime_.get_time();
     std::unique_lock lock(claim_mutex_);
-    const TimePoint locked_time = member_.runtime.get_time();
-    if (member_.heap.has_capacity(request.kind, request.bytes)) return {};
+    const TimePoint locked_time = runtime_.get_time();
+    if (heap_.has_capacity(request.kind, request.bytes)) return {};
     const Shortage shortage = open_segment(request);
     if (shortage == Shortage::none) return {};
-    if (!member_.port.confirm_round_trips()) return member_.make_fenced_error();
+    if (!port_.confirm_round_trips()) return make_fenced_error(port_.get_incarnation());
 
     RACKPOOL_EVENT(allocation_under_pressure);
     const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
-    signals.raise_with_next_poll(Signal::pressure);
-    if (awaits_cleaning) signals.raise_with_next_poll(Signal::value_priority);
+    signals_.raise_with_next_poll(Signal::pressure);
+    if (awaits_cleaning) signals_.raise_with_next_poll(Signal::value_priority);
     if (!request.may_wait && !RACKPOOL_MUTANT(wait_inside_section))
       return refuse_allocation(request, shortage);
     if (!pressure) {
       if (!awaits_cleaning && repeats_refusal(request.kind, shortage))
         return refuse_allocation(request, shortage);
-      pressure.emplace(signals, Signal::pressure);
-      member_.sealing.request_sealing();
+      pressure.emplace(signals_, Signal::pressure);
+      callbacks_.request_sealing();
     }
     priority.reset();
-    if (awaits_cleaning) priority.emplace(signals, Signal::value_priority);
-    if (awaits_cleaning || member_.membership.is_grace_period_stalled()) no_progress_duration = {};
+    if (awaits_cleaning) priority.emplace(signals_, Signal::value_priority);
+    if (awaits_cleaning || membership_.is_grace_period_stalled()) no_progress_duration = {};
     if (wait_duration >= total_timeout || no_progress_duration >= no_progress_timeout_) {
-      last_refusal_ = {request.kind, shortage, member_.runtime.get_time(),
-                       signals.load_value(Signal::reclamation)};
+      last_refusal_ = {request.kind, shortage, runtime_.get_time(),
+                       signals_.load_value(Signal::reclamation)};
       return refuse_allocation(request, shortage);
     }
     lock.unlock();
     // The first waiter leaves its processor to the cleaning job.
-    const Duration attempt_duration = member_.runtime.get_time() - locked_time;
+    const Duration attempt_duration = runtime_.get_time() - locked_time;
     const bool has_cleaned = awaits_cleaning &&
-                             signals.get_hold_count(Signal::value_priority) > 1 &&
-                             member_.cleaning.help_cleaning();
+                             signals_.get_hold_count(Signal::value_priority) > 1 &&
+                             callbacks_.help_cleaning();
     const Duration sleep_duration = has_cleaned ? Duration(1) : back_off(attempt_duration);
     no_progress_duration += sleep_duration;
-    wait_duration += std::max(sleep_duration, member_.runtime.get_time() - attempt_time);
+    wait_duration += std::max(sleep_duration, runtime_.get_time() - attempt_time);
   }
 }
 
@@ -94,15 +98,15 @@ Status Allocator::ensure_capacity(const AllocationRequest& request) {
 // that they wait for. However many wait, they together keep only a few attempts in flight.
 Duration Allocator::back_off(Duration attempt_duration) {
   constexpr std::uint64_t kConcurrentAttemptCount = 2;
-  const PoolParameters& parameters = member_.layout.parameters;
+  const PoolParameters& parameters = layout_.parameters;
   const std::uint64_t waiter_count = std::min<std::uint64_t>(
-      member_.signals.get_increase(Signal::pressure), kMaxNodeCount * kConcurrentAttemptCount);
+      signals_.get_increase(Signal::pressure), kMaxNodeCount * kConcurrentAttemptCount);
   const Duration limit = std::clamp<Duration>(
       attempt_duration * static_cast<std::int64_t>(waiter_count / kConcurrentAttemptCount),
       parameters.tick_interval / 2, parameters.renew_deadline * 2 / 3);
-  const Duration delay = limit / 2 + member_.runtime.get_random_duration(limit);
-  member_.runtime.sleep_for(delay);
-  member_.port.wait_for_admission();
+  const Duration delay = limit / 2 + runtime_.get_random_duration(limit);
+  runtime_.sleep_for(delay);
+  port_.wait_for_admission();
   return delay;
 }
 
@@ -111,13 +115,13 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
     if (const auto segment = table_.reopen_segment(*id, get_label(request.kind), request.bytes))
       return add_segment(*segment);
   }
-  const TimePoint now = member_.runtime.get_time();
+  const TimePoint now = runtime_.get_time();
   if (estimate_ && estimate_reuse_count_++ < max_estimate_reuse_count_ &&
-      now - estimate_time_ < member_.layout.parameters.renew_deadline &&
+      now - estimate_time_ < layout_.parameters.renew_deadline &&
       open_sampled_segment(request, *estimate_) == Shortage::none) {
     return Shortage::none;
   }
-  estimate_.emplace(member_.estimate_space());
+  estimate_.emplace(estimate_space(runtime_.get_random()));
   estimate_time_ = now;
   estimate_reuse_count_ = 0;
   const Shortage shortage = open_sampled_segment(request, *estimate_);
@@ -126,16 +130,16 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
       shortage != Shortage::tenant_quota || get_quota_headroom(request, *estimate_) >= 0;
   estimate_.reset();
   if (is_within_quota) {
-    member_.cleaning.request_space({.is_for_values = request.kind == ObjectKind::value,
-                                    .is_waiting = true,
-                                    .needs_tail = shortage == Shortage::tenant_quota});
+    callbacks_.request_space({.is_for_values = request.kind == ObjectKind::value,
+                              .is_waiting = true,
+                              .needs_tail = shortage == Shortage::tenant_quota});
   }
   return shortage;
 }
 
 Allocator::Shortage Allocator::add_segment(const Segment& segment) {
   last_segments_[to_integer(segment.get_kind())] = segment.id;
-  member_.heap.add_segment(segment);
+  heap_.add_segment(segment);
   return Shortage::none;
 }
 
@@ -153,17 +157,17 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
   if (is_new && is_value && max_estimate_reuse_count_ == 0 &&
       (estimate.is_near_quota() || estimate.is_near_value_limit())) {
     // Other nodes may have passed the first check at the same time.
-    table_.record_tenant(member_.layout.get_segment_offset(segment->id), 1, request.tenant);
-    const SpaceEstimate later = member_.estimate_space(estimate.get_seed());
+    table_.record_tenant(layout_.get_segment_offset(segment->id), 1, request.tenant);
+    const SpaceEstimate later = estimate_space(estimate.get_seed());
     shortage = get_quota_headroom(request, later) < 0 ? Shortage::tenant_quota
                                                       : check_limits(request, later, 0);
     if (shortage != Shortage::none) table_.free_segment(*std::exchange(segment, std::nullopt));
   } else if (is_new && !is_value) {
-    member_.page_usage.initialize_segment(segment->id, estimate.estimate_page_segment_count());
+    page_usage_.initialize_segment(segment->id, estimate.estimate_page_segment_count());
     last_refusal_.reset();
   }
   if (!segment) return shortage == Shortage::none ? Shortage::no_free_segment : shortage;
-  if (estimate.is_low()) member_.cleaning.request_space({.is_for_values = is_value});
+  if (estimate.is_low()) callbacks_.request_space({.is_for_values = is_value});
   return add_segment(*segment);
 }
 
@@ -171,11 +175,10 @@ Allocator::Shortage Allocator::check_limits(const AllocationRequest& request,
                                             const SpaceEstimate& estimate, int needed_count) {
   if (request.kind == ObjectKind::page) {
     // Pages leave a free segment for each value that waits.
-    const SignalBoard& signals = member_.signals;
     const bool yields_to_values =
-        signals.is_active(Signal::value_priority) &&
+        signals_.is_active(Signal::value_priority) &&
         estimate.estimate_free_segment_count() <=
-            std::max<std::uint64_t>(signals.get_increase(Signal::value_priority), 1);
+            std::max<std::uint64_t>(signals_.get_increase(Signal::value_priority), 1);
     return yields_to_values ? Shortage::no_free_segment : Shortage::none;
   }
   if (!estimate.permits_value_segments(needed_count))
@@ -191,7 +194,7 @@ double Allocator::get_quota_headroom(const AllocationRequest& request,
                                      const SpaceEstimate& estimate) {
   if (request.kind == ObjectKind::page || !estimate.is_near_quota()) return 1;
   return estimate.is_complete() ? estimate.get_quota_headroom(request.tenant)
-                                : member_.estimate_space(0).get_quota_headroom(request.tenant);
+                                : estimate_space(0).get_quota_headroom(request.tenant);
 }
 
 // On a pool that stays full, only the first refusal takes a wait. The others are immediate until
@@ -199,27 +202,25 @@ double Allocator::get_quota_headroom(const AllocationRequest& request,
 // wait again only after a claim has succeeded.
 bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
   return last_refusal_ && last_refusal_->kind == kind && last_refusal_->shortage == shortage &&
-         member_.runtime.get_time() - last_refusal_->time <
-             member_.layout.parameters.renew_deadline &&
+         runtime_.get_time() - last_refusal_->time < layout_.parameters.renew_deadline &&
          (kind == ObjectKind::page ||
-          last_refusal_->reclamation_count == member_.signals.load_value(Signal::reclamation));
+          last_refusal_->reclamation_count == signals_.load_value(Signal::reclamation));
 }
 
 tl::unexpected<Error> Allocator::refuse_allocation(const AllocationRequest& request,
                                                    Shortage shortage) {
   RACKPOOL_EVENT(allocation_refused);
-  member_.counters->refused_count.fetch_add(1, std::memory_order_relaxed);
-  const Layout& layout = member_.layout;
+  counters_.refused_count.fetch_add(1, std::memory_order_relaxed);
   const std::string detail =
       concatenate("no free space for a block of ", request.bytes, " bytes in a pool of ",
-                  layout.data_end - layout.data_begin, " bytes");
+                  layout_.data_end - layout_.data_begin, " bytes");
   if (shortage != Shortage::tenant_quota) {
     return make_error(ErrorCode::full, "the pool is full: " + detail);
   }
   return make_error(
       ErrorCode::full,
       concatenate("the pool is full for tenant '", request.tenant, "', whose quota is ",
-                  layout.parameters.tenant_quota_percent, "%: ", detail));
+                  layout_.parameters.tenant_quota_percent, "%: ", detail));
 }
 
 }  // namespace rackpool

@@ -5,11 +5,12 @@
 
 #include "core/base/errors.h"
 #include "core/heap/heap.h"
+#include "core/membership/membership.h"
+#include "core/membership/signal_board.h"
+#include "core/node/shared_counters.h"
 #include "core/reclamation/space_estimate.h"
 
 namespace rackpool {
-
-struct Member;
 
 struct AllocationRequest {
   ObjectKind kind;
@@ -25,7 +26,20 @@ struct AllocationRequest {
 // Thread-safe.
 class Allocator {
  public:
-  explicit Allocator(Member& member);
+  // Called by allocations that need memory to become free.
+  struct Callbacks {
+    std::function<void()> request_sealing;
+    std::function<void(SpaceDemand)> request_space;
+    // Returns whether it has cleaned a segment on the calling thread.
+    std::function<bool()> help_cleaning;
+  };
+
+  Allocator(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
+            SignalBoard& signals, SegmentTable& table, Heap& heap, PageUsage& page_usage,
+            SharedCounters& counters);
+
+  // Must precede the first allocation.
+  void connect(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
 
   // As Appender::try_append, but fails only with `full` or `fenced`.
   template <typename Write>
@@ -70,6 +84,7 @@ class Allocator {
     std::uint64_t reclamation_count;
   };
 
+  SpaceEstimate estimate_space(std::uint64_t seed) { return {layout_, table_, seed}; }
   Status ensure_capacity(const AllocationRequest& request);
   // Sleeps until the next attempt is due, and returns how long it asked to sleep.
   Duration back_off(Duration attempt_duration);
@@ -84,8 +99,16 @@ class Allocator {
   bool repeats_refusal(ObjectKind kind, Shortage shortage);
   tl::unexpected<Error> refuse_allocation(const AllocationRequest& request, Shortage shortage);
 
-  Member& member_;
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  Membership& membership_;
+  SignalBoard& signals_;
   SegmentTable& table_;
+  Heap& heap_;
+  PageUsage& page_usage_;
+  SharedCounters& counters_;
+  Callbacks callbacks_;
   // How long an allocation waits after the last sign that memory may become free.
   Duration no_progress_timeout_;
   std::atomic<std::uint64_t> draft_bytes_{0};

@@ -1,6 +1,6 @@
 #include "core/node/audit_job.h"
 
-#include "core/node/member.h"
+#include "core/heap/heap.h"
 
 namespace rackpool {
 namespace {
@@ -10,7 +10,14 @@ constexpr int kAuditIdleFactor = 3;
 
 }  // namespace
 
-AuditJob::AuditJob(Member& member) : member_(member), worker_(member.runtime) {}
+AuditJob::AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
+                   const DamageReporter& damage)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      table_(table),
+      damage_(damage),
+      worker_(runtime) {}
 
 void AuditJob::wake() {
   const std::lock_guard lock(start_mutex_);
@@ -28,8 +35,7 @@ void AuditJob::stop() {
 }
 
 PendingRecoveryWork AuditJob::get_pending_work() const {
-  if (needs_audit_ || audit_ || member_.segments.has_unscanned())
-    return PendingRecoveryWork::unknown;
+  if (needs_audit_ || audit_ || table_.has_unscanned()) return PendingRecoveryWork::unknown;
   return needs_takeover_ || quarantine_time_ ? PendingRecoveryWork::segments
                                              : PendingRecoveryWork::none;
 }
@@ -42,93 +48,90 @@ void AuditJob::request_work(PendingRecoveryWork pending_work) {
 }
 
 Duration AuditJob::run_step() {
-  member_.port.register_thread();
+  port_.register_thread();
   if (needs_takeover_.exchange(false) ||
-      (quarantine_time_ && member_.runtime.get_time() >= *quarantine_time_)) {
+      (quarantine_time_ && runtime_.get_time() >= *quarantine_time_)) {
     take_over_segments();
   }
   const Duration delay = continue_audit();
-  return quarantine_time_ ? std::min(delay, member_.layout.parameters.renew_deadline) : delay;
+  return quarantine_time_ ? std::min(delay, layout_.parameters.renew_deadline) : delay;
 }
 
 std::vector<Segment> AuditJob::list_orphans(const RecoveryState& state) {
-  const Geometry& geometry = member_.layout.geometry;
-  std::vector<Segment> segments = member_.segments.load_owned();
-  if (!member_.port.confirm_round_trips()) return {};
+  const Geometry& geometry = layout_.geometry;
+  std::vector<Segment> segments = table_.load_owned();
+  if (!port_.confirm_round_trips()) return {};
   std::erase_if(segments, [&](const Segment& segment) {
     const Incarnation owner = segment.permission.owner;
     if (segment.is_malformed(geometry) && !state.is_latest(owner)) {
-      member_.damage.report(geometry.get_permission_offset(segment.id), kWordBytes,
-                            "permission word");
+      damage_.report(geometry.get_permission_offset(segment.id), kWordBytes, "permission word");
       return false;
     }
     if (!is_revoked(owner, state.get_ports())) return true;
     // The rollback finds a segment by its owner, so it comes first. None is pending if a stray
     // store has hit the recovery word during a quarantine.
     if (state.is_unrecovered(segment.permission)) {
-      member_.recovery.request_recovery();
+      callbacks_.on_rollback_needed();
       return true;
     }
     if (state.get_ports()[to_integer(get_node_id(owner))].allows_takeover(segment.permission) ||
         RACKPOOL_MUTANT(recover_before_revocation_ends))
       return false;
-    quarantine_time_ = member_.runtime.get_time() + member_.layout.parameters.renew_deadline;
+    quarantine_time_ = runtime_.get_time() + layout_.parameters.renew_deadline;
     return true;
   });
   return segments;
 }
 
 void AuditJob::take_over_segments() {
-  SegmentTable& table = member_.segments;
   const bool was_quarantined = std::exchange(quarantine_time_, std::nullopt).has_value();
-  RecoveryState state(member_.port, member_.layout);
+  RecoveryState state(port_, layout_);
   const std::vector<Segment> orphans = list_orphans(state);
   // The audit that followed the revocation has skipped a quarantined segment.
   if (was_quarantined && !orphans.empty()) needs_audit_.store(true);
   std::vector<Segment> copies;
-  for (const Segment& segment : table.take_over_orphans(orphans)) {
+  for (const Segment& segment : table_.take_over_orphans(orphans)) {
     if (!segment.is_retired()) {
       copies.push_back(segment);
     } else if (RACKPOOL_MUTANT(skip_takeover_grace_period)) {
-      table.free_segment(segment);
+      table_.free_segment(segment);
     } else {
       RACKPOOL_EVENT(retired_segment_taken_over, to_integer(segment.id));
-      member_.cleaning.add_retired(segment);
+      callbacks_.on_segment_retired(segment);
     }
   }
-  table.close_segments(copies);
+  table_.close_segments(copies);
   state.record_progress(PendingRecoveryWork::segments, PendingRecoveryWork::none);
 
   // An audit ends with the same search.
   if (needs_audit_.load() || audit_) return;
-  table.visit_all([this](const SegmentState& segment) {
-    if (segment.is_due(member_.layout.geometry.get_segment_bytes()))
-      member_.cleaning.enqueue_segments({&segment.id, 1});
+  table_.visit_all([this](const SegmentState& segment) {
+    if (segment.is_due(layout_.geometry.get_segment_bytes()))
+      callbacks_.on_segments_due({&segment.id, 1});
   });
 }
 
 Duration AuditJob::continue_audit() {
-  const PoolParameters& parameters = member_.layout.parameters;
-  const TimePoint now = member_.runtime.get_time();
+  const PoolParameters& parameters = layout_.parameters;
+  const TimePoint now = runtime_.get_time();
   if (!audit_) {
-    if (!needs_audit_.exchange(false) && !member_.segments.has_unscanned())
-      return Worker::kUntilWoken;
-    audit_.emplace(member_.port, member_.layout, member_.segments, member_.damage);
+    if (!needs_audit_.exchange(false) && !table_.has_unscanned()) return Worker::kUntilWoken;
+    audit_.emplace(port_, layout_, table_, damage_);
     sealing_deadline_ = now + 2 * parameters.lease_duration;
   } else if (now < next_audit_time_) {
     return next_audit_time_ - now;
   }
   if (sealing_deadline_ && now < *sealing_deadline_ && !audit_->poll_open_segments())
-    return get_sealing_interval(member_.layout);
+    return get_sealing_interval(layout_);
   sealing_deadline_.reset();
 
-  member_.port.wait_for_admission(parameters.renew_deadline);
-  const TimePoint start = member_.runtime.get_time();
+  port_.wait_for_admission(parameters.renew_deadline);
+  const TimePoint start = runtime_.get_time();
   if (audit_->scan_next_part()) {
-    member_.cleaning.enqueue_segments(audit_->finish_audit());
+    callbacks_.on_segments_due(audit_->finish_audit());
     audit_.reset();
   }
-  const TimePoint end = member_.runtime.get_time();
+  const TimePoint end = runtime_.get_time();
   next_audit_time_ = end + std::min(kAuditIdleFactor * (end - start), parameters.renew_deadline);
   return Duration::zero();
 }

@@ -8,12 +8,21 @@
 
 namespace rackpool {
 
-struct Member;
-
 class AuditJob {
  public:
-  explicit AuditJob(Member& member);
+  // All run on the job's thread.
+  struct Callbacks {
+    std::function<void()> on_rollback_needed;
+    DueSegmentHandler on_segments_due;
+    // This node has taken over a segment that still needs a grace period.
+    std::function<void(const Segment&)> on_segment_retired;
+  };
 
+  AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
+           const DamageReporter& damage);
+
+  // Must precede the first request.
+  void connect(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
   void stop();
   // After `stop`: the work that this job had taken on and has not finished.
   [[nodiscard]] PendingRecoveryWork get_pending_work() const;
@@ -30,7 +39,12 @@ class AuditJob {
   void take_over_segments();
   Duration continue_audit();
 
-  Member& member_;
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  SegmentTable& table_;
+  const DamageReporter& damage_;
+  Callbacks callbacks_;
   Mutex start_mutex_;
   bool may_start_ = true;
   std::atomic<bool> needs_takeover_{false};

@@ -1,6 +1,6 @@
 #include "core/node/cleaning_job.h"
 
-#include "core/node/member.h"
+#include "core/heap/heap.h"
 
 namespace rackpool {
 namespace {
@@ -18,14 +18,26 @@ constexpr std::size_t kMaxHelperCount = 7;
 
 }  // namespace
 
-CleaningJob::Cleaner::Cleaner(Member& member)
-    : segments(member.port, member.layout, member.runtime, member.segments,
-               member.membership.get_sections(), member.damage) {}
+CleaningJob::Cleaner::Cleaner(const CleaningJob& job)
+    : segments(job.port_, job.layout_, job.runtime_, job.table_, job.membership_.get_sections(),
+               job.damage_) {}
 
-CleaningJob::CleaningJob(Member& member)
-    : member_(member), cleaner_(member), worker_(member.runtime) {}
+CleaningJob::CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
+                         SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,
+                         SharedCounters& counters)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      membership_(membership),
+      table_(table),
+      page_usage_(page_usage),
+      damage_(damage),
+      counters_(counters),
+      cleaner_(*this),
+      worker_(runtime) {}
 
-void CleaningJob::start() {
+void CleaningJob::start(std::function<void()> on_malformed_segment) {
+  on_malformed_segment_ = std::move(on_malformed_segment);
   worker_.start("pool-cleaner", ThreadPriority::normal, [this] { return run_step(); });
 }
 
@@ -37,7 +49,7 @@ PendingRecoveryWork CleaningJob::finish_cleaning() {
 }
 
 void CleaningJob::request_space(SpaceDemand demand) {
-  const std::uint64_t segment_bytes = member_.layout.geometry.get_segment_bytes();
+  const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
   {
     const std::lock_guard lock(mutex_);
     demand_.is_for_values |= demand.is_for_values;
@@ -54,7 +66,7 @@ bool CleaningJob::help_cleaning() {
   if (credit_bytes_ == 0 || busy_helper_count_ >= kMaxHelperCount || worker_.is_stopping())
     return false;
   ++busy_helper_count_;
-  if (idle_helpers_.empty()) idle_helpers_.push_back(std::make_unique<Cleaner>(member_));
+  if (idle_helpers_.empty()) idle_helpers_.push_back(std::make_unique<Cleaner>(*this));
   std::unique_ptr<Cleaner> helper = std::move(idle_helpers_.back());
   idle_helpers_.pop_back();
   lock.unlock();
@@ -80,8 +92,8 @@ void CleaningJob::enqueue_segments(std::span<const SegmentId> segments) {
 // Only an epoch that is read from the pool afterwards is as late as its own.
 void CleaningJob::add_retired(const Segment& segment) {
   const Epoch epoch = RACKPOOL_MUTANT(retire_with_node_epoch)
-                          ? member_.membership.get_sections().get_node_epoch()
-                          : member_.membership.load_epoch();
+                          ? membership_.get_sections().get_node_epoch()
+                          : membership_.load_epoch();
   {
     const std::lock_guard lock(mutex_);
     retired_.push_back({segment, epoch});
@@ -90,17 +102,17 @@ void CleaningJob::add_retired(const Segment& segment) {
 }
 
 Duration CleaningJob::run_step() {
-  member_.port.register_thread();
+  port_.register_thread();
   free_expired();
   const bool has_more_due = clean_due_segment();
   const bool has_more_demand = clean_for_demand(cleaner_);
-  const Duration idle_timeout = 2 * get_sealing_interval(member_.layout);
+  const Duration idle_timeout = 2 * get_sealing_interval(layout_);
   const bool has_destination = close_destinations(idle_timeout);
   if (has_more_due || has_more_demand) return Duration::zero();
 
   const std::lock_guard lock(mutex_);
   std::ranges::copy(std::exchange(deferred_, {}), std::back_inserter(due_));
-  if (!retired_.empty() || !due_.empty()) return member_.layout.parameters.tick_interval;
+  if (!retired_.empty() || !due_.empty()) return layout_.parameters.tick_interval;
   return has_destination ? idle_timeout : Worker::kUntilWoken;
 }
 
@@ -110,7 +122,7 @@ void CleaningJob::close_destination(Cleaner& cleaner) {
 }
 
 bool CleaningJob::close_destinations(Duration min_idle_duration) {
-  const auto is_idle = [&, now = member_.runtime.get_time()](const Cleaner& cleaner) {
+  const auto is_idle = [&, now = runtime_.get_time()](const Cleaner& cleaner) {
     return now - cleaner.last_use_time >= min_idle_duration;
   };
   if (is_idle(cleaner_)) close_destination(cleaner_);
@@ -127,11 +139,11 @@ bool CleaningJob::close_destinations(Duration min_idle_duration) {
 
 void CleaningJob::free_expired() {
   std::unique_lock lock(mutex_);
-  while (!retired_.empty() && member_.membership.has_grace_period_ended(retired_.front().epoch)) {
+  while (!retired_.empty() && membership_.has_grace_period_ended(retired_.front().epoch)) {
     const Segment segment = retired_.front().segment;
     retired_.pop_front();
     lock.unlock();
-    member_.segments.free_segment(segment);
+    table_.free_segment(segment);
     lock.lock();
   }
 }
@@ -144,9 +156,9 @@ bool CleaningJob::clean_due_segment() {
     id = due_.back();
     due_.pop_back();
   }
-  member_.port.wait_for_admission(member_.layout.parameters.renew_deadline);
-  const SegmentState state = member_.segments.load_state(id);
-  if (!state.is_due(member_.layout.geometry.get_segment_bytes())) return true;
+  port_.wait_for_admission(layout_.parameters.renew_deadline);
+  const SegmentState state = table_.load_state(id);
+  if (!state.is_due(layout_.geometry.get_segment_bytes())) return true;
   const SegmentCleaner::Outcome outcome =
       is_claimed(cleaner_, state) ? SegmentCleaner::Outcome{} : clean_segment(cleaner_, state);
   if (!outcome.retired && !outcome.needs_destination) deferred_.push_back(id);
@@ -163,16 +175,15 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
     demand = std::exchange(demand_, {.is_for_values = demand_.is_for_values});
     initial_credit_bytes = credit_bytes_;
   }
-  member_.port.wait_for_admission(member_.layout.parameters.renew_deadline);
-  const SpaceEstimate survey = member_.estimate_space();
-  if (std::ranges::any_of(survey.get_sample(), [this](const Segment& segment) {
-        return segment.is_malformed(member_.layout.geometry);
+  port_.wait_for_admission(layout_.parameters.renew_deadline);
+  const SpaceEstimate estimate(layout_, table_, runtime_.get_random());
+  if (std::ranges::any_of(estimate.get_sample(), [this](const Segment& segment) {
+        return segment.is_malformed(layout_.geometry);
       })) {
-    member_.audit.request_work(PendingRecoveryWork::segments);
+    on_malformed_segment_();
   }
-  const SpaceEstimate::Victim victim = survey.choose_victim(
-      demand, member_.page_usage,
-      [&](const SegmentState& state) { return is_claimed(cleaner, state); },
+  const SpaceEstimate::Victim victim = estimate.choose_victim(
+      demand, page_usage_, [&](const SegmentState& state) { return is_claimed(cleaner, state); },
       cleaner.segments.get_destination_bytes());
   const SegmentCleaner::Outcome outcome = victim.segment != nullptr
                                               ? clean_segment(cleaner, *victim.segment)
@@ -180,7 +191,7 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
   if (victim.is_last_resort) close_destination(cleaner);
 
   // A lost race for the victim costs a little credit too, which bounds the retries.
-  const std::uint64_t segment_bytes = member_.layout.geometry.get_segment_bytes();
+  const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
   std::uint64_t cost_bytes = segment_bytes / 8;
   if (victim.segment == nullptr || outcome.needs_destination) {
     cost_bytes = initial_credit_bytes;
@@ -195,7 +206,7 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
 }
 
 SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const SegmentState& victim) {
-  const SectionTable& sections = member_.membership.get_sections();
+  const SectionTable& sections = membership_.get_sections();
   const Epoch start_epoch = sections.get_node_epoch();
   const SegmentCleaner::Outcome outcome = cleaner.segments.clean_segment(victim, [this] {
     free_expired();
@@ -203,11 +214,10 @@ SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const Segme
   });
   if (outcome.retired) add_retired(*outcome.retired);
   enqueue_segments(cleaner.segments.take_due());
-  SharedCounters& counters = *member_.counters;
-  (victim.get_kind() == ObjectKind::page ? counters.evicted_bytes : counters.evacuated_bytes)
+  (victim.get_kind() == ObjectKind::page ? counters_.evicted_bytes : counters_.evacuated_bytes)
       .fetch_add(outcome.removed_bytes, std::memory_order_relaxed);
-  cleaner.last_use_time = member_.runtime.get_time();
-  const PoolParameters& parameters = member_.layout.parameters;
+  cleaner.last_use_time = runtime_.get_time();
+  const PoolParameters& parameters = layout_.parameters;
   cleaner.last_attempt_epochs =
       std::min<std::uint64_t>(count_lag(start_epoch, sections.get_node_epoch()),
                               parameters.lease_duration / parameters.tick_interval);
@@ -215,9 +225,9 @@ SegmentCleaner::Outcome CleaningJob::clean_segment(Cleaner& cleaner, const Segme
 }
 
 bool CleaningJob::is_claimed(const Cleaner& cleaner, const SegmentState& state) const {
-  return get_claim_age(state.words.cleaner, member_.membership.get_sections().get_node_epoch()) <
+  return get_claim_age(state.words.cleaner, membership_.get_sections().get_node_epoch()) <
              std::max(kMinOvertakingEpochs, kOvertakingFactor * cleaner.last_attempt_epochs) &&
-         !(RACKPOOL_RARE_PATH(overtake_often) && member_.runtime.get_random() % 4 == 0);
+         !(RACKPOOL_RARE_PATH(overtake_often) && runtime_.get_random() % 4 == 0);
 }
 
 }  // namespace rackpool

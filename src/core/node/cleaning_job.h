@@ -5,20 +5,23 @@
 #include <deque>
 
 #include "core/base/worker.h"
+#include "core/membership/membership.h"
+#include "core/node/shared_counters.h"
 #include "core/reclamation/segment_cleaner.h"
 #include "core/reclamation/space_estimate.h"
 #include "core/recovery/rollback.h"
 
 namespace rackpool {
 
-struct Member;
-
 // Thread-safe unless stated.
 class CleaningJob {
  public:
-  explicit CleaningJob(Member& member);
+  CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
+              SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,
+              SharedCounters& counters);
 
-  void start();
+  // `on_malformed_segment` is called when a sample has a damaged permission word.
+  void start(std::function<void()> on_malformed_segment);
   void stop() { worker_.stop(); }
   // After `stop`: closes the destinations, and returns the work that is left.
   [[nodiscard]] PendingRecoveryWork finish_cleaning();
@@ -41,7 +44,7 @@ class CleaningJob {
 
   // What one thread cleans with.
   struct Cleaner {
-    explicit Cleaner(Member& member);
+    explicit Cleaner(const CleaningJob& job);
 
     SegmentCleaner segments;
     TimePoint last_use_time{};
@@ -59,7 +62,15 @@ class CleaningJob {
   SegmentCleaner::Outcome clean_segment(Cleaner& cleaner, const SegmentState& victim);
   [[nodiscard]] bool is_claimed(const Cleaner& cleaner, const SegmentState& state) const;
 
-  Member& member_;
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  Membership& membership_;
+  SegmentTable& table_;
+  PageUsage& page_usage_;
+  const DamageReporter& damage_;
+  SharedCounters& counters_;
+  std::function<void()> on_malformed_segment_;
 
   Mutex mutex_;
   std::deque<RetiredSegment> retired_;

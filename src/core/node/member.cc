@@ -39,13 +39,24 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       locks(port, layout, layout.locks),
       load_locks(port, layout, layout.load_locks),
       lock_queue(runtime),
-      allocator(*this),
-      cleaning(*this),
-      sealing(*this),
-      audit(*this),
-      recovery(*this) {}
+      allocator(port, layout, runtime, membership, signals, segments, heap, page_usage, *counters),
+      cleaning(port, layout, runtime, membership, segments, page_usage, damage, *counters),
+      sealing(port, layout, runtime, heap, *counters),
+      audit(port, layout, runtime, segments, damage),
+      recovery(port, layout, runtime, segments) {}
 
 void Member::start(std::function<void(const char* reason)> on_detached) {
+  const auto enqueue_segments = std::bind_front(&CleaningJob::enqueue_segments, &cleaning);
+  allocator.connect({
+      .request_sealing = [this] { sealing.request_sealing(); },
+      .request_space = [this](SpaceDemand demand) { cleaning.request_space(demand); },
+      .help_cleaning = [this] { return cleaning.help_cleaning(); },
+  });
+  audit.connect({
+      .on_rollback_needed = [this] { recovery.request_recovery(); },
+      .on_segments_due = enqueue_segments,
+      .on_segment_retired = [this](const Segment& segment) { cleaning.add_retired(segment); },
+  });
   membership.start({
       .on_renewal =
           [this](std::span<WordOperation> renewal) {
@@ -61,9 +72,16 @@ void Member::start(std::function<void(const char* reason)> on_detached) {
       .on_damage = [this](PoolOffset offset,
                           std::string_view subject) { damage.report(offset, kWordBytes, subject); },
   });
-  cleaning.start();
-  sealing.start();
-  recovery.start();
+  cleaning.start([this] { audit.request_work(PendingRecoveryWork::segments); });
+  sealing.start(enqueue_segments);
+  recovery.start({
+      .on_work_pending = [this](PendingRecoveryWork work) { audit.request_work(work); },
+      .on_rolled_back =
+          [this](std::size_t segment_count) {
+            report_event(NodeEvent::Kind::recovered, port.get_incarnation(),
+                         concatenate("rolled back ", segment_count, " open segments"));
+          },
+  });
 }
 
 void Member::execute_renewal(std::span<WordOperation> renewal) {
@@ -112,13 +130,6 @@ void Member::stop() {
   audit.stop();
   sealing.stop();
   cleaning.stop();
-}
-
-tl::unexpected<Error> Member::make_fenced_error() const {
-  RACKPOOL_EVENT(fence_reported);
-  return make_error(ErrorCode::fenced,
-                    concatenate("node ", to_integer(get_id()), " (incarnation ",
-                                to_integer(port.get_incarnation()), ") is fenced"));
 }
 
 void Member::report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const {

@@ -20,18 +20,6 @@
 
 namespace rackpool {
 
-// NodeCounters, shared by a node's incarnations.
-struct SharedCounters {
-  std::atomic<std::uint64_t> fence_count{0};
-  std::atomic<std::uint64_t> freed_block_count{0};
-  std::atomic<std::uint64_t> refused_count{0};
-  std::atomic<std::uint64_t> page_hit_count{0};
-  std::atomic<std::uint64_t> page_miss_count{0};
-  std::atomic<std::uint64_t> evicted_bytes{0};
-  std::atomic<std::uint64_t> evacuated_bytes{0};
-  std::atomic<std::uint64_t> damage_count{0};
-};
-
 struct MemberSettings {
   JoinOptions options;
   Tuning tuning;
@@ -43,7 +31,7 @@ struct Member {
   Member(Attachment attachment, const Layout& layout, Runtime& runtime,
          const MemberSettings& settings);
 
-  // Starts the threads. `on_detached` is called once, on the agent thread.
+  // Connects the jobs and starts their threads. `on_detached` is called once, on the agent thread.
   void start(std::function<void(const char* reason)> on_detached);
   // Closes its segments and revokes this incarnation, so that the others need neither wait for its
   // lease nor recover it, and stops.
@@ -52,17 +40,16 @@ struct Member {
   void stop();
 
   [[nodiscard]] NodeId get_id() const { return get_node_id(port.get_incarnation()); }
-  [[nodiscard]] tl::unexpected<Error> make_fenced_error() const;
+  [[nodiscard]] tl::unexpected<Error> make_fenced_error() const {
+    return rackpool::make_fenced_error(port.get_incarnation());
+  }
   [[nodiscard]] Status check_attached() {
     if (port.is_attached()) [[likely]] {
       return {};
     }
     return make_fenced_error();
   }
-  [[nodiscard]] SpaceEstimate estimate_space(std::uint64_t seed) {
-    return {layout, segments, seed};
-  }
-  [[nodiscard]] SpaceEstimate estimate_space() { return estimate_space(runtime.get_random()); }
+  [[nodiscard]] SpaceEstimate estimate_space() { return {layout, segments, runtime.get_random()}; }
   void report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const;
 
   const Layout layout;

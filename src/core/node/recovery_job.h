@@ -3,16 +3,22 @@
 #pragma once
 
 #include "core/base/worker.h"
+#include "core/recovery/rollback.h"
 
 namespace rackpool {
 
-struct Member;
-
 class RecoveryJob {
  public:
-  explicit RecoveryJob(Member& member);
+  // Both run on the job's thread.
+  struct Callbacks {
+    // Receives the work that has no deadline.
+    std::function<void(PendingRecoveryWork)> on_work_pending;
+    std::function<void(std::size_t segment_count)> on_rolled_back;
+  };
 
-  void start();
+  RecoveryJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table);
+
+  void start(Callbacks callbacks);
   void stop() { worker_.stop(); }
 
   // Thread-safe. Some incarnation may have been revoked without being rolled back.
@@ -21,7 +27,11 @@ class RecoveryJob {
  private:
   void roll_back_incarnations();
 
-  Member& member_;
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  SegmentTable& table_;
+  Callbacks callbacks_;
   std::atomic<bool> is_requested_{false};
   Worker worker_;
 };

@@ -3,23 +3,17 @@
 #pragma once
 
 #include "core/base/worker.h"
-#include "core/layout/layout.h"
+#include "core/heap/heap.h"
+#include "core/node/shared_counters.h"
 
 namespace rackpool {
 
-struct Member;
-
-// An object is sealed by the first sealing that begins after its flush. The promise is 100 ms, so
-// this leaves twice as long again for the sealing itself.
-[[nodiscard]] inline Duration get_sealing_interval(const Layout& layout) {
-  return std::min<Duration>(layout.parameters.renew_deadline / 10, std::chrono::milliseconds(32));
-}
-
 class SealingJob {
  public:
-  explicit SealingJob(Member& member);
+  SealingJob(Port& port, const Layout& layout, Runtime& runtime, Heap& heap,
+             SharedCounters& counters);
 
-  void start();
+  void start(DueSegmentHandler on_segments_due);
   void stop() { worker_.stop(); }
   // Thread-safe. The heap needs sealing.
   void wake() { worker_.wake(); }
@@ -31,7 +25,12 @@ class SealingJob {
  private:
   Duration run_step();
 
-  Member& member_;
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  Heap& heap_;
+  SharedCounters& counters_;
+  DueSegmentHandler on_segments_due_;
   std::atomic<bool> is_requested_{false};
   std::optional<TimePoint> next_time_;
   Worker worker_;
