@@ -104,8 +104,9 @@ void Appender::move_report_to(AppendReport& report) {
   release_chunk();
   recent_bytes_ /= 2;
   report_.move_to(report);
+  if (RACKPOOL_MUTANT(close_before_commit)) return;
   // Pairs with `end_commits`: the last commit is complete before its segment is closed.
-  if (is_committing_.load(std::memory_order_acquire) && !RACKPOOL_MUTANT(close_before_commit))
+  if (is_committing_.load(std::memory_order_acquire))
     std::ranges::copy(report_.uncommitted, std::back_inserter(report.uncommitted));
 }
 

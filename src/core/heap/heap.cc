@@ -107,11 +107,15 @@ void Heap::collect_reports() {
   const std::lock_guard list_lock(appenders_mutex_);
   report_.uncommitted.clear();
   orphaned_report_.move_to(report_);
+  if (RACKPOOL_MUTANT(seal_during_store)) {
+    for (Appender* appender : appenders_) appender->move_report_to(report_);
+    return;
+  }
   std::vector<Appender*> remaining = appenders_;
   while (!remaining.empty()) {
     std::erase_if(remaining, [&, first = remaining.front()](Appender* appender) {
       std::unique_lock lock(appender->mutex_, std::try_to_lock);
-      if (!lock && !RACKPOOL_MUTANT(seal_during_store)) {
+      if (!lock) {
         if (appender != first) return false;
         lock.lock();
       }
@@ -157,9 +161,8 @@ void Heap::change_permissions(std::span<const OpenSegment> segments, std::vector
   std::vector<Segment> sealed(segments.begin(), segments.end());
   std::vector<WordOperation> changes;
   for (std::size_t index = 0; index < segments.size(); ++index) {
-    if (segments[index].cursor == segments[index].permission.sealed_bytes ||
-        (RACKPOOL_MUTANT(skip_sealing) && segments[index].is_current))
-      continue;
+    if (RACKPOOL_MUTANT(skip_sealing) && segments[index].is_current) continue;
+    if (segments[index].cursor == segments[index].permission.sealed_bytes) continue;
     RACKPOOL_EVENT(segment_sealed, to_integer(segments[index].id), segments[index].cursor);
     sealed[index].permission.sealed_bytes = segments[index].cursor;
     changes.push_back(table_.make_change(segments[index], sealed[index].permission));

@@ -145,9 +145,7 @@ struct SegmentState : Segment {
 // `ports` has the port words of all nodes, by node id.
 [[nodiscard]] inline bool is_revoked(Incarnation incarnation, std::span<const PortWord> ports) {
   const std::size_t id = to_integer(get_node_id(incarnation));
-  return id < ports.size() &&
-         (ports[id].has_revoked(incarnation) || (RACKPOOL_MUTANT(recover_before_revocation_ends) &&
-                                                 ports[id].state == PortState::revoking));
+  return id < ports.size() && ports[id].has_revoked(incarnation);
 }
 
 }  // namespace rackpool

@@ -215,12 +215,11 @@ std::optional<Segment> SegmentTable::reopen_segment(SegmentId id, std::uint8_t l
                                                     std::uint64_t min_tail_bytes) {
   const SegmentState state = load_state(id);
   Segment segment{id, state.permission};
+  Permission desired{port_.get_incarnation(), true, label, state.permission.sealed_bytes};
+  if (RACKPOOL_MUTANT(reopen_sealed_prefix)) desired.sealed_bytes = 0;
   if ((state.permission.label & label) == 0 ||
       state.get_tail_bytes(layout_.geometry.get_segment_bytes()) < min_tail_bytes ||
-      !confirm_summary(state) ||
-      !change_permission(
-          segment, {port_.get_incarnation(), true, label,
-                    RACKPOOL_MUTANT(reopen_sealed_prefix) ? 0 : state.permission.sealed_bytes})) {
+      !confirm_summary(state) || !change_permission(segment, desired)) {
     return std::nullopt;
   }
   RACKPOOL_EVENT(segment_reopened, to_integer(id));

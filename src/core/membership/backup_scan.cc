@@ -6,6 +6,7 @@ namespace rackpool {
 
 bool BackupScanTimer::try_claim_scan(Epoch safe_epoch, Epoch deadline_epoch,
                                      std::uint64_t scan_count, TimePoint now) {
+  if (RACKPOOL_MUTANT(skip_backup_scan)) return false;
   const bool has_other_scan = std::exchange(seen_scan_count_, scan_count) != scan_count;
   if (safe_epoch >= deadline_epoch) {
     scan_time_.reset();

@@ -22,13 +22,12 @@ struct LeaseRange {
 
 LeaseRange decode_lease_words(NodeId id, std::uint64_t word, std::uint64_t replica_word,
                               Epoch final_epoch) {
-  const bool is_trusted = RACKPOOL_MUTANT(trust_future_record);
   const std::optional<Epoch> lease = decode_lease(id, word);
-  const std::optional<Epoch> replica =
-      replica_word == 0 || is_trusted ? lease : decode_lease(id, replica_word);
+  if (RACKPOOL_MUTANT(trust_future_record) && lease) return {*lease, *lease};
+  const std::optional<Epoch> replica = replica_word == 0 ? lease : decode_lease(id, replica_word);
   if (!lease || !replica) return {.damage = "its record is malformed"};
   const auto [lower, upper] = std::minmax(*lease, *replica);
-  if (upper > final_epoch && !is_trusted) return {.damage = "its record names a future epoch"};
+  if (upper > final_epoch) return {.damage = "its record names a future epoch"};
   return {lower, upper};
 }
 
@@ -36,8 +35,8 @@ LeaseRange decode_lease_words(NodeId id, std::uint64_t word, std::uint64_t repli
 
 void EpochHistory::record(Epoch epoch, TimePoint now) {
   if (epoch == latest_.epoch) return;
-  const Duration step = std::max(now - latest_.time, Duration{});
-  watched_time_ += RACKPOOL_MUTANT(count_whole_stall) ? step : std::min(step, max_step_);
+  if (RACKPOOL_MUTANT(count_whole_stall)) max_step_ = Duration::max();
+  watched_time_ += std::clamp(now - latest_.time, Duration{}, max_step_);
   latest_ = {epoch, now};
   // The bound matters only while this node's clock is stopped.
   if (recent_.size() < kMaxLagEpochs) recent_.push_back({epoch, watched_time_});
@@ -47,7 +46,8 @@ void EpochHistory::record(Epoch epoch, TimePoint now) {
   }
 }
 
-std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, const DeadlineEpochs& deadlines) {
+std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, DeadlineEpochs deadlines) {
+  if (RACKPOOL_MUTANT(skip_lease_expiry)) deadlines = {};
   const Geometry& geometry = layout_.geometry;
   if (operations_.empty()) {
     for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
@@ -84,17 +84,16 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, const DeadlineEpochs& d
     } else if (lease.damage != nullptr) {
       result.expired.push_back({port.incarnation, lease.damage, /*is_damaged=*/true});
       RACKPOOL_EVENT(damaged_record_found);
-    } else if ((is_silent || lease.lower < deadlines.lease) &&
-               !RACKPOOL_MUTANT(skip_lease_expiry)) {
+    } else if (is_silent || lease.lower < deadlines.lease) {
       result.expired.push_back(
           {port.incarnation,
            concatenate("it missed renew_deadline and lags by ", count_lag(lease.lower, epoch),
                        is_silent ? " epochs" : " epochs in an open read section")});
       RACKPOOL_EVENT(expired_record_found);
     }
-    // An expired record holds back the grace period until its revocation is complete.
-    if (result.expired.size() != expired_count && RACKPOOL_MUTANT(end_grace_period_on_expiry))
+    if (RACKPOOL_MUTANT(end_grace_period_on_expiry) && result.expired.size() != expired_count)
       continue;
+    // An expired record holds back the grace period until its revocation is complete.
     result.safe_epoch = std::min(result.safe_epoch, lease.lower);
     // A lease without a replica was read before the attach, and may be older than the safe epoch.
     if (lease.damage == nullptr && loads[1].result != 0) {

@@ -71,7 +71,7 @@ class LeaseScanner {
 
   // Reads every record in one round trip. Both arguments must have been determined before the call.
   // Returns nullopt if the port is detached.
-  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, const DeadlineEpochs& deadlines);
+  [[nodiscard]] std::optional<LeaseScan> scan(Epoch epoch, DeadlineEpochs deadlines);
 
  private:
   Port& port_;

@@ -68,10 +68,11 @@ Membership::Membership(Port& port, const Layout& layout, Runtime& runtime, TimeP
       scanner_(port, layout),
       backup_scan_timer_(port, layout, timing_, runtime),
       quiescent_epoch_(sections_.get_node_epoch()),
-      renewal_time_(RACKPOOL_MUTANT(start_lease_after_attach) ? runtime.get_time() : attach_time),
+      renewal_time_(attach_time),
       takeover_jitter_(std::ldexp(static_cast<std::uint32_t>(runtime.get_random()), -32)),
       fencer_(runtime),
       agent_(runtime) {
+  if (RACKPOOL_MUTANT(start_lease_after_attach)) renewal_time_ = runtime.get_time();
   std::array stores = make_lease_stores();
   port_.execute(stores);
 }
@@ -114,9 +115,9 @@ bool Membership::is_grace_period_stalled() const {
 // A section with epoch s trusts a stamp t while s <= t + K, and t is at most `epoch`. Every such
 // section has ended, and none can start, once safe_epoch > epoch + K.
 bool Membership::has_grace_period_ended(Epoch epoch) const {
+  const std::uint64_t bound = layout_.parameters.incoherence_bound;
   if (RACKPOOL_MUTANT(skip_grace_period)) return true;
-  const std::uint64_t bound =
-      RACKPOOL_MUTANT(ignore_incoherence_bound) ? 0 : layout_.parameters.incoherence_bound;
+  if (RACKPOOL_MUTANT(ignore_incoherence_bound)) return safe_epoch_.load() > epoch;
   if (RACKPOOL_MUTANT(end_grace_period_early)) return safe_epoch_.load() >= epoch + bound;
   return count_lag(epoch, safe_epoch_.load()) > bound;
 }
@@ -171,9 +172,8 @@ Duration Membership::run_agent() {
   const TimePoint previous_renewal_time = std::exchange(renewal_time_, now);
   renew_lease(epoch, now);
   if (ticked_epoch_ ||
-      (!RACKPOOL_MUTANT(skip_backup_scan) &&
-       backup_scan_timer_.try_claim_scan(safe_epoch_.load(), history_.get_deadline_epoch(),
-                                         observation.backup_scan_count, now))) {
+      backup_scan_timer_.try_claim_scan(safe_epoch_.load(), history_.get_deadline_epoch(),
+                                        observation.backup_scan_count, now)) {
     scan_leases(epoch, observation.safe_epochs);
   }
   iteration_duration_ = runtime_.get_time() - now;
@@ -218,8 +218,8 @@ Membership::Observation Membership::observe_pool() {
 const char* Membership::find_detachment_reason(const Observation& observation,
                                                TimePoint now) const {
   if (!observation.is_attached) return "its port was revoked or its link was lost";
-  if ((now - renewal_time_ >= layout_.parameters.lease_duration &&
-       !RACKPOOL_MUTANT(skip_self_detachment)) ||
+  if (RACKPOOL_MUTANT(skip_self_detachment)) now = renewal_time_;
+  if (now - renewal_time_ >= layout_.parameters.lease_duration ||
       count_lag(quiescent_epoch_, observation.epoch) + 1 >= kMaxLagEpochs) {
     RACKPOOL_EVENT(self_detached);
     return "it did not renew its lease for lease_duration";

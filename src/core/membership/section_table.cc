@@ -22,18 +22,25 @@ void SectionTable::release_slot(Slot& slot) {
   free_slots_.push_back(&slot);
 }
 
-Epoch SectionTable::advance(Epoch epoch) {
-  // Orders the new node epoch before the scan; pairs with the store in `enter`.
-  if (!RACKPOOL_MUTANT(scan_slots_before_epoch_store)) node_epoch_.store(epoch);
-  Epoch minimum = epoch;
+Epoch SectionTable::find_oldest_section() const {
+  Epoch minimum = kIdle;
   for (const Slot* slot = last_slot_.load(); slot != nullptr; slot = slot->previous) {
     RACKPOOL_SCHEDULE_POINT();
     minimum = std::min(minimum, slot->epoch.load());
   }
+  return minimum;
+}
+
+Epoch SectionTable::advance(Epoch epoch) {
   if (RACKPOOL_MUTANT(scan_slots_before_epoch_store)) {
+    quiescent_epoch_ = std::max(quiescent_epoch_, std::min(epoch, find_oldest_section()));
     RACKPOOL_SCHEDULE_POINT();
     node_epoch_.store(epoch);
+    return quiescent_epoch_;
   }
+  // Orders the new node epoch before the scan; pairs with the store in `enter`.
+  node_epoch_.store(epoch);
+  const Epoch minimum = std::min(epoch, find_oldest_section());
   // A thread that paused before its announcement stores an old epoch, but its section has the
   // reloaded one. The quiescent epoch therefore never needs to fall.
   quiescent_epoch_ = std::max(quiescent_epoch_, minimum);

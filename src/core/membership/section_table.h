@@ -44,12 +44,14 @@ class SectionTable {
   [[nodiscard]] Epoch enter(Slot& slot) {
     slot.thread_id.store(get_current_thread_id(), std::memory_order_relaxed);
     const Epoch announced = node_epoch_.load(std::memory_order_relaxed);
+    if (RACKPOOL_MUTANT(skip_section_announcement)) return announced;
     RACKPOOL_SCHEDULE_POINT();
     // Orders the announcement before the reload and before the section's loads from the pool.
     // Either `advance` sees the slot, or the reload sees the epoch that `advance` stored.
-    if (!RACKPOOL_MUTANT(skip_section_announcement)) slot.epoch.store(announced);
+    slot.epoch.store(announced);
     RACKPOOL_SCHEDULE_POINT();
-    return RACKPOOL_MUTANT(skip_epoch_reload) ? announced : node_epoch_.load();
+    if (RACKPOOL_MUTANT(skip_epoch_reload)) return announced;
+    return node_epoch_.load();
   }
 
   // Orders the section's loads from the pool before the agent's next record store.
@@ -79,6 +81,9 @@ class SectionTable {
     pid_t thread_id;
   };
 
+  // Returns the lowest epoch of all slots, or kIdle.
+  [[nodiscard]] Epoch find_oldest_section() const;
+
   // Written by the agent, read by every section.
   alignas(kLineBytes) std::atomic<Epoch> node_epoch_;
   Port& port_;
@@ -100,11 +105,8 @@ class SectionStack {
   ~SectionStack() { table_.release_slot(slot_); }
 
   void enter() {
-    if (depth_++ == 0 || RACKPOOL_MUTANT(reenter_nested_section)) {
-      if (!is_in_paced_call_) table_.get_port().wait_for_admission();
-      epoch_ = table_.enter(slot_);
-      RACKPOOL_EVENT(section_opened, to_integer(epoch_));
-    }
+    if (RACKPOOL_MUTANT(reenter_nested_section) && is_open()) open_section();
+    if (depth_++ == 0) open_section();
   }
   void leave() {
     if (--depth_ == 0) {
@@ -136,6 +138,12 @@ class SectionStack {
   [[nodiscard]] std::uint64_t get_serial() const { return serial_; }
 
  private:
+  void open_section() {
+    if (!is_in_paced_call_) table_.get_port().wait_for_admission();
+    epoch_ = table_.enter(slot_);
+    RACKPOOL_EVENT(section_opened, to_integer(epoch_));
+  }
+
   SectionTable& table_;
   SectionTable::Slot& slot_;
   std::uint64_t depth_ = 0;

@@ -41,7 +41,8 @@ Status Allocator::add_draft(const AllocationRequest& request) {
   return refuse_allocation(request, Shortage::value_limit);
 }
 
-Status Allocator::ensure_capacity(const AllocationRequest& request) {
+Status Allocator::ensure_capacity(AllocationRequest request) {
+  if (RACKPOOL_MUTANT(wait_inside_section)) request.may_wait = true;
   // A value waits through several failures in a row, each of which stalls the grace period until
   // its fence. A page does not: its reader is better served uncached. Sleeps are counted as well as
   // time, so a stopped clock ends the wait too.
@@ -66,8 +67,7 @@ Status Allocator::ensure_capacity(const AllocationRequest& request) {
     const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
     signals_.raise_with_next_poll(Signal::pressure);
     if (awaits_cleaning) signals_.raise_with_next_poll(Signal::value_priority);
-    if (!request.may_wait && !RACKPOOL_MUTANT(wait_inside_section))
-      return refuse_allocation(request, shortage);
+    if (!request.may_wait) return refuse_allocation(request, shortage);
     if (!pressure) {
       if (!awaits_cleaning && repeats_refusal(request.kind, shortage))
         return refuse_allocation(request, shortage);

@@ -85,7 +85,7 @@ class Allocator {
   };
 
   SpaceEstimate estimate_space(std::uint64_t seed) { return {layout_, table_, seed}; }
-  Status ensure_capacity(const AllocationRequest& request);
+  Status ensure_capacity(AllocationRequest request);
   // Sleeps until the next attempt is due, and returns how long it asked to sleep.
   Duration back_off(Duration attempt_duration);
   Shortage open_segment(const AllocationRequest& request);

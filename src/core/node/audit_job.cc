@@ -74,8 +74,7 @@ std::vector<Segment> AuditJob::list_orphans(const RecoveryState& state) {
       callbacks_.on_rollback_needed();
       return true;
     }
-    if (state.get_ports()[to_integer(get_node_id(owner))].allows_takeover(segment.permission) ||
-        RACKPOOL_MUTANT(recover_before_revocation_ends))
+    if (state.get_ports()[to_integer(get_node_id(owner))].allows_takeover(segment.permission))
       return false;
     quarantine_time_ = runtime_.get_time() + layout_.parameters.renew_deadline;
     return true;
@@ -91,10 +90,12 @@ void AuditJob::take_over_segments() {
   if (was_quarantined && !orphans.empty()) needs_audit_.store(true);
   std::vector<Segment> copies;
   for (const Segment& segment : table_.take_over_orphans(orphans)) {
+    if (RACKPOOL_MUTANT(skip_takeover_grace_period) && segment.is_retired()) {
+      table_.free_segment(segment);
+      continue;
+    }
     if (!segment.is_retired()) {
       copies.push_back(segment);
-    } else if (RACKPOOL_MUTANT(skip_takeover_grace_period)) {
-      table_.free_segment(segment);
     } else {
       RACKPOOL_EVENT(retired_segment_taken_over, to_integer(segment.id));
       callbacks_.on_segment_retired(segment);

@@ -91,9 +91,8 @@ void CleaningJob::enqueue_segments(std::span<const SegmentId> segments) {
 // A reader that still holds one of the blocks entered its section before the block was unlinked.
 // Only an epoch that is read from the pool afterwards is as late as its own.
 void CleaningJob::add_retired(const Segment& segment) {
-  const Epoch epoch = RACKPOOL_MUTANT(retire_with_node_epoch)
-                          ? membership_.get_sections().get_node_epoch()
-                          : membership_.load_epoch();
+  Epoch epoch = membership_.load_epoch();
+  if (RACKPOOL_MUTANT(retire_with_node_epoch)) epoch = membership_.get_sections().get_node_epoch();
   {
     const std::lock_guard lock(mutex_);
     retired_.push_back({segment, epoch});

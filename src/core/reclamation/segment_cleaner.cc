@@ -100,9 +100,8 @@ bool SegmentCleaner::check_claim() {
        {.offset = table_.get_word_offset(victim_.id, kCleanerField)}}};
   port_.execute(loads);
   if (loads[0].result != victim_.permission.encode() || loads[1].result != claim_) return false;
-  return victim_.get_kind() != ObjectKind::page ||
-         RACKPOOL_MUTANT(check_pins_only_before_cleaning) ||
-         !PinTable(port_, layout_).is_pinned(victim_.id);
+  if (RACKPOOL_MUTANT(check_pins_only_before_cleaning)) return true;
+  return victim_.get_kind() != ObjectKind::page || !PinTable(port_, layout_).is_pinned(victim_.id);
 }
 
 bool SegmentCleaner::remove_pending() {
@@ -143,8 +142,8 @@ bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects,
   for (const LinkedObject& object : objects) {
     const Slot slot = object.slot;
     if (loads_.empty() || loads_.back().offset + loads_.back().output.size() != slot.get_offset()) {
-      loads_.push_back({slot.get_offset(), std::span(copies_).subspan(position, 0),
-                        !RACKPOOL_MUTANT(skip_copy_invalidate)});
+      loads_.push_back({slot.get_offset(), std::span(copies_).subspan(position, 0), true});
+      if (RACKPOOL_MUTANT(skip_copy_invalidate)) loads_.back().invalidate_first = false;
     }
     position += get_block_bytes(object.size_class);
     loads_.back().output = {loads_.back().output.data(), copies_.data() + position};
@@ -185,7 +184,17 @@ bool SegmentCleaner::store_copies(std::uint64_t size) {
       layout_.get_segment_offset(destination_->id) + destination_->permission.sealed_bytes;
   port_.store_and_flush({{LineWrite{begin, std::span(copies_).first(size)}}});
   port_.barrier();
-  if (!RACKPOOL_MUTANT(read_back_before_sealing)) table_.seal_copies(*destination_, size);
+  if (RACKPOOL_MUTANT(read_back_before_sealing)) {
+    const bool is_intact = verify_copies(begin, size);
+    table_.seal_copies(*destination_, size);
+    return is_intact;
+  }
+  table_.seal_copies(*destination_, size);
+  return verify_copies(begin, size);
+}
+
+bool SegmentCleaner::verify_copies(PoolOffset begin, std::uint64_t size) {
+  if (RACKPOOL_MUTANT(skip_copy_read_back)) return true;
   bool is_intact = true;
   read_back_.resize(std::max(kReadBackBytes, port_.get_round_trip_bytes()));
   for (std::uint64_t position = 0; position < size; position += read_back_.size()) {
@@ -194,16 +203,15 @@ bool SegmentCleaner::store_copies(std::uint64_t size) {
     port_.load_batch({{CachedLoad{begin + position, part, true}}});
     is_intact &= std::memcmp(part.data(), &copies_[position], part.size()) == 0;
   }
-  if (RACKPOOL_MUTANT(read_back_before_sealing)) table_.seal_copies(*destination_, size);
   if (!is_intact) damage_.report(begin, size, "copy of a value");
-  return is_intact || RACKPOOL_MUTANT(skip_copy_read_back);
+  return is_intact;
 }
 
 // A compare-exchange that fails has lost to a commit or to another cleaner, which unlinked the
 // object too.
 bool SegmentCleaner::change_slots() {
-  std::optional<SectionGuard> section;
-  if (!RACKPOOL_MUTANT(clean_outside_section)) section.emplace(sections_);
+  std::optional<SectionGuard> section(std::in_place, sections_);
+  if (RACKPOOL_MUTANT(clean_outside_section)) section.reset();
   if (!check_claim()) return false;
   if (RACKPOOL_MUTANT(clean_replaced_object)) {
     for (WordOperation& change : changes_) change.expected = port_.load_word(change.offset);

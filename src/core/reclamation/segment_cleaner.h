@@ -66,6 +66,7 @@ class SegmentCleaner {
   // Appends the first `size` bytes of `copies_` to the destination, seals them, and returns whether
   // they then read back intact.
   bool store_copies(std::uint64_t size);
+  bool verify_copies(PoolOffset begin, std::uint64_t size);
   void add_garbage(const Segment& segment, std::uint64_t bytes);
 
   Port& port_;

@@ -87,9 +87,9 @@ void SegmentWalker::load_windows(const Walk& walk, std::uint64_t window_bytes) {
   windows_.clear();
   for (PoolOffset offset = walk.position; offset < walk.end && windows_.size() < count;
        offset = offset + walk.stride) {
-    windows_.push_back({offset,
-                        {&buffer_[windows_.size() * size], std::min(size, walk.end - offset)},
-                        !RACKPOOL_MUTANT(skip_walk_invalidate)});
+    windows_.push_back(
+        {offset, {&buffer_[windows_.size() * size], std::min(size, walk.end - offset)}, true});
+    if (RACKPOOL_MUTANT(skip_walk_invalidate)) windows_.back().invalidate_first = false;
   }
   port_.load_batch(windows_);
 }
@@ -110,7 +110,8 @@ void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
     } else {
       size = parse_filler_size(walk.position, object.data());
     }
-    if (!walk.is_tiled || (size == 0 && RACKPOOL_MUTANT(ignore_damaged_header))) size = kLineBytes;
+    if (RACKPOOL_MUTANT(ignore_damaged_header) && size == 0) size = kLineBytes;
+    if (!walk.is_tiled) size = kLineBytes;
     walk.is_damaged = size == 0 || size > walk.end - walk.position;
     if (!walk.is_damaged) walk.position = walk.position + size;
   }
@@ -130,10 +131,9 @@ std::span<const LinkedObject> SegmentWalker::find_slots() {
     for (; matches != 0; matches &= matches - 1) {
       const int position = std::countr_zero(matches);
       const PoolOffset offset = buckets.get_slot_offset(position);
+      if (RACKPOOL_MUTANT(skip_marker_in_walk) && Slot(words[position]).is_marker()) continue;
       const Slot slot =
-          RACKPOOL_MUTANT(skip_marker_in_walk)
-              ? Slot(words[position])
-              : TransactionTable(port_, layout_).resolve_slot(offset, Slot(words[position]));
+          TransactionTable(port_, layout_).resolve_slot(offset, Slot(words[position]));
       if (!slot.is_empty() && slot.get_offset() == object_offset)
         references_.push_back({{offset, slot}, size_class});
     }

@@ -132,8 +132,9 @@ void IndexAudit::verify_headers() {
 // causes an early cleaning. For pages it would cause an eviction, and no page segment can leak.
 std::uint64_t IndexAudit::compute_correction(const SegmentState& state) const {
   const Tally& tally = tallies_[to_integer(state.id)];
+  if (RACKPOOL_MUTANT(skip_garbage_correction) && !tally.is_unscanned) return 0;
   const bool is_reused = state.is_free() || state.get_summary().generation != tally.generation;
-  if (!tally.is_unscanned && (is_reused || RACKPOOL_MUTANT(skip_garbage_correction))) return 0;
+  if (!tally.is_unscanned && is_reused) return 0;
   const bool rounds_up = tally.kind == ObjectKind::value;
   const std::uint64_t known_bytes =
       tally.linked_bytes + (rounds_up ? tally.garbage_bytes : state.garbage_bytes);

@@ -15,8 +15,7 @@ std::uint64_t encode_recovery_word(Incarnation incarnation, PendingRecoveryWork 
 // Returns the latest revoked incarnation of `port`, whose attach count is 0 if there is none.
 Incarnation get_last_revoked(const PortWord& port) {
   const bool is_current_revoked =
-      port.state == PortState::unused || port.state == PortState::revoked ||
-      (RACKPOOL_MUTANT(recover_before_revocation_ends) && port.state == PortState::revoking);
+      port.state == PortState::unused || port.state == PortState::revoked;
   return Incarnation{to_integer(port.incarnation) - (is_current_revoked ? 0 : kMaxNodeCount)};
 }
 
@@ -53,6 +52,9 @@ RecoveryState::RecoveryState(Port& port, const Layout& layout) : port_(port), la
   for (std::size_t index = 0; index < loads.size(); index += 2) {
     words_.push_back(loads[index].result);
     ports_.push_back(PortWord::decode(loads[index + 1].result));
+    if (RACKPOOL_MUTANT(recover_before_revocation_ends) &&
+        ports_.back().state == PortState::revoking)
+      ports_.back().state = PortState::revoked;
   }
 }
 
@@ -111,7 +113,8 @@ WordOperation RecoveryState::make_change(NodeId node_id, Incarnation incarnation
 // Clearing a tentative slot is always safe, since its inserter then retries. It does no harm if
 // another node has meanwhile recovered and reused a segment.
 void clear_tentative_slots(Port& port, const Layout& layout, std::span<const Segment> segments) {
-  if (segments.empty() || RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) return;
+  if (RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) return;
+  if (segments.empty()) return;
   std::vector<WordOperation> clears;
   const auto clear_slot = [&](PoolOffset offset, std::uint64_t word) {
     RACKPOOL_EVENT(orphaned_tentative_slot_cleared);
