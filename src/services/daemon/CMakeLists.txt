@@ -20,3 +20,8 @@ add_executable(rackpool-node control_server.cc image_handlers.cc image_services.
 target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rackpool_mount
                                             rackpool_snapshotter
                                             PkgConfig::prometheus ${CIVETWEB_LIBRARY} spdlog::spdlog)
+
+# A sanitizer has its own malloc, which ends the process instead of failing.
+if(NOT RACKPOOL_SANITIZER)
+  target_sources(rackpool-node PRIVATE allocation_retry.cc)
+endif()

@@ -8,7 +8,9 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "services/daemon/client.h"
+#include "services/support/memory_reserve.h"
 #include "services/support/request_admission.h"
 
 namespace rackpool::daemon {
@@ -41,8 +43,6 @@ Result<Message> dispatch_request(const Message& request, Connection& connection,
   return reply;
 } catch (const Message::exception& error) {
   return make_error(ErrorCode::invalid_argument, concatenate("malformed request: ", error.what()));
-} catch (const std::exception& error) {
-  return make_error(ErrorCode::io_error, error.what());
 }
 
 void serve_connection(Connection& connection, const HandlerTable& handlers,
@@ -57,7 +57,7 @@ void serve_connection(Connection& connection, const HandlerTable& handlers,
         get_text_field(*message, "operation"), get_text_field(*message, "tenant"),
         get_text_field(*message, "key") + get_text_field(*message, "image"));
     if (!ticket) return connection.send_busy();
-    message = dispatch_request(*message, connection, handlers);
+    message = catch_exceptions([&] { return dispatch_request(*message, connection, handlers); });
   }
   std::ignore = connection.send_reply(std::move(message));
 }
@@ -72,15 +72,18 @@ void accept_connection(int listener, std::vector<std::weak_ptr<Connection>>& con
     return;
   }
   const auto connection = std::make_shared<Connection>(std::move(socket));
-  if (connections.size() >= get_max_connection_count()) return connection->send_busy();
-  try {
-    std::thread([connection, &handlers, admission] {
-      serve_connection(*connection, handlers, *admission);
-    }).detach();
-    connections.push_back(connection);
-  } catch (const std::system_error&) {
-    connection->send_busy();
+  // At the memory limit, the stacks of further threads would use up the released reserve.
+  if (connections.size() >= (ensure_memory_reserve() ? get_max_connection_count() : 1)) {
+    return connection->send_busy();
   }
+  std::jthread thread;
+  if (!start_thread(thread, [connection, &handlers, admission] {
+        serve_connection(*connection, handlers, *admission);
+      })) {
+    return connection->send_busy();
+  }
+  thread.detach();
+  connections.push_back(connection);
 }
 
 void drain_connections(std::vector<std::weak_ptr<Connection>>& connections) {

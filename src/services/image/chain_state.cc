@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "services/image/store.h"
 
 namespace rackpool::image {
@@ -45,13 +46,11 @@ Status Chain::prefetch(const std::stop_token& stop_token) const {
   for (const ImageLayer& layer : state_->get_layers()) {
     RACKPOOL_ASSIGN(opened, provider.open_layer(layer));
     const auto pages = opened.table.shared.pages;
-    std::array<std::future<Status>, kPrefetchThreadCount> parts;
-    for (std::size_t part = 0; part < parts.size(); ++part) {
-      parts[part] = std::async(std::launch::async, prefetch_pages, std::ref(*state_), layer, pages,
-                               pages.size() * part / parts.size(),
-                               pages.size() * (part + 1) / parts.size(), stop_source.get_token());
-    }
-    for (auto& part : parts) RACKPOOL_TRY(part.get());
+    RACKPOOL_TRY(run_in_parallel(kPrefetchThreadCount, kPrefetchThreadCount, [&](std::size_t part) {
+      return prefetch_pages(*state_, layer, pages, pages.size() * part / kPrefetchThreadCount,
+                            pages.size() * (part + 1) / kPrefetchThreadCount,
+                            stop_source.get_token());
+    }));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 
 namespace rackpool::registry {
 namespace {
@@ -96,7 +97,9 @@ bool BlobDownload::read_body(Bytes bytes) {
   }
   const std::uint64_t end = std::min(response_offset_, get_end_offset());
   if (end > next_offset_) {
-    if (Status status = sink_(bytes.subspan(next_offset_ - start, end - next_offset_)); !status) {
+    // The caller is libcurl, which an exception must not unwind.
+    const Bytes part = bytes.subspan(next_offset_ - start, end - next_offset_);
+    if (Status status = catch_exceptions([&] { return sink_(part); }); !status) {
       failure_ = Failure{std::move(status.error()), Failure::Scope::call};
       return false;
     }

@@ -10,6 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "core/base/parallel.h"
+
 namespace rackpool::image {
 
 // A bounded queue. Thread-safe.
@@ -81,22 +83,36 @@ class WorkerPool {
 
   [[nodiscard]] unsigned get_thread_count() const { return thread_count_; }
 
+  // The future holds the Result of catch_exceptions(function), and never an exception. If the pool
+  // has no thread and cannot create one, it holds that error, and `function` does not run.
   template <typename Function>
   auto submit_task(Function function) {
-    std::packaged_task<decltype(function())()> task(std::move(function));
+    using TaskResult = decltype(catch_exceptions(function));
+    const Status status = add_thread();
+    std::packaged_task<TaskResult()> task([status, function = std::move(function)]() mutable {
+      return status.and_then([&] { return catch_exceptions(function); });
+    });
     auto future = task.get_future();
-    tasks_.push(std::packaged_task<void()>(std::move(task)));
-    // Threads start on demand, so that a small layer starts few.
-    const std::lock_guard lock(mutex_);
-    if (threads_.size() < thread_count_) {
-      threads_.emplace_back([this] {
-        while (auto next = tasks_.pop()) (*next)();
-      });
+    if (status) {
+      tasks_.push(std::packaged_task<void()>(std::move(task)));
+    } else {
+      task();
     }
     return future;
   }
 
  private:
+  // Threads start on demand, so that a small layer starts few. Fails only if there is none.
+  Status add_thread() {
+    const std::lock_guard lock(mutex_);
+    if (threads_.size() == thread_count_) return {};
+    Status status = start_thread(threads_.emplace_back(), [this] {
+      while (auto task = tasks_.pop()) (*task)();
+    });
+    if (!status) threads_.pop_back();
+    return threads_.empty() ? status : Status{};
+  }
+
   const unsigned thread_count_;
   Channel<std::packaged_task<void()>> tasks_{std::numeric_limits<std::size_t>::max()};
   std::mutex mutex_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/base/errors.h"
+#include "services/support/memory_reserve.h"
 
 namespace rackpool::image {
 
@@ -22,10 +23,17 @@ class MemoryBudget {
    public:
     explicit Charge(MemoryBudget& budget) : budget_(budget) {}
     Charge(const Charge&) = delete;
-    ~Charge() { std::ignore = charge_memory(0); }
+    ~Charge() { std::ignore = set_charge(0); }
 
-    // Sets the memory to `size`, or fails with `full` if the budget does not allow that.
+    // Sets the memory to `size`, or fails with `full` if the budget does not allow that. Also
+    // fails while the process is at its memory limit.
     [[nodiscard]] Status charge_memory(std::uint64_t size) {
+      RACKPOOL_TRY(ensure_memory_reserve());
+      return set_charge(size);
+    }
+
+   private:
+    Status set_charge(std::uint64_t size) {
       const std::uint64_t excess_bytes = size - std::min(size, kGuaranteedBytes);
       const std::lock_guard lock(budget_.mutex_);
       // A refused user is about to free its memory, and must not get another one refused.
@@ -41,7 +49,6 @@ class MemoryBudget {
       return {};
     }
 
-   private:
     MemoryBudget& budget_;
     std::uint64_t charged_bytes_ = 0;
   };

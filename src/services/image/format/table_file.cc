@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <semaphore>
 
 #include "core/base/errors.h"
 #include "services/image/format/limits.h"
@@ -17,6 +18,40 @@ namespace {
 constexpr std::size_t kSectionAlignment = 8;
 
 std::uint64_t count_padding_bytes(std::uint64_t size) { return -size % kSectionAlignment; }
+
+// A process has 65,530 mappings by default (vm.max_map_count). Tables are mapped, so that the
+// kernel can reclaim their memory, only if they are large and only up to a fixed count.
+constexpr std::size_t kMinMappedTableBytes = 128 << 10;
+constexpr std::ptrdiff_t kMaxMappedTableCount = 8192;
+
+using TableBytes = std::shared_ptr<const std::byte[]>;
+
+Result<TableBytes> copy_file(int descriptor, std::size_t size) {
+  auto bytes = std::make_unique_for_overwrite<std::byte[]>(size);
+  for (std::size_t offset = 0; offset < size;) {
+    const ssize_t count = ::pread(descriptor, &bytes[offset], size - offset, offset);
+    if (count < 0) return make_system_error("cannot read a table file");
+    if (count == 0) return make_error(ErrorCode::corrupt, "a table is truncated");
+    offset += count;
+  }
+  return TableBytes(std::move(bytes));
+}
+
+Result<TableBytes> map_or_copy_file(int descriptor, std::size_t size) {
+  static std::counting_semaphore<> mapping_permits(kMaxMappedTableCount);
+  if (size < kMinMappedTableBytes || !mapping_permits.try_acquire()) {
+    return copy_file(descriptor, size);
+  }
+  void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, descriptor, 0);
+  if (address == MAP_FAILED) {
+    mapping_permits.release();
+    return copy_file(descriptor, size);
+  }
+  return TableBytes(static_cast<std::byte*>(address), [size](std::byte* data) {
+    ::munmap(data, size);
+    mapping_permits.release();
+  });
+}
 
 }  // namespace
 
@@ -95,13 +130,11 @@ Result<MappedTable> MappedTable::map(int descriptor) {
   if (::fstat(descriptor, &status) != 0) return make_system_error("cannot inspect a table file");
   const std::size_t size = status.st_size;
   if (size < sizeof(TableFooter)) return make_error(ErrorCode::corrupt, "a table is truncated");
-  void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, descriptor, 0);
-  if (address == MAP_FAILED) return make_system_error("cannot map a table file");
+  RACKPOOL_ASSIGN(data, map_or_copy_file(descriptor, size));
   MappedTable table;
-  table.data_.reset(static_cast<std::byte*>(address),
-                    [size](std::byte* data) { ::munmap(data, size); });
+  table.data_ = data;
   table.size_ = size;
-  if (XXH3_64bits(address, size - sizeof(TableFooter::checksum)) != table.get_checksum()) {
+  if (XXH3_64bits(data.get(), size - sizeof(TableFooter::checksum)) != table.get_checksum()) {
     return make_error(ErrorCode::corrupt, "a table does not match its checksum");
   }
   return table;

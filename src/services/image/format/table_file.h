@@ -58,7 +58,7 @@ class TableSections {
   std::array<Bytes, 8> sections_;
 };
 
-// A read-only mapping of a table file whose checksum is correct.
+// The bytes of a table file whose checksum is correct: a read-only mapping, or a copy on the heap.
 class MappedTable {
  public:
   [[nodiscard]] static Result<MappedTable> map(int descriptor);
@@ -67,7 +67,7 @@ class MappedTable {
   [[nodiscard]] std::uint64_t get_checksum() const;
 
  private:
-  std::shared_ptr<const std::byte> data_;
+  std::shared_ptr<const std::byte[]> data_;
   std::size_t size_ = 0;
 };
 

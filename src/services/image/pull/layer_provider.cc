@@ -70,7 +70,9 @@ Result<ProvidedLayers> LayerProvider::provide_layers(const ProgressCallback& on_
   RACKPOOL_TRY(status);
   ProvidedLayers provided{.uncached_page_count = uncached_page_count_};
   for (const ImageLayer& layer : record_.layers) {
-    provided.layers.push_back(*jobs_by_blob_.at(layer.blob.digest)->verified_layer);
+    const auto& verified_layer = jobs_by_blob_.at(layer.blob.digest)->verified_layer;
+    RACKPOOL_ASSERT(verified_layer && verified_layer->diff_id == layer.diff_id);
+    provided.layers.push_back(*verified_layer);
   }
   compute_chain_ids(provided.layers);
   return provided;
@@ -112,21 +114,23 @@ Status LayerProvider::load_layers(std::span<Job*> jobs, const ProgressCallback& 
   Channel<Job*> busy_jobs(jobs.size());
   for (Job* job : jobs) untried_jobs.push(job);
   untried_jobs.close();
-  Status status;
-  std::once_flag first_failure;
-  std::vector<std::future<void>> threads;
-  while (threads.size() < std::min<std::size_t>(jobs.size(), kMaxConcurrentLayerCount)) {
-    threads.push_back(std::async(std::launch::async, [&] {
-      if (Status result = run_jobs(untried_jobs, busy_jobs); !result) {
-        std::call_once(first_failure, [&] { status = result; });
-        stop_source_.request_stop();
-      }
-    }));
+  // The first failure cancels the other jobs, and is the one to report.
+  std::atomic_flag has_failed;
+  const auto run_until_failure = [&] {
+    Status status = catch_exceptions([&] { return run_jobs(untried_jobs, busy_jobs); });
+    if (status || has_failed.test_and_set()) return Status{};
+    stop_source_.request_stop();
+    return status;
+  };
+  WorkerPool loaders(kMaxConcurrentLayerCount);
+  std::vector<std::future<Status>> results;
+  while (results.size() < std::min<std::size_t>(jobs.size(), kMaxConcurrentLayerCount)) {
+    results.push_back(loaders.submit_task(run_until_failure));
   }
   if (is_for_start_ && !jobs.empty()) sample_cached_layers();
   unsigned report_count = 0;
-  for (const auto& thread : threads) {
-    while (thread.wait_for(kProgressInterval) != std::future_status::ready) {
+  for (std::future<Status>& result : results) {
+    while (result.wait_for(kProgressInterval) != std::future_status::ready) {
       report_jobs(on_progress);
       if (++report_count % kRenewalPeriod != 0) continue;
       std::unique_lock lock(sample_mutex_);
@@ -134,8 +138,12 @@ Status LayerProvider::load_layers(std::span<Job*> jobs, const ProgressCallback& 
       lock.unlock();
       protect_pages(digests);
     }
+    if (Status status = result.get(); !status) {
+      stop_source_.request_stop();
+      return status;
+    }
   }
-  return status;
+  return {};
 }
 
 Status LayerProvider::run_jobs(Channel<Job*>& untried_jobs, Channel<Job*>& busy_jobs) {

@@ -23,6 +23,12 @@ class HashStage {
   explicit HashStage(std::size_t queue_length) : blocks_(queue_length) {}
   ~HashStage() { blocks_.close(); }
 
+  [[nodiscard]] Status start() {
+    return start_thread(thread_, [this] {
+      while (const auto block = blocks_.pop()) hasher_.update(block->get_bytes());
+    });
+  }
+
   void add_block(Block block) { blocks_.push(std::move(block)); }
 
   Digest finish() {
@@ -34,9 +40,7 @@ class HashStage {
  private:
   Channel<Block> blocks_;
   registry::Hasher hasher_;
-  std::jthread thread_{[this] {
-    while (const auto block = blocks_.pop()) hasher_.update(block->get_bytes());
-  }};
+  std::jthread thread_;
 };
 
 // A worker's speculation on one input block. The worker and the decompression stage race to claim
@@ -67,7 +71,8 @@ class SpeculationTask {
     std::optional<Speculation> result;
   };
   std::shared_ptr<State> state_;
-  std::future<void> done_;
+  // After an error, `result` is empty and the decompression stage inflates the block.
+  std::future<Status> done_;
 };
 
 struct InputItem {
@@ -84,10 +89,12 @@ class LayerLoader {
         cutter_(workers, request.store_page) {}
 
   Status load() {
+    RACKPOOL_TRY(blob_hash_.start());
+    RACKPOOL_TRY(stream_hash_.start());
     {
-      const std::jthread downloader([this] { end_stage(download_blob(), input_); });
-      const std::jthread decompressor([this] { end_stage(decompress_blob(), output_); });
-      end_stage(read_stream(), output_);
+      const std::jthread decompressor = start_stage(&LayerLoader::decompress_blob, output_);
+      const std::jthread downloader = start_stage(&LayerLoader::download_blob, input_);
+      run_stage(&LayerLoader::read_stream, output_);
     }
     RACKPOOL_TRY(status_);
     if (const Digest digest = blob_hash_.finish(); digest != request_.blob.digest) {
@@ -99,6 +106,21 @@ class LayerLoader {
   }
 
  private:
+  using Stage = Status (LayerLoader::*)();
+
+  template <typename T>
+  std::jthread start_stage(Stage stage, Channel<T>& channel) {
+    std::jthread thread;
+    const Status status = start_thread(thread, [=, this, &channel] { run_stage(stage, channel); });
+    if (!status) end_stage(status, channel);
+    return thread;
+  }
+
+  template <typename T>
+  void run_stage(Stage stage, Channel<T>& channel) {
+    end_stage(catch_exceptions(std::bind_front(stage, this)), channel);
+  }
+
   // Keeps the first error, which is the cause of the others, and stops all stages after it.
   template <typename T>
   void end_stage(const Status& status, Channel<T>& channel) {
