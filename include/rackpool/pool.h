@@ -53,9 +53,9 @@ struct PoolOptions {
 [[nodiscard]] Status create_pool(const std::filesystem::path& path, const PoolOptions& options);
 // Returns the size of the file that `create_pool` makes: the segments, the index and the rest.
 [[nodiscard]] Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options);
-// Converts a pool file of version 0.1.0 to the current format, and leaves any other file alone.
-// Node::join and Inspector::open call it. Fails with `conflict` while that version uses the file.
-// If it is interrupted, the next call completes the conversion.
+// Converts a pool file of an earlier release to the current format, and verifies a file that was
+// stopped. Node::join and Inspector::open call it. Fails with `conflict` while that release uses
+// the file, and with `corrupt` if it is torn. The next call completes an interrupted conversion.
 [[nodiscard]] Status migrate_pool(const std::filesystem::path& path);
 // Accepts a pool file that is refused because it is an older copy or has lost writes. It becomes a
 // new pool, with a new id and higher fencing tokens. Fails with `conflict` while it is in use.

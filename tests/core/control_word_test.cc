@@ -205,7 +205,7 @@ TEST_F(ControlWordTest, PoolWhoseEpochWentBackRefusesEveryNode) {
   }));
   for (Node& node : nodes_) EXPECT_TRUE(has_error(node.open_session(), ErrorCode::corrupt));
   EXPECT_TRUE(has_error(Node::join({.location = {directory_}}), ErrorCode::corrupt));
-  EXPECT_THAT(list_problems(), Contains(HasSubstr("went back in time")));
+  EXPECT_THAT(list_problems(), Contains(HasSubstr("is stale")));
 }
 
 }  // namespace

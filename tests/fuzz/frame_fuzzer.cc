@@ -29,7 +29,7 @@ PoolService& get_service() {
 // Resets the pool, and returns a bystander that owns segment 0.
 Incarnation reset_pool(PoolService& service) {
   const Device& device = service.get_device();
-  // The progress counter stays, because the service refuses a pool that went back in time.
+  // The progress counter stays, because the service refuses a stale pool.
   std::byte* const permissions = device.get_address(kGeometry.get_permission_offset(SegmentId{0}));
   std::fill(device.get_address(PoolOffset{0}), permissions - sizeof(PoolProgress), std::byte{0});
   std::fill(permissions, device.get_address(kGeometry.get_end_offset()), std::byte{0});

@@ -6,9 +6,11 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "core/base/file_descriptor.h"
+#include "core/fabric/pool_file/pool_file.h"
 #include "core/rack_fixture.h"
 #include "migration/fixture_contents.h"
 #include "rackpool/page_cache.h"
@@ -23,6 +25,14 @@ class MigrationTest : public test::RackFixture, public testing::WithParamInterfa
   MigrationTest() {
     run_command(concatenate("tar -xf '" FIXTURE_ARCHIVE "' --no-same-owner -C ", directory_, " ",
                             GetParam()));
+    // The fixture's rack was killed. These tests upgrade it without a restart of the machine.
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    set_boot_id(boot_id);
+  }
+
+  void set_boot_id(const std::string& boot_id) {
+    std::fstream(directory_ / GetParam() / "pool").seekp(kBootIdOffset) << boot_id;
     restore_fixture();
   }
 
@@ -37,7 +47,7 @@ class MigrationTest : public test::RackFixture, public testing::WithParamInterfa
     run_command(concatenate("cmp ", directory_ / GetParam() / "pool", " ", path_));
   }
 
-  static void expect_contents(Session& session) {
+  static void expect_values_and_pages(Session& session) {
     for (int index = 0; index < kKeyCount; ++index) {
       const Result<std::string> value = session.get_string({get_tenant(index), get_name(index)});
       if (const std::optional<std::string> expected = get_final_value(index)) {
@@ -53,6 +63,10 @@ class MigrationTest : public test::RackFixture, public testing::WithParamInterfa
       ASSERT_TRUE(page == make_page(index)) << "page " << index;
     }
     EXPECT_THAT(session.get_string({"a", "interrupted"}), FailsWith(ErrorCode::not_found));
+  }
+
+  static void expect_contents(Session& session) {
+    expect_values_and_pages(session);
     Version version;
     get_or_throw(
         session.get({"a", "version of key 0"}, std::as_writable_bytes(std::span(&version, 1))));
@@ -160,6 +174,17 @@ TEST_P(MigrationTest, WaitsForTheProcessesOfTheOldVersion) {
   }
   expect_unchanged_file();
   expect_migrated_pool();
+}
+
+TEST_P(MigrationTest, FileThatWasInUseOnAnotherBootIsRefusedUntilItIsRestored) {
+  set_boot_id("another boot");
+  EXPECT_THAT(migrate_pool(path_), FailsWith(ErrorCode::corrupt, "rackpool restore"));
+  expect_unchanged_file();
+  ASSERT_THAT(restore_pool(path_), IsOk());
+  Node node = join_node(1);
+  Session session = get_or_throw(node.open_session());
+  expect_values_and_pages(session);
+  expect_consistent();
 }
 
 TEST_P(MigrationTest, TruncatedFileIsRefused) {

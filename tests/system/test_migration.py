@@ -1,18 +1,22 @@
 """The commands convert a pool file of version 0.1.0. tests/migration checks all its contents."""
 
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from rack_driver import wait_until
+from stored_files import BOOT_ID_OFFSET, BOOT_ID_PATH, FIXTURE_DIRECTORY
 
-ARCHIVE = Path(__file__).resolve().parents[1] / "migration/fixtures/format-2.tar.xz"
+ARCHIVE = FIXTURE_DIRECTORY / "format-2.tar.xz"
 
 
 @pytest.fixture(name="pool_file")
 def extract_pool_file(tmp_path):
     subprocess.run(["tar", "-xf", ARCHIVE, "--no-same-owner", "-C", tmp_path], check=True)
+    # The fixture's rack was killed. These tests upgrade it without a restart of the machine.
+    with (tmp_path / "default/pool").open("r+b") as file:
+        file.seek(BOOT_ID_OFFSET)
+        file.write(BOOT_ID_PATH.read_bytes().strip())
     return tmp_path / "default/pool"
 
 

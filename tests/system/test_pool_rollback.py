@@ -1,4 +1,4 @@
-"""A pool file that went back in time is refused until `rackpool restore` makes it a new pool."""
+"""A stale pool file is refused until `rackpool restore` makes it a new pool."""
 
 import os
 import shutil
@@ -8,17 +8,9 @@ from pathlib import Path
 import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, is_running, wait_until
+from stored_files import start_rack, take_token
 
-REFUSAL = "went back in time"
-
-
-def take_token(rack):
-    return int(rack.run_command("lock", "name", "--", "printenv", "RACKPOOL_FENCING_TOKEN").stdout)
-
-
-def start_rack(rack, pool_file, transport):
-    return rack.start_nodes(2, pool_size="16MiB", pool_file=pool_file, transport=transport,
-                            cache_mode=None if transport == "native" else "adversarial")
+REFUSAL = "is stale"
 
 
 def stop_process(pid, signal_number):
@@ -71,11 +63,10 @@ def test_killed_pool_process_refuses_a_directory_that_lost_its_writes(create_rac
     assert rack.get_value("key") == b"old"
 
 
-def remove_volatile_witness(pool_file):
-    """Does what a restart of the machine does."""
+def find_volatile_witness(pool_file):
     directory = Path(f"/dev/shm/.rackpool-progress-{os.geteuid()}")
     newest_first = sorted(directory.iterdir(), key=os.path.getmtime, reverse=True)
-    next(path for path in newest_first if bytes(pool_file) in path.read_bytes()).unlink()
+    return next(path for path in newest_first if bytes(pool_file) in path.read_bytes())
 
 
 def test_older_copy_is_refused_after_a_restart_of_the_machine(create_rack, tmp_path):
@@ -84,7 +75,7 @@ def test_older_copy_is_refused_after_a_restart_of_the_machine(create_rack, tmp_p
     for copy in ("older", "newest"):
         start_rack(rack, pool_file, "tcp").run_command("down")
         shutil.copy(pool_file, tmp_path / copy)
-    remove_volatile_witness(pool_file)
+    find_volatile_witness(pool_file).unlink()
     (tmp_path / "older").rename(pool_file)
     rack.expect_error(EXIT_CORRUPT, REFUSAL, "up", pool_file=pool_file, transport="tcp")
     (tmp_path / "newest").rename(pool_file)
@@ -99,7 +90,9 @@ def test_running_nodes_refuse_an_older_pool_that_has_no_witness(create_rack, tmp
     epoch = rack.get_status()["pool"]["safe_epoch"]
     wait_until(lambda: rack.get_status()["pool"]["safe_epoch"] > epoch + 10)
     stop_process(rack.get_status()["pool"]["pid"], signal.SIGKILL)
-    remove_volatile_witness(pool_file)
+    # The pool process itself would refuse the file without this witness, so only its count is lost.
+    with find_volatile_witness(pool_file).open("r+b") as witness:
+        witness.write(bytes(8))
     (tmp_path / "pool.progress").unlink()
     (tmp_path / "copy").rename(pool_file)
     rack.run_command("fault", "restart", "--pool")

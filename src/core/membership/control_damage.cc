@@ -77,7 +77,7 @@ std::vector<std::string> find_control_damage(Port& port, const Layout& layout) {
 
 tl::unexpected<Error> make_lost_epoch_error() {
   return make_error(ErrorCode::corrupt,
-                    "the pool went back in time or lost its epoch, so it is not served; "
+                    "the pool is stale or has lost its epoch, so it is not served; "
                     "'rackpool restore' accepts its contents as a new pool");
 }
 

@@ -20,9 +20,10 @@
 #include "core/fabric/link.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/segment_state.h"
-#include "core/index/bucket_check.h"
 #include "core/index/object_format.h"
-#include "core/membership/replicated_counter.h"
+#include "core/pool/index_repair.h"
+#include "core/pool/pool_counters.h"
+#include "core/pool/unmarked_pool.h"
 
 namespace rackpool {
 namespace {
@@ -50,8 +51,6 @@ struct OldParameters {
   Duration tick_interval;
   // 1, or 0 in a sparse pool.
   std::uint64_t empty_slot_word;
-  // Set with kMigratingVersion, because the counters that it comes from are then overwritten.
-  std::uint64_t max_fencing_token;
 };
 
 OldParameters get_old_parameters(const Geometry& geometry) {
@@ -84,35 +83,13 @@ Result<Layout> plan_layout(const Geometry& old) {
   return Layout::parse(geometry);
 }
 
-// System calls instead of a mapping: they leave holes unallocated, and report a full file system.
-template <typename Transfer, typename Byte>
-Status transfer_bytes(Transfer transfer, const PoolFile& file, std::uint64_t position,
-                      std::span<Byte> bytes) {
-  for (ssize_t size = 0; !bytes.empty(); position += size, bytes = bytes.subspan(size)) {
-    size = TEMP_FAILURE_RETRY(
-        transfer(file.get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(position)));
-    if (size <= 0) return make_system_error(concatenate("cannot access file offset ", position));
-  }
-  return {};
-}
-
-Status read_words(const PoolFile& file, PoolOffset offset, Words words) {
-  return transfer_bytes(::pread, file, PoolFileLayout(file.get_geometry()).get_position(offset),
-                        std::as_writable_bytes(words));
-}
-
-Status write_words(const PoolFile& file, PoolOffset offset, std::span<const std::uint64_t> words) {
-  return transfer_bytes(::pwrite, file, PoolFileLayout(file.get_geometry()).get_position(offset),
-                        std::as_bytes(words));
-}
-
 // Writes the 4 KiB parts of `words` that differ from `previous`, so that a sparse file stays
 // sparse.
 Status write_changes(const PoolFile& file, PoolOffset offset, Words words, Words previous) {
   constexpr std::size_t kPageWordCount = 4096 / kWordBytes;
   std::size_t first = 0;
   const auto write_until = [&](std::size_t end) {
-    return write_words(file, offset + first * kWordBytes, words.subspan(first, end - first));
+    return file.write_words(offset + first * kWordBytes, words.subspan(first, end - first));
   };
   for (std::size_t index = 0; index < words.size(); index += kPageWordCount) {
     const std::size_t count = std::min(kPageWordCount, words.size() - index);
@@ -133,7 +110,7 @@ class Converter {
         shift_bytes_(layout.data_begin - source.get_geometry().get_segment_offset(SegmentId{0})),
         permissions_(layout.geometry.segment_count) {}
 
-  Status convert_pool(std::uint64_t max_fencing_token) {
+  Status convert_pool() {
     const Geometry& geometry = layout_.geometry;
     const PoolOffset permissions = geometry.get_permission_offset(SegmentId{0});
     RACKPOOL_TRY(convert_range(PoolOffset{0}, permissions, 0, [this](PoolOffset, Words line) {
@@ -146,8 +123,8 @@ class Converter {
                                geometry.control_bytes - source_.get_geometry().control_bytes,
                                std::bind_front(&Converter::convert_bucket, this)));
     RACKPOOL_TRY(is_in_place() ? clear_control_words() : copy_segments());
-    RACKPOOL_TRY(write_words(destination_, permissions, permissions_));
-    return write_tokens(max_fencing_token);
+    RACKPOOL_TRY(destination_.write_words(permissions, permissions_));
+    return raise_fencing_tokens(destination_, layout_);
   }
 
  private:
@@ -162,7 +139,7 @@ class Converter {
     std::vector<std::uint64_t> previous(kPartBytes / kWordBytes);
     for (; begin < end; begin = begin + kPartBytes) {
       words.resize(std::min(kPartBytes, end - begin) / kWordBytes);
-      RACKPOOL_TRY(read_words(source_, PoolOffset{to_integer(begin) - distance_bytes}, words));
+      RACKPOOL_TRY(source_.read_words(PoolOffset{to_integer(begin) - distance_bytes}, words));
       if (is_in_place()) previous = words;
       for (std::size_t index = 0; index < words.size(); index += kWordsPerLine) {
         convert_line(begin + index * kWordBytes, Words(words).subspan(index, kWordsPerLine));
@@ -184,23 +161,17 @@ class Converter {
       } else if (is_valid) {
         words[position] = slot.get_word();
         permissions_[to_integer(layout_.get_segment_id(slot.get_offset()))] =
-            Permission{.owner = owner_,
-                       .label = get_label(slot.get_kind(), kUnscannedLabel),
-                       .sealed_bytes = layout_.geometry.get_segment_bytes()}
-                .encode();
+            make_unscanned_permission(layout_, owner_, slot.get_kind()).encode();
       }
     }
-    const PoolOffset last_slot = bucket + kChecksumPosition * kWordBytes;
-    if (!is_free_slot(layout_, last_slot, words[kChecksumPosition])) return;
-    words[kChecksumPosition] =
-        layout_.get_empty_word(last_slot) ^ compute_bucket_checksum(BucketWords(words));
+    set_bucket_checksum(layout_, bucket, words);
   }
 
   // Also ends the injected link faults.
   Status clear_control_words() {
     const PoolFileLayout file(layout_.geometry);
     const std::vector<std::byte> zeros(file.thread_tables - file.fault_states);
-    RACKPOOL_TRY(transfer_bytes(::pwrite, destination_, file.fault_states, Bytes(zeros)));
+    RACKPOOL_TRY(destination_.write_bytes(file.fault_states, zeros));
     return convert_range(layout_.geometry.get_record_offset(NodeId{0}), layout_.index.offset, 0,
                          [](PoolOffset, Words line) { std::ranges::fill(line, 0); });
   }
@@ -216,7 +187,7 @@ class Converter {
     const PoolOffset end = layout_.index.get_end_offset();
     for (PoolOffset begin = layout_.index.offset; begin < end; begin = begin + kPartBytes) {
       words.resize(std::min(kPartBytes, end - begin) / kWordBytes);
-      RACKPOOL_TRY(read_words(destination_, begin, words));
+      RACKPOOL_TRY(destination_.read_words(begin, words));
       for (const std::uint64_t word : words) RACKPOOL_TRY(relocate_header(Slot(word)));
     }
     return {};
@@ -227,21 +198,9 @@ class Converter {
     if (!slot.is_committed() || !slot.is_in_bounds(layout_)) return {};
     const PoolOffset old_offset{to_integer(slot.get_offset()) - shift_bytes_};
     std::array<std::uint64_t, kWordsPerLine> line{};
-    RACKPOOL_TRY(read_words(source_, old_offset, line));
+    RACKPOOL_TRY(source_.read_words(old_offset, line));
     relocate_object(std::as_writable_bytes(std::span(line)), old_offset, slot.get_offset());
-    return write_words(destination_, slot.get_offset(), line);
-  }
-
-  Status write_tokens(std::uint64_t token) {
-    std::vector<std::uint64_t> words(kTokenStripeCount * kWordsPerLine);
-    for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
-      for (std::size_t index = 0; index < words.size(); index += kWordsPerLine) {
-        words[index] = ReplicatedCounter::encode(replica, token);
-      }
-      RACKPOOL_TRY(
-          write_words(destination_, make_token_counter(layout_, 0).get_offset(replica), words));
-    }
-    return {};
+    return destination_.write_words(slot.get_offset(), line);
   }
 
   const PoolFile& source_;
@@ -254,30 +213,18 @@ class Converter {
   std::vector<std::uint64_t> permissions_;
 };
 
-Result<std::uint64_t> find_max_fencing_token(const PoolFile& file) {
-  // They follow the lines of the epoch, the safe epoch and the signals.
-  std::vector<std::uint64_t> tokens(kTokenStripeCount * kWordsPerLine);
-  RACKPOOL_TRY(read_words(file, file.get_geometry().get_control_offset() + 3 * kLineBytes, tokens));
-  return std::ranges::max(tokens);
-}
-
-Status convert_in_place(const PoolFile& file, std::uint64_t version, const Layout& layout) {
-  Geometry geometry = file.get_geometry();
-  if (version == kOldVersion) {
-    RACKPOOL_ASSIGN(token, find_max_fencing_token(file));
-    geometry.parameters[offsetof(OldParameters, max_fencing_token) / kWordBytes] = token;
-    RACKPOOL_TRY(file.write_header({.format_version = kMigratingVersion, .geometry = geometry}));
-  }
+Status convert_in_place(const PoolFile& file, const Layout& layout) {
   RACKPOOL_TRY(
-      Converter(file, file, layout).convert_pool(get_old_parameters(geometry).max_fencing_token));
+      file.write_header({.format_version = kMigratingVersion, .geometry = file.get_geometry()}));
+  RACKPOOL_TRY(Converter(file, file, layout).convert_pool());
   return file.write_header({.geometry = layout.geometry});
 }
 
 Status write_copy(const PoolFile& file, const fs::path& copy_path, const Layout& layout) {
   RACKPOOL_TRY(create_pool_file(copy_path, layout.geometry, {}));
   RACKPOOL_ASSIGN(copy, PoolFile::open(copy_path));
-  RACKPOOL_ASSIGN(token, find_max_fencing_token(file));
-  RACKPOOL_TRY(Converter(file, copy, layout).convert_pool(token));
+  RACKPOOL_TRY(Converter(file, copy, layout).convert_pool());
+  RACKPOOL_TRY(copy.copy_mark_from(file));
   struct stat status = {};
   if (::fstat(file.get_descriptor(), &status) != 0 ||
       ::fchown(copy.get_descriptor(), status.st_uid, status.st_gid) != 0 ||
@@ -299,39 +246,60 @@ Status replace_by_copy(const PoolFile& file, const fs::path& path, const Layout&
   return make_system_error(concatenate("cannot rename ", copy_path));
 }
 
-bool needs_migration(std::uint64_t version) {
-  return version == kOldVersion || version == kMigratingVersion;
+bool needs_migration(const fs::path& path) {
+  const std::uint64_t version = PoolFile::read_format_version(path);
+  if (version != kPoolFormatVersion) return is_older_format(version);
+  return PoolFile::open_unverified(path).map(&PoolFile::is_stopped_without_mark).value_or(false);
+}
+
+Status migrate_locked_pool(const fs::path& path) {
+  if (const std::uint64_t version = PoolFile::read_format_version(path); is_older_format(version)) {
+    RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path, version));
+    if (!file.is_stopped_without_mark()) RACKPOOL_TRY(file.verify_state());
+    if (!file.lock_exclusively()) {
+      return make_error(
+          ErrorCode::conflict,
+          concatenate("pool file ", path, " has format version 2, and is converted once ",
+                      "every node and pool process of RackPool 0.1.0 has stopped"));
+    }
+    RACKPOOL_TRY(convert_pool_file(file));
+  }
+  RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
+  return file.is_stopped_without_mark() ? accept_unmarked_pool(file) : Status{};
 }
 
 }  // namespace
 
-Status migrate_pool(const fs::path& path) {
-  if (!needs_migration(PoolFile::read_format_version(path))) return {};
-  // Other processes of this version wait here until the file is converted.
-  const FileDescriptor lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!lock || TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_EX)) != 0) {
-    return make_system_error(concatenate("cannot lock pool file ", path));
-  }
-  const std::uint64_t version = PoolFile::read_format_version(path);
-  if (!needs_migration(version)) return {};
+bool is_older_format(std::uint64_t version) {
+  return version == kOldVersion || version == kMigratingVersion;
+}
 
-  RACKPOOL_ASSIGN(file, PoolFile::open(path, version));
-  if (!file.try_lock_exclusively()) {
-    return make_error(
-        ErrorCode::conflict,
-        concatenate("pool file ", path, " has format version 2, and is converted once ",
-                    "every node and pool process of RackPool 0.1.0 has stopped"));
-  }
+Status convert_pool_file(const PoolFile& file) {
+  const fs::path& path = file.get_path();
   Status status = plan_layout(file.get_geometry()).and_then([&](const Layout& layout) {
     std::error_code error;
     return layout.geometry.control_bytes == file.get_geometry().control_bytes
-               ? convert_in_place(file, version, layout)
+               ? convert_in_place(file, layout)
                : replace_by_copy(file, fs::weakly_canonical(fs::absolute(path), error), layout);
   });
   if (status) return {};
   return make_error(status.error().code,
                     concatenate("cannot convert pool file ", path, " from format version 2, and ",
                                 "will try again at the next start: ", status.error().describe()));
+}
+
+Status migrate_pool(const fs::path& path) {
+  if (PoolFile::read_format_version(path) == 0) return {};
+  // Other processes of this version wait here until the file is converted.
+  const bool is_needed = needs_migration(path);
+  const FileDescriptor lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock || TEMP_FAILURE_RETRY(::flock(lock.get(), is_needed ? LOCK_EX : LOCK_SH)) != 0) {
+    return make_system_error(concatenate("cannot lock pool file ", path));
+  }
+  if (is_needed) return migrate_locked_pool(path);
+  // The back end that opens the file reports all other problems.
+  const Result<PoolFile> file = PoolFile::open(path);
+  return file ? file->verify_checksum() : Status{};
 }
 
 Result<std::shared_ptr<Fabric>> open_migrated_fabric(const PoolLocation& location) {

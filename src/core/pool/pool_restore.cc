@@ -1,66 +1,99 @@
+// Makes a consistent pool of a file whose pages are of different ages.
+//
+// Only the objects verify themselves. So each slot is checked against its object, the segments'
+// state is derived from the slots that remain, and all other control words are reset. No step
+// overwrites a linked value, so a restore that was interrupted is simply repeated.
+
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
-#include "core/fabric/pool_file/pool_mapping.h"
-#include "core/layout/node_record.h"
+#include "core/heap/segment_state.h"
 #include "core/membership/control_damage.h"
 #include "core/membership/lease_timing.h"
-#include "core/membership/replicated_counter.h"
+#include "core/pool/index_repair.h"
+#include "core/pool/pool_counters.h"
+#include "core/pool/pool_migration.h"
 #include "rackpool/pool.h"
 
 namespace rackpool {
 namespace {
 
-ReplicaValues load_replicas(const Device& device, const ReplicatedCounter& counter) {
-  ReplicatedCounter::Operations loads = counter.make_loads();
-  for (WordOperation& load : loads) device.execute(Incarnation::none, load);
-  return ReplicatedCounter::decode(loads);
+// Returns the file with an exclusive lock, in the current format, and marked as being restored.
+Result<PoolFile> begin_restore(const std::filesystem::path& path) {
+  if (std::error_code error; is_character_file(path, error)) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate(path, " is a device, which other hosts may be using"));
+  }
+  if (const std::uint64_t version = PoolFile::read_format_version(path); is_older_format(version)) {
+    RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path, version));
+    RACKPOOL_TRY(file.mark_restoring());
+    RACKPOOL_TRY(convert_pool_file(file));
+  }
+  RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
+  RACKPOOL_TRY(file.mark_restoring());
+  return std::move(file);
 }
 
-void store_replicas(const Device& device, const ReplicatedCounter& counter, std::uint64_t value) {
-  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
-    device.get_word(counter.get_offset(replica)) = ReplicatedCounter::encode(replica, value);
+// The positions are in the file. Parts that are already zero stay sparse.
+Status zero_range(const PoolFile& file, std::uint64_t begin, std::uint64_t end) {
+  constexpr std::uint64_t kPartBytes = 64 << 10;
+  for (; begin < end; begin += kPartBytes) {
+    const std::vector<std::byte> zeros(std::min(kPartBytes, end - begin));
+    std::vector<std::byte> bytes = zeros;
+    RACKPOOL_TRY(file.read_bytes(begin, bytes));
+    if (bytes != zeros) RACKPOOL_TRY(file.write_bytes(begin, zeros));
   }
+  return {};
 }
 
-void reset_counters(const Device& device, const Layout& layout) {
-  // ReplicatedCounter::invalidate leaves replica 0 as it was.
-  const ReplicatedCounter epoch_counter(layout, layout.epoch);
-  const ReplicaValues epochs = load_replicas(device, epoch_counter);
-  store_replicas(device, epoch_counter,
-                 (epochs.has_majority() ? epochs.get_median() : epochs.values[0]) & kEpochMask / 2);
-  store_replicas(device, {layout, layout.safe_epoch}, 0);
-  device.get_word(get_damage_log_offset(layout)) = 0;
-  // No counter rises by one per nanosecond, so the clock exceeds every token that was issued after
-  // this copy was made, also after an earlier restore of it.
-  const std::uint64_t time_ns = std::chrono::system_clock::now().time_since_epoch() / Duration(1);
-  for (std::uint64_t stripe = 0; stripe < kTokenStripeCount; ++stripe) {
-    const ReplicatedCounter counter = make_token_counter(layout, stripe);
-    const ReplicaValues tokens = load_replicas(device, counter);
-    store_replicas(device, counter,
-                   std::max(time_ns, tokens.has_majority() ? tokens.get_median() : 0));
+// The links, mailboxes, locks, transactions and pins belong to processes that are gone.
+Status clear_control_words(const PoolFile& file, const Layout& layout) {
+  const PoolFileLayout positions(layout.geometry);
+  RACKPOOL_TRY(zero_range(file, positions.fault_states, positions.address_space));
+  const PoolOffset damage_log = get_damage_log_offset(layout);
+  for (const auto& [begin, end] : {std::pair(damage_log, damage_log + kWordBytes),
+                                   std::pair(layout.lock_grants, layout.index.offset)}) {
+    RACKPOOL_TRY(zero_range(file, positions.get_position(begin), positions.get_position(end)));
   }
+  return {};
+}
+
+// The port words may be older than the objects, whose versions no later incarnation may repeat.
+// Returns the incarnation of node 0, which exists afterwards.
+Result<Incarnation> revoke_ports(const PoolFile& file, std::span<const Incarnation> writers) {
+  std::vector<std::uint64_t> words(file.get_geometry().port_count * kWordsPerLine);
+  RACKPOOL_TRY(file.read_words(PoolOffset{0}, words));
+  if (words[0] == 0) words[0] = PortWord{Incarnation{kMaxNodeCount}}.encode();
+  for (std::size_t id = 0; id < file.get_geometry().port_count; ++id) {
+    std::uint64_t& word = words[id * kWordsPerLine];
+    const Incarnation incarnation = std::max(PortWord::decode(word).incarnation, writers[id]);
+    if (incarnation != Incarnation::none) word = PortWord{incarnation, PortState::revoked}.encode();
+  }
+  RACKPOOL_TRY(file.write_words(PoolOffset{0}, words));
+  return PortWord::decode(words[0]).incarnation;
+}
+
+// The first node takes the segments over, and its index audit counts their garbage.
+Status rebuild_segments(const PoolFile& file, const Layout& layout) {
+  RACKPOOL_ASSIGN(contents, repair_index(file, layout));
+  RACKPOOL_ASSIGN(owner, revoke_ports(file, contents.writers));
+  std::vector<std::uint64_t> permissions(contents.segment_kinds.size());
+  std::ranges::transform(contents.segment_kinds, permissions.begin(), [&](const auto& kind) {
+    return kind ? make_unscanned_permission(layout, owner, *kind).encode() : 0;
+  });
+  return file.write_words(layout.geometry.get_permission_offset(SegmentId{0}), permissions);
 }
 
 }  // namespace
 
 Status restore_pool(const std::filesystem::path& path) {
-  RACKPOOL_TRY(migrate_pool(path));
-  RACKPOOL_ASSIGN(file, PoolFile::begin_restore(path, get_system_runtime().get_random() | 1));
+  RACKPOOL_ASSIGN(file, begin_restore(path));
+  RACKPOOL_TRY(file.set_pool_id(get_system_runtime().get_random() | 1));
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file));
-  // The state of the links and mailboxes belongs to processes that are gone.
-  const PoolFileLayout positions(layout.geometry);
-  std::byte* const bytes = mapping->get_file_memory().for_loads;
-  std::fill(bytes + positions.fault_states, bytes + positions.address_space, std::byte{0});
-  const Device& device = mapping->get_device();
-  for (std::uint32_t id = 0; id < layout.geometry.port_count; ++id) {
-    const Incarnation incarnation = device.load_port(NodeId{id}).incarnation;
-    if (incarnation == Incarnation::none) continue;
-    device.get_word(Geometry::get_port_offset(NodeId{id})) =
-        PortWord{incarnation, PortState::revoked}.encode();
-  }
-  reset_counters(device, layout);
-  // The copy may lack the extension of a lock whose command is still running.
+  RACKPOOL_TRY(rebuild_segments(file, layout));
+  RACKPOOL_TRY(clear_control_words(file, layout));
+  RACKPOOL_TRY(reset_epochs(file, layout));
+  RACKPOOL_TRY(raise_fencing_tokens(file, layout));
+  // The command of a lock that was extended may still be running.
   get_system_runtime().sleep_for(LeaseTiming(layout.parameters, {}).lock_extension);
   return file.mark_synchronised();
 }

@@ -1,4 +1,4 @@
-// rackpool restore: accepts a pool file that went back in time as a new pool.
+// rackpool restore: accepts a stale or torn pool file as a new pool.
 
 #include <iostream>
 

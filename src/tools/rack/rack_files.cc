@@ -10,7 +10,6 @@
 #include "services/mount/layers/process_mounts.h"
 #include "services/support/files.h"
 #include "services/support/process.h"
-#include "tools/rack/memory_pool.h"
 
 namespace rackpool::rack {
 namespace {
@@ -208,7 +207,6 @@ Status detach_rack_mounts(const RackLayout& rack) {
 
 Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy) {
   const fs::path nodes_directory = rack.get_nodes_directory();
-  RACKPOOL_TRY(remove_memory_pool(rack.directory));
   bool keeps_any_snapshots = false;
   for (const NodeId node_id : list_node_directories(rack)) {
     const daemon::ProcessLayout node = rack.get_node(node_id);

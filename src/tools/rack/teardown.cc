@@ -7,6 +7,7 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/units.h"
+#include "core/fabric/pool_file/pool_file.h"
 #include "services/container/container.h"
 #include "services/mount/containerd_containers.h"
 #include "services/mount/fuse/keeper.h"
@@ -82,6 +83,12 @@ Status check_no_containerd_containers(const daemon::RackLayout& rack) {
                   "; drain the node first, or kill the containers with --force"));
 }
 
+// The last process does this itself, unless it was killed. A file that is refused stays as it is.
+Status synchronise_pool_file(const daemon::RackLayout& rack) {
+  const Result<PoolFile> file = PoolFile::open(rack.directory / "pool");
+  return file ? file->mark_synchronised_if_unused() : Status{};
+}
+
 }  // namespace
 
 Status kill_processes(std::span<const ProcessLayout> layouts) {
@@ -129,9 +136,11 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const ProcessLayout& node : nodes) {
     RACKPOOL_TRY(mount::remove_containers(node.get_containers_directory()));
   }
+  RACKPOOL_TRY(remove_memory_pool(rack.directory));
+  Status synchronisation = synchronise_pool_file(rack);
   RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy));
   wait_until_all(processes, options.reap_timeout, std::not_fn(&Process::has_pid));
-  return {};
+  return synchronisation;
 }
 
 Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& options) {

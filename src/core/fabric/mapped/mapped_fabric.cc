@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
+#include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/mapped/revocation.h"
 #include "core/fabric/native/native_fabric.h"
 
@@ -13,9 +14,15 @@ namespace {
 // The file and a mapping that belongs to no incarnation. Only port state transitions, which are
 // safe at any time, and fault injection write through it.
 struct SharedPool {
-  std::filesystem::path path;
   PoolFile file;
-  std::unique_ptr<PoolMapping> mapping;
+  std::shared_ptr<PoolMapping> mapping;
+
+  // Fails unless the path still names this pool.
+  [[nodiscard]] Result<PoolFile> reopen_file() const {
+    RACKPOOL_ASSIGN(reopened, PoolFile::open(file.get_path()));
+    if (reopened.is_same_file(file) && mapping->is_intact()) return std::move(reopened);
+    return make_pool_file_error(file.get_path(), "was replaced or lost its memory");
+  }
 };
 
 class MappedLink final : public Link {
@@ -33,6 +40,11 @@ class MappedLink final : public Link {
     if (!mapping_->is_in_this_process()) return;
     mapping_->record_progress();
     MappedLink::detach();
+    if (!has_left_.load()) return;
+    // This releases the node's locks first, so of several that leave at once, one finds no writer.
+    mapping_.reset();
+    // After a failure the file stays marked as in use, which is safe.
+    std::ignore = pool_->reopen_file().and_then(&PoolFile::mark_synchronised_if_unused);
   }
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
@@ -68,6 +80,7 @@ class MappedLink final : public Link {
         device_.begin_revocation(incarnation);
       }
     }
+    if (includes_self) has_left_.store(true);
     if (includes_self && device_.is_attached(incarnation_)) device_.begin_revocation(incarnation_);
     if (!complete_revocations(pool_->file, *pool_->mapping, incarnations)) detach();
   }
@@ -108,25 +121,27 @@ class MappedLink final : public Link {
   const FaultState& faults_;
   Incarnation incarnation_;
   Duration timeout_;
+  std::atomic<bool> has_left_{false};
   PriorityInheritingMutex registration_mutex_;
 };
 
 class MappedInspectionLink final : public Link {
  public:
-  explicit MappedInspectionLink(std::shared_ptr<SharedPool> pool) : pool_(std::move(pool)) {}
+  explicit MappedInspectionLink(std::shared_ptr<PoolMapping> mapping)
+      : mapping_(std::move(mapping)) {}
 
   [[nodiscard]] Incarnation get_incarnation() const override { return Incarnation::none; }
 
   void execute(std::span<WordOperation> operations) override {
     for (WordOperation& operation : operations) {
-      pool_->mapping->get_device().execute(Incarnation::none, operation);
+      mapping_->get_device().execute(Incarnation::none, operation);
       if (!is_usable()) operation.result = kAllOnes;
     }
   }
 
   void read_lines(std::span<const LineRead> reads) override {
     for (const LineRead& read : reads) {
-      pool_->mapping->get_device().read_lines(Incarnation::none, read);
+      mapping_->get_device().read_lines(Incarnation::none, read);
       if (!is_usable()) std::ranges::fill(read.bytes, std::byte{0xff});
     }
   }
@@ -136,15 +151,13 @@ class MappedInspectionLink final : public Link {
   void detach() override { is_detached_.store(true); }
 
   [[nodiscard]] std::uint64_t count_busiest_line_atomics() override {
-    return pool_->mapping->get_line_queues().count_busiest_line_atomics();
+    return mapping_->get_line_queues().count_busiest_line_atomics();
   }
 
  private:
-  [[nodiscard]] bool is_usable() const {
-    return !is_detached_.load() && pool_->mapping->is_intact();
-  }
+  [[nodiscard]] bool is_usable() const { return !is_detached_.load() && mapping_->is_intact(); }
 
-  std::shared_ptr<SharedPool> pool_;
+  std::shared_ptr<PoolMapping> mapping_;
   std::atomic<bool> is_detached_{false};
 };
 
@@ -158,7 +171,7 @@ class MappedFabric final : public Fabric {
   [[nodiscard]] Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
     // The mapping keeps the description, and with it the locks, after the descriptor is closed.
     // So an incarnation's lock is held for exactly as long as it could reach the pool.
-    RACKPOOL_ASSIGN(file, reopen_file());
+    RACKPOOL_ASSIGN(file, pool_->reopen_file());
     RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(options.node_id));
     FaultState& faults = pool_->mapping->get_fault_state(options.node_id);
     RACKPOOL_TRY(faults.check_attachable(options.node_id));
@@ -179,8 +192,8 @@ class MappedFabric final : public Fabric {
   }
 
   [[nodiscard]] Result<std::unique_ptr<Link>> open_inspection_link() override {
-    RACKPOOL_TRY(reopen_file());
-    return std::make_unique<MappedInspectionLink>(pool_);
+    RACKPOOL_TRY(pool_->reopen_file());
+    return std::make_unique<MappedInspectionLink>(pool_->mapping);
   }
 
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
@@ -189,16 +202,6 @@ class MappedFabric final : public Fabric {
   }
 
  private:
-  // Fails unless the path still names the pool that this fabric opened.
-  [[nodiscard]] Result<PoolFile> reopen_file() const {
-    RACKPOOL_ASSIGN(file, PoolFile::open(pool_->path));
-    if (!file.is_same_file(pool_->file) || !pool_->mapping->is_intact()) {
-      return make_error(ErrorCode::corrupt,
-                        concatenate("pool file ", pool_->path, " was replaced or lost its memory"));
-    }
-    return std::move(file);
-  }
-
   // Returns whether the port is free afterwards.
   [[nodiscard]] bool revoke_previous(const AttachOptions& options) const {
     const PortWord port = device_.load_port(options.node_id);
@@ -217,6 +220,14 @@ class MappedFabric final : public Fabric {
 
 }  // namespace
 
+Result<std::unique_ptr<Port>> open_file_inspection_port(const PoolFile& file) {
+  constexpr std::size_t kCacheBytes = std::size_t{64} << 10;
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::none));
+  return std::make_unique<EmulatedPort>(std::make_unique<MappedInspectionLink>(std::move(mapping)),
+                                        file.get_geometry(), get_system_runtime(), CacheMode::fast,
+                                        kCacheBytes);
+}
+
 Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
   if (file.get_geometry().is_native != 0) {
@@ -224,7 +235,7 @@ Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& 
   }
   RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
   return std::make_shared<MappedFabric>(
-      std::make_shared<SharedPool>(SharedPool{path, std::move(file), std::move(mapping)}));
+      std::make_shared<SharedPool>(SharedPool{std::move(file), std::move(mapping)}));
 }
 
 }  // namespace rackpool

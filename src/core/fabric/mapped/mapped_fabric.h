@@ -4,9 +4,13 @@
 #include <filesystem>
 #include <memory>
 
-#include "core/fabric/link.h"
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/port.h"
 
 namespace rackpool {
+
+// Returns a port that only reads `file`, whose pool may be of any back end.
+[[nodiscard]] Result<std::unique_ptr<Port>> open_file_inspection_port(const PoolFile& file);
 
 // Returns the native back end instead if the pool was created for that.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path);

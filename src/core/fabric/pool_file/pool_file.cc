@@ -5,7 +5,6 @@
 #include <xxhash.h>
 
 #include <cstring>
-#include <fstream>
 #include <vector>
 
 #include "core/base/errors.h"
@@ -16,42 +15,6 @@ namespace {
 
 constexpr std::uint64_t kHeaderBytes = 4096;
 constexpr std::uint64_t kHugePageBytes = std::uint64_t{2} << 20;
-
-// Lock ranges are names, not file contents. Byte `i` below kIncarnationMask stands for incarnation
-// `i`, and byte kNamespaceLocks + `n` for the pid namespace with inode number `n`.
-constexpr off_t kNamespaceLocks = off_t{1} << 40;
-constexpr off_t kNamespaceLockCount = off_t{1} << 33;
-
-bool try_lock_range(int descriptor, short type, off_t start, off_t length) {
-  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
-  return fcntl(descriptor, F_OFD_SETLK, &range) == 0;
-}
-
-bool is_range_locked(int descriptor, off_t start, off_t length) {
-  struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
-  return fcntl(descriptor, F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
-}
-
-// The kernel's UUID as text. All zeros in a file that holds no unsynchronised write.
-using BootId = std::array<char, 36>;
-
-constexpr BootId kRestoringBootId{"restoring"};
-
-BootId get_current_boot_id() {
-  BootId id{};
-  std::ifstream("/proc/sys/kernel/random/boot_id").read(id.data(), id.size());
-  return id;
-}
-
-BootId read_boot_id(int descriptor) {
-  BootId id{};
-  return pread(descriptor, &id, sizeof id, kBootIdOffset) == sizeof id ? id : BootId{};
-}
-
-bool write_boot_id(int descriptor, const BootId& id) {
-  return pwrite(descriptor, &id, sizeof id, kBootIdOffset) == sizeof id &&
-         fdatasync(descriptor) == 0;
-}
 
 // A file or a DAX device.
 struct Storage {
@@ -188,37 +151,38 @@ std::string find_header_problem(const Storage& storage, std::uint64_t format_ver
   return {};
 }
 
-// The same for a file whose `header` is valid.
-std::string find_memory_problem(const Storage& storage, const PoolHeader& header) {
-  const PoolFileLayout layout(header.geometry);
-  // The copy is the newer of the two if `write_header` was interrupted.
-  PoolHeader trailer;
-  if (!storage.read_header(layout.trailer, trailer) ||
-      trailer.checksum != compute_checksum(trailer) ||
-      trailer.geometry.pool_id != header.geometry.pool_id) {
-    return "does not end with a copy of its header: part of its memory was lost";
-  }
-  if (storage.device)
-    return header.geometry.is_native != 0 ? "" : "is a DAX device with a pool that is not native";
-  const BootId id = read_boot_id(storage.descriptor);
-  if (id == kRestoringBootId) return "is partly restored; run 'rackpool restore' again";
-  if (id != BootId{} && id != get_current_boot_id()) {
-    return "was in use when the machine restarted: part of its memory was lost";
-  }
-  return {};
-}
-
 tl::unexpected<Error> make_in_use_error(const std::filesystem::path& path) {
   return make_error(ErrorCode::conflict,
                     concatenate("pool file ", path, " is in use by nodes or another pool process"));
 }
 
-Status check_no_problem(const std::filesystem::path& path, const std::string& problem) {
-  if (problem.empty()) return {};
-  return make_error(ErrorCode::corrupt, concatenate("pool file ", path, " ", problem));
+template <typename Transfer, typename Byte>
+Status transfer_bytes(Transfer transfer, const PoolFile& file, std::uint64_t position,
+                      std::span<Byte> bytes) {
+  for (ssize_t size = 0; !bytes.empty(); position += size, bytes = bytes.subspan(size)) {
+    size = TEMP_FAILURE_RETRY(
+        transfer(file.get_descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(position)));
+    if (size == 0) return make_pool_file_error(file.get_path(), "is truncated");
+    if (size < 0) {
+      return make_system_error(
+          concatenate("cannot access offset ", position, " of pool file ", file.get_path()));
+    }
+  }
+  return {};
 }
 
 }  // namespace
+
+tl::unexpected<Error> make_pool_file_error(const std::filesystem::path& path,
+                                           std::string_view problem) {
+  return make_error(ErrorCode::corrupt, concatenate("pool file ", path, " ", problem));
+}
+
+tl::unexpected<Error> make_restorable_error(const std::filesystem::path& path,
+                                            std::string_view problem) {
+  return make_pool_file_error(
+      path, concatenate(problem, "; 'rackpool restore' accepts its contents as a new pool"));
+}
 
 PoolFileLayout::PoolFileLayout(const Geometry& geometry)
     : fault_states(kHeaderBytes),
@@ -281,30 +245,60 @@ std::uint64_t PoolFile::read_format_version(const std::filesystem::path& path) {
   return header.magic == PoolHeader::kMagic ? header.format_version : 0;
 }
 
-Result<PoolFile> PoolFile::open(const std::filesystem::path& path, std::uint64_t format_version) {
+Result<PoolFile> PoolFile::open_unverified(const std::filesystem::path& path,
+                                           std::uint64_t format_version) {
   FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
   PoolHeader header;
-  RACKPOOL_TRY(check_no_problem(path, find_header_problem(storage, format_version, header)));
-  RACKPOOL_TRY(check_no_problem(path, find_memory_problem(storage, header)));
+  const std::string problem = find_header_problem(storage, format_version, header);
+  if (!problem.empty()) return make_pool_file_error(path, problem);
   return PoolFile(path, std::move(descriptor), storage.device, header.geometry);
 }
 
-Result<PoolFile> PoolFile::begin_restore(const std::filesystem::path& path, std::uint64_t pool_id) {
-  FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
-  RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
-  if (storage.device)
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate(path, " is a DAX device, which other hosts may be using"));
-  PoolHeader header;
-  RACKPOOL_TRY(check_no_problem(path, find_header_problem(storage, kPoolFormatVersion, header)));
-  header.geometry.pool_id = pool_id;
-  PoolFile file(path, std::move(descriptor), std::nullopt, header.geometry);
-  if (!file.try_lock_exclusively()) return make_in_use_error(path);
-  if (!write_boot_id(file.get_descriptor(), kRestoringBootId))
-    return make_system_error(concatenate("cannot write to pool file ", path));
-  RACKPOOL_TRY(file.write_header(header));
-  return file;
+Result<PoolFile> PoolFile::open(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, open_unverified(path));
+  RACKPOOL_TRY(file.verify_state());
+  return std::move(file);
+}
+
+Status PoolFile::verify_trailer() const {
+  const Storage storage{.descriptor = get_descriptor(), .device = device_};
+  // The copy is the newer of the two if `write_header` was interrupted.
+  PoolHeader trailer;
+  if (!storage.read_header(PoolFileLayout(geometry_).trailer, trailer) ||
+      trailer.checksum != compute_checksum(trailer) ||
+      trailer.geometry.pool_id != geometry_.pool_id) {
+    return make_pool_file_error(
+        path_, "does not end with a copy of its header: part of its memory was lost");
+  }
+  if (!device_ || geometry_.is_native != 0) return {};
+  return make_pool_file_error(path_, "is a DAX device with a pool that is not native");
+}
+
+Status PoolFile::read_bytes(std::uint64_t position, MutableBytes output) const {
+  return transfer_bytes(::pread, *this, position, output);
+}
+
+Status PoolFile::write_bytes(std::uint64_t position, Bytes bytes) const {
+  return transfer_bytes(::pwrite, *this, position, bytes);
+}
+
+Status PoolFile::read_words(PoolOffset offset, std::span<std::uint64_t> words) const {
+  return read_bytes(PoolFileLayout(geometry_).get_position(offset), std::as_writable_bytes(words));
+}
+
+Status PoolFile::write_words(PoolOffset offset, std::span<const std::uint64_t> words) const {
+  return write_bytes(PoolFileLayout(geometry_).get_position(offset), std::as_bytes(words));
+}
+
+bool PoolFile::try_lock_range(short type, off_t start, off_t length) const {
+  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+  return fcntl(get_descriptor(), F_OFD_SETLK, &range) == 0;
+}
+
+bool PoolFile::is_range_locked(off_t start, off_t length) const {
+  struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+  return fcntl(get_descriptor(), F_OFD_GETLK, &range) != 0 || range.l_type != F_UNLCK;
 }
 
 bool PoolFile::is_same_file(const PoolFile& other) const {
@@ -317,25 +311,11 @@ bool PoolFile::is_same_file(const PoolFile& other) const {
 }
 
 bool PoolFile::try_lock_incarnation(Incarnation incarnation) const {
-  return try_lock_range(get_descriptor(), F_WRLCK, static_cast<off_t>(incarnation), 1);
+  return try_lock_range(F_WRLCK, static_cast<off_t>(incarnation), 1);
 }
 
 bool PoolFile::is_incarnation_locked(Incarnation incarnation) const {
-  return is_range_locked(get_descriptor(), static_cast<off_t>(incarnation), 1);
-}
-
-Status PoolFile::mark_in_use() const {
-  const BootId id = get_current_boot_id();
-  // A device's memory does not depend on any host's boot.
-  if (device_ || read_boot_id(get_descriptor()) == id || write_boot_id(get_descriptor(), id))
-    return {};
-  return make_system_error(concatenate("cannot write to pool file ", path_));
-}
-
-Status PoolFile::mark_synchronised() const {
-  if (device_ || (fdatasync(get_descriptor()) == 0 && write_boot_id(get_descriptor(), {})))
-    return {};
-  return make_system_error(concatenate("cannot synchronise pool file ", path_));
+  return is_range_locked(static_cast<off_t>(incarnation), 1);
 }
 
 Status PoolFile::lock_for_mapped_node() const {
@@ -351,12 +331,12 @@ Status PoolFile::lock_for_mapped_node() const {
                                   ", whose nodes could not revoke a node of user ", geteuid()));
   }
   const off_t own = kNamespaceLocks + 1 + static_cast<std::uint32_t>(namespace_status.st_ino);
-  if (!try_lock_range(get_descriptor(), F_RDLCK, own, 1)) {
+  if (!try_lock_range(F_RDLCK, own, 1)) {
     return make_error(ErrorCode::access_denied,
                       concatenate("pool file ", path_, " is served by a pool process"));
   }
-  if (is_range_locked(get_descriptor(), kNamespaceLocks, own - kNamespaceLocks) ||
-      is_range_locked(get_descriptor(), own + 1, kNamespaceLockCount)) {
+  if (is_range_locked(kNamespaceLocks, own - kNamespaceLocks) ||
+      is_range_locked(own + 1, kNamespaceLockCount)) {
     return make_error(ErrorCode::access_denied,
                       concatenate("pool file ", path_, " has nodes in another pid namespace, ",
                                   "which could not revoke this one"));
@@ -364,8 +344,9 @@ Status PoolFile::lock_for_mapped_node() const {
   return mark_in_use();
 }
 
-bool PoolFile::try_lock_exclusively() const {
-  return try_lock_range(get_descriptor(), F_WRLCK, kNamespaceLocks, kNamespaceLockCount);
+Status PoolFile::lock_exclusively() const {
+  if (try_lock_range(F_WRLCK, 0, kNamespaceLocks + kNamespaceLockCount)) return {};
+  return make_in_use_error(path_);
 }
 
 Status PoolFile::write_header(const PoolHeader& header) const {
@@ -376,8 +357,13 @@ Status PoolFile::write_header(const PoolHeader& header) const {
   return make_system_error(concatenate("cannot synchronise pool file ", path_));
 }
 
+Status PoolFile::set_pool_id(std::uint64_t pool_id) {
+  geometry_.pool_id = pool_id;
+  return write_header({.geometry = geometry_});
+}
+
 Status PoolFile::lock_for_pool_process() const {
-  if (try_lock_exclusively()) return mark_in_use();
+  if (try_lock_range(F_WRLCK, kNamespaceLocks, kNamespaceLockCount)) return mark_in_use();
   return make_in_use_error(path_);
 }
 

@@ -19,8 +19,7 @@ namespace rackpool {
 
 inline constexpr std::uint64_t kPoolFormatVersion = 3;
 
-// Where the file names the boot of the machine during which it was last written. After a restart,
-// a file on a disk holds an arbitrary mix of old and new pages, which must not be served.
+// The position of the use mark in the header's page and in that of its copy; see use_mark.cc.
 inline constexpr std::uint64_t kBootIdOffset = 2048;
 
 struct PoolHeader {
@@ -63,21 +62,27 @@ struct PoolFileLayout {
 // Fails with `invalid_argument` unless every offset of `geometry` can be computed and addressed.
 [[nodiscard]] Status validate_geometry(const Geometry& geometry);
 
+// Returns the `corrupt` error "pool file PATH PROBLEM".
+[[nodiscard]] tl::unexpected<Error> make_pool_file_error(const std::filesystem::path& path,
+                                                         std::string_view problem);
+// The same for a problem that `restore_pool` repairs.
+[[nodiscard]] tl::unexpected<Error> make_restorable_error(const std::filesystem::path& path,
+                                                          std::string_view problem);
+
 // A new open file description of a validated pool file. Its locks are released when the descriptor
 // is closed and every mapping made from it is gone, and so at the latest when the process exits.
 class PoolFile {
  public:
   // Fails with `not_found` if there is no file, and with `corrupt` and the cause if it is foreign,
-  // truncated, not of `format_version` or has lost its memory.
-  [[nodiscard]] static Result<PoolFile> open(const std::filesystem::path& path,
-                                             std::uint64_t format_version = kPoolFormatVersion);
-  // Gives a pool that may have lost writes a new `pool_id`, and locks it exclusively. `open`
-  // refuses it until `mark_synchronised`. Fails with `conflict` if the pool is in use.
-  [[nodiscard]] static Result<PoolFile> begin_restore(const std::filesystem::path& path,
-                                                      std::uint64_t pool_id);
+  // truncated, of another format version or stale, or may have lost writes.
+  [[nodiscard]] static Result<PoolFile> open(const std::filesystem::path& path);
+  // Validates only the header and the size, for a caller that verifies or repairs the contents.
+  [[nodiscard]] static Result<PoolFile> open_unverified(
+      const std::filesystem::path& path, std::uint64_t format_version = kPoolFormatVersion);
   // Returns 0 unless `path` is a regular file that starts with a pool's magic number.
   [[nodiscard]] static std::uint64_t read_format_version(const std::filesystem::path& path);
 
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] const Geometry& get_geometry() const { return geometry_; }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   // The granularity of its mappings and of their protection.
@@ -87,25 +92,62 @@ class PoolFile {
   // Whether both are the same file holding the same pool.
   [[nodiscard]] bool is_same_file(const PoolFile& other) const;
 
+  // System calls instead of a mapping: they leave holes unallocated, and report a full file system.
+  // A DAX device supports neither.
+  [[nodiscard]] Status read_bytes(std::uint64_t position, MutableBytes output) const;
+  [[nodiscard]] Status write_bytes(std::uint64_t position, Bytes bytes) const;
+  [[nodiscard]] Status read_words(PoolOffset offset, std::span<std::uint64_t> words) const;
+  [[nodiscard]] Status write_words(PoolOffset offset, std::span<const std::uint64_t> words) const;
+
   // Claims `incarnation` for this description. Returns false if another one holds it.
   [[nodiscard]] bool try_lock_incarnation(Incarnation incarnation) const;
   [[nodiscard]] bool is_incarnation_locked(Incarnation incarnation) const;
   // Admits a node that maps the file. Revocation signals its threads, so all such nodes must share
   // a user and a pid namespace, and no pool process may serve the file.
   [[nodiscard]] Status lock_for_mapped_node() const;
-  // Returns false if a node or a pool process uses the file, and otherwise keeps both out.
-  [[nodiscard]] bool try_lock_exclusively() const;
+  // Keeps every node and pool process out, on any back end. Fails with `conflict` if one exists.
+  [[nodiscard]] Status lock_exclusively() const;
   // Replaces the header and its copy, durably and after all earlier writes. The file keeps its
   // size.
   [[nodiscard]] Status write_header(const PoolHeader& header) const;
+  [[nodiscard]] Status set_pool_id(std::uint64_t pool_id);
   // Admits a pool process as the file's only writer.
   [[nodiscard]] Status lock_for_pool_process() const;
-  // Writes the file to its file system, and records that a restart of the machine loses nothing.
-  // The caller is the only writer, and writes nothing afterwards.
+
+  // The checks of `open` that `open_unverified` omits. Their cost is constant.
+  [[nodiscard]] Status verify_state() const;
+  // Fails with `corrupt` if the words before the segments differ from those that
+  // `mark_synchronised` saw. It reads all of them, unless the file is in use.
+  [[nodiscard]] Status verify_checksum() const;
+  // Whether `verify_state` fails only because version 0.1.0 did not mark the file when its last
+  // node left. The machine may have lost power before it wrote the file, which may thus be torn.
+  [[nodiscard]] bool is_stopped_without_mark() const;
+  // Writes the file to its file system, and records that it is complete, on any boot of any
+  // machine. The caller is the only writer, and writes nothing afterwards.
   [[nodiscard]] Status mark_synchronised() const;
+  // The same for a caller without a lock. Does nothing if the file has a writer or is so marked.
+  [[nodiscard]] Status mark_synchronised_if_unused() const;
+  // Locks the file exclusively. `open` refuses it from now until `mark_synchronised`.
+  [[nodiscard]] Status mark_restoring() const;
+  [[nodiscard]] Status copy_mark_from(const PoolFile& source) const;
 
  private:
-  // Records, before the first write, that the file's contents depend on this boot of the machine.
+  // Lock ranges are names, not file contents. Byte `i` below kIncarnationMask stands for
+  // incarnation `i`, and byte kNamespaceLocks + `n` for the pid namespace with inode number `n`.
+  static constexpr off_t kNamespaceLocks = off_t{1} << 40;
+  static constexpr off_t kNamespaceLockCount = off_t{1} << 33;
+  // Every writer shares it. `mark_synchronised_if_unused` holds it exclusively for a few writes.
+  static constexpr off_t kMarkLock = off_t{1} << 42;
+
+  [[nodiscard]] bool try_lock_range(short type, off_t start, off_t length) const;
+  [[nodiscard]] bool is_range_locked(off_t start, off_t length) const;
+  // Whether another description belongs to a pool process or to a node that maps the file.
+  [[nodiscard]] bool has_writer() const {
+    return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
+  }
+  [[nodiscard]] Status verify_trailer() const;
+  [[nodiscard]] Status verify_mark() const;
+  // Records, before the first write, that the file's contents depend on the kernel's page cache.
   [[nodiscard]] Status mark_in_use() const;
 
   PoolFile(std::filesystem::path path, FileDescriptor descriptor,

@@ -230,8 +230,8 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
 }
 
 PoolProgress& PoolMapping::get_progress(std::byte* address_space) const {
-  const std::uint64_t end = to_integer(device_.get_geometry().get_permission_offset(SegmentId{0}));
-  return *reinterpret_cast<PoolProgress*>(address_space + end - sizeof(PoolProgress));
+  return *reinterpret_cast<PoolProgress*>(
+      address_space + to_integer(PoolProgress::get_offset(device_.get_geometry())));
 }
 
 Status PoolMapping::open_witness(const PoolFile& file, Access access) {
@@ -239,14 +239,15 @@ Status PoolMapping::open_witness(const PoolFile& file, Access access) {
       fstat(file.get_descriptor(), &status) == 0 && S_ISCHR(status.st_mode))
     return {};
   const DeviceMemory memory = get_memory(layout_.address_space);
-  RACKPOOL_TRY(ProgressWitness::verify_progress(file, get_progress(memory.for_loads)));
   if (access != Access::all && access != Access::node) return {};
   const ProtectionKeyScope scope(protection_key_);
   PoolProgress& progress = get_progress(memory.for_word_stores);
   RACKPOOL_ASSIGN(witness, ProgressWitness::open(file, progress));
   witness_ = std::move(witness);
+  const bool is_first_writer =
+      access == Access::all || ProgressWitness::is_unchanged_since_persisted(file);
   std::ignore = witness_->record_change(progress);
-  return access == Access::all ? ProgressWitness::persist_progress(file, progress) : Status{};
+  return is_first_writer ? ProgressWitness::persist_progress(file) : Status{};
 }
 
 void PoolMapping::record_progress() {

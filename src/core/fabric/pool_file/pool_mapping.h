@@ -54,7 +54,7 @@ class PoolMapping {
   // False in a child process of the one that created the mapping.
   [[nodiscard]] bool is_in_this_process() const;
 
-  // Makes every earlier copy of the file recognisable as older. If the file has gone back in time,
+  // Makes every earlier copy of the file recognisable as older. If the file has lost writes,
   // it replaces the mapping instead. It needs Access::all or Access::node.
   void record_progress();
 

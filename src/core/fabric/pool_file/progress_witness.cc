@@ -23,8 +23,28 @@ struct WitnessRecord {
   std::uint64_t name = 0;
 };
 
-std::uint64_t get_witness_name(const PoolFile& file, const PoolProgress& progress) {
-  return progress.lineage.load() ^ file.get_geometry().pool_id;
+// Returns what a current witness of `file` holds. The name is 0 if the pool has never been used.
+WitnessRecord read_progress(const PoolFile& file) {
+  std::array<std::uint64_t, 2> words{};
+  const auto& [lineage, change_count] = words;
+  if (!file.read_words(PoolProgress::get_offset(file.get_geometry()), words) || lineage == 0)
+    return {};
+  return {change_count, lineage ^ file.get_geometry().pool_id};
+}
+
+// Returns nullopt unless `path` is a witness with `name`.
+std::optional<std::uint64_t> read_witnessed_count(const fs::path& path, std::uint64_t name) {
+  const FileDescriptor witness(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  WitnessRecord record;
+  if (read(witness.get(), &record, sizeof record) != sizeof record || record.name != name)
+    return std::nullopt;
+  return record.change_count;
+}
+
+fs::path get_volatile_directory() { return concatenate("/dev/shm/.rackpool-progress-", geteuid()); }
+
+fs::path get_volatile_path(std::uint64_t name) {
+  return get_volatile_directory() / std::to_string(name);
 }
 
 fs::path get_real_path(const PoolFile& file) {
@@ -44,14 +64,14 @@ Status synchronise_progress(PoolProgress& progress) {
 }
 
 // Fails if another user has created the directory, who could then forge witnesses.
-Result<fs::path> create_volatile_directory() {
-  fs::path directory = concatenate("/dev/shm/.rackpool-progress-", geteuid());
+Status create_volatile_directory() {
+  const fs::path directory = get_volatile_directory();
   struct stat status = {};
   if ((mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) ||
       lstat(directory.c_str(), &status) != 0) {
     return make_system_error(concatenate("cannot create ", directory));
   }
-  if (status.st_uid == geteuid()) return directory;
+  if (status.st_uid == geteuid()) return {};
   return make_error(ErrorCode::access_denied,
                     concatenate(directory, " belongs to user ", status.st_uid));
 }
@@ -71,61 +91,83 @@ void remove_obsolete_witnesses(const fs::path& directory) {
   }
 }
 
+// Creates the witness if necessary. Its description has a lock that prevents its removal.
+Result<FileDescriptor> open_volatile_witness(const PoolFile& file) {
+  RACKPOOL_TRY(create_volatile_directory());
+  const std::uint64_t name = read_progress(file).name;
+  const fs::path path = get_volatile_path(name);
+  const std::string contents = std::string(reinterpret_cast<const char*>(&name), sizeof name) +
+                               get_real_path(file).native() + '\0';
+  FileDescriptor witness(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (witness && flock(witness.get(), LOCK_SH) == 0 &&
+      pwrite(witness.get(), contents.data(), contents.size(), offsetof(WitnessRecord, name)) ==
+          std::ssize(contents)) {
+    return witness;
+  }
+  return make_system_error(concatenate("cannot create ", path));
+}
+
 }  // namespace
 
-Status ProgressWitness::verify_progress(const PoolFile& file, const PoolProgress& progress) {
-  if (progress.lineage.load() == 0) return {};
-  const std::uint64_t name = get_witness_name(file, progress);
-  RACKPOOL_ASSIGN(directory, create_volatile_directory());
-  for (const fs::path& path : {directory / std::to_string(name), get_durable_path(file)}) {
-    const FileDescriptor witness(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-    const auto is_behind = [&] {
-      WitnessRecord record;
-      return pread(witness.get(), &record, sizeof record, 0) == sizeof record &&
-             record.name == name && record.change_count > progress.change_count.load();
-    };
+Status ProgressWitness::verify_progress(const PoolFile& file) {
+  const std::uint64_t name = read_progress(file).name;
+  if (name == 0) return {};
+  RACKPOOL_TRY(create_volatile_directory());
+  const auto compare_counts = [&](const fs::path& path) -> Status {
+    const std::uint64_t witnessed_count = read_witnessed_count(path, name).value_or(0);
+    const std::uint64_t change_count = read_progress(file).change_count;
+    if (change_count >= witnessed_count) return {};
+    return make_restorable_error(
+        get_real_path(file),
+        concatenate("is stale: its change count is ", change_count, ", but had reached ",
+                    witnessed_count, ", so it is an older copy or has lost writes"));
+  };
+  for (const fs::path& path : {get_volatile_path(name), get_durable_path(file)}) {
     // A single read of a counter that is rising may be torn.
-    if (const bool was_behind = is_behind(); !was_behind || !is_behind()) continue;
-    return make_error(ErrorCode::corrupt,
-                      concatenate("pool file ", get_real_path(file),
-                                  " went back in time: it is an older copy, or has lost "
-                                  "writes; 'rackpool restore' accepts its contents as a new pool"));
+    if (!compare_counts(path)) RACKPOOL_TRY(compare_counts(path));
   }
+  return {};
+}
+
+bool ProgressWitness::is_volatile_witness_lost(const PoolFile& file) {
+  const std::uint64_t name = read_progress(file).name;
+  return name != 0 && !read_witnessed_count(get_volatile_path(name), name);
+}
+
+bool ProgressWitness::is_unchanged_since_persisted(const PoolFile& file) {
+  const WitnessRecord progress = read_progress(file);
+  return read_witnessed_count(get_durable_path(file), progress.name) == progress.change_count;
+}
+
+Status ProgressWitness::create_volatile_witness(const PoolFile& file) {
+  if (is_volatile_witness_lost(file)) RACKPOOL_TRY(open_volatile_witness(file));
   return {};
 }
 
 Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& file,
                                                                PoolProgress& progress) {
-  RACKPOOL_ASSIGN(directory, create_volatile_directory());
-  if (std::uint64_t unused = 0;
-      progress.lineage.compare_exchange_strong(unused, get_system_runtime().get_random() | 1)) {
-    remove_obsolete_witnesses(directory);
+  std::uint64_t unused = 0;
+  const bool is_new_pool =
+      progress.lineage.compare_exchange_strong(unused, get_system_runtime().get_random() | 1);
+  // The mapping keeps the lock.
+  RACKPOOL_ASSIGN(witness, open_volatile_witness(file));
+  if (is_new_pool) {
+    remove_obsolete_witnesses(get_volatile_directory());
     // A file that lost its lineage would pass for a new pool.
     RACKPOOL_TRY(synchronise_progress(progress));
   }
-  const std::uint64_t name = get_witness_name(file, progress);
-  const fs::path path = directory / std::to_string(name);
-  const std::string contents = std::string(reinterpret_cast<const char*>(&name), sizeof name) +
-                               get_real_path(file).native() + '\0';
-  // The mapping keeps the lock.
-  const FileDescriptor witness(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  void* address = MAP_FAILED;
-  if (witness && flock(witness.get(), LOCK_SH) == 0 &&
-      pwrite(witness.get(), contents.data(), contents.size(), offsetof(WitnessRecord, name)) ==
-          std::ssize(contents)) {
-    address = mmap(nullptr, kWordBytes, PROT_READ | PROT_WRITE, MAP_SHARED, witness.get(), 0);
-  }
-  if (address == MAP_FAILED) return make_system_error(concatenate("cannot create ", path));
+  void* const address =
+      mmap(nullptr, kWordBytes, PROT_READ | PROT_WRITE, MAP_SHARED, witness.get(), 0);
+  if (address == MAP_FAILED) return make_system_error("cannot map the pool's progress witness");
   return std::unique_ptr<ProgressWitness>(
       new ProgressWitness(static_cast<std::atomic<std::uint64_t>*>(address)));
 }
 
-Status ProgressWitness::persist_progress(const PoolFile& file, PoolProgress& progress) {
+Status ProgressWitness::persist_progress(const PoolFile& file) {
   struct statfs file_system = {};
   if (fstatfs(file.get_descriptor(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC)
     return {};
-  const WitnessRecord record{progress.change_count.load(), get_witness_name(file, progress)};
-  RACKPOOL_TRY(synchronise_progress(progress));
+  const WitnessRecord record = read_progress(file);
   const fs::path path = get_durable_path(file);
   const FileDescriptor witness(
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_SYNC | O_CLOEXEC, 0600));

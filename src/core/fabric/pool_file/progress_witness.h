@@ -1,9 +1,9 @@
-// Detects a pool file that went back in time. See journal/pool-rollback.md.
+// Detects a stale pool file. See journal/pool-rollback.md.
 //
 // The file holds a counter that rises with its changes, and two witnesses outside the file hold
-// values that it has reached. One is in shared memory: it follows every change, and survives the
-// loss of any process or file system. The other lies beside a file on a disk: it is written at each
-// start of a pool process, and survives a restart of the machine.
+// values that it has reached. The volatile one is in shared memory: it follows every change, and
+// survives the loss of any process or file system. The durable one lies beside a file on a disk: it
+// is written when the pool starts and stops, and survives a restart of the machine.
 #pragma once
 
 #include <atomic>
@@ -19,18 +19,28 @@ struct PoolProgress {
   // Random. It names the witness, together with the pool id.
   std::atomic<std::uint64_t> lineage;
   std::atomic<std::uint64_t> change_count;
+
+  [[nodiscard]] static PoolOffset get_offset(const Geometry& geometry) {
+    return PoolOffset{geometry.port_count * kLineBytes - sizeof(PoolProgress)};
+  }
 };
 
 // Thread-safe.
 class ProgressWitness {
  public:
-  // Fails with `corrupt` if `progress`, which lies in `file`, is behind a witness.
-  [[nodiscard]] static Status verify_progress(const PoolFile& file, const PoolProgress& progress);
-  // For a process that changes the pool.
+  // Fails with `corrupt` if the counter of `file` is behind a witness.
+  [[nodiscard]] static Status verify_progress(const PoolFile& file);
+  // Whether `file` has been used, but not with this /dev/shm.
+  [[nodiscard]] static bool is_volatile_witness_lost(const PoolFile& file);
+  // Whether the counter equals the durable witness.
+  [[nodiscard]] static bool is_unchanged_since_persisted(const PoolFile& file);
+  // Makes `is_volatile_witness_lost` false.
+  [[nodiscard]] static Status create_volatile_witness(const PoolFile& file);
+  // For a process that changes the pool. `progress` lies in a mapping of `file`.
   [[nodiscard]] static Result<std::unique_ptr<ProgressWitness>> open(const PoolFile& file,
                                                                      PoolProgress& progress);
-  // Makes the counter durable, and then the witness beside the file.
-  [[nodiscard]] static Status persist_progress(const PoolFile& file, PoolProgress& progress);
+  // Copies the counter to the durable witness.
+  [[nodiscard]] static Status persist_progress(const PoolFile& file);
 
   ProgressWitness(const ProgressWitness&) = delete;
   ~ProgressWitness();

@@ -1,0 +1,213 @@
+// The use mark, which says whether a pool file is complete without the kernel's page cache.
+//
+// Invariants:
+// 1. A writer makes the in-use mark durable before its first write. Such a file is valid only
+//    during that boot, and only while a writer or the volatile witness proves that it lost nothing.
+// 2. The synchronised mark is written after all other writes are durable, while no writer exists.
+// 3. The header and its copy both have the mark. A copy of the file during which a writer started
+//    therefore has two different marks.
+//
+// A DAX device has no mark, since its memory depends on no host. See journal/pool-rollback.md.
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include <fstream>
+#include <vector>
+
+#include "core/base/errors.h"
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/pool_file/progress_witness.h"
+
+namespace rackpool {
+namespace {
+
+// The kernel's UUID as text.
+using BootId = std::array<char, 40>;
+
+struct UseMark {
+  static constexpr std::uint64_t kNoChecksum = 0;
+  static constexpr std::uint64_t kInUse = 1;
+  static constexpr std::uint64_t kChecksumBit = 2;
+
+  // The boot during which the file is in use, or zeros.
+  BootId boot_id{};
+  // kInUse, or a checksum with kChecksumBit. kNoChecksum in a new file, or one of version 0.1.0.
+  std::uint64_t checksum = kNoChecksum;
+
+  friend bool operator==(const UseMark&, const UseMark&) = default;
+};
+
+constexpr UseMark kRestoringMark{{"restoring"}, UseMark::kInUse};
+
+UseMark make_in_use_mark() {
+  UseMark mark{.checksum = UseMark::kInUse};
+  std::ifstream("/proc/sys/kernel/random/boot_id").getline(mark.boot_id.data(), sizeof(BootId));
+  return mark;
+}
+
+// Version 0.1.0 sets the boot id and leaves the checksum.
+bool has_checksum(const UseMark& mark) {
+  return (mark.checksum & UseMark::kChecksumBit) != 0 && mark.boot_id != make_in_use_mark().boot_id;
+}
+
+Result<UseMark> read_mark(const PoolFile& file, std::uint64_t header_position = 0) {
+  UseMark mark;
+  RACKPOOL_TRY(file.read_bytes(header_position + kBootIdOffset,
+                               std::as_writable_bytes(std::span(&mark, 1))));
+  return mark;
+}
+
+// The header's mark is the first to become in-use and the last to become synchronised.
+Status write_mark(const PoolFile& file, const UseMark& mark) {
+  std::array<std::uint64_t, 2> positions{0, PoolFileLayout(file.get_geometry()).trailer};
+  if (mark.checksum != UseMark::kInUse) std::ranges::reverse(positions);
+  for (const std::uint64_t position : positions) {
+    RACKPOOL_TRY(file.write_bytes(position + kBootIdOffset, std::as_bytes(std::span(&mark, 1))));
+  }
+  return {};
+}
+
+Status synchronise_file(const PoolFile& file) {
+  if (fdatasync(file.get_descriptor()) == 0) return {};
+  return make_system_error(concatenate("cannot synchronise pool file ", file.get_path()));
+}
+
+Status write_durable_mark(const PoolFile& file, const UseMark& mark) {
+  RACKPOOL_TRY(write_mark(file, mark));
+  return synchronise_file(file);
+}
+
+// They include the PoolProgress, so every writer changes them before any other word.
+Result<std::vector<std::uint64_t>> read_port_lines(const PoolFile& file) {
+  std::vector<std::uint64_t> words(file.get_geometry().port_count * kWordsPerLine);
+  RACKPOOL_TRY(file.read_words(PoolOffset{0}, words));
+  return words;
+}
+
+// Covers all words before the segments, whose objects have checksums of their own. Parts that are
+// zero do not count, so holes need not be read.
+Result<std::uint64_t> compute_control_checksum(const PoolFile& file) {
+  constexpr std::uint64_t kPartBytes = 256 << 10;
+  const PoolFileLayout layout(file.get_geometry());
+  const std::uint64_t end =
+      layout.get_position(file.get_geometry().get_segment_offset(SegmentId{0}));
+  std::vector<std::uint64_t> words;
+  std::uint64_t checksum = 0;
+  for (std::uint64_t position = layout.address_space; position < end; position += kPartBytes) {
+    const off_t data = lseek(file.get_descriptor(), static_cast<off_t>(position), SEEK_DATA);
+    if (data > 0) position = data / kPartBytes * kPartBytes;
+    if (position >= end) break;
+    words.resize(std::min(kPartBytes, end - position) / kWordBytes);
+    RACKPOOL_TRY(file.read_bytes(position, std::as_writable_bytes(std::span(words))));
+    if (std::ranges::any_of(words, std::identity{}))
+      checksum += XXH3_64bits_withSeed(words.data(), words.size() * kWordBytes, position);
+  }
+  return checksum | UseMark::kChecksumBit;
+}
+
+}  // namespace
+
+Status PoolFile::verify_state() const {
+  RACKPOOL_TRY(verify_trailer());
+  if (device_) return {};
+  RACKPOOL_TRY(ProgressWitness::verify_progress(*this));
+  return verify_mark();
+}
+
+Status PoolFile::verify_mark() const {
+  RACKPOOL_ASSIGN(mark, read_mark(*this));
+  if (mark.boot_id == kRestoringMark.boot_id)
+    return make_pool_file_error(path_, "is partly restored; run 'rackpool restore' again");
+  if (mark.boot_id == BootId{} || has_checksum(mark)) return {};
+  const bool is_same_boot = mark.boot_id == make_in_use_mark().boot_id;
+  if (is_same_boot && (!ProgressWitness::is_volatile_witness_lost(*this) || has_writer()))
+    return {};
+  // A read that overlaps a write of the mark can return parts of both.
+  if (read_mark(*this).value_or(mark) != mark) return verify_mark();
+  return make_restorable_error(
+      path_, is_same_boot
+                 ? "was not stopped cleanly, and its witness in /dev/shm is missing, so it "
+                   "may have lost writes"
+                 : "was in use when the machine restarted or when it was copied, so it "
+                   "may have lost writes");
+}
+
+Status PoolFile::verify_checksum() const {
+  RACKPOOL_ASSIGN(mark, read_mark(*this));
+  if (!has_checksum(mark)) return {};
+  RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
+  RACKPOOL_ASSIGN(trailer_mark, read_mark(*this, PoolFileLayout(geometry_).trailer));
+  if (checksum == mark.checksum && checksum == trailer_mark.checksum) return {};
+  // A writer has started meanwhile, after a verification of its own.
+  if (read_mark(*this).value_or(mark) != mark) return {};
+  return make_restorable_error(
+      path_, "is torn: its index and control words do not match the checksum of its last stop");
+}
+
+bool PoolFile::is_stopped_without_mark() const {
+  const Result<UseMark> mark = read_mark(*this);
+  if (!mark || mark->checksum != UseMark::kNoChecksum || mark->boot_id == kRestoringMark.boot_id ||
+      verify_mark() || !verify_trailer() || !ProgressWitness::verify_progress(*this) ||
+      ProgressWitness::is_unchanged_since_persisted(*this)) {
+    return false;
+  }
+  const std::vector words = read_port_lines(*this).value_or(std::vector<std::uint64_t>{});
+  bool has_revoked_port = false;
+  for (std::size_t index = 0; index < words.size(); index += kWordsPerLine) {
+    const PortState state = PortWord::decode(words[index]).state;
+    if (state == PortState::attached) return false;
+    has_revoked_port |= state == PortState::revoked;
+  }
+  return has_revoked_port;
+}
+
+Status PoolFile::mark_in_use() const {
+  if (device_) return {};
+  struct flock range = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kMarkLock, .l_len = 1};
+  if (TEMP_FAILURE_RETRY(fcntl(get_descriptor(), F_OFD_SETLKW, &range)) != 0)
+    return make_system_error(concatenate("cannot lock pool file ", path_));
+  RACKPOOL_ASSIGN(mark, read_mark(*this));
+  if (mark == make_in_use_mark()) return {};
+  RACKPOOL_TRY(ProgressWitness::create_volatile_witness(*this));
+  return write_durable_mark(*this, make_in_use_mark());
+}
+
+Status PoolFile::mark_synchronised() const {
+  if (device_) return {};
+  RACKPOOL_TRY(ProgressWitness::verify_progress(*this));
+  RACKPOOL_TRY(synchronise_file(*this));
+  RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
+  RACKPOOL_TRY(write_durable_mark(*this, {.checksum = checksum}));
+  return ProgressWitness::persist_progress(*this);
+}
+
+// The slow steps hold no lock, so a node that joins meanwhile does not wait for them.
+Status PoolFile::mark_synchronised_if_unused() const {
+  if (device_) return {};
+  RACKPOOL_ASSIGN(ports, read_port_lines(*this));
+  RACKPOOL_ASSIGN(mark, read_mark(*this));
+  if (mark.boot_id != make_in_use_mark().boot_id || has_writer()) return {};
+  RACKPOOL_TRY(synchronise_file(*this));
+  RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
+  if (!try_lock_range(F_WRLCK, kMarkLock, 1)) return {};
+  Status status;
+  if (!has_writer() && read_port_lines(*this) == ports && read_mark(*this) == mark)
+    status = write_mark(*this, {.checksum = checksum});
+  std::ignore = try_lock_range(F_UNLCK, kMarkLock, 1);
+  RACKPOOL_TRY(status);
+  RACKPOOL_TRY(synchronise_file(*this));
+  return ProgressWitness::persist_progress(*this);
+}
+
+Status PoolFile::mark_restoring() const {
+  RACKPOOL_TRY(lock_exclusively());
+  return write_durable_mark(*this, kRestoringMark);
+}
+
+Status PoolFile::copy_mark_from(const PoolFile& source) const {
+  RACKPOOL_ASSIGN(mark, read_mark(source));
+  return write_durable_mark(*this, mark);
+}
+
+}  // namespace rackpool

@@ -1,0 +1,193 @@
+#include "core/pool/index_repair.h"
+
+#include <set>
+
+#include "core/base/errors.h"
+#include "core/fabric/mapped/mapped_fabric.h"
+#include "core/index/bucket_check.h"
+#include "core/index/index_scan.h"
+#include "core/index/object_reader.h"
+#include "core/index/transaction_table.h"
+
+namespace rackpool {
+namespace {
+
+class IndexRepair {
+ public:
+  IndexRepair(const PoolFile& file, Port& port, const Layout& layout)
+      : file_(file), port_(port), layout_(layout), value_bytes_(layout.geometry.segment_count) {}
+
+  Result<IndexContents> repair_slots() {
+    RACKPOOL_TRY(update_slots(std::bind_front(&IndexRepair::verify_slot, this)));
+    RACKPOOL_TRY(update_slots([this](PoolOffset offset, Slot slot) {
+      if (is_superseded(offset, slot)) return Slot();
+      if (slot.get_kind() == ObjectKind::value && !slot.is_destroyed()) {
+        values_.push_back({offset, slot});
+        value_bytes_[get_segment_index(slot)] += slot.get_block_bytes();
+      }
+      return slot;
+    }));
+    if (std::ranges::count(value_bytes_, 0) == 0) RACKPOOL_TRY(evacuate_one_segment());
+
+    IndexContents contents;
+    contents.segment_kinds.resize(value_bytes_.size());
+    contents.writers.resize(kMaxNodeCount);
+    RACKPOOL_TRY(update_slots([&](PoolOffset offset, Slot slot) {
+      PrefixBuffer buffer;
+      const std::optional<IdentifiedObject> object = load_identity(port_, layout_, slot, buffer);
+      if (!object) return obsolete_slots_.contains(offset) ? Slot() : slot;
+      const std::size_t segment = get_segment_index(slot);
+      if (slot.get_kind() == ObjectKind::page && value_bytes_[segment] != 0) return Slot();
+      contents.segment_kinds[segment] = slot.get_kind();
+      const Incarnation writer{object->header.incarnation};
+      Incarnation& latest = contents.writers[to_integer(get_node_id(writer))];
+      latest = std::max(latest, writer);
+      return slot;
+    }));
+    return contents;
+  }
+
+ private:
+  struct Reference {
+    PoolOffset slot_offset;
+    Slot slot;
+  };
+
+  [[nodiscard]] std::size_t get_segment_index(Slot slot) const {
+    return to_integer(layout_.get_segment_id(slot.get_offset()));
+  }
+
+  // Replaces each slot that has a fingerprint with `update(offset, slot)`.
+  template <typename Update>
+  Status update_slots(Update update) {
+    Status status;
+    scan_buckets(
+        port_, layout_.index, [](std::uint64_t word) { return Slot(word).get_fingerprint() != 0; },
+        [&](PoolOffset offset, std::uint64_t word) {
+          const Slot slot = update(offset, Slot(word));
+          if (status && slot != Slot(word)) status = store_slot(offset, slot);
+        });
+    return status ? check_readable() : status;
+  }
+
+  // After a read error every object looks damaged.
+  Status check_readable() {
+    if (port_.is_attached()) return {};
+    return make_error(ErrorCode::io_error, concatenate("cannot read pool file ", file_.get_path()));
+  }
+
+  Status store_slot(PoolOffset offset, Slot slot) {
+    const PoolOffset bucket{to_integer(offset) / kLineBytes * kLineBytes};
+    std::array<std::uint64_t, kWordsPerLine> words{};
+    port_.load_words(bucket, words);
+    RACKPOOL_TRY(check_readable());
+    words[(offset - bucket) / kWordBytes] =
+        slot.is_empty() ? layout_.get_empty_word(offset) : slot.get_word();
+    set_bucket_checksum(layout_, bucket, words);
+    return file_.write_words(bucket, words);
+  }
+
+  MutableBytes load_block(Slot slot) {
+    block_.resize(slot.get_block_bytes());
+    port_.load_batch({{CachedLoad{slot.get_offset(), block_, true}}});
+    return block_;
+  }
+
+  Slot verify_slot(PoolOffset offset, Slot slot) {
+    slot = TransactionTable(port_, layout_).resolve_slot(offset, slot);
+    if (!slot.is_committed()) return {};
+    const Slot lost = slot.get_kind() == ObjectKind::value ? slot.to_destroyed() : Slot();
+    if (!slot.is_in_bounds(layout_)) return lost;
+    const Bytes block = load_block(slot);
+    const std::optional<IdentifiedObject> object = identify_object(layout_, slot, block);
+    if (!object || !object->probe.buckets.contains(offset)) return lost;
+    const auto& [header, probe] = *object;
+    if (!is_range_intact(header, header.compute_identity(probe.hash), block, 0, header.value_size))
+      return lost;
+    // The slot may be that of a larger version, which had the same address.
+    return {slot.get_tag(), slot.get_offset(), get_size_class(header.get_object_bytes())};
+  }
+
+  // Whether another slot has a later intact version of the key. Versions of different nodes have
+  // no order, so the choice between those is arbitrary.
+  bool is_superseded(PoolOffset offset, Slot slot) {
+    std::array<PrefixBuffer, 2> buffers;
+    const std::optional<IdentifiedObject> object = load_identity(port_, layout_, slot, buffers[0]);
+    if (!object) return false;
+    const auto& [header, probe] = *object;
+    std::array<std::uint64_t, kPairSlotCount> words{};
+    port_.load_word_lines(probe.buckets.lines, words);
+    for (std::size_t position = 0; position < kPairSlotCount; ++position) {
+      const Slot other(words[position]);
+      const PoolOffset other_offset = probe.buckets.get_slot_offset(position);
+      if (other.get_tag() != probe.tag || other_offset == offset) continue;
+      if (other.is_destroyed()) {
+        obsolete_slots_.insert(other_offset);
+        continue;
+      }
+      const std::optional<ObjectHeader> duplicate =
+          match_object(probe, other, load_prefix(port_, other, buffers[1]));
+      if (duplicate && get_order(*duplicate) >= get_order(header)) return true;
+    }
+    return false;
+  }
+
+  static std::pair<std::uint64_t, std::uint64_t> get_order(const ObjectHeader& header) {
+    return {header.incarnation, header.sequence};
+  }
+
+  // Old slots can reference every segment that was free, and cleaning needs one as a destination.
+  // Moves the values of the emptiest segment into the gaps between the other values.
+  Status evacuate_one_segment() {
+    const std::size_t source = std::ranges::min_element(value_bytes_) - value_bytes_.begin();
+    std::ranges::sort(values_, {}, [&](const Reference& value) {
+      return std::pair(get_segment_index(value.slot) == source, value.slot.get_offset());
+    });
+    PoolOffset gap{};
+    for (std::size_t index = 0; value_bytes_[source] != 0;) {
+      const Slot next = values_[index].slot;
+      if (get_segment_index(next) == source) break;
+      gap = std::max(gap, layout_.get_segment_offset(layout_.get_segment_id(next.get_offset())));
+      const auto [slot_offset, slot] = values_.back();
+      if (gap + slot.get_block_bytes() > next.get_offset()) {
+        gap = next.get_offset() + next.get_block_bytes();
+        ++index;
+        continue;
+      }
+      const MutableBytes block = load_block(slot);
+      relocate_object(block, slot.get_offset(), gap);
+      RACKPOOL_TRY(file_.write_bytes(PoolFileLayout(layout_.geometry).get_position(gap), block));
+      RACKPOOL_TRY(store_slot(slot_offset, {slot.get_tag(), gap, slot.get_size_class()}));
+      value_bytes_[source] -= block.size();
+      gap = gap + block.size();
+      values_.pop_back();
+    }
+    return {};
+  }
+
+  const PoolFile& file_;
+  Port& port_;
+  const Layout& layout_;
+  std::vector<std::byte> block_;
+  std::vector<Reference> values_;
+  // Destroyed slots whose key also has an intact version.
+  std::set<PoolOffset> obsolete_slots_;
+  // By segment id.
+  std::vector<std::uint64_t> value_bytes_;
+};
+
+}  // namespace
+
+Result<IndexContents> repair_index(const PoolFile& file, const Layout& layout) {
+  RACKPOOL_ASSIGN(port, open_file_inspection_port(file));
+  return IndexRepair(file, *port, layout).repair_slots();
+}
+
+void set_bucket_checksum(const Layout& layout, PoolOffset bucket, std::span<std::uint64_t> words) {
+  const PoolOffset last_slot = bucket + kChecksumPosition * kWordBytes;
+  if (!is_free_slot(layout, last_slot, words[kChecksumPosition])) return;
+  words[kChecksumPosition] =
+      layout.get_empty_word(last_slot) ^ compute_bucket_checksum(BucketWords(words));
+}
+
+}  // namespace rackpool

@@ -1,0 +1,53 @@
+#include "core/pool/pool_counters.h"
+
+#include "core/base/errors.h"
+#include "core/layout/node_record.h"
+#include "core/membership/replicated_counter.h"
+
+namespace rackpool {
+namespace {
+
+Result<ReplicaValues> load_replicas(const PoolFile& file, const ReplicatedCounter& counter) {
+  ReplicatedCounter::Operations loads = counter.make_loads();
+  for (WordOperation& load : loads) RACKPOOL_TRY(file.read_words(load.offset, {&load.result, 1}));
+  return ReplicatedCounter::decode(loads);
+}
+
+Status store_replicas(const PoolFile& file, const ReplicatedCounter& counter, std::uint64_t value) {
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    const std::uint64_t word = ReplicatedCounter::encode(replica, value);
+    RACKPOOL_TRY(file.write_words(counter.get_offset(replica), {&word, 1}));
+  }
+  return {};
+}
+
+}  // namespace
+
+// No counter rises by one per nanosecond, so the clock exceeds every token, also those that follow
+// an earlier call.
+Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
+  std::uint64_t token = std::chrono::system_clock::now().time_since_epoch() / Duration(1);
+  for (std::uint64_t stripe = 0; stripe < kTokenStripeCount; ++stripe) {
+    RACKPOOL_ASSIGN(tokens, load_replicas(file, make_token_counter(layout, stripe)));
+    if (tokens.has_majority()) token = std::max(token, tokens.get_median());
+  }
+  std::vector<std::uint64_t> words(kTokenStripeCount * kWordsPerLine);
+  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    for (std::size_t index = 0; index < words.size(); index += kWordsPerLine) {
+      words[index] = ReplicatedCounter::encode(replica, token);
+    }
+    RACKPOOL_TRY(file.write_words(make_token_counter(layout, 0).get_offset(replica), words));
+  }
+  return {};
+}
+
+Status reset_epochs(const PoolFile& file, const Layout& layout) {
+  const ReplicatedCounter counter(layout, layout.epoch);
+  RACKPOOL_ASSIGN(epochs, load_replicas(file, counter));
+  // ReplicatedCounter::invalidate leaves replica 0 as it was.
+  const std::uint64_t epoch = epochs.has_majority() ? epochs.get_median() : epochs.values[0];
+  RACKPOOL_TRY(store_replicas(file, counter, epoch & kEpochMask / 2));
+  return store_replicas(file, {layout, layout.safe_epoch}, 0);
+}
+
+}  // namespace rackpool

@@ -1,0 +1,14 @@
+// Changes the replicated counters of a pool file that no node or pool process uses.
+#pragma once
+
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/layout/layout.h"
+
+namespace rackpool {
+
+// Makes the next fencing tokens exceed all that any copy of the pool has issued.
+[[nodiscard]] Status raise_fencing_tokens(const PoolFile& file, const Layout& layout);
+// Gives the epoch a majority again, and sets the safe epoch to 0.
+[[nodiscard]] Status reset_epochs(const PoolFile& file, const Layout& layout);
+
+}  // namespace rackpool

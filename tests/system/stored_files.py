@@ -1,0 +1,76 @@
+"""The contents of stored pools, and machines with their own boot id and /dev/shm."""
+
+import random
+import subprocess
+import uuid
+from pathlib import Path
+
+from rack_driver import RACKPOOL
+
+FIXTURE_DIRECTORY = Path(__file__).resolve().parents[1] / "migration/fixtures"
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+BOOT_ID_OFFSET = 2048
+PAGE_BYTES = 4096
+KEY_COUNT = 24
+
+
+def make_values(generation):
+    """Returns each value by its tenant and key. None stands for a key that is erased."""
+    sizes = [0, 1, 100, 5000, 70_000, 300]
+    return {("ab"[index % 2], f"key-{index // 2}"):
+            None if generation > 0 and index % 7 == 6
+            else b"%d:%d," % (generation, index) * sizes[(index + generation) % len(sizes)]
+            for index in range(KEY_COUNT)}
+
+
+def write_values(rack, generation):
+    for index, ((tenant, key), value) in enumerate(make_values(generation).items()):
+        if value is None:
+            rack.run_command("erase", key, tenant=tenant)
+        else:
+            rack.put_value(key, value, tenant=tenant, node=index % 3 % 2)
+
+
+def take_token(rack):
+    return int(rack.run_command("lock", "name", "--", "printenv", "RACKPOOL_FENCING_TOKEN").stdout)
+
+
+def start_rack(rack, pool_file, transport):
+    return rack.start_nodes(2, pool_size="16MiB", pool_file=pool_file, transport=transport,
+                            cache_mode=None if transport == "native" else "adversarial")
+
+
+def copy_file(source, destination):
+    subprocess.run(["cp", "--sparse=always", source, destination], check=True)
+
+
+def tear_file(path, older_path, seed):
+    """Replaces a random half of the pages that differ from `older_path`, apart from the header."""
+    older, newer = older_path.read_bytes(), path.read_bytes()
+    offsets = [offset for offset in range(PAGE_BYTES, len(newer), PAGE_BYTES)
+               if older[offset:offset + PAGE_BYTES] != newer[offset:offset + PAGE_BYTES]]
+    with path.open("r+b") as file:
+        for offset in random.Random(seed).sample(offsets, len(offsets) // 2):
+            file.seek(offset)
+            file.write(older[offset:offset + PAGE_BYTES])
+
+
+class Machine:
+    """A mount namespace with an empty /dev/shm. `program` runs the `rackpool` command in it."""
+
+    def __init__(self, directory, has_new_boot_id=True, program=RACKPOOL):
+        directory.mkdir()
+        boot_id = directory / "boot_id"
+        boot_id.write_text(f"{uuid.uuid4()}\n" if has_new_boot_id else BOOT_ID_PATH.read_text())
+        self.process = subprocess.Popen(
+            ["unshare", "--mount", "sh", "-ec",
+             f'mount --bind "$0" {BOOT_ID_PATH}; mount -t tmpfs none /dev/shm; echo; exec cat',
+             boot_id], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self.process.stdout.readline() == b"\n"
+        self.program = directory / "rackpool"
+        self.program.write_text(
+            f'#!/bin/sh\nexec nsenter --mount --target {self.process.pid} "{program}" "$@"\n')
+        self.program.chmod(0o755)
+
+    def close(self):
+        self.process.communicate()
