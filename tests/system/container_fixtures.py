@@ -1,11 +1,15 @@
 """What the tests of mounts and containers share."""
 
+import ctypes
 import functools
 import hashlib
 import itertools
 import os
 import random
 import re
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -18,6 +22,8 @@ requires_containers = pytest.mark.skipif(
     os.geteuid() != 0 or not os.access("/dev/fuse", os.R_OK | os.W_OK),
     reason="mounts and containers need root and /dev/fuse")
 
+CLONE_FS, CLONE_NEWNS = 0x200, 0x20000
+LIBC = ctypes.CDLL(None, use_errno=True)
 PASSWD = b"root:x:0:0::/root:/bin/sh\napp:x:1000:2000::/home/app:/bin/sh\n"
 GROUP = b"root:x:0:\napps:x:2000:\nstaff:x:50:other,app\nguests:x:60:apple\n"
 
@@ -68,6 +74,40 @@ def evict_pages(rack, keeps_values=True):
 
 def count_served_bytes(rack, node=0):
     return rack.get_metrics(node)["rackpool_mount_read_bytes_total"]
+
+
+@contextmanager
+def receive_keeper_descriptors(rack, node=0):
+    """Yields the FUSE device, the journal, the layer namespace and the empty namespace."""
+    directory = os.open(rack.directory / f"nodes/{node}/mount", os.O_PATH)
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(f"/proc/self/fd/{directory}/keeper.sock")
+        descriptors = socket.recv_fds(connection, 4, 4)[1]
+    try:
+        yield descriptors
+    finally:
+        for descriptor in [directory, *descriptors]:
+            os.close(descriptor)
+
+
+def run_in_layer_namespace(rack, function, node=0):
+    """Returns the result of `function`, for which the node's layers are in /layers."""
+    def enter_and_run(namespace):
+        assert LIBC.unshare(CLONE_FS) == 0 and LIBC.setns(namespace, CLONE_NEWNS) == 0
+        return function()
+
+    with receive_keeper_descriptors(rack, node) as descriptors, ThreadPoolExecutor(1) as executor:
+        return executor.submit(enter_and_run, descriptors[2]).result()
+
+
+def list_layer_mounts(rack, node=0):
+    return run_in_layer_namespace(
+        rack, lambda: list(filter(os.path.ismount, Path("/layers").iterdir())), node)
+
+
+def list_host_mounts(rack):
+    return [line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()
+            if f" {rack.directory}/nodes/" in line]
 
 
 def get_memory_bytes(pid, field):

@@ -4,10 +4,12 @@ import json
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 import pytest
 
+from container_fixtures import run_in_layer_namespace
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, USERS, build_data_image, expect_rpc_error, fill_pool,
     get_fallback_count, hash_data, is_snapshotter_reachable, start_cluster)
@@ -135,14 +137,18 @@ def test_container_refetches_with_credentials_of_latest_tenant(cluster):
         reference = cluster.registry.push_image(repository, image)
         containerd.pull_image(reference, True, user, username=user, password=USERS[user])
         container_ids[user] = containerd.start_container(pod, reference, SLEEP)
+
+    def drop_cached_data():
+        [path] = Path("/layers").glob("*/data")
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
     for user, repository in [("bob", "bob"), ("alice", "private")]:
         fill_pool(rack)
         cluster.registry.reset_counters()
         # The containers share the node's spill file and the kernel's cache of the layer.
         rack.inject_fault("restart", 0)
-        [path] = rack.directory.glob("nodes/0/mount/layers/*/data")
-        with path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        run_in_layer_namespace(rack, drop_cached_data)
         assert containerd.execute_script(container_ids[user], "sha256sum /data") == expected
         assert {request.path.split("/")[2] for request in cluster.registry.list_requests()} == {
             repository}

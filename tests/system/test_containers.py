@@ -48,6 +48,16 @@ def test_image_configuration_applies_unless_overridden(rack, registry):
     assert rack.run_command("run", image, "--", "-u", entrypoint="id").stdout == b"1000\n"
 
 
+def test_empty_configuration_values_mean_what_they_mean_to_containerd(rack, registry):
+    image = push_shell_image(
+        registry, Entrypoint=[""], Cmd=["sh", "-c", 'echo "${A-unset} $0."', ""],
+        Env=["A=1", "A", "", "B="], User=":", WorkingDir="")
+    assert rack.run_command("run", image).stdout == b"unset .\n"
+    assert run_shell(rack, image, 'echo "${B-unset}$(id -u) $PWD"') == "0 /\n"
+    for config in [{"Entrypoint": [""]}, {"Cmd": [""]}, {"Entrypoint": ["", "id"]}]:
+        rack.expect_error(EXIT_USAGE, "no entrypoint", "run", push_shell_image(registry, **config))
+
+
 def test_users_are_resolved_in_the_image(rack, registry):
     image = push_shell_image(registry)
     for user, expected in [("app", "1000 2000 50"), ("1000", "1000 2000 50"), ("", "0 0"),
@@ -128,9 +138,13 @@ def test_setuid_bits_file_capabilities_and_modes_are_effective(rack, registry):
     assert run_shell(rack, image, script) == "0\ndenied\nsecret\n"
 
 
-def test_files_and_directories_are_on_one_device(rack, registry):
-    output = run_shell(rack, push_shell_image(registry), "echo > /new; stat -c %d / /bin/sh /new")
-    assert len(set(output.split())) == 1
+def test_inode_numbers_differ_as_doubles(rack, registry):
+    """Node.js has no other integers, and archives files with equal numbers as hard links."""
+    layers = [[Entry(f"{name}/{index}") for index in range(100)] for name in ("lower", "upper")]
+    image = push_shell_image(registry, list_program_entries("ln"), *layers)
+    script = "ln /upper/0 /tmp; ln /upper/1 /tmp; stat -c '%d %i' /lower /lower/* /upper /upper/*"
+    lines = run_shell(rack, image, script).splitlines()
+    assert len({tuple(map(float, line.split())) for line in lines}) == 202
 
 
 def test_terminal_is_passed_on(rack, registry):

@@ -9,7 +9,7 @@ import stat
 import subprocess
 import tarfile
 
-from container_fixtures import create_registry, requires_containers  # noqa: F401
+from container_fixtures import create_registry, list_layer_mounts, requires_containers  # noqa: F401
 from image_builder import Entry, build_image, build_layer, make_directory
 
 pytestmark = requires_containers
@@ -80,7 +80,7 @@ def test_generated_layers_are_valid_and_read_back(rack, registry):
         entries = generate_layer(random.Random(seed))
         reference = registry.push_image(f"app:{seed}", build_image([build_layer(entries, "none")]))
         root = rack.mount_image(reference)
-        [layer] = filter(str.isdigit, os.listdir(root.parents[1] / "layers"))
+        [layer] = (path.name for path in list_layer_mounts(rack))
         subprocess.run(["fsck.erofs", "--extract", root.parents[1] / "images" / layer], check=True)
         paths = [f"{parent}/{name}" for parent, directories, files in os.walk(root)
                  for name in directories + files]

@@ -12,7 +12,8 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     compute_sha256, count_served_bytes, create_registry, evict_pages, generate_bytes,
-    push_shell_image, requires_containers, run_shell, start_shell)
+    list_host_mounts, list_layer_mounts, push_shell_image, requires_containers,
+    run_in_layer_namespace, run_shell, start_shell)
 from image_builder import (Entry, build_image, make_directory, make_hard_link, make_opaque_marker,
                            make_symlink, make_whiteout)
 from rack_driver import wait_until
@@ -52,11 +53,6 @@ int mount(char* source, char* target, char* type, long flags, char* options) {
 """
 
 
-def list_layer_mounts(rack):
-    return [line.split()[1] for line in Path("/proc/mounts").read_text().splitlines()
-            if f" {rack.directory}/nodes/0/mount/layers/" in line]
-
-
 def test_images_and_tenants_share_one_cached_copy_of_a_layer(rack, registry):
     for name in "abcd":
         image = push_shell_image(registry, {"data": DATA}, {name: b""}, name=name)
@@ -67,7 +63,7 @@ def test_images_and_tenants_share_one_cached_copy_of_a_layer(rack, registry):
     assert len(list_layer_mounts(rack)) == 2 + 4
     for path in list_layer_mounts(rack):
         cached_bytes = subprocess.check_output(
-            ["fincore", "-nbo", "RES", path.replace("/layers/", "/images/")])
+            ["fincore", "-nbo", "RES", rack.directory / "nodes/0/mount/images" / path.name])
         assert int(cached_bytes) < len(DATA) / 10
     wait_until(lambda: os.listdir(rack.directory / "nodes/0/containers") == [])
     for name in "abcd":
@@ -164,13 +160,13 @@ def test_mounted_image_has_a_size(rack, registry):
     assert status.f_blocks * status.f_frsize >= len(DATA)
 
 
-def unpack_image(snapshots, registry, entries):
+def unpack_image(snapshots, registry, entries, name="app"):
     """Returns the name of the pool snapshot of a one-layer image."""
     image = build_image([entries])
     labels = {TARGET_LABEL: image.layers[0].diff_id,
-              "containerd.io/snapshot/cri.image-ref": registry.push_image("app", image),
+              "containerd.io/snapshot/cri.image-ref": registry.push_image(name, image),
               "containerd.io/snapshot/cri.manifest-digest": image.digest}
-    key = "k8s.io/1/extract-1 x"
+    key = f"k8s.io/1/extract-{name} x"
     assert get_error_code(snapshots.get_mount, "Prepare", key, **labels) == "ALREADY_EXISTS"
     return key
 
@@ -209,7 +205,7 @@ def test_user_namespace_gets_id_mapped_layers_without_a_copy(snapshots, registry
         assert (root / "file").read_bytes() == DATA
     assert list(snapshots.directory.glob("data/*/fs/file")) == []
     snapshots.remove_snapshot("container")
-    wait_until(lambda: len(list_layer_mounts(snapshots.rack)) <= 1)
+    wait_until(lambda: not any("/layers/m" in path for path in list_host_mounts(snapshots.rack)))
 
 
 def test_ids_are_not_mapped_twice_or_by_an_images_annotations(snapshots, tmp_path):
@@ -259,7 +255,9 @@ def test_kernel_without_file_backed_mounts_uses_loop_devices(make_rack, registry
     rack = make_rack(pool_size="64MiB")
     container = start_shell(rack, push_shell_image(registry, {"data": DATA}),
                             "read line; sha256sum < /data")
-    assert [os.major(os.stat(path).st_dev) for path in list_layer_mounts(rack)] == [LOOP_MAJOR] * 2
+    paths = list_layer_mounts(rack)
+    assert run_in_layer_namespace(
+        rack, lambda: [os.major(path.stat().st_dev) for path in paths]) == [LOOP_MAJOR] * 2
     evict_pages(rack)
     rack.inject_fault("restart", 0)
     assert container.communicate(b"\n")[0].decode()[:64] == compute_sha256(DATA)

@@ -15,7 +15,7 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     compute_sha256, create_registry, evict_pages, generate_bytes, push_shell_image,
-    requires_containers, run_shell, start_shell)
+    requires_containers, run_in_layer_namespace, run_shell, start_shell)
 from image_builder import Entry, build_image, build_layer
 from rack_driver import EXIT_ACCESS_DENIED, list_processes, wait_until
 from registry_fixtures import Registry
@@ -124,7 +124,7 @@ def test_path_of_a_removed_image_is_never_reused(rack, registry):
         if round_index % 2:
             rack.inject_fault("restart", 0)
     assert len(roots) == 4
-    wait_until(lambda: os.listdir(rack.directory / "nodes/0/mount/layers") == [])
+    wait_until(lambda: run_in_layer_namespace(rack, lambda: os.listdir("/layers")) == [])
 
 
 def test_removed_image_stays_readable_in_its_container(make_rack, registry, tmp_path):

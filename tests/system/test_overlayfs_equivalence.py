@@ -15,13 +15,15 @@ import pytest
 from hypothesis import HealthCheck, example, given, settings, strategies as st
 
 from container_fixtures import (  # noqa: F401
-    compute_sha256, create_registry, generate_bytes, requires_containers)
+    LIBC, compute_sha256, create_registry, generate_bytes, requires_containers,
+    run_in_layer_namespace)
 from image_builder import (Entry, build_image, build_layer, build_tar, make_directory,
                            make_hard_link, make_opaque_marker, make_symlink, make_whiteout)
 from rack_driver import EXIT_CORRUPT, EXIT_USAGE
 
 pytestmark = requires_containers
 
+AT_FDCWD, OPEN_TREE_CLONE, MOVE_MOUNT_F_EMPTY_PATH = -100, 1, 4
 EXAMPLE_COUNT = int(os.environ.get("RACKPOOL_EXAMPLE_COUNT", 60))
 # Generated times are below this. A later time is that of the unpacking, which no image defines.
 MAX_GENERATED_TIME_S = 1_700_000_000
@@ -126,6 +128,24 @@ def create_mount_point(directory):
         subprocess.run(["umount", "--lazy", "--quiet", directory / "root"])
 
 
+def mount_writable_overlay(rack, mounted_root, target):
+    """Mounts the layers of `mounted_root` as a container's overlay does."""
+    lower_option = re.search(f" {mounted_root} .*,(lowerdir=[^, ]*)",
+                             Path("/proc/mounts").read_text())[1]
+    upper, work = (f"/{name}-{uuid.uuid4()}" for name in ("upper", "work"))
+
+    def clone_new_overlay():
+        os.mkdir(upper)
+        os.mkdir(work)
+        options = f"{lower_option},upperdir={upper},workdir={work},index=off,xino=off,volatile"
+        assert LIBC.mount(b"overlay", work.encode(), b"overlay", 0, options.encode()) == 0
+        return LIBC.open_tree(AT_FDCWD, work.encode(), OPEN_TREE_CLONE)
+
+    clone = run_in_layer_namespace(rack, clone_new_overlay)
+    assert LIBC.move_mount(clone, b"", AT_FDCWD, bytes(target), MOVE_MOUNT_F_EMPTY_PATH) == 0
+    os.close(clone)
+
+
 def describe_file(path, status):
     description = {
         "mode": stat.filemode(status.st_mode), "owner": (status.st_uid, status.st_gid),
@@ -147,9 +167,11 @@ def describe_tree(root):
             if not os.path.lexists(path):
                 continue  # overlayfs lists a whiteout in a directory that only one layer has.
             status = path.lstat()
-            descriptions[name] = {**describe_file(path, status),
-                                  "same_inode_as": first_paths.setdefault(status.st_ino, name),
-                                  "is_on_root_device": status.st_dev == root.stat().st_dev}
+            inode = status.st_dev, float(status.st_ino)
+            descriptions[name] = {
+                **describe_file(path, status),
+                "same_inode_as": first_paths.setdefault(inode, name),
+                "is_mount_point": entry.is_dir(follow_symlinks=False) and path.is_mount()}
             if entry.is_dir(follow_symlinks=False):
                 pending.append(path)
     return descriptions
@@ -191,19 +213,12 @@ def compare_with_containerd(rack, containerd, reference, directory):
         assert mount.returncode in (0, EXIT_USAGE, EXIT_CORRUPT), mount.stderr
         return False
     assert mount.returncode == 0, mount.stderr
+    mounted_root = Path(mount.stdout.decode().strip())
     with (create_mount_point(directory / "actual") as actual_root,
           create_mount_point(directory / "expected") as expected_root):
         containerd.run_command("images", "mount", "--rw", reference, expected_root)
-        for name in ("upper", "work"):
-            (directory / name).mkdir()
-        mounted_root = Path(mount.stdout.decode().strip())
         assert_equal_trees(mounted_root, expected_root)
-        # A container's overlay has the same layers, whose paths are relative.
-        layers = re.search(f" {mounted_root} .*,(lowerdir=[^,]*)", Path("/proc/mounts").read_text())
-        options = (f"{layers[1]},upperdir={directory}/upper,workdir={directory}/work,"
-                   "index=off,xino=on,volatile")
-        subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", actual_root],
-                       cwd=mounted_root.parents[1], check=True)
+        mount_writable_overlay(rack, mounted_root, actual_root)
         names = assert_equal_trees(actual_root, expected_root)
         assert modify_tree(actual_root, names) == modify_tree(expected_root, names)
         assert_equal_trees(actual_root, expected_root)

@@ -1,7 +1,6 @@
 #include "services/container/container.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -15,6 +14,7 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/waiting.h"
+#include "services/container/container_namespace.h"
 #include "services/mount/layers/layer_mounts.h"
 #include "services/support/process.h"
 
@@ -26,9 +26,6 @@ namespace fs = std::filesystem;
 constexpr std::array kForwardedSignals = {SIGHUP,  SIGINT,  SIGQUIT, SIGTERM,
                                           SIGUSR1, SIGUSR2, SIGWINCH};
 constexpr auto kRemovalTimeout = std::chrono::seconds(20);
-// How long a start keeps its slot at most. It may be waiting for a registry.
-constexpr auto kStartSlotTimeout = std::chrono::seconds(2);
-constexpr const char* kPidFileName = "pid";
 constexpr auto kRetryInterval = std::chrono::milliseconds(10);
 
 // A bundle is `containers_directory`/<container id>. It holds runc's state directory too.
@@ -95,32 +92,9 @@ Result<Bundle> create_bundle(const fs::path& containers_directory) {
   }
 }
 
-// Waits until fewer containers of the tree are starting than there are processors, and returns a
-// lock on one byte of its record. The kernel visits every thread of the machine for each container
-// that starts, so 1,000 runc processes at once take much longer than the same in turn.
-FileDescriptor acquire_start_slot(const TreeLayout& tree) {
-  FileDescriptor record(::open(tree.get_record().c_str(), O_WRONLY | O_CLOEXEC));
-  const unsigned slot_count = std::max(std::thread::hardware_concurrency(), 1U);
-  const unsigned first_slot = std::random_device()() % slot_count;
-  for (unsigned attempt = 0; attempt <= slot_count; ++attempt) {
-    struct flock slot{
-        .l_type = F_WRLCK, .l_start = (first_slot + attempt) % slot_count, .l_len = 1};
-    if (::fcntl(record.get(), attempt < slot_count ? F_OFD_SETLK : F_OFD_SETLKW, &slot) == 0) break;
-  }
-  return record;
-}
-
-Status enter_mount_namespace() {
-  if (::unshare(CLONE_NEWNS) != 0 ||
-      ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
-    return make_system_error("create a mount namespace (running a container needs root)");
-  }
-  return {};
-}
-
-Status mount_root_file_system(const Bundle& bundle, const TreeLayout& tree) {
+Status mount_root_file_system(const Bundle& bundle, const ContainerOptions& options) {
   if (::chdir(bundle.get_path().c_str()) != 0 ||
-      ::symlink(tree.get_layers_directory().c_str(), kLayersName) != 0 ||
+      ::symlink(options.tree.get_layers_directory().c_str(), kLayersName) != 0 ||
       ::mkdir("upper", 0755) != 0 || ::chmod("upper", 0755) != 0 || ::chown("upper", 0, 0) != 0 ||
       ::mkdir("work", 0700) != 0 || ::mkdir(kBundleRootName, 0700) != 0) {
     return make_system_error(concatenate("prepare ", bundle.get_path()));
@@ -129,7 +103,7 @@ Status mount_root_file_system(const Bundle& bundle, const TreeLayout& tree) {
   // them distinguishes this container's line of a mount table. Without `volatile`, the unmount
   // would sync the whole file system under a layer that is deleted.
   return mount_overlay(
-      tree, kLayersName, bundle.get_path() / kBundleRootName, 0,
+      options.lower_names, bundle.get_path() / kBundleRootName, 0,
       concatenate("upperdir=../", bundle.get_id(), "/upper,workdir=work,index=off,volatile"));
 }
 
@@ -173,17 +147,13 @@ void remove_abandoned_bundles(const fs::path& containers_directory) {
 
 // Forks a process that removes the bundle once this process has ended, for whatever reason. It
 // shares the bundle's lock. Without it, the next container or `remove_containers` does that.
-void start_background_process(const Bundle& bundle, pid_t runc_pid, FileDescriptor start_slot) {
+void start_background_process(const Bundle& bundle, pid_t runc_pid) {
   const FileDescriptor owner = open_process(::getpid());
   const FileDescriptor runc = open_process(runc_pid);
   if (::fork() != 0) return;
   ::setsid();
   // The caller of `rackpool run` may wait for the end of any pipe that it passed in.
-  close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor(), start_slot.get()});
-  for (Duration elapsed{}; elapsed < kStartSlotTimeout; elapsed += kRetryInterval) {
-    if (::access(kPidFileName, F_OK) == 0 || wait_until_readable(runc, kRetryInterval)) break;
-  }
-  start_slot = {};
+  close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor()});
   // Here, it cannot delay the forwarding of a signal.
   remove_abandoned_bundles(bundle.get_path().parent_path());
   while (!wait_until_readable(owner, std::chrono::hours(1))) {
@@ -193,33 +163,21 @@ void start_background_process(const Bundle& bundle, pid_t runc_pid, FileDescript
   ::_exit(bundle.remove() ? 0 : 1);
 }
 
-Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options,
-                       FileDescriptor start_slot) {
-  RACKPOOL_TRY(mount_root_file_system(bundle, options.tree));
+Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
+  RACKPOOL_TRY(mount_root_file_system(bundle, options));
   RACKPOOL_TRY(write_runtime_spec(bundle, options));
   const sigset_t signals = block_signals();
-  RACKPOOL_ASSIGN(pid,
-                  spawn_process(bundle.get_runc_command({"run", "--pid-file", kPidFileName}), {}));
-  start_background_process(bundle, pid, std::move(start_slot));
+  RACKPOOL_ASSIGN(pid, spawn_process(bundle.get_runc_command({"run"}), {}));
+  start_background_process(bundle, pid);
   return wait_for_runc(pid, signals);
 }
 
 }  // namespace
 
-Result<FileDescriptor> lock_tree(const TreeLayout& tree) {
-  const fs::path path = tree.get_record();
-  FileDescriptor record(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (record && ::flock(record.get(), LOCK_SH) == 0 && ::access(path.c_str(), F_OK) == 0) {
-    return record;
-  }
-  return make_system_error(concatenate("lock ", path));
-}
-
 Result<int> run_container(const fs::path& containers_directory, const ContainerOptions& options) {
-  FileDescriptor start_slot = acquire_start_slot(options.tree);
-  RACKPOOL_TRY(enter_mount_namespace());
+  RACKPOOL_TRY(enter_container_namespace(containers_directory, options));
   RACKPOOL_ASSIGN(bundle, create_bundle(containers_directory));
-  auto exit_code = run_bundle(bundle, options, std::move(start_slot));
+  auto exit_code = run_bundle(bundle, options);
   if (!exit_code) std::ignore = bundle.remove();
   return exit_code;
 }

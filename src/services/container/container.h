@@ -6,14 +6,10 @@
 
 #include <filesystem>
 
-#include "core/base/file_descriptor.h"
 #include "rackpool/result.h"
 #include "services/container/runtime_spec.h"
 
 namespace rackpool::mount {
-
-// Returns a lock that keeps `tree` attached. Fails with `not_found` if it has been detached.
-[[nodiscard]] Result<FileDescriptor> lock_tree(const TreeLayout& tree);
 
 // Runs a container on this process's standard streams, forwards signals to it and returns its exit
 // code, which is 128 + N after signal N. A child process removes the container once this process

@@ -83,24 +83,23 @@ void add_volume(const Volume& volume, Json& spec) {
                             {"options", {"bind", volume.is_read_only ? "ro" : "rw"}}});
 }
 
-void configure_network(const ContainerOptions& options, Json& spec) {
-  if (!options.has_host_network) {
-    spec["linux"]["namespaces"].push_back({{"type", "network"}});
-    return;
-  }
-  for (const char* path : {"/etc/hosts", "/etc/resolv.conf"}) {
-    if (std::error_code error; std::filesystem::exists(path, error))
-      add_volume({path, path, true}, spec);
-  }
-}
-
 }  // namespace
+
+std::vector<Volume> list_volumes(const ContainerOptions& options) {
+  std::vector<Volume> volumes = options.volumes;
+  for (const char* path : {"/etc/hosts", "/etc/resolv.conf"}) {
+    if (std::error_code error; options.has_host_network && std::filesystem::exists(path, error))
+      volumes.insert(volumes.begin(), {path, path, true});
+  }
+  return volumes;
+}
 
 Result<std::string> build_runtime_spec(const ContainerOptions& options,
                                        const std::filesystem::path& bundle_path) {
-  if (options.arguments.empty()) {
+  if (options.arguments.empty() || options.arguments.front().empty()) {
     return make_error(ErrorCode::invalid_argument,
-                      "the image has no entrypoint and no command; give a command after --");
+                      "the image has no entrypoint and no command, or the program's name is empty; "
+                      "give a command after --");
   }
   RACKPOOL_ASSIGN(user, resolve_container_user(bundle_path / kBundleRootName, options.user));
   RACKPOOL_ASSIGN(environment, build_environment(options));
@@ -119,8 +118,8 @@ Result<std::string> build_runtime_spec(const ContainerOptions& options,
   for (const char* set_name : {"bounding", "effective", "permitted"}) {
     process["capabilities"][set_name] = kCapabilities;
   }
-  configure_network(options, spec);
-  for (const Volume& volume : options.volumes) add_volume(volume, spec);
+  if (!options.has_host_network) spec["linux"]["namespaces"].push_back({{"type", "network"}});
+  for (const Volume& volume : list_volumes(options)) add_volume(volume, spec);
   try {
     return spec.dump();
   } catch (const Json::type_error&) {

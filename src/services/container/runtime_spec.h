@@ -23,6 +23,8 @@ struct Volume {
 struct ContainerOptions {
   // The image's attached tree.
   TreeLayout tree;
+  // TreeMounts::lower_names.
+  std::vector<std::string> lower_names;
   std::vector<std::string> arguments;
   // NAME=VALUE. A later entry replaces an earlier one of the same name.
   std::vector<std::string> environment;
@@ -36,6 +38,9 @@ struct ContainerOptions {
   // False: the container has a network namespace of its own, with a loopback interface only.
   bool has_host_network = false;
 };
+
+// Returns `options.volumes`, after those that come with the host's network.
+[[nodiscard]] std::vector<Volume> list_volumes(const ContainerOptions& options);
 
 // The container's id is the name of `bundle_path`, in which its root is mounted already.
 [[nodiscard]] Result<std::string> build_runtime_spec(const ContainerOptions& options,

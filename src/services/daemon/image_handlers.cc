@@ -7,6 +7,9 @@
 namespace rackpool::daemon {
 namespace {
 
+// The time that `rackpool run` has to lock its tree.
+constexpr auto kTreeLockTimeout = std::chrono::minutes(1);
+
 Message summarise_progress(std::span<const image::LayerProgress> layers) {
   std::uint64_t total_bytes = 0;
   std::uint64_t done_bytes = 0;
@@ -76,22 +79,28 @@ Result<Message> handle_prefetch(ImageServices& services, const Message& request,
 
 Result<Message> handle_mount(ImageServices& services, const Message& request,
                              Connection& connection) {
-  const auto holder =
-      request.at("is_for_container") ? mount::Holder::container : mount::Holder::command;
-  const std::string& tenant = get_tenant(request);
   RACKPOOL_ASSIGN(pull_request, parse_pull_request(request, connection));
+  const bool is_for_container = request.at("is_for_container");
+  pull_request.owner = is_for_container ? image::Owner::tag : image::Owner::mount_command;
   pull_request.is_for_start = true;
-  if (holder == mount::Holder::command) pull_request.owner = image::Owner::mount_command;
   RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
-  RACKPOOL_ASSIGN(root, services.mounts->attach(tenant, image.chain_id, holder));
+  const mount::TreeKey key{get_tenant(request), image.chain_id};
+  RACKPOOL_ASSIGN(mounts, services.mounts->attach(key, pull_request.owner));
+  if (is_for_container) services.mounts->begin_start(key);
   // No further container starts from an earlier version of the tag, so it need not stay cached.
-  for (const image::ImageVersion& version : services.store->find_images(tenant, image.reference)) {
+  for (const image::ImageVersion& version :
+       services.store->find_images(key.tenant, image.reference)) {
     if (version.owner != image::Owner::tag || version.chain_id == image.chain_id) continue;
-    services.mounts->cancel_idle_timeout(tenant, version.chain_id);
+    services.mounts->cancel_idle_timeout({key.tenant, version.chain_id});
   }
   Message result = describe_image(image);
-  result["root"] = root.native();
-  return result;
+  result["root"] = mounts.layout.get_root().native();
+  result["lower_names"] = mounts.lower_names;
+  if (!is_for_container) return result;
+  // `mounts` keeps the tree until the client, which disconnects then, has its own lock.
+  RACKPOOL_TRY(connection.send_reply(std::move(result)));
+  std::ignore = connection.wait_for_request(kTreeLockTimeout);
+  return Message::object();
 }
 
 // Sends `list` in parts, because a message has a size limit. The last reply is an empty array.
@@ -166,10 +175,8 @@ Result<Message> remove_image(LazyImageServices& lazy_services, const Message& re
   }
   RACKPOOL_TRY(services->store->remove_image(tenant, reference));
   for (const image::ImageVersion& version : versions) {
-    if (services->store->has_owner(tenant, version.chain_id, image::Owner::mount_command)) continue;
-    for (const mount::Holder holder : {mount::Holder::command, mount::Holder::container}) {
-      RACKPOOL_TRY(services->mounts->detach(tenant, version.chain_id, holder));
-    }
+    // Running containers and the owners of other references keep a tree attached.
+    RACKPOOL_TRY(services->mounts->release({tenant, version.chain_id}, version.owner));
   }
   return Message::object();
 }

@@ -33,7 +33,7 @@ Result<ImageServices*> LazyImageServices::open_services() {
   }
   const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
                                           .idle_timeout = settings_.mount_idle_timeout,
-                                          .on_new_mount = kill_containers,
+                                          .on_lost_mount = kill_containers,
                                           .dax_layers = services->dax_layers.get()};
   RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
   services->mounts = std::move(mounts);

@@ -36,6 +36,14 @@ std::array<std::string, 2> list_trace_names(const detail::ChainState& chain) {
 
 const Digest& Chain::get_chain_id() const { return state_->get_chain_id(); }
 
+const std::string& Chain::get_tenant() const { return state_->get_tenant(); }
+
+std::vector<Digest> Chain::list_diff_ids() const {
+  std::vector<Digest> diff_ids;
+  for (const ImageLayer& layer : state_->get_layers()) diff_ids.push_back(layer.diff_id);
+  return diff_ids;
+}
+
 const FileTree& Chain::get_tree() const { return state_->get_tree(); }
 
 Status Chain::read(const ImageRange& range, TimePoint arrival_time,

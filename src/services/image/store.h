@@ -24,7 +24,10 @@ struct StoreState;
 // and its tables stay on disk. Copies are cheap, and must not outlive the store. Thread-safe.
 class Chain {
  public:
+  [[nodiscard]] const std::string& get_tenant() const;
   [[nodiscard]] const Digest& get_chain_id() const;
+  // Bottom layer first.
+  [[nodiscard]] std::vector<Digest> list_diff_ids() const;
   [[nodiscard]] const FileTree& get_tree() const;
 
   // Fetches missing pages from the registries of `tenants`, in this order; by default, from those

@@ -21,21 +21,6 @@ namespace fs = std::filesystem;
 constexpr auto kTaskDeletionTimeout = std::chrono::seconds(5);
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
 
-std::string read_root_options(const fs::path& process_directory) {
-  for (const MountEntry& mount : read_process_mounts(process_directory)) {
-    if (mount.mount_point == "/") return mount.options;
-  }
-  return {};
-}
-
-// Returns an empty string if `options` lacks the option.
-std::string get_option(const std::string& options, const std::string& name) {
-  const std::size_t option_start = options.find("," + name + "=");
-  if (option_start == std::string::npos) return {};
-  const std::size_t start = option_start + name.size() + 2;
-  return options.substr(start, options.find(',', start) - start);
-}
-
 // The working directory of a pod's shim is the bundle of its sandbox.
 bool is_sandbox(const fs::path& process_directory, const std::string& upper_directory,
                 const std::vector<MountEntry>& host_mounts) {
@@ -47,7 +32,7 @@ bool is_sandbox(const fs::path& process_directory, const std::string& upper_dire
   const fs::path root =
       fs::read_symlink("/proc/" + line.substr(line.find('\t') + 1) + "/cwd", error) / "rootfs";
   const auto mount = std::ranges::find(host_mounts, root.native(), &MountEntry::mount_point);
-  return mount != host_mounts.end() && get_option(mount->options, "upperdir") == upper_directory;
+  return mount != host_mounts.end() && mount->get_option("upperdir") == upper_directory;
 }
 
 // Returns the upper directory of each container. Signal 0 only lists them.
@@ -66,12 +51,12 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc", error)) {
     // Opened before the mounts are read, so that it never refers to a later user of the pid.
     const FileDescriptor process(::open(entry.path().c_str(), O_DIRECTORY | O_CLOEXEC));
-    const std::string options = read_root_options(entry.path());
+    const MountEntry root = read_root_mount(entry.path());
     // The files of a snapshot on disk are in SNAPSHOTS/data/ID/fs. The pool's layers lie lowest.
-    const fs::path upper_directory = get_option(options, "upperdir");
+    const fs::path upper_directory = root.get_option("upperdir");
     const fs::path ancestor = upper_directory.parent_path().parent_path().parent_path();
     if (!snapshots_directories.contains(fs::canonical(ancestor, error)) ||
-        (selection.needs_pool_layer && get_option(options, "lowerdir").ends_with("/fs")) ||
+        (selection.needs_pool_layer && root.get_option("lowerdir").ends_with("/fs")) ||
         (!includes_sandboxes && is_sandbox(entry.path(), upper_directory, host_mounts))) {
       continue;
     }
@@ -92,7 +77,7 @@ std::size_t count_containerd_containers(const ContainerSelection& selection) {
 std::size_t kill_containerd_containers(const ContainerSelection& selection) {
   auto upper_directories = signal_containers(selection, SIGKILL, /*includes_sandboxes=*/false);
   const auto is_killed_root = [&](const MountEntry& mount) {
-    return upper_directories.contains(get_option(mount.options, "upperdir"));
+    return upper_directories.contains(mount.get_option("upperdir"));
   };
   const auto deadline = std::chrono::steady_clock::now() + kTaskDeletionTimeout;
   while (std::ranges::any_of(read_process_mounts("/proc/self"), is_killed_root) &&

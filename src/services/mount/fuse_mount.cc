@@ -8,7 +8,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
-#include "services/mount/layers/mount_layout.h"
+#include "services/mount/layers/layer_mounts.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
@@ -35,13 +35,28 @@ Result<FileDescriptor> mount_device(const fs::path& mount_point) {
 
 Status FuseMount::ensure_serving() {
   if (is_serving()) return ensure_keeper();
+  const bool is_first_mount = ::mkdir(options_.directory.c_str(), 0700) == 0;
+  for (const char* name : {"", kRecordsName, kLayersName, kRootsName}) {
+    if (::mkdir((options_.directory / name).c_str(), 0700) != 0 && errno != EEXIST) {
+      return make_system_error(concatenate("create ", options_.directory / name));
+    }
+  }
+  if (is_first_mount) return create_mount();
   if (!channel_) {
     const Status status = resume_mount();
-    if (status || has_error(status, ErrorCode::timeout)) return status;
+    // A lack of descriptors or processes must not cost the running containers their files.
+    if (status || has_error(status, ErrorCode::timeout) || has_error(status, ErrorCode::io_error)) {
+      return status;
+    }
     if (!has_error(status, ErrorCode::not_found)) {
       spdlog::warn("replacing the FUSE mount: {}", status.error().describe());
     }
   }
+  channel_.reset();
+  keeper_ = {};
+  options_.on_lost_mount();
+  RACKPOOL_TRY(remove_mount(options_.directory));
+  RACKPOOL_TRY(empty_layer_namespace(namespaces_.layers));
   return create_mount();
 }
 
@@ -53,27 +68,37 @@ Status FuseMount::ensure_keeper() {
     keeper_ = {};
   }
   RACKPOOL_ASSIGN(keeper, start_keeper(options_.keeper_program, options_.directory,
-                                       channel_->get_descriptors()));
+                                       channel_->get_descriptors(), namespaces_));
   keeper_ = std::move(keeper);
+  return {};
+}
+
+Status FuseMount::ensure_namespaces() {
+  if (namespaces_.layers) return {};
+  RACKPOOL_ASSIGN(namespaces, create_mount_namespaces(options_.directory));
+  namespaces_ = std::move(namespaces);
   return {};
 }
 
 Status FuseMount::resume_mount() {
   RACKPOOL_ASSIGN(mount, connect_to_keeper(options_.directory));
   if (!mount || mount->descriptors.is_aborted()) return make_error(ErrorCode::not_found);
-  keeper_ = std::move(mount->keeper);
-  return start_channel(std::move(mount->descriptors));
+  if (mount->namespaces.layers) {
+    namespaces_ = std::move(mount->namespaces);
+    keeper_ = std::exchange(mount->keeper, {});
+  }
+  RACKPOOL_TRY(ensure_namespaces());
+  RACKPOOL_TRY(start_channel(std::move(mount->descriptors)));
+  // A keeper without namespaces ends only now that its successor holds the mount.
+  stop_keeper(mount->keeper);
+  return {};
 }
 
 Status FuseMount::create_mount() {
-  channel_.reset();
-  keeper_ = {};
-  options_.on_new_mount();
-  RACKPOOL_TRY(remove_mount(options_.directory));
+  RACKPOOL_TRY(ensure_namespaces());
   RACKPOOL_ASSIGN(journal, RequestJournal::create_file());
   RACKPOOL_ASSIGN(device, mount_device(options_.directory / kImagesName));
-  RACKPOOL_TRY(start_channel({std::move(device), std::move(journal)}));
-  return ensure_keeper();
+  return start_channel({std::move(device), std::move(journal)});
 }
 
 Status FuseMount::start_channel(MountDescriptors descriptors) {
@@ -82,7 +107,7 @@ Status FuseMount::start_channel(MountDescriptors descriptors) {
   file_system_.channel = channel.get();
   RACKPOOL_TRY(channel->start());
   channel_ = std::move(channel);
-  return {};
+  return ensure_keeper();
 }
 
 }  // namespace rackpool::mount

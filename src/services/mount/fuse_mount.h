@@ -22,16 +22,19 @@ class FuseMount {
   // Replaces a keeper that has died while the mount exists.
   [[nodiscard]] Status ensure_keeper();
 
-  // Valid after `ensure_serving` has succeeded.
+  // Both are valid after `ensure_serving` has succeeded. The namespaces never change after that.
+  [[nodiscard]] const MountNamespaces& get_namespaces() const { return namespaces_; }
   [[nodiscard]] FuseChannel* get_channel() const { return channel_.get(); }
 
  private:
+  [[nodiscard]] Status ensure_namespaces();
   [[nodiscard]] Status resume_mount();
   [[nodiscard]] Status create_mount();
   [[nodiscard]] Status start_channel(MountDescriptors descriptors);
 
   const MountOptions& options_;
   FileSystem& file_system_;
+  MountNamespaces namespaces_;
   std::unique_ptr<FuseChannel> channel_;
   Keeper keeper_;
 };

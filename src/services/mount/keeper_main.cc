@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "core/base/errors.h"
 #include "services/mount/fuse/keeper.h"
 #include "services/mount/layers/id_mapping.h"
 #include "services/mount/layers/layer_mounts.h"
@@ -13,27 +14,45 @@
 namespace rackpool::mount {
 namespace {
 
-Status unmount_paths(const std::filesystem::path& directory, std::span<char*> relative_paths) {
-  std::vector<std::filesystem::path> paths;
-  for (const char* path : relative_paths) paths.push_back(directory / path);
-  Status status = remove_mount_points(paths);
+namespace fs = std::filesystem;
+
+Status unmount_paths(const FileDescriptor& layer_namespace, const fs::path& directory,
+                     std::span<const std::string> relative_paths) {
+  const FileDescriptor images(::open((directory / kImagesName).c_str(), O_PATH));
+  RACKPOOL_TRY(remove_mount_points(directory, relative_paths));
+  RACKPOOL_TRY(enter_namespace(layer_namespace));
+  Status status = remove_mount_points("/", relative_paths);
   // Before Linux 7.3, the kernel caches a layer's metadata with its image.
-  for (const auto& path : paths) {
-    const FileDescriptor image(::open((directory / kImagesName / path.filename()).c_str(), 0));
+  for (const fs::path path : relative_paths) {
+    const FileDescriptor image(::openat(images.get(), path.filename().c_str(), O_RDONLY));
     ::posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
   return status;
 }
 
-// `arguments` are the mode, MountOptions::directory and the mode's operands.
-Status run_mode(std::span<char*> arguments) {
-  const std::string_view mode = arguments.size() > 1 ? arguments[0] : "";
-  if (mode == kUnmountArgument) return unmount_paths(arguments[1], arguments.subspan(2));
-  if (mode == kMountArgument) return mount_tree({arguments[1], arguments.back()});
-  if (mode == kMapIdsArgument && arguments.size() >= 5) {
-    return mount_mapped_layers(arguments[2], arguments[3], arguments[4], arguments.subspan(5));
+Status run_helper_mode(std::string_view mode, const fs::path& directory,
+                       std::span<const std::string> operands) {
+  const FileDescriptor layer_namespace(kFirstInheritedDescriptor);
+  if (mode == kUnmountArgument) return unmount_paths(layer_namespace, directory, operands);
+  if (mode == kMountArgument && operands.size() >= 2) {
+    return mount_tree(layer_namespace, {directory, operands[0]}, operands.subspan(1));
   }
-  if (mode == kPrefetchArgument) run_prefetcher(arguments[1]);
+  if (mode == kMapIdsArgument && operands.size() >= 3) {
+    return mount_mapped_layers(operands[0], operands[1], operands[2], operands.subspan(3));
+  }
+  return make_error(ErrorCode::invalid_argument, concatenate("invalid mode ", mode));
+}
+
+// `arguments` are the mode, MountOptions::directory and the mode's operands.
+Status run_mode(const std::vector<std::string>& arguments) {
+  if (arguments.size() > 1 && arguments[0] == kPrefetchArgument) {
+    RACKPOOL_ASSIGN(namespaces, receive_namespaces(arguments[1]));
+    RACKPOOL_TRY(enter_namespace(namespaces.layers));
+    run_prefetcher("/");
+  }
+  if (arguments.size() > 1) {
+    return run_helper_mode(arguments[0], arguments[1], std::span(arguments).subspan(2));
+  }
   run_keeper();
   return {};
 }
@@ -46,7 +65,7 @@ int main(int argument_count, char** arguments) {
   if (::chdir("/") != 0) return 1;
   const auto status = rackpool::mount::run_mode({arguments + 1, arguments + argument_count});
   if (!status) {
-    ::dprintf(rackpool::mount::kFirstInheritedDescriptor, "%s", status.error().message.c_str());
+    ::dprintf(rackpool::mount::kFirstInheritedDescriptor + 1, "%s", status.error().message.c_str());
   }
   return status ? 0 : 1;
 }

@@ -8,17 +8,15 @@
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "services/mount/fuse/keeper.h"
-#include "services/mount/layers/mount_layout.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
 
-namespace fs = std::filesystem;
-
 Status MountHelper::run_mode(const char* mode, std::vector<std::string> operands) const {
   const FileDescriptor report(::memfd_create("rackpool-mount-error", MFD_CLOEXEC));
   if (!report) return make_system_error("create a memory file");
-  Status status = run_process(make_command(mode, std::move(operands)), {report.get()});
+  Status status =
+      run_process(make_command(mode, std::move(operands)), {layer_namespace_.get(), report.get()});
   std::array<char, PATH_MAX> message{};
   if (!status && ::pread(report.get(), message.data(), message.size() - 1, 0) > 0) {
     status.error().message = message.data();
@@ -26,21 +24,9 @@ Status MountHelper::run_mode(const char* mode, std::vector<std::string> operands
   return status;
 }
 
-std::vector<std::string> MountHelper::find_mount_points(
-    const std::function<bool(const std::string& name)>& matches) const {
-  std::vector<std::string> paths;
-  for (const char* parent : {kRootsName, kLayersName}) {
-    std::error_code error;
-    for (const fs::path& path : fs::directory_iterator(options_.directory / parent, error)) {
-      if (matches(path.filename())) paths.push_back(parent / path.filename());
-    }
-  }
-  return paths;
-}
-
 FileDescriptor MountHelper::start_unmount(std::vector<std::string> relative_paths) {
   const auto pid = spawn_process(make_command(kUnmountArgument, std::move(relative_paths)),
-                                 {.is_detached = true});
+                                 {.is_detached = true, .descriptors = {layer_namespace_.get()}});
   if (!pid) return {};
   unmount_pids_.push_back(*pid);
   return open_process(*pid);

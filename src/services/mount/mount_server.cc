@@ -1,32 +1,32 @@
 #include "services/mount/mount_server.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <set>
 #include <thread>
 
 #include "core/base/errors.h"
-#include "core/base/units.h"
 #include "core/base/waiting.h"
 #include "services/mount/dax/dax_layers.h"
 #include "services/mount/fuse_mount.h"
+#include "services/mount/layers/host_mounts.h"
 #include "services/mount/layers/layer_mounts.h"
+#include "services/mount/manifest_check.h"
 #include "services/mount/mount_helper.h"
-#include "services/mount/tree_record.h"
+#include "services/mount/tree_restore.h"
 
 namespace rackpool::mount {
 namespace {
 
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
+using image::Owner;
 
 constexpr auto kMaintenanceInterval = std::chrono::seconds(1);
-// The time that `rackpool run` has to lock a tree's record after the attach.
+// The time that `rackpool run` has to lock a tree that the previous server has handed out.
 constexpr auto kContainerStartTimeout = std::chrono::seconds(5);
-// How long a detach waits for the unmount of its layers.
+// How long a release waits for the unmount of its layers.
 constexpr auto kUnmountTimeout = std::chrono::seconds(2);
 
 // Starts the names of the owner's id-mapped mounts in the layers directory.
@@ -43,71 +43,62 @@ class MountServer::State {
     std::error_code error;
     const fs::directory_iterator records(options_.directory / kRecordsName, error);
     if (error) return {};
+    RestoredTrees restored = restore_trees(store_, records);
+    end_number_ = std::max(end_number_, restored.end_number);
     // Requests that were in flight name layers by number, so these are served before the mount is
     // resumed. The other trees need new numbers, which only the mount can allocate.
-    std::vector<Tree> unnumbered_trees;
-    for (std::set<TreeKey> restored_keys; const fs::path& path : records) {
-      if (auto tree = restore_tree(path, restored_keys); !tree) {
-        spdlog::warn("dropping tree {}: {}", path.string(), tree.error().describe());
-        TreeRecord(path).remove();
-      } else if (tree->layer_numbers.empty()) {
-        unnumbered_trees.push_back(std::move(*tree));
-      } else {
-        insert_tree(std::move(*tree));
-      }
-    }
+    for (Tree& tree : restored.numbered_trees) insert_tree(std::move(tree));
     RACKPOOL_TRY(start_serving());
     RACKPOOL_TRY(unmount_unused_paths());
-    for (Tree& tree : unnumbered_trees) {
+    for (Tree& tree : restored.unnumbered_trees) {
       RACKPOOL_TRY(assign_layer_numbers(tree));
-      restore_mounts(insert_tree(std::move(tree)));
+      restore_root(insert_tree(std::move(tree)));
     }
-    // The earlier server may have attached a tree for a container that has not locked it yet.
     for (auto& [key, attachment] : attachments_) {
-      attachment.container_attach_time = Clock::now();
       attachment.expiry_time = Clock::now() + kContainerStartTimeout;
       attachment.was_layer_cold.emplace(attachment.tree->layer_numbers.size(), false);
     }
     return {};
   }
 
-  Result<fs::path> attach(const TreeKey& key, Holder holder) {
-    // Outside the lock, because opening a chain and pinning its pages can take long.
-    RACKPOOL_ASSIGN(chain, store_.open_chain(key.tenant, key.chain_id));
-    const auto dax_devices = provide_dax_devices(chain);
-    const std::scoped_lock lock(mutex_);
+  Result<TreeMounts> attach(const TreeKey& key, Owner owner) {
+    std::unique_lock lock(mutex_);
+    if (!attachments_.contains(key)) RACKPOOL_TRY(add_tree(key, lock));
     RACKPOOL_TRY(start_serving());
-    if (!attachments_.contains(key)) {
-      Tree tree{allocate_number(), key.tenant, std::move(chain)};
-      RACKPOOL_TRY(TreeRecord(get_layout(tree.number).get_record()).write_key(key));
-      RACKPOOL_TRY(assign_layer_numbers(tree));
-      mount_dax_devices(insert_tree(std::move(tree)), dax_devices);
-    }
     Attachment& attachment = attachments_.at(key);
-    RACKPOOL_TRY(ensure_mounted(attachment));
-    attachment.tree->chain.set_idle(false);
-    if (holder == Holder::container) {
-      if (auto was_layer_cold = std::exchange(attachment.was_layer_cold, std::nullopt)) {
-        file_system_.tracer.begin_start(attachment.tree, std::move(*was_layer_cold));
-      }
-      attachment.container_attach_time = Clock::now();
-      attachment.expiry_time =
-          Clock::now() + std::max<Duration>(options_.idle_timeout, kContainerStartTimeout);
+    RACKPOOL_ASSIGN(tree_lock, lock_tree(attachment.layout));
+    lock.unlock();
+    RACKPOOL_TRY(mount_checked_layers(key, attachment));
+    lock.lock();
+    if (owner == Owner::mount_command) {
+      RACKPOOL_TRY(copy_root_to_host(attachment));
     } else {
-      RACKPOOL_TRY(attachment.record.add_holder(holder));
+      if (owner == Owner::snapshotter) RACKPOOL_TRY(copy_layers_to_host(key, attachment));
+      attachment.expiry_time = Clock::now() + options_.idle_timeout;
     }
-    return attachment.layout.get_root();
+    return TreeMounts{attachment.layout, attachment.lower_names, std::move(tree_lock)};
   }
 
-  Status detach(const TreeKey& key, Holder holder) {
+  void begin_start(const TreeKey& key) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = attachments_.find(key);
+    if (entry == attachments_.end()) return;
+    Attachment& attachment = entry->second;
+    attachment.start_time = Clock::now();
+    attachment.tree->chain.set_idle(false);
+    if (auto was_layer_cold = std::exchange(attachment.was_layer_cold, std::nullopt)) {
+      file_system_.tracer.begin_start(attachment.tree, std::move(*was_layer_cold));
+    }
+  }
+
+  Status release(const TreeKey& key, Owner owner) {
     std::unique_lock lock(mutex_);
     const auto entry = attachments_.find(key);
     if (entry == attachments_.end()) return {};
-    Attachment& attachment = entry->second;
-    if (holder == Holder::container) {
-      attachment.expiry_time = {};
+    if (owner == Owner::snapshotter) {
+      RACKPOOL_TRY(entry->second.record.set_has_snapshot(false));
     } else {
-      RACKPOOL_TRY(attachment.record.remove_holder(holder));
+      entry->second.expiry_time = {};
     }
     const FileDescriptor unmount = close_tree_if_unused(entry);
     lock.unlock();
@@ -118,7 +109,7 @@ class MountServer::State {
   void cancel_idle_timeout(const TreeKey& key) {
     const std::scoped_lock lock(mutex_);
     if (const auto entry = attachments_.find(key); entry != attachments_.end()) {
-      entry->second.expiry_time = entry->second.container_attach_time + kContainerStartTimeout;
+      entry->second.expiry_time = {};
     }
   }
 
@@ -126,19 +117,21 @@ class MountServer::State {
                  std::span<fs::path> layer_paths) {
     const fs::path prefix = options_.directory / kLayersName / get_mapped_prefix(owner_id);
     std::vector<std::string> operands{prefix, users.lines, groups.lines};
+    const std::scoped_lock lock(mutex_);
     for (std::size_t index = 0; fs::path & path : layer_paths) {
       operands.push_back(std::exchange(path, get_mapped_path(prefix, index++)));
+      host_layers_.record_use(path.filename());
     }
-    const std::scoped_lock lock(mutex_);
     RACKPOOL_TRY(start_serving());
     return helper_.run_mode(kMapIdsArgument, std::move(operands));
   }
 
   void unmap_ids(std::uint64_t owner_id) {
-    const std::string prefix = get_mapped_prefix(owner_id);
+    const fs::path prefix = fs::path(kLayersName) / get_mapped_prefix(owner_id);
     const std::scoped_lock lock(mutex_);
-    helper_.start_unmount(
-        helper_.find_mount_points([&](const auto& name) { return name.starts_with(prefix); }));
+    std::vector<std::string> paths = list_mount_points(options_.directory);
+    std::erase_if(paths, [&](const auto& path) { return !path.starts_with(prefix.native()); });
+    start_unmount(std::move(paths));
   }
 
   MountCounters get_counters() const {
@@ -154,37 +147,50 @@ class MountServer::State {
 
  private:
   struct Attachment {
-    std::shared_ptr<const Tree> tree;
-    TreeLayout layout;
+    const std::shared_ptr<const Tree> tree;
+    const TreeLayout layout;
+    const std::vector<std::string> lower_names;
     TreeRecord record{layout.get_record()};
-    bool is_mounted = false;
     // Whether `lock_tree` held the tree at the latest check.
     bool has_container = false;
     // For each layer, whether this tree was its first user. The first container takes it.
     std::optional<std::vector<bool>> was_layer_cold;
-    Clock::time_point container_attach_time;
-    // When the hold of Holder::container ends.
+    // Of the latest `begin_start`.
+    Clock::time_point start_time;
+    // When the idle timeout ends.
     Clock::time_point expiry_time;
   };
+  using Entry = std::map<TreeKey, Attachment>::iterator;
 
   TreeLayout get_layout(std::uint64_t tree_number) const {
     return {options_.directory, std::to_string(tree_number)};
   }
 
+  const FileDescriptor& get_layer_namespace() const { return mount_.get_namespaces().layers; }
+
   Status start_serving() {
     if (mount_.is_serving()) return mount_.ensure_keeper();
-    for (const char* name : {"", kRecordsName, kLayersName, kRootsName}) {
-      if (::mkdir((options_.directory / name).c_str(), 0700) != 0 && errno != EEXIST) {
-        return make_system_error(concatenate("create ", options_.directory / name));
-      }
-    }
     if (!maintenance_thread_.joinable()) {
       maintenance_thread_ = std::jthread(std::bind_front(&State::run_maintenance, this));
     }
-    for (auto& [key, attachment] : attachments_) attachment.is_mounted = false;
     RACKPOOL_TRY(mount_.ensure_serving());
-    for (auto& [key, attachment] : attachments_) restore_mounts(attachment);
+    for (auto entry = attachments_.begin(); entry != attachments_.end(); ++entry)
+      restore_root(entry);
     return {};
+  }
+
+  // Releases `lock` meanwhile, because opening a chain and pinning its pages can take long.
+  Status add_tree(const TreeKey& key, std::unique_lock<std::mutex>& lock) {
+    lock.unlock();
+    RACKPOOL_ASSIGN(chain, open_checked_chain(store_, key));
+    const auto dax_devices = provide_dax_devices(chain);
+    lock.lock();
+    if (attachments_.contains(key)) return {};
+    RACKPOOL_TRY(start_serving());
+    Tree tree{allocate_number(), key.tenant, std::move(chain)};
+    RACKPOOL_TRY(TreeRecord(get_layout(tree.number).get_record()).write_key(key));
+    RACKPOOL_TRY(assign_layer_numbers(tree));
+    return mount_dax_devices(insert_tree(std::move(tree))->second, dax_devices);
   }
 
   std::map<std::uint32_t, OpenDevice> provide_dax_devices(const image::Chain& chain) const {
@@ -197,55 +203,67 @@ class MountServer::State {
   }
 
   // The helper mounts the other layers. A DAX layer has no cache for a trace to fill.
-  void mount_dax_devices(Attachment& attachment,
-                         const std::map<std::uint32_t, OpenDevice>& devices) const {
-    for (const auto& [index, device] : devices) {
-      const std::string name = std::to_string(attachment.tree->layer_numbers[index]);
-      if (options_.dax_layers->mount_device(device,
-                                            attachment.layout.get_layers_directory() / name))
-        attachment.was_layer_cold->at(index) = false;
-    }
+  Status mount_dax_devices(Attachment& attachment,
+                           const std::map<std::uint32_t, OpenDevice>& devices) const {
+    if (devices.empty()) return {};
+    return run_in_namespace(get_layer_namespace(), [&] {
+      for (const auto& [index, device] : devices) {
+        const std::string name = std::to_string(attachment.tree->layer_numbers[index]);
+        if (options_.dax_layers->mount_device(device, fs::path(kLayersName) / name) &&
+            attachment.was_layer_cold) {
+          attachment.was_layer_cold->at(index) = false;
+        }
+      }
+      return Status{};
+    });
   }
 
-  // Other holders attach the tree again before they use it.
-  void restore_mounts(Attachment& attachment) {
-    if (!attachment.record.has_holder(Holder::command)) return;
-    if (const Status status = ensure_mounted(attachment); !status) {
+  // Mounts the tree in the layer namespace, unless it is mounted. It needs no `mutex_` while the
+  // tree is locked.
+  Status mount_checked_layers(const TreeKey& key, const Attachment& attachment) {
+    const auto check_mounts = [&]() -> Status {
+      RACKPOOL_TRY(
+          check_mounted_layers(attachment.tree->chain, key, kLayersName, attachment.lower_names));
+      if (is_mount_root(fs::path(kRootsName) / attachment.layout.name)) return {};
+      return make_error(ErrorCode::io_error, "tree " + attachment.layout.name + " has no overlay");
+    };
+    if (run_in_namespace(get_layer_namespace(), check_mounts)) return {};
+    std::unique_lock lock(mounting_mutex_, std::try_to_lock);
+    if (!lock) {
+      lock.lock();
+      if (run_in_namespace(get_layer_namespace(), check_mounts)) return {};
+    }
+    std::vector<std::string> operands = attachment.lower_names;
+    operands.insert(operands.begin(), attachment.layout.name);
+    RACKPOOL_TRY(helper_.run_mode(kMountArgument, std::move(operands)));
+    return run_in_namespace(get_layer_namespace(), check_mounts);
+  }
+
+  Status copy_root_to_host(const Attachment& attachment) const {
+    return copy_mounts_to_host(get_layer_namespace(), options_.directory, kRootsName,
+                               {&attachment.layout.name, 1});
+  }
+
+  Status copy_layers_to_host(const TreeKey& key, Attachment& attachment) {
+    const fs::path directory = attachment.layout.get_layers_directory();
+    const auto names = std::span(attachment.lower_names).first(attachment.lower_names.size() - 1);
+    for (const std::string& name : names) host_layers_.record_use(name);
+    RACKPOOL_TRY(
+        copy_mounts_to_host(get_layer_namespace(), options_.directory, kLayersName, names));
+    RACKPOOL_TRY(prepare_mount_point(directory / attachment.layout.get_marker_name()));
+    RACKPOOL_TRY(attachment.record.set_has_snapshot(true));
+    return check_mounted_layers(attachment.tree->chain, key, directory, attachment.lower_names);
+  }
+
+  // Other owners attach the tree again before they use it.
+  void restore_root(Entry entry) {
+    const auto& [key, attachment] = *entry;
+    if (!store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) return;
+    Status status = mount_checked_layers(key, attachment);
+    if (status) status = copy_root_to_host(attachment);
+    if (!status) {
       spdlog::error("cannot mount tree {}: {}", attachment.layout.name, status.error().describe());
     }
-  }
-
-  Status ensure_mounted(Attachment& attachment) {
-    if (attachment.is_mounted) return {};
-    RACKPOOL_TRY(helper_.run_mode(kMountArgument, {attachment.layout.name}));
-    attachment.is_mounted = true;
-    return {};
-  }
-
-  // The tree has no layer numbers unless its record lists the layers that its chain has now.
-  Result<Tree> restore_tree(const fs::path& record_path, std::set<TreeKey>& restored_keys) {
-    RACKPOOL_ASSIGN(number, parse_integer<std::uint64_t>(record_path.filename().native()));
-    const auto entries = read_layer_list(get_layout(number)).value_or(std::vector<LayerEntry>());
-    end_number_ = std::max(end_number_, number + 1);
-    for (const LayerEntry& entry : entries) end_number_ = std::max(end_number_, entry.number + 1);
-    RACKPOOL_ASSIGN(key, TreeRecord(record_path).read_key());
-    if (!restored_keys.insert(key).second) {
-      return make_error(ErrorCode::corrupt, "its chain has another tree");
-    }
-    RACKPOOL_ASSIGN(chain, store_.open_chain(key.tenant, key.chain_id));
-    Tree tree{number, key.tenant, std::move(chain)};
-    const image::FileTree& files = tree.chain.get_tree();
-    const std::vector<std::uint32_t> indexes = files.list_mounted_layers();
-    const auto get_identity = [&](auto index) {
-      return files.layers[index].get_identity().to_hex();
-    };
-    if (std::ranges::equal(indexes, entries, {}, get_identity, &LayerEntry::identity)) {
-      tree.layer_numbers.resize(files.layers.size());
-      for (auto entry = entries.begin(); const std::uint32_t index : indexes) {
-        tree.layer_numbers[index] = entry++->number;
-      }
-    }
-    return tree;
   }
 
   std::uint64_t allocate_number() {
@@ -262,44 +280,47 @@ class MountServer::State {
       const image::Digest& identity = files.layers[index].get_identity();
       const std::uint64_t number = file_system_.layers.find_number(identity);
       tree.layer_numbers[index] = number != 0 ? number : allocate_number();
-      entries.push_back(
-          {tree.layer_numbers[index], identity.to_hex(), files.layers[index].has_32_bit_program()});
+      entries.push_back({tree.layer_numbers[index], identity.to_hex()});
     }
-    return write_layer_list(get_layout(tree.number), entries);
+    return TreeRecord(get_layout(tree.number).get_record()).write_layers(entries);
   }
 
-  Attachment& insert_tree(Tree new_tree) {
+  Entry insert_tree(Tree new_tree) {
     const auto tree = std::make_shared<const Tree>(std::move(new_tree));
-    Attachment attachment{tree, get_layout(tree->number)};
+    const TreeLayout layout = get_layout(tree->number);
+    std::vector<std::string> lower_names;
+    for (const std::uint32_t index : tree->chain.get_tree().list_mounted_layers()) {
+      lower_names.push_back(std::to_string(tree->layer_numbers[index]));
+    }
+    lower_names.push_back(layout.get_marker_name());
+    Attachment attachment{tree, layout, std::move(lower_names)};
     auto& was_layer_cold = attachment.was_layer_cold.emplace();
     for (const std::uint64_t number : tree->layer_numbers) {
       was_layer_cold.push_back(!file_system_.layers.find_layer(number));
     }
     file_system_.layers.add_tree(tree);
     TreeKey key{tree->tenant, tree->chain.get_chain_id()};
-    return attachments_.emplace(std::move(key), std::move(attachment)).first->second;
+    return attachments_.emplace(std::move(key), std::move(attachment)).first;
   }
 
-  // Updates `has_container`. The result, if there is one, makes new containers wait.
-  FileDescriptor check_containers(Attachment& attachment) const {
-    if (attachment.container_attach_time == Clock::time_point()) return {};
-    std::optional<FileDescriptor> record_lock = attachment.record.try_exclude_containers();
+  FileDescriptor start_unmount(std::vector<std::string> relative_paths) {
+    for (const fs::path path : relative_paths) host_layers_.forget_layer(path.filename());
+    return helper_.start_unmount(std::move(relative_paths));
+  }
+
+  // Updates `has_container`. If it closes the tree, it erases `entry` and returns the result of
+  // MountHelper::start_unmount.
+  FileDescriptor close_tree_if_unused(Entry entry) {
+    auto& [key, attachment] = *entry;
+    const std::optional<FileDescriptor> record_lock = attachment.record.try_exclude_containers();
     attachment.has_container = !record_lock;
-    if (record_lock) return std::move(*record_lock);
-    attachment.expiry_time = std::max(attachment.expiry_time, Clock::now() + options_.idle_timeout);
-    return {};
-  }
-
-  // If it closes the tree, it erases `entry` and returns the result of MountHelper::start_unmount.
-  FileDescriptor close_tree_if_unused(std::map<TreeKey, Attachment>::iterator entry) {
-    Attachment& attachment = entry->second;
-    const TreeRecord& record = attachment.record;
-    const FileDescriptor record_lock = check_containers(attachment);
+    if (attachment.has_container) attachment.expiry_time = Clock::now() + options_.idle_timeout;
     if (attachment.has_container || Clock::now() < attachment.expiry_time ||
-        record.has_holder(Holder::command) || record.has_holder(Holder::snapshotter)) {
+        attachment.record.has_snapshot() ||
+        store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) {
       return {};
     }
-    record.remove();
+    attachment.record.remove();
     file_system_.tracer.cancel_recording(attachment.tree->number);
     std::vector<std::string> paths{fs::path(kRootsName) / attachment.layout.name,
                                    fs::path(kLayersName) / attachment.layout.get_marker_name()};
@@ -307,61 +328,85 @@ class MountServer::State {
       paths.push_back(fs::path(kLayersName) / std::to_string(number));
     }
     attachments_.erase(entry);
-    return helper_.start_unmount(std::move(paths));
+    return start_unmount(std::move(paths));
   }
 
   // Unmounts what an earlier server has left for trees that are not attached now.
   Status unmount_unused_paths() {
     std::set<std::string> used_names;
     for (const auto& [key, attachment] : attachments_) {
-      used_names.insert({attachment.layout.name, attachment.layout.get_marker_name()});
-      for (const std::uint64_t number : attachment.tree->layer_numbers) {
-        used_names.insert(std::to_string(number));
-      }
+      used_names.insert(attachment.layout.name);
+      used_names.insert(attachment.lower_names.begin(), attachment.lower_names.end());
     }
-    auto paths = helper_.find_mount_points([&](auto& name) { return !used_names.contains(name); });
+    for (const std::string& name : used_names) {
+      if (is_mount_root(options_.directory / kLayersName / name)) host_layers_.record_use(name);
+    }
+    std::vector<std::string> paths = list_mount_points(options_.directory);
+    RACKPOOL_TRY(run_in_namespace(get_layer_namespace(), [&] {
+      std::ranges::move(list_mount_points("/"), std::back_inserter(paths));
+      return Status{};
+    }));
+    // A path that both namespaces have is kept once.
+    std::erase_if(paths,
+                  [&](const fs::path& path) { return !used_names.insert(path.filename()).second; });
     // These layers are not served, so none has a pending read.
     return paths.empty() ? Status{} : helper_.run_mode(kUnmountArgument, std::move(paths));
   }
 
-  // containerd keeps the snapshot of a container that has exited, but not its overlay.
-  void update_idle_chains() {
+  // Holds `mutex_` for one tree at a time, so that no start waits for all of them.
+  void maintain_trees() {
     std::optional<std::set<std::uint64_t>> overlaid_trees;
-    for (const auto& [key, attachment] : attachments_) {
-      bool is_used = Clock::now() < attachment.container_attach_time + kMaintenanceInterval ||
-                     attachment.has_container;
-      if (!is_used && attachment.record.has_holder(Holder::snapshotter)) {
-        if (!overlaid_trees) overlaid_trees = list_overlaid_trees(options_.directory);
-        is_used = overlaid_trees->contains(attachment.tree->number);
+    for (TreeKey key;;) {
+      std::unique_lock lock(mutex_);
+      const auto entry = attachments_.upper_bound(key);
+      if (entry == attachments_.end()) return;
+      const Attachment& attachment = entry->second;
+      // containerd keeps the snapshot of a container that has exited, but not its overlay.
+      if (attachment.record.has_snapshot() && !overlaid_trees) {
+        lock.unlock();
+        overlaid_trees = list_overlaid_trees(options_.directory);
+        continue;
       }
-      attachment.tree->chain.set_idle(!is_used);
+      key = entry->first;
+      close_tree_if_unused(entry);
+      if (!attachments_.contains(key)) continue;
+      attachment.tree->chain.set_idle(
+          !attachment.has_container &&
+          Clock::now() > attachment.start_time + kMaintenanceInterval &&
+          !(overlaid_trees && overlaid_trees->contains(attachment.tree->number)));
     }
   }
 
   void run_maintenance(const std::stop_token& stop_token) {
-    std::condition_variable_any stop_requested;
-    std::unique_lock lock(mutex_);
-    while (!stop_requested.wait_for(lock, stop_token, kMaintenanceInterval,
-                                    [&] { return stop_token.stop_requested(); })) {
-      if (const Status status = mount_.ensure_keeper(); !status) {
-        spdlog::error("the FUSE mount has no keeper: {}", status.error().describe());
+    while (true) {
+      sleep_unless_stopped(kMaintenanceInterval, stop_token);
+      if (stop_token.stop_requested()) return;
+      {
+        const std::scoped_lock lock(mutex_);
+        if (const Status status = mount_.ensure_keeper(); !status) {
+          spdlog::error("the FUSE mount has no keeper: {}", status.error().describe());
+        }
+        helper_.reap_processes();
       }
-      for (auto entry = attachments_.begin(); entry != attachments_.end();) {
-        close_tree_if_unused(entry++);
+      maintain_trees();
+      for (bool has_removed = true; has_removed; std::this_thread::yield()) {
+        const std::scoped_lock lock(mutex_);
+        has_removed = host_layers_.remove_expired_layer(get_layer_namespace());
       }
-      update_idle_chains();
-      helper_.reap_processes();
     }
   }
 
   image::Store& store_;
   const MountOptions options_;
   FileSystem file_system_{{options_.keeper_program, options_.directory}};
+  // Makes simultaneous first starts share one run of the helper. It follows `mutex_` in lock order.
+  std::mutex mounting_mutex_;
 
   // Guards the members below. No FUSE handler takes it.
   mutable std::mutex mutex_;
   FuseMount mount_{options_, file_system_};
-  MountHelper helper_{options_};
+  MountHelper helper_{options_, get_layer_namespace()};
+  HostLayers host_layers_{options_.directory / kLayersName};
   std::map<TreeKey, Attachment> attachments_;
   // Above the number of every tree and layer that this server has had.
   std::uint64_t end_number_ = FUSE_ROOT_ID + 1;
@@ -384,18 +429,15 @@ MountServer::MountServer(std::unique_ptr<State> state) : state_(std::move(state)
 
 MountServer::~MountServer() = default;
 
-Result<fs::path> MountServer::attach(std::string_view tenant, const image::Digest& chain_id,
-                                     Holder holder) {
-  return state_->attach({std::string(tenant), chain_id}, holder);
+Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner) {
+  return state_->attach(key, owner);
 }
 
-Status MountServer::detach(std::string_view tenant, const image::Digest& chain_id, Holder holder) {
-  return state_->detach({std::string(tenant), chain_id}, holder);
-}
+void MountServer::begin_start(const TreeKey& key) { state_->begin_start(key); }
 
-void MountServer::cancel_idle_timeout(std::string_view tenant, const image::Digest& chain_id) {
-  state_->cancel_idle_timeout({std::string(tenant), chain_id});
-}
+Status MountServer::release(const TreeKey& key, Owner owner) { return state_->release(key, owner); }
+
+void MountServer::cancel_idle_timeout(const TreeKey& key) { state_->cancel_idle_timeout(key); }
 
 Status MountServer::map_ids(std::uint64_t owner_id, const IdMap& users, const IdMap& groups,
                             std::span<fs::path> layer_paths) {

@@ -15,6 +15,7 @@
 #include "rackpool/result.h"
 #include "services/image/store.h"
 #include "services/mount/layers/id_mapping.h"
+#include "services/mount/tree_record.h"
 
 namespace rackpool::mount {
 
@@ -28,19 +29,20 @@ struct MountOptions {
   std::filesystem::path keeper_program;
   // How long a tree stays attached, with the kernel's cache of it, after its last container.
   Duration idle_timeout = std::chrono::minutes(5);
-  // Called before a new mount is created. Any container of an earlier one has lost its files.
-  std::function<void()> on_new_mount = [] {};
+  // Called before a mount is replaced. Any container of it has lost its files.
+  std::function<void()> on_lost_mount = [] {};
   // If not null, it provides the layers that it can, and must outlive the server.
   DaxLayers* dax_layers = nullptr;
 };
 
-// Who needs a tree. A tree stays attached, across restarts too, while it has any holder.
-enum class Holder {
-  // Holds the tree for `idle_timeout`, and then for as long as `lock_tree` holds it.
-  container,
-  // These hold the tree until they detach it.
-  command,
-  snapshotter,
+// A tree whose mounted layers have just been compared with its manifest.
+struct TreeMounts {
+  TreeLayout layout;
+  // The lower layers of an overlay, as names in the layers directory. The top layer is first, and
+  // the tree's marker is last.
+  std::vector<std::string> lower_names;
+  // From `lock_tree`. It keeps the tree attached.
+  FileDescriptor lock;
 };
 
 struct MountCounters {
@@ -66,20 +68,27 @@ class MountServer {
   // Leaves the mount in place. Its requests wait for the next server.
   ~MountServer();
 
-  // Returns the root of a chain that `tenant` has pulled into the store. The path stays the same
-  // for as long as the tree has a holder. Idempotent, and cheap for an attached chain. A container
-  // makes an overlay of its own from the same layers (layer_mounts.h).
-  [[nodiscard]] Result<std::filesystem::path> attach(std::string_view tenant,
-                                                     const image::Digest& chain_id, Holder holder);
-  // Ends `holder`'s hold on the tree, if it has one. Holds are not counted.
-  [[nodiscard]] Status detach(std::string_view tenant, const image::Digest& chain_id,
-                              Holder holder);
-  // Ends the hold of Holder::container as soon as no container can be starting. It does not wait.
-  void cancel_idle_timeout(std::string_view tenant, const image::Digest& chain_id);
+  // Attaches a chain that the tenant has pulled into the store. Idempotent, and cheap for an
+  // attached chain. The tree keeps its paths, across restarts too, while it has any owner:
+  //
+  //   Owner          Gets                                   Keeps the tree
+  //   tag            The layers, in the layer namespace     While `lock_tree` holds it, and then
+  //                                                         for MountOptions::idle_timeout
+  //   mount_command  The root, in the host's namespace      While it owns the image in the store
+  //   snapshotter    The layers, in the host's namespace    Until `release`, and at least for
+  //                  for a limited time (host_mounts.h)     MountOptions::idle_timeout
+  [[nodiscard]] Result<TreeMounts> attach(const TreeKey& key, image::Owner owner);
+  // Announces a container of an attached tree. The first one replays and records the tree's trace.
+  void begin_start(const TreeKey& key);
+  // Ends the snapshotter's use of the tree or, for another owner, its idle timeout. Unmounts the
+  // tree if nothing keeps it then. Uses are not counted.
+  [[nodiscard]] Status release(const TreeKey& key, image::Owner owner);
+  // Leaves the unmount to the background, and so never waits.
+  void cancel_idle_timeout(const TreeKey& key);
 
   // Replaces each of `layer_paths` with an id-mapped mount of it. Idempotent for one `owner_id`.
-  // The mounts last until `unmap_ids` or the next server; an overlay of them is independent of
-  // that.
+  // The mounts expire like those of layers, or end with `unmap_ids` or the next server. An overlay
+  // of them is independent of that.
   [[nodiscard]] Status map_ids(std::uint64_t owner_id, const IdMap& users, const IdMap& groups,
                                std::span<std::filesystem::path> layer_paths);
   void unmap_ids(std::uint64_t owner_id);

@@ -7,7 +7,6 @@
 #include <fstream>
 
 #include "core/base/errors.h"
-#include "core/base/file_descriptor.h"
 
 namespace rackpool::mount {
 namespace {
@@ -15,14 +14,15 @@ namespace {
 // Holds "<format version> <chain id> <tenant's byte count> <tenant>".
 constexpr const char* kKeyName = "key";
 constexpr std::uint32_t kKeyFormatVersion = 1;
+// Has a line for each layer, which starts with "<number> <identity>".
+constexpr const char* kLayerListName = "layers";
+constexpr const char* kSnapshotMarkerName = "snapshotter";
 
 }  // namespace
 
-TreeRecord::TreeRecord(std::filesystem::path path) : path_(std::move(path)) {
-  for (const Holder holder : {Holder::command, Holder::snapshotter}) {
-    if (::access(get_holder_path(holder).c_str(), F_OK) == 0) holders_.insert(holder);
-  }
-}
+TreeRecord::TreeRecord(std::filesystem::path path)
+    : path_(std::move(path)),
+      has_snapshot_(::access((path_ / kSnapshotMarkerName).c_str(), F_OK) == 0) {}
 
 Status TreeRecord::write_key(const TreeKey& key) const {
   if (::mkdir(path_.c_str(), 0700) != 0 ||
@@ -46,23 +46,36 @@ Result<TreeKey> TreeRecord::read_key() const {
         ErrorCode::corrupt,
         concatenate(path_ / kKeyName, " is incomplete or has another format version"));
   }
-  RACKPOOL_ASSIGN(chain_id, image::Digest::parse(chain_id_text));
+  RACKPOOL_ASSIGN(chain_id, registry::Digest::parse(chain_id_text));
   return TreeKey{std::move(tenant), chain_id};
 }
 
-Status TreeRecord::add_holder(Holder holder) {
-  if (!std::ofstream(get_holder_path(holder), std::ios::app)) {
-    return make_system_error(concatenate("create ", get_holder_path(holder)));
-  }
-  holders_.insert(holder);
-  return {};
+Status TreeRecord::write_layers(std::span<const LayerEntry> layers) const {
+  const std::filesystem::path path = path_ / kLayerListName;
+  const std::string temporary_path = path.native() + ".new";
+  std::ofstream file(temporary_path);
+  for (const LayerEntry& layer : layers) file << layer.number << ' ' << layer.identity << '\n';
+  if (file.flush() && ::rename(temporary_path.c_str(), path.c_str()) == 0) return {};
+  return make_system_error(concatenate("write ", path));
 }
 
-Status TreeRecord::remove_holder(Holder holder) {
-  if (::unlink(get_holder_path(holder).c_str()) != 0 && errno != ENOENT) {
-    return make_system_error(concatenate("remove ", get_holder_path(holder)));
+std::vector<LayerEntry> TreeRecord::read_layers() const {
+  std::ifstream file(path_ / kLayerListName);
+  std::vector<LayerEntry> layers;
+  std::string rest_of_line;
+  for (LayerEntry layer; std::getline(file >> layer.number >> layer.identity, rest_of_line);) {
+    layers.push_back(layer);
   }
-  holders_.erase(holder);
+  return layers;
+}
+
+Status TreeRecord::set_has_snapshot(bool has_snapshot) {
+  if (has_snapshot == has_snapshot_) return {};
+  const std::filesystem::path path = path_ / kSnapshotMarkerName;
+  if (has_snapshot ? !std::ofstream(path) : ::unlink(path.c_str()) != 0 && errno != ENOENT) {
+    return make_system_error(concatenate(has_snapshot ? "create " : "remove ", path));
+  }
+  has_snapshot_ = has_snapshot;
   return {};
 }
 
@@ -77,11 +90,6 @@ std::optional<FileDescriptor> TreeRecord::try_exclude_containers() const {
 void TreeRecord::remove() const {
   std::error_code error;
   std::filesystem::remove_all(path_, error);
-}
-
-std::filesystem::path TreeRecord::get_holder_path(Holder holder) const {
-  RACKPOOL_ASSERT(holder != Holder::container);
-  return path_ / (holder == Holder::command ? "command" : "snapshotter");
 }
 
 }  // namespace rackpool::mount

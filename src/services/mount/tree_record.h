@@ -1,23 +1,34 @@
 // The record of an attached tree on the node's disk, from which the next server restores it.
 #pragma once
 
-#include <filesystem>
-#include <set>
+#include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
-#include "services/mount/mount_server.h"
+#include "core/base/file_descriptor.h"
+#include "services/mount/layers/mount_layout.h"
+#include "services/registry/digest.h"
 
 namespace rackpool::mount {
 
 struct TreeKey {
   std::string tenant;
-  image::Digest chain_id;
+  // Computed from the manifest that the registry has given to the tenant.
+  registry::Digest chain_id;
 
   friend auto operator<=>(const TreeKey&, const TreeKey&) = default;
 };
 
-// A directory with the file "key", the tree's layer list (layer_mounts.h), and an empty file for
-// each holder but Holder::container.
+// One mounted layer of a tree.
+struct LayerEntry {
+  std::uint64_t number = 0;
+  // LayerTree::get_identity in hexadecimal.
+  std::string identity;
+};
+
+// A directory with the files "key" and "layers", and with an empty file "snapshotter" while a
+// snapshot uses the tree.
 class TreeRecord {
  public:
   explicit TreeRecord(std::filesystem::path path);
@@ -26,19 +37,20 @@ class TreeRecord {
   // Fails if the record is incomplete.
   [[nodiscard]] Result<TreeKey> read_key() const;
 
-  [[nodiscard]] Status add_holder(Holder holder);
-  [[nodiscard]] Status remove_holder(Holder holder);
-  [[nodiscard]] bool has_holder(Holder holder) const { return holders_.contains(holder); }
-  // Returns nullopt if a container uses the tree, and otherwise a lock that makes new ones wait.
+  // The top layer is first.
+  [[nodiscard]] Status write_layers(std::span<const LayerEntry> layers) const;
+  [[nodiscard]] std::vector<LayerEntry> read_layers() const;
+
+  [[nodiscard]] Status set_has_snapshot(bool has_snapshot);
+  [[nodiscard]] bool has_snapshot() const { return has_snapshot_; }
+  // Returns nullopt while `lock_tree` holds the tree, and otherwise a lock that makes it wait.
   [[nodiscard]] std::optional<FileDescriptor> try_exclude_containers() const;
 
   void remove() const;
 
  private:
-  [[nodiscard]] std::filesystem::path get_holder_path(Holder holder) const;
-
   std::filesystem::path path_;
-  std::set<Holder> holders_;
+  bool has_snapshot_;
 };
 
 }  // namespace rackpool::mount

@@ -89,15 +89,14 @@ api::MountList build_mount(const char* type, const std::string& source,
 
 // `lower_paths` has the topmost layer first.
 api::MountList build_mounts(api::Kind kind, const fs::path& files_path, const fs::path& work_path,
-                            const std::vector<fs::path>& lower_paths,
-                            const std::string& inode_option) {
+                            const std::vector<fs::path>& lower_paths, bool has_pool_layers) {
   const bool is_active = kind == api::ACTIVE;
   if (lower_paths.empty())
     return build_mount("bind", files_path, {is_active ? "rw" : "ro", "rbind"});
   if (!is_active && lower_paths.size() == 1)
     return build_mount("bind", lower_paths[0], {"ro", "rbind"});
   std::vector<std::string> options = {"index=off"};
-  if (!inode_option.empty()) options.push_back(inode_option);
+  if (has_pool_layers) options.emplace_back(mount::kInodeOption);
   if (is_active) {
     options.push_back("workdir=" + work_path.string());
     options.push_back("upperdir=" + files_path.string());
@@ -293,19 +292,13 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
   if (record->has_mounted_chain()) chain = decode_chain(record->mounted_chain());
   // An attach may wait for the pool. The record keeps other snapshots from detaching the chain.
   lock.unlock();
-  std::string inode_option;
   if (chain) {
-    // The container hold keeps the kernel's cache of the tree between short-lived containers.
-    RACKPOOL_TRY(to_rpc_result(
-        mount_server_.attach(chain->tenant, chain->chain_id, mount::Holder::container)));
-    RACKPOOL_ASSIGN(root, to_rpc_result(mount_server_.attach(chain->tenant, chain->chain_id,
-                                                             mount::Holder::snapshotter)));
-    const auto tree = mount::TreeLayout::parse_root(root);
-    RACKPOOL_ASSIGN(plan, to_rpc_result(mount::plan_overlay(tree)));
-    for (const std::string& lower_name : plan.lower_names) {
-      lower_paths.push_back(tree.get_layers_directory() / lower_name);
+    const mount::TreeKey key{chain->tenant, chain->chain_id};
+    RACKPOOL_ASSIGN(mounts, to_rpc_result(mount_server_.attach(key, image::Owner::snapshotter)));
+    if (kind == api::ACTIVE) mount_server_.begin_start(key);
+    for (const std::string& lower_name : mounts.lower_names) {
+      lower_paths.push_back(mounts.layout.get_layers_directory() / lower_name);
     }
-    inode_option = plan.inode_option;
   }
   if (needs_mapping) {
     // containerd could map the layers itself, but it would map every mount under their common
@@ -314,7 +307,7 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
     RACKPOOL_TRY(to_rpc_result(mount_server_.map_ids(id, maps->users, maps->groups, layer_paths)));
   }
   return build_mounts(kind, directory_.get_files_path(id), directory_.get_work_path(id),
-                      lower_paths, inode_option);
+                      lower_paths, chain.has_value());
 }
 
 RpcResult<api::Info> SnapshotStore::get_info(const std::string& name) {
@@ -416,8 +409,8 @@ RpcResult<void> SnapshotStore::release_mounts(const Record& record) {
       return {};
     }
   }
-  return to_rpc_result(mount_server_.detach(chain.tenant(), decode_digest(chain.chain_id()),
-                                            mount::Holder::snapshotter));
+  return to_rpc_result(mount_server_.release({chain.tenant(), decode_digest(chain.chain_id())},
+                                             image::Owner::snapshotter));
 }
 
 }  // namespace rackpool::snapshotter

@@ -5,7 +5,6 @@
 #include <iostream>
 
 #include "core/base/units.h"
-#include "services/daemon/client.h"
 #include "services/registry/keychain.h"
 #include "tools/cli/table.h"
 
@@ -97,7 +96,9 @@ Result<PulledImage> ImageRequest::send_request(const GlobalOptions& options,
   if (!is_quiet_ && (is_terminal || !is_mount)) {
     on_progress = std::bind_front(&ProgressDisplay::show_progress, &display);
   }
-  auto reply = daemon::call_node({options.rack_directory}, options.node_id, request, on_progress);
+  RACKPOOL_ASSIGN(client,
+                  daemon::Client::connect_to_node({options.rack_directory}, options.node_id));
+  auto reply = client.send_request(request, on_progress);
   display.finish_display(/*keeps_last_line=*/reply && !is_mount);
   RACKPOOL_ASSIGN(result, std::move(reply));
   if (!is_mount && result.at("uncached_page_count") != 0) {
@@ -111,7 +112,9 @@ Result<PulledImage> ImageRequest::send_request(const GlobalOptions& options,
                                         .environment = result.at("environment"),
                                         .working_directory = result.at("working_directory"),
                                         .user = result.at("user")},
-                     .root_directory = result.value("root", "")};
+                     .root_directory = result.value("root", ""),
+                     .lower_names = result.value("lower_names", std::vector<std::string>()),
+                     .connection = std::move(client)};
 }
 
 }  // namespace rackpool::cli

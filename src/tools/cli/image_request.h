@@ -1,6 +1,7 @@
 // What the commands that pull an image have in common.
 #pragma once
 
+#include "services/daemon/client.h"
 #include "services/registry/manifest.h"
 #include "tools/cli/command.h"
 
@@ -13,6 +14,10 @@ struct PulledImage {
   registry::RuntimeConfig runtime_config;
   // The read-only root, if the image was mounted.
   std::filesystem::path root_directory;
+  // TreeMounts::lower_names.
+  std::vector<std::string> lower_names;
+  // After `mount_for_container`, the node keeps the tree attached until this is reset.
+  std::optional<daemon::Client> connection;
 };
 
 enum class ImageAction {

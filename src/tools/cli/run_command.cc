@@ -4,13 +4,12 @@
 
 #include "services/container/container.h"
 #include "services/daemon/layout.h"
+#include "services/mount/layers/layer_mounts.h"
 #include "tools/cli/command.h"
 #include "tools/cli/image_request.h"
 
 namespace rackpool::cli {
 namespace {
-
-constexpr int kMaxAttachCount = 10;
 
 // Parses HOST_PATH:CONTAINER_PATH[:ro|:rw]. Only HOST_PATH may contain a colon.
 Result<mount::Volume> parse_volume(std::string_view text) {
@@ -64,29 +63,36 @@ class RunCommand : public Command {
     if (::geteuid() != 0) {
       return make_error(ErrorCode::access_denied, "running a container needs root");
     }
-    for (int attempt_count = 1;; ++attempt_count) {
-      RACKPOOL_ASSIGN(image, request_.send_request(options, ImageAction::mount_for_container));
-      container_.tree = mount::TreeLayout::parse_root(image.root_directory);
-      auto tree_lock = mount::lock_tree(container_.tree);
-      // `rackpool remove` has detached the tree since the reply.
-      if (has_error(tree_lock, ErrorCode::not_found) && attempt_count < kMaxAttachCount) continue;
-      RACKPOOL_TRY(tree_lock);
-      apply_image_config(image.runtime_config, options.trailing_arguments);
-      const auto node = daemon::RackLayout{options.rack_directory}.get_node(options.node_id);
-      return mount::run_container(node.get_containers_directory(), container_);
-    }
+    RACKPOOL_ASSIGN(image, request_.send_request(options, ImageAction::mount_for_container));
+    container_.tree = mount::TreeLayout::parse_root(image.root_directory);
+    container_.lower_names = image.lower_names;
+    const Result<FileDescriptor> tree_lock = mount::lock_tree(container_.tree);
+    RACKPOOL_TRY(tree_lock);
+    image.connection.reset();
+    apply_image_config(image.runtime_config, options.trailing_arguments);
+    const auto node = daemon::RackLayout{options.rack_directory}.get_node(options.node_id);
+    return mount::run_container(node.get_containers_directory(), container_);
   }
 
  private:
   void apply_image_config(registry::RuntimeConfig config, const std::vector<std::string>& command) {
     if (entrypoint_) {
-      config.entrypoint.assign(entrypoint_->empty() ? 0 : 1, *entrypoint_);
+      config.entrypoint = {*entrypoint_};
       config.command.clear();
     }
-    container_.arguments = std::move(config.entrypoint);
+    // As for containerd, one empty string means no entrypoint.
+    if (config.entrypoint != std::vector<std::string>{""}) container_.arguments = config.entrypoint;
     std::ranges::copy(command.empty() ? config.command : command,
                       std::back_inserter(container_.arguments));
-    container_.environment = std::move(config.environment);
+    for (const std::string& entry : config.environment) {
+      // As for containerd, a name without a value unsets the variable.
+      if (entry.find('=') == std::string::npos) {
+        std::erase_if(container_.environment,
+                      [&](const std::string& other) { return other.starts_with(entry + '='); });
+      } else {
+        container_.environment.push_back(entry);
+      }
+    }
     std::ranges::copy(environment_, std::back_inserter(container_.environment));
     container_.user = user_.value_or(config.user);
     container_.working_directory = working_directory_.value_or(config.working_directory);

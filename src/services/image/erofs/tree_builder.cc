@@ -5,6 +5,7 @@
 
 #include "core/base/errors.h"
 #include "services/image/format/erofs_format.h"
+#include "services/image/format/file_tree.h"
 
 namespace rackpool::image {
 namespace {
@@ -63,7 +64,10 @@ Status TreeBuilder::write_table(std::size_t layer_index, int descriptor) const {
     file.first_page -= page_offsets_[file.layer_index];
   }
   const auto own_layers = std::span(layers_).first(roots.size()).last(is_merged ? roots.size() : 1);
-  const TreeSummary summary{compute_identity(layer_index, image),
+  std::vector<Digest> diff_ids;
+  for (const LayerTable& layer : std::span(layers_).first(roots.size()))
+    diff_ids.push_back(layer.summary.diff_id);
+  const TreeSummary summary{compute_layer_identity(diff_ids, to_bytes(image.metadata), image.files),
                             std::ranges::any_of(own_layers, has_32_bit_program) ? 1U : 0U};
   // overlayfs keeps a file's inode number across a copy-up only if its layer has a unique UUID.
   std::memcpy(&image.metadata[erofs::kSuperblockOffset + offsetof(erofs::Superblock, uuid)],
@@ -76,25 +80,6 @@ Status TreeBuilder::write_table(std::size_t layer_index, int descriptor) const {
   RACKPOOL_TRY(writer.append_records(TreeSection::pages, layers_[layer_index].shared.pages));
   RACKPOOL_TRY(writer.append_records(TreeSection::summary, std::array{summary}));
   return writer.finish();
-}
-
-Digest TreeBuilder::compute_identity(std::size_t layer_index, const ErofsImage& image) const {
-  registry::Hasher hasher;
-  const auto add_value = [&](const auto& value) {
-    hasher.update(std::as_bytes(std::span(&value, 1)));
-  };
-  const Digest& diff_id = layers_[layer_index].summary.diff_id;
-  add_value(diff_id);
-  // overlayfs takes no mount twice, so each repetition of a layer in a chain has its own.
-  add_value(std::ranges::count(std::span(layers_).first(layer_index), diff_id,
-                               [](const LayerTable& layer) { return layer.summary.diff_id; }));
-  add_value(image.metadata.size());
-  hasher.update(to_bytes(image.metadata));
-  for (const FileRecord& file : image.files) {
-    add_value(layers_[file.layer_index].summary.diff_id);
-    add_value(std::array<std::uint32_t, 2>{file.first_page, file.page_offset});
-  }
-  return hasher.finish();
 }
 
 }  // namespace rackpool::image

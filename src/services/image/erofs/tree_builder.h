@@ -17,8 +17,6 @@ class TreeBuilder {
   [[nodiscard]] Status write_table(std::size_t layer_index, int descriptor) const;
 
  private:
-  [[nodiscard]] Digest compute_identity(std::size_t layer_index, const ErofsImage& image) const;
-
   const ImageLimits& limits_;
   LayerStack stack_;
   std::vector<LayerTable> layers_;

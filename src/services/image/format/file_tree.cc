@@ -11,6 +11,28 @@ namespace rackpool::image {
 using erofs::count_blocks;
 using erofs::kBlockBytes;
 
+Digest compute_layer_identity(std::span<const Digest> diff_ids, Bytes metadata,
+                              std::span<const FileRecord> files) {
+  constexpr std::size_t kUuidOffset = erofs::kSuperblockOffset + offsetof(erofs::Superblock, uuid);
+  constexpr std::array<std::byte, sizeof(erofs::Superblock::uuid)> kNullUuid{};
+  registry::Hasher hasher;
+  const auto add_value = [&](const auto& value) {
+    hasher.update(std::as_bytes(std::span(&value, 1)));
+  };
+  add_value(diff_ids.back());
+  // overlayfs takes no mount twice, so each repetition of a layer in a chain has its own.
+  add_value(std::ranges::count(diff_ids, diff_ids.back()) - 1);
+  add_value(metadata.size());
+  hasher.update(metadata.first(kUuidOffset));
+  add_value(kNullUuid);
+  hasher.update(metadata.subspan(kUuidOffset + kNullUuid.size()));
+  for (const FileRecord& file : files) {
+    add_value(file.layer_index < diff_ids.size() ? diff_ids[file.layer_index] : Digest());
+    add_value(std::array<std::uint32_t, 2>{file.first_page, file.page_offset});
+  }
+  return hasher.finish();
+}
+
 Result<LayerTree> LayerTree::parse(Bytes table) {
   RACKPOOL_ASSIGN(sections, TableSections::parse(table));
   LayerTree tree;
@@ -19,7 +41,7 @@ Result<LayerTree> LayerTree::parse(Bytes table) {
   sections.get_records(TreeSection::directories, tree.directories_);
   sections.get_records(TreeSection::pages, tree.pages_);
   sections.get_records(TreeSection::summary, tree.summary_);
-  if (tree.summary_.size() != 1 || tree.metadata_.empty()) {
+  if (tree.summary_.size() != 1 || tree.metadata_.size() < kBlockBytes) {
     return make_error(ErrorCode::corrupt, "a tree table lacks its summary or its metadata");
   }
   return tree;

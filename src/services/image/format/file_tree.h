@@ -25,6 +25,11 @@ struct PageSlice {
   MutableBytes output;
 };
 
+// Returns TreeSummary::identity of the last layer of `diff_ids`, whose image has `metadata` and
+// `files`. The superblock's UUID does not count, because it is derived from the result.
+[[nodiscard]] Digest compute_layer_identity(std::span<const Digest> diff_ids, Bytes metadata,
+                                            std::span<const FileRecord> files);
+
 // A mapped tree table. Copies are cheap. Thread-safe.
 class LayerTree {
  public:

@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <numeric>
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
@@ -25,9 +26,10 @@ constexpr auto kKeeperTimeout = std::chrono::seconds(10);
 // The keeper cannot sleep on the device, because each request would wake it.
 constexpr auto kAbortCheckInterval = std::chrono::seconds(1);
 
-// The keeper's only message: its pid, with the device and the journal as SCM_RIGHTS.
+// The keeper's only message: its pid, with the device, the journal and the namespaces as
+// SCM_RIGHTS.
 struct KeeperMessage {
-  using Descriptors = std::array<int, 2>;
+  using Descriptors = std::array<int, 4>;
 
   KeeperMessage() = default;
   KeeperMessage(const KeeperMessage&) = delete;
@@ -58,20 +60,15 @@ FileDescriptor open_socket(const fs::path& directory, decltype(&::connect) opera
   return socket;
 }
 
-void send_descriptors(const FileDescriptor& connection, const MountDescriptors& descriptors) {
+void send_descriptors(const FileDescriptor& connection) {
   KeeperMessage message;
   message.pid = ::getpid();
-  const KeeperMessage::Descriptors numbers{descriptors.device.get(), descriptors.journal.get()};
+  KeeperMessage::Descriptors numbers{};
+  std::iota(numbers.begin(), numbers.end(), kFirstInheritedDescriptor + 1);
   cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
   *rights = {CMSG_LEN(sizeof numbers), SOL_SOCKET, SCM_RIGHTS};
   std::memcpy(CMSG_DATA(rights), numbers.data(), sizeof numbers);
   ::sendmsg(connection.get(), &message.header, MSG_NOSIGNAL);
-}
-
-Status remove_subdirectory_mounts(const fs::path& directory) {
-  std::error_code error;
-  const fs::directory_iterator entries(directory, error);
-  return remove_mount_points(std::vector<fs::path>(begin(entries), end(entries)));
 }
 
 }  // namespace
@@ -82,17 +79,20 @@ bool MountDescriptors::is_aborted() const {
 }
 
 Result<Keeper> start_keeper(const fs::path& program, const fs::path& directory,
-                            const MountDescriptors& descriptors) {
+                            const MountDescriptors& descriptors,
+                            const MountNamespaces& namespaces) {
   ::unlink((directory / kKeeperSocketName).c_str());
   const FileDescriptor listener = open_socket(directory, ::bind);
   if (!listener || ::listen(listener.get(), SOMAXCONN) != 0) {
     return make_system_error(concatenate("listen on ", directory / kKeeperSocketName));
   }
   // The argument only identifies the process in a listing.
-  RACKPOOL_ASSIGN(pid, spawn_process({program, directory},
-                                     {.is_detached = true,
-                                      .descriptors = {listener.get(), descriptors.device.get(),
-                                                      descriptors.journal.get()}}));
+  RACKPOOL_ASSIGN(
+      pid, spawn_process(
+               {program, directory},
+               {.is_detached = true,
+                .descriptors = {listener.get(), descriptors.device.get(), descriptors.journal.get(),
+                                namespaces.layers.get(), namespaces.empty.get()}}));
   return Keeper{pid, open_process(pid)};
 }
 
@@ -108,15 +108,30 @@ Result<std::optional<KeptMount>> connect_to_keeper(const fs::path& directory) {
   KeeperMessage message;
   // A keeper that exits resets the connections that it has not accepted.
   if (::recvmsg(connection.get(), &message.header, MSG_CMSG_CLOEXEC) <= 0) return std::nullopt;
-  KeeperMessage::Descriptors numbers{};
+  KeeperMessage::Descriptors numbers{-1, -1, -1, -1};
   const cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
-  if (rights == nullptr || rights->cmsg_len != CMSG_LEN(sizeof numbers)) {
-    return make_error(ErrorCode::io_error,
-                      concatenate("cannot receive the descriptors of ", directory));
-  }
-  std::memcpy(numbers.data(), CMSG_DATA(rights), sizeof numbers);
-  return KeptMount{{message.pid, open_process(message.pid)},
-                   {FileDescriptor(numbers[0]), FileDescriptor(numbers[1])}};
+  if (rights != nullptr)
+    std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
+  KeptMount mount{{message.pid, open_process(message.pid)},
+                  {FileDescriptor(numbers[2]), FileDescriptor(numbers[3])},
+                  {FileDescriptor(numbers[0]), FileDescriptor(numbers[1])}};
+  if (mount.descriptors.journal && (message.header.msg_flags & MSG_CTRUNC) == 0) return mount;
+  return make_error(ErrorCode::io_error,
+                    concatenate("cannot receive the descriptors of ", directory));
+}
+
+Result<MountNamespaces> receive_namespaces(const fs::path& directory) {
+  RACKPOOL_ASSIGN(mount, connect_to_keeper(directory));
+  if (mount && mount->namespaces.layers) return std::move(mount->namespaces);
+  return make_error(ErrorCode::unavailable,
+                    concatenate("no keeper holds the mount namespaces of ", directory));
+}
+
+void stop_keeper(const Keeper& keeper) {
+  if (!keeper.process) return;
+  ::kill(keeper.pid, SIGKILL);
+  std::ignore = wait_until_readable(keeper.process, kKeeperTimeout);
+  ::waitpid(keeper.pid, nullptr, WNOHANG);
 }
 
 void run_keeper() {
@@ -125,26 +140,23 @@ void run_keeper() {
                                      FileDescriptor(kFirstInheritedDescriptor + 2)};
   while (!descriptors.is_aborted()) {
     if (!wait_until_readable(listener, kAbortCheckInterval)) continue;
-    send_descriptors(FileDescriptor(::accept(listener.get(), nullptr, nullptr)), descriptors);
+    send_descriptors(FileDescriptor(::accept(listener.get(), nullptr, nullptr)));
   }
 }
 
 Status remove_mount(const fs::path& directory) {
   if (::access(directory.c_str(), F_OK) != 0) return {};
-  {
-    RACKPOOL_ASSIGN(mount, connect_to_keeper(directory));
-    if (mount && mount->keeper.process) {
-      ::kill(mount->keeper.pid, SIGKILL);
-      std::ignore = wait_until_readable(mount->keeper.process, kKeeperTimeout);
-      ::waitpid(mount->keeper.pid, nullptr, WNOHANG);
-    }
-  }  // The last descriptor closes here, which aborts the mount.
-  RACKPOOL_TRY(remove_mount_points(std::array{directory / kImagesName}));
+  RACKPOOL_ASSIGN(mount, connect_to_keeper(directory));
+  if (mount) {
+    stop_keeper(mount->keeper);
+    mount->descriptors = {};  // The last descriptor closes here, which aborts the mount.
+  }
+  RACKPOOL_TRY(remove_mount_points(directory, std::array{std::string(kImagesName)}));
   ::unlink((directory / kLoopMarkerName).c_str());
   // Version 0.1.0 had its FUSE mount here.
   ::umount2((directory / kRootsName).c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
-  RACKPOOL_TRY(remove_subdirectory_mounts(directory / kRootsName));
-  return remove_subdirectory_mounts(directory / kLayersName);
+  RACKPOOL_TRY(remove_mount_points(directory, list_mount_points(directory)));
+  return mount ? empty_layer_namespace(mount->namespaces.layers) : Status{};
 }
 
 }  // namespace rackpool::mount

@@ -1,13 +1,12 @@
-// The keeper is a process that holds a mount's descriptors, so that the kernel does not abort the
-// mount when its server dies. It gives them to each process that connects to its socket, and it
-// exits when the mount is gone.
+// The keeper is a process that holds a mount's descriptors and namespaces, so that the kernel does
+// not abort the mount when its server dies. It gives them to each process that connects to its
+// socket, and it exits when the mount is gone.
 #pragma once
 
 #include <filesystem>
 #include <optional>
 
-#include "core/base/file_descriptor.h"
-#include "rackpool/result.h"
+#include "services/mount/layers/mount_namespaces.h"
 
 namespace rackpool::mount {
 
@@ -28,6 +27,8 @@ struct Keeper {
 
 struct KeptMount {
   Keeper keeper;
+  // A keeper of version 0.1 has none. They are closed after `descriptors`.
+  MountNamespaces namespaces;
   MountDescriptors descriptors;
 };
 
@@ -36,17 +37,24 @@ struct KeptMount {
 // The caller reaps the keeper if that ends first.
 [[nodiscard]] Result<Keeper> start_keeper(const std::filesystem::path& program,
                                           const std::filesystem::path& directory,
-                                          const MountDescriptors& descriptors);
+                                          const MountDescriptors& descriptors,
+                                          const MountNamespaces& namespaces);
 
 // Returns nullopt if no keeper is running.
 [[nodiscard]] Result<std::optional<KeptMount>> connect_to_keeper(
     const std::filesystem::path& directory);
 
+[[nodiscard]] Result<MountNamespaces> receive_namespaces(const std::filesystem::path& directory);
+
+// Kills the keeper, and waits for its end.
+void stop_keeper(const Keeper& keeper);
+
 // The keeper program's main loop, on the descriptors that it inherited from `start_keeper`.
 void run_keeper();
 
 // Other modes of the keeper's program. The directory follows each of these arguments, and then the
-// mode's operands. The first takes a tree's name.
+// mode's operands. They inherit the layer namespace, and then a file for an error message. The
+// first takes a tree's name and its lower names.
 inline constexpr const char* kMountArgument = "--mount";
 // Takes the parameters of mount_mapped_layers.
 inline constexpr const char* kMapIdsArgument = "--map-ids";

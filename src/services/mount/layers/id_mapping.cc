@@ -67,7 +67,7 @@ Result<IdMap> IdMap::parse(std::string_view text) {
 }
 
 Status mount_mapped_layers(const std::string& prefix, std::string_view user_lines,
-                           std::string_view group_lines, std::span<char* const> sources) {
+                           std::string_view group_lines, std::span<const std::string> sources) {
   RACKPOOL_ASSIGN(user_namespace, create_user_namespace(user_lines, group_lines));
   mount_attr attributes{.attr_set = MOUNT_ATTR_IDMAP | MOUNT_ATTR_RDONLY,
                         .propagation = MS_PRIVATE,
@@ -76,12 +76,11 @@ Status mount_mapped_layers(const std::string& prefix, std::string_view user_line
     const std::filesystem::path target = get_mapped_path(prefix, index);
     RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(target));
     if (is_mounted) continue;
-    const FileDescriptor copy(::open_tree(AT_FDCWD, sources[index], OPEN_TREE_CLONE));
-    if (!copy ||
-        ::mount_setattr(copy.get(), "", AT_EMPTY_PATH, &attributes, sizeof attributes) != 0 ||
-        ::move_mount(copy.get(), "", AT_FDCWD, target.c_str(), MOVE_MOUNT_F_EMPTY_PATH) != 0) {
+    RACKPOOL_ASSIGN(clone, clone_mount(sources[index]));
+    if (::mount_setattr(clone.get(), "", AT_EMPTY_PATH, &attributes, sizeof attributes) != 0) {
       return make_system_error(concatenate("make an id-mapped mount of ", sources[index]));
     }
+    RACKPOOL_TRY(attach_mount(clone, target));
   }
   return {};
 }

@@ -30,6 +30,6 @@ struct IdMap {
 // functions of layer_mounts.h, it is not for the process that serves the images.
 [[nodiscard]] Status mount_mapped_layers(const std::string& prefix, std::string_view user_lines,
                                          std::string_view group_lines,
-                                         std::span<char* const> sources);
+                                         std::span<const std::string> sources);
 
 }  // namespace rackpool::mount

@@ -9,7 +9,6 @@
 #include <fstream>
 
 #include "core/base/errors.h"
-#include "core/base/file_descriptor.h"
 #include "core/base/parallel.h"
 
 namespace rackpool::mount {
@@ -17,8 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Has a line "<number> <identity> <has_32_bit_program>" for each layer.
-constexpr const char* kLayerListName = "layers";
 constexpr std::size_t kMountThreadCount = 4;
 // An unmount sleeps for an RCU grace period.
 constexpr std::size_t kUnmountThreadCount = 32;
@@ -45,9 +42,11 @@ Status mount_through_loop_device(const fs::path& image, const fs::path& target) 
   return make_system_error(concatenate("mount ", image, " through a loop device"));
 }
 
-Status mount_layer(const fs::path& directory, const std::string& name) {
-  const fs::path image = directory / kImagesName / name;
-  const fs::path target = directory / kLayersName / name;
+// The working directory is MountOptions::directory of the host, and the root is the layer
+// namespace's.
+Status mount_layer(const std::string& name) {
+  const fs::path image = fs::path(kImagesName) / name;
+  const fs::path target = fs::path("/") / kLayersName / name;
   RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(target));
   // Without `directio`, the kernel would cache each byte for the image as well as for its file.
   if (is_mounted ||
@@ -56,7 +55,7 @@ Status mount_layer(const fs::path& directory, const std::string& name) {
   }
   // Before Linux 6.12, EROFS knows no such option and needs a block device.
   if (errno == EINVAL || errno == ENOTBLK) {
-    const std::ofstream marker(directory / kLoopMarkerName);
+    const std::ofstream marker(kLoopMarkerName);
     return mount_through_loop_device(image, target);
   }
   return make_system_error(concatenate("mount ", image, " (the kernel needs EROFS)"));
@@ -73,79 +72,79 @@ Status remove_mount_point(const fs::path& path) {
 
 }  // namespace
 
+Result<FileDescriptor> lock_tree(const TreeLayout& tree) {
+  const fs::path path = tree.get_record();
+  FileDescriptor record(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (record && ::flock(record.get(), LOCK_SH) == 0 && ::access(path.c_str(), F_OK) == 0) {
+    return record;
+  }
+  return make_system_error(concatenate("lock ", path));
+}
+
+bool is_mount_root(const fs::path& path) {
+  struct statx status{};
+  return ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 Result<bool> prepare_mount_point(const fs::path& path) {
   if (::mkdir(path.c_str(), 0755) == 0) return false;
-  struct statx status{};
-  if (errno != EEXIST || ::statx(AT_FDCWD, path.c_str(), 0, 0, &status) != 0) {
-    return make_system_error(concatenate("create ", path));
+  if (errno == EEXIST) return is_mount_root(path);
+  return make_system_error(concatenate("create ", path));
+}
+
+std::vector<std::string> list_mount_points(const fs::path& directory) {
+  std::vector<std::string> paths;
+  for (const char* parent : {kRootsName, kLayersName}) {
+    std::error_code error;
+    for (const fs::path& path : fs::directory_iterator(directory / parent, error)) {
+      paths.push_back(parent / path.filename());
+    }
   }
-  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  return paths;
 }
 
-Result<std::vector<LayerEntry>> read_layer_list(const TreeLayout& tree) {
-  const fs::path path = tree.get_record() / kLayerListName;
-  std::ifstream file(path);
-  std::vector<LayerEntry> layers;
-  for (LayerEntry layer; file >> layer.number >> layer.identity >> layer.has_32_bit_program;)
-    layers.push_back(layer);
-  if (!file.eof()) return make_system_error(concatenate("read ", path));
-  return layers;
-}
-
-Status write_layer_list(const TreeLayout& tree, std::span<const LayerEntry> layers) {
-  const fs::path path = tree.get_record() / kLayerListName;
-  const std::string temporary_path = path.native() + ".new";
-  std::ofstream file(temporary_path);
-  for (const LayerEntry& layer : layers)
-    file << layer.number << ' ' << layer.identity << ' ' << layer.has_32_bit_program << '\n';
-  if (file.flush() && ::rename(temporary_path.c_str(), path.c_str()) == 0) return {};
-  return make_system_error(concatenate("write ", path));
-}
-
-Result<OverlayPlan> plan_overlay(const TreeLayout& tree) {
-  RACKPOOL_ASSIGN(layers, read_layer_list(tree));
-  // `xino` gives every file the overlay's st_dev, and directories a constant st_ino, as if all
-  // layers were on one file system. It puts the layer in the high bits of st_ino, with which a
-  // 32-bit program's stat and getdents fail.
-  OverlayPlan plan{.inode_option = "xino=on"};
-  for (const LayerEntry& layer : layers) {
-    plan.lower_names.push_back(std::to_string(layer.number));
-    if (layer.has_32_bit_program) plan.inode_option = "xino=off";
-  }
-  plan.lower_names.push_back(tree.get_marker_name());
-  return plan;
-}
-
-Status mount_overlay(const TreeLayout& tree, const fs::path& layers_path, const fs::path& target,
+Status mount_overlay(std::span<const std::string> lower_names, const fs::path& target,
                      unsigned long flags, std::string_view options) {
-  RACKPOOL_ASSIGN(plan, plan_overlay(tree));
-  std::string text = concatenate(options, ',', plan.inode_option, ",lowerdir=");
-  for (const std::string& name : plan.lower_names) text += (layers_path / name).native() + ':';
+  std::string text = concatenate(options, ',', kInodeOption, ",lowerdir=");
+  for (const std::string& name : lower_names) text += concatenate(kLayersName, '/', name, ':');
   text.pop_back();
   if (::mount("overlay", target.c_str(), "overlay", flags, text.c_str()) == 0) return {};
   return make_system_error(concatenate("mount overlayfs on ", target));
 }
 
-Status mount_tree(const TreeLayout& tree) {
+Status mount_tree(const FileDescriptor& layer_namespace, const TreeLayout& tree,
+                  std::span<const std::string> lower_names) {
   // The lock excludes a mounting process that an earlier server has left behind.
   const FileDescriptor directory(::open(tree.directory.c_str(), O_RDONLY | O_CLOEXEC));
+  RACKPOOL_TRY(enter_namespace(layer_namespace));
   if (::flock(directory.get(), LOCK_EX) != 0 || ::fchdir(directory.get()) != 0) {
     return make_system_error(concatenate("enter ", tree.directory));
   }
-  RACKPOOL_ASSIGN(layers, read_layer_list(tree));
-  RACKPOOL_TRY(run_in_parallel(layers.size(), kMountThreadCount, [&](std::size_t index) {
-    return mount_layer(tree.directory, std::to_string(layers[index].number));
-  }));
-  RACKPOOL_TRY(prepare_mount_point(tree.get_layers_directory() / tree.get_marker_name()));
-  RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(tree.get_root()));
-  if (layers.empty() || is_mounted) return {};
-  return mount_overlay(tree, kLayersName, tree.get_root(), kReadOnlyFlags, "index=off");
+  RACKPOOL_TRY(run_in_parallel(lower_names.size() - 1, kMountThreadCount,
+                               [&](std::size_t index) { return mount_layer(lower_names[index]); }));
+  if (::chdir("/") != 0) return make_system_error("enter the root of the layer namespace");
+  const fs::path marker = fs::path(kLayersName) / lower_names.back();
+  const fs::path root = fs::path(kRootsName) / tree.name;
+  RACKPOOL_TRY(prepare_mount_point(marker));
+  RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(root));
+  if (is_mounted) return {};
+  if (lower_names.size() > 1) return mount_overlay(lower_names, root, kReadOnlyFlags, "index=off");
+  // A read-only overlay needs two layers.
+  RACKPOOL_ASSIGN(clone, clone_mount(marker));
+  return attach_mount(clone, root);
 }
 
-Status remove_mount_points(std::span<const fs::path> mount_points) {
-  return run_in_parallel(mount_points.size(), kUnmountThreadCount, [&](std::size_t index) {
-    return remove_mount_point(mount_points[index]);
+Status remove_mount_points(const fs::path& directory, std::span<const std::string> relative_paths) {
+  return run_in_parallel(relative_paths.size(), kUnmountThreadCount, [&](std::size_t index) {
+    return remove_mount_point(directory / relative_paths[index]);
   });
+}
+
+Status empty_layer_namespace(const FileDescriptor& layer_namespace) {
+  if (!layer_namespace) return {};
+  return run_in_namespace(layer_namespace,
+                          [] { return remove_mount_points("/", list_mount_points("/")); });
 }
 
 }  // namespace rackpool::mount

@@ -9,45 +9,41 @@
 #include <string>
 #include <vector>
 
-#include "rackpool/result.h"
 #include "services/mount/layers/mount_layout.h"
+#include "services/mount/layers/mount_namespaces.h"
 
 namespace rackpool::mount {
 
-// One layer in the record of a tree.
-struct LayerEntry {
-  std::uint64_t number = 0;
-  // LayerTree::get_identity in hexadecimal.
-  std::string identity;
-  bool has_32_bit_program = false;
-};
+// `xino` would put the layer into the high bits of st_ino. A program that keeps st_ino in a double
+// would then take different files for hard links of one, and a 32-bit program's stat would fail
+// (journal/inode-numbers.md).
+inline constexpr const char* kInodeOption = "xino=off";
 
-// The top layer is first.
-[[nodiscard]] Result<std::vector<LayerEntry>> read_layer_list(const TreeLayout& tree);
-[[nodiscard]] Status write_layer_list(const TreeLayout& tree, std::span<const LayerEntry> layers);
+// Returns a lock that keeps `tree` attached. Fails with `not_found` if it has been detached.
+[[nodiscard]] Result<FileDescriptor> lock_tree(const TreeLayout& tree);
 
-// What every overlay of one tree has in its mount options.
-struct OverlayPlan {
-  // Names in the layers directory, top layer first. The last is the tree's marker.
-  std::vector<std::string> lower_names;
-  std::string inode_option;
-};
-
-[[nodiscard]] Result<OverlayPlan> plan_overlay(const TreeLayout& tree);
-
+[[nodiscard]] bool is_mount_root(const std::filesystem::path& path);
 // Creates the directory unless it exists, and returns whether something is mounted on it.
 [[nodiscard]] Result<bool> prepare_mount_point(const std::filesystem::path& path);
+// Returns the entries of the subdirectories kRootsName and kLayersName, relative to `directory`.
+[[nodiscard]] std::vector<std::string> list_mount_points(const std::filesystem::path& directory);
 
-// Mounts an overlay of `tree` on `target`. `layers_path` leads to the tree's layers directory, and
-// has no character that a mount option would have to escape. `options` are further mount options.
-[[nodiscard]] Status mount_overlay(const TreeLayout& tree, const std::filesystem::path& layers_path,
+// Mounts an overlay on `target`. `lower_names` are in kLayersName of the working directory, so that
+// no character needs escaping. `options` are further mount options.
+[[nodiscard]] Status mount_overlay(std::span<const std::string> lower_names,
                                    const std::filesystem::path& target, unsigned long flags,
                                    std::string_view options);
 
-// Mounts the layers and the root, as far as they are not mounted. It changes the working directory.
-[[nodiscard]] Status mount_tree(const TreeLayout& tree);
+// Moves this process to `layer_namespace`, and mounts the layers and the root there, as far as they
+// are not mounted.
+[[nodiscard]] Status mount_tree(const FileDescriptor& layer_namespace, const TreeLayout& tree,
+                                std::span<const std::string> lower_names);
 
-// Unmounts and removes each of `mount_points` that exists. Open files stay usable.
-[[nodiscard]] Status remove_mount_points(std::span<const std::filesystem::path> mount_points);
+// Unmounts and removes each of `relative_paths` that exists in `directory`. Open files stay usable.
+[[nodiscard]] Status remove_mount_points(const std::filesystem::path& directory,
+                                         std::span<const std::string> relative_paths);
+
+// Does that for all layers and roots of `layer_namespace`, if that is open.
+[[nodiscard]] Status empty_layer_namespace(const FileDescriptor& layer_namespace);
 
 }  // namespace rackpool::mount

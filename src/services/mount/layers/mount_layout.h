@@ -8,7 +8,8 @@ namespace rackpool::mount {
 inline constexpr const char* kKeeperSocketName = "keeper.sock";
 // The FUSE mount. It has one file for each layer, which is that layer's EROFS image.
 inline constexpr const char* kImagesName = "images";
-// Has the EROFS mount of each layer, and the marker of each tree.
+// Has the EROFS mount of each layer, and the marker of each tree. This directory and kRootsName are
+// complete only in the root of the layer namespace. The host has copies of some mounts.
 inline constexpr const char* kLayersName = "layers";
 // Starts the name of a tree's marker, an empty directory. Every overlay of the tree has it as the
 // bottom layer, which identifies the overlay's tree in a mount table.
@@ -23,7 +24,7 @@ inline constexpr const char* kRecordsName = "trees";
 
 // The paths of one attached tree.
 struct TreeLayout {
-  // `root` is what MountServer::attach has returned.
+  // `root` is a result of `get_root`.
   [[nodiscard]] static TreeLayout parse_root(const std::filesystem::path& root) {
     return {root.parent_path().parent_path(), root.filename()};
   }

@@ -1,9 +1,8 @@
 #include "services/mount/layers/mount_table.h"
 
-#include <fstream>
-
 #include "core/base/errors.h"
 #include "core/base/units.h"
+#include "services/mount/layers/process_mounts.h"
 
 namespace rackpool::mount {
 namespace {
@@ -13,14 +12,10 @@ namespace fs = std::filesystem;
 // Far shorter than the kernel takes to reuse a thread id.
 constexpr auto kRootCacheDuration = std::chrono::milliseconds(100);
 
-// Returns the bottom layer of the overlay on a line of mountinfo, or an empty path.
-fs::path parse_bottom_layer(std::string_view line) {
-  constexpr std::string_view kOption = ",lowerdir=";
-  const std::size_t start = line.rfind(kOption);
-  if (start == std::string_view::npos) return {};
-  line.remove_prefix(start + kOption.size());
-  line = line.substr(0, line.find(','));
-  return line.substr(line.rfind(':') + 1);
+// Returns an empty path unless `mount` is an overlay.
+fs::path get_bottom_layer(const MountEntry& mount) {
+  const std::string layers = mount.get_option("lowerdir");
+  return layers.substr(layers.rfind(':') + 1);
 }
 
 // Returns 0 unless `layer` is a marker.
@@ -41,26 +36,22 @@ ContainerRoot ContainerRootCache::find_root(pid_t thread_id) {
     }
     if (const auto entry = roots_.find(thread_id); entry != roots_.end()) return entry->second;
   }
-  // A container's root is its first mount.
-  std::string line;
-  std::getline(std::ifstream(concatenate("/proc/", thread_id, "/mountinfo")), line);
-  const ContainerRoot root{parse_tree_number(parse_bottom_layer(line)),
-                           std::hash<std::string>()(line)};
+  const MountEntry mount = read_root_mount(concatenate("/proc/", thread_id));
+  const ContainerRoot root{parse_tree_number(get_bottom_layer(mount)),
+                           std::hash<std::string>()(mount.options)};
   const std::scoped_lock lock(mutex_);
   return roots_[thread_id] = root;
 }
 
 std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {
   std::set<std::uint64_t> numbers;
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
+  for (const MountEntry& mount : read_process_mounts("/proc/self")) {
     // containerd shortens the paths of many layers and replaces those of id-mapped ones, so a
     // marker counts unless it is evidently another node's, or that of the tree's own root.
-    const fs::path layer = parse_bottom_layer(line);
+    const fs::path layer = get_bottom_layer(mount);
     const fs::path parent = layer.parent_path();
     const bool is_foreign = layer.is_absolute() && parent.filename() == kLayersName &&
-                            parent.parent_path() != directory &&
-                            parent.native().find('\\') == std::string::npos;
+                            parent.parent_path() != directory;
     if (!is_foreign && parent != kLayersName) numbers.insert(parse_tree_number(layer));
   }
   return numbers;

@@ -1,11 +1,7 @@
-// The mounts that a process sees.
+// The mounts that a process sees. No function here accesses a mount.
 #pragma once
 
-#include <mntent.h>
-
-#include <climits>
 #include <filesystem>
-#include <memory>
 #include <string>
 #include <vector>
 
@@ -14,22 +10,17 @@ namespace rackpool::mount {
 struct MountEntry {
   std::string mount_point;
   std::string options;
+
+  // Returns the value of the option `name`, or an empty string.
+  [[nodiscard]] std::string get_option(const std::string& name) const;
 };
 
-// `process_directory` is /proc/PID. Returns the oldest mount first, and none if the process has
-// exited.
-[[nodiscard]] inline std::vector<MountEntry> read_process_mounts(
-    const std::filesystem::path& process_directory) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(
-      ::setmntent((process_directory / "mounts").c_str(), "re"), ::endmntent);
-  std::vector<MountEntry> mounts;
-  mntent entry{};
-  // An overlay's line names each of its layers.
-  std::vector<char> line(32 * std::size_t{PATH_MAX});
-  while (table && ::getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
-    mounts.push_back({entry.mnt_dir, entry.mnt_opts});
-  }
-  return mounts;
-}
+// In both, `process_directory` is /proc/PID. A process that has exited has no mount.
+
+// Returns the oldest mount first.
+[[nodiscard]] std::vector<MountEntry> read_process_mounts(
+    const std::filesystem::path& process_directory);
+// Reads the table only up to the root, which is a container's first mount.
+[[nodiscard]] MountEntry read_root_mount(const std::filesystem::path& process_directory);
 
 }  // namespace rackpool::mount

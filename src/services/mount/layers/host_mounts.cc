@@ -1,0 +1,67 @@
+#include "services/mount/layers/host_mounts.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "core/base/errors.h"
+#include "services/mount/layers/layer_mounts.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+// So many mounts never expire. Each adds about 45 us to a start.
+constexpr std::size_t kRetainedLayerCount = 64;
+// The time that containerd has at least, from the snapshotter's reply to its mount.
+constexpr auto kOverlayTimeout = std::chrono::seconds(20);
+
+}  // namespace
+
+Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path& directory,
+                           const char* subdirectory, std::span<const std::string> names) {
+  std::map<std::string, FileDescriptor> clones;
+  for (const std::string& name : names) {
+    if (!is_mount_root(directory / subdirectory / name)) clones[name];
+  }
+  if (clones.empty()) return {};
+  RACKPOOL_TRY(run_in_namespace(layer_namespace, [&]() -> Status {
+    for (auto& entry : clones) {
+      RACKPOOL_ASSIGN(clone, clone_mount(fs::path(subdirectory) / entry.first));
+      entry.second = std::move(clone);
+    }
+    return {};
+  }));
+  for (const auto& [name, clone] : clones) {
+    RACKPOOL_TRY(prepare_mount_point(directory / subdirectory / name));
+    RACKPOOL_TRY(attach_mount(clone, directory / subdirectory / name));
+  }
+  return {};
+}
+
+bool HostLayers::remove_expired_layer(const FileDescriptor& other_namespace) {
+  if (use_times_.size() <= kRetainedLayerCount) return false;
+  const auto oldest =
+      std::ranges::min_element(use_times_, {}, [](const auto& entry) { return entry.second; });
+  if (std::chrono::steady_clock::now() < oldest->second + kOverlayTimeout) return false;
+  // After an unmount, a late overlay would take the empty mount point for the layer. An rmdir from
+  // another namespace removes the mount and its mount point in one step.
+  const FileDescriptor directory(::open(layers_directory_.c_str(), O_PATH | O_CLOEXEC));
+  const Status status = run_in_namespace(other_namespace, [&]() -> Status {
+    if (::unlinkat(directory.get(), oldest->first.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT) {
+      return {};
+    }
+    return make_system_error(concatenate("remove ", layers_directory_ / oldest->first));
+  });
+  if (status) {
+    use_times_.erase(oldest);
+  } else {
+    spdlog::warn(status.error().describe());
+    record_use(oldest->first);
+  }
+  return true;
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,42 @@
+// The copies of layers and roots in the host's mount namespace.
+//
+// Each mount there slows every start through containerd. containerd needs a layer only until it has
+// mounted its overlay, and asks the snapshotter again before each mount, so a layer's copy expires.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "core/base/runtime.h"
+#include "services/mount/layers/mount_namespaces.h"
+
+namespace rackpool::mount {
+
+// Mounts "/`subdirectory`/NAME" of `layer_namespace` on "`directory`/`subdirectory`/NAME", for each
+// of `names` that is not mounted there.
+[[nodiscard]] Status copy_mounts_to_host(const FileDescriptor& layer_namespace,
+                                         const std::filesystem::path& directory,
+                                         const char* subdirectory,
+                                         std::span<const std::string> names);
+
+// When each mount in the host's layers directory was last handed out. Not thread-safe.
+class HostLayers {
+ public:
+  explicit HostLayers(std::filesystem::path layers_directory)
+      : layers_directory_(std::move(layers_directory)) {}
+
+  void record_use(const std::string& name) { use_times_[name] = std::chrono::steady_clock::now(); }
+  // Call it before the layer is unmounted in its own namespace. The removal of the last mount of a
+  // layer waits for the server, so `remove_expired_layer` must never do that.
+  void forget_layer(const std::string& name) { use_times_.erase(name); }
+  // Removes the least recently used mount if it has expired, and returns whether it had.
+  // `other_namespace` is any mount namespace but the host's.
+  bool remove_expired_layer(const FileDescriptor& other_namespace);
+
+ private:
+  const std::filesystem::path layers_directory_;
+  std::map<std::string, TimePoint> use_times_;
+};
+
+}  // namespace rackpool::mount

@@ -1,0 +1,97 @@
+#include "services/mount/layers/mount_namespaces.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <future>
+
+#include "core/base/errors.h"
+#include "services/mount/layers/mount_layout.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+Status run_on_new_thread(const std::function<Status()>& function) try {
+  return std::async(std::launch::async, std::cref(function)).get();
+} catch (const std::system_error& error) {
+  return make_error(ErrorCode::io_error,
+                    concatenate("run a thread in a mount namespace: ", error.what()));
+}
+
+// Moves the calling thread to a copy of its mount namespace, and returns that.
+Result<FileDescriptor> enter_namespace_copy() {
+  if (::unshare(CLONE_NEWNS) == 0) {
+    FileDescriptor copy(::open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC));
+    if (copy) return copy;
+  }
+  return make_system_error("create a mount namespace (that needs root)");
+}
+
+// Replaces the calling thread's mounts with a new tmpfs, which it first mounts on `directory`.
+Status replace_root(const fs::path& directory) {
+  RACKPOOL_TRY(make_mounts_private("/"));
+  if (::mount("rackpool", directory.c_str(), "tmpfs", 0, "mode=700") != 0 ||
+      ::chdir(directory.c_str()) != 0 || ::mkdir(kLayersName, 0700) != 0 ||
+      ::mkdir(kRootsName, 0700) != 0) {
+    return make_system_error(concatenate("mount a tmpfs on ", directory));
+  }
+  for (const fs::path path : {"/dev", "/proc", "/sys"}) {
+    if (::mkdir(path.filename().c_str(), 0700) != 0 ||
+        ::mount(path.c_str(), path.filename().c_str(), nullptr, MS_BIND, nullptr) != 0) {
+      return make_system_error(concatenate("bind-mount ", path));
+    }
+  }
+  if (::syscall(SYS_pivot_root, ".", ".") == 0 && ::umount2(".", MNT_DETACH) == 0) return {};
+  return make_system_error("replace the root of a mount namespace");
+}
+
+}  // namespace
+
+Result<MountNamespaces> create_mount_namespaces(const fs::path& directory) {
+  MountNamespaces namespaces;
+  RACKPOOL_TRY(run_on_new_thread([&]() -> Status {
+    RACKPOOL_ASSIGN(empty, enter_namespace_copy());
+    RACKPOOL_TRY(replace_root(directory));
+    RACKPOOL_ASSIGN(layers, enter_namespace_copy());
+    namespaces = {std::move(layers), std::move(empty)};
+    return {};
+  }));
+  return namespaces;
+}
+
+Status enter_namespace(const FileDescriptor& mount_namespace) {
+  if (::unshare(CLONE_FS) == 0 && ::setns(mount_namespace.get(), CLONE_NEWNS) == 0) return {};
+  return make_system_error("enter a mount namespace of the node");
+}
+
+Status run_in_namespace(const FileDescriptor& mount_namespace,
+                        const std::function<Status()>& function) {
+  return run_on_new_thread([&] { return enter_namespace(mount_namespace).and_then(function); });
+}
+
+Result<FileDescriptor> clone_mount(const fs::path& path, bool is_recursive) {
+  FileDescriptor clone(
+      ::open_tree(AT_FDCWD, path.c_str(),
+                  OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | (is_recursive ? AT_RECURSIVE : 0)));
+  if (clone) return clone;
+  return make_system_error(concatenate("clone the mount of ", path));
+}
+
+Status attach_mount(const FileDescriptor& clone, const fs::path& target) {
+  if (::move_mount(clone.get(), "", AT_FDCWD, target.c_str(), MOVE_MOUNT_F_EMPTY_PATH) == 0) {
+    return {};
+  }
+  return make_system_error(concatenate("attach a mount to ", target));
+}
+
+Status make_mounts_private(const fs::path& path) {
+  if (::mount(nullptr, path.c_str(), nullptr, MS_REC | MS_PRIVATE, nullptr) == 0) return {};
+  return make_system_error(concatenate("make the mounts under ", path, " private"));
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,55 @@
+#include "services/mount/layers/process_mounts.h"
+
+#include <mntent.h>
+
+#include <climits>
+#include <memory>
+#include <optional>
+
+namespace rackpool::mount {
+namespace {
+
+class MountTableReader {
+ public:
+  explicit MountTableReader(const std::filesystem::path& process_directory)
+      : table_(::setmntent((process_directory / "mounts").c_str(), "re"), ::endmntent) {}
+
+  std::optional<MountEntry> read_entry() {
+    mntent entry{};
+    if (!table_ || ::getmntent_r(table_.get(), &entry, line_.data(), line_.size()) == nullptr) {
+      return std::nullopt;
+    }
+    return MountEntry{entry.mnt_dir, entry.mnt_opts};
+  }
+
+ private:
+  const std::unique_ptr<FILE, int (*)(FILE*)> table_;
+  // An overlay's line names each of its layers.
+  std::vector<char> line_ = std::vector<char>(32 * std::size_t{PATH_MAX});
+};
+
+}  // namespace
+
+std::string MountEntry::get_option(const std::string& name) const {
+  const std::size_t option_start = options.find("," + name + "=");
+  if (option_start == std::string::npos) return {};
+  const std::size_t start = option_start + name.size() + 2;
+  return options.substr(start, options.find(',', start) - start);
+}
+
+std::vector<MountEntry> read_process_mounts(const std::filesystem::path& process_directory) {
+  MountTableReader reader(process_directory);
+  std::vector<MountEntry> mounts;
+  while (auto mount = reader.read_entry()) mounts.push_back(std::move(*mount));
+  return mounts;
+}
+
+MountEntry read_root_mount(const std::filesystem::path& process_directory) {
+  MountTableReader reader(process_directory);
+  while (auto mount = reader.read_entry()) {
+    if (mount->mount_point == "/") return std::move(*mount);
+  }
+  return {};
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,85 @@
+#include "services/mount/manifest_check.h"
+
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+#include <bit>
+
+#include "core/base/parallel.h"
+
+namespace rackpool::mount {
+namespace {
+
+using image::Digest;
+
+constexpr std::size_t kHashThreadCount = 4;
+
+tl::unexpected<Error> make_mismatch_error(const TreeKey& key, std::string_view cause) {
+  return make_error(ErrorCode::corrupt,
+                    concatenate("the layers of chain ", key.chain_id.to_string(),
+                                " do not match the image's manifest: ", cause));
+}
+
+Status check_diff_ids(const image::Chain& chain, const TreeKey& key) {
+  const std::vector<Digest> diff_ids = chain.list_diff_ids();
+  Digest chain_id = diff_ids.empty() ? registry::compute_digest({}) : diff_ids.front();
+  for (std::size_t index = 1; index < diff_ids.size(); ++index) {
+    chain_id = registry::compute_chain_id(chain_id, diff_ids[index]);
+  }
+  if (chain.get_tenant() == key.tenant && chain_id == key.chain_id &&
+      chain.get_tree().layers.size() == diff_ids.size()) {
+    return {};
+  }
+  return make_mismatch_error(key, "the node's record has other layers or another tenant");
+}
+
+// A layer's UUID is the start of its identity, and f_fsid is the XOR of the UUID's halves. Before
+// Linux 6.10, f_fsid is the block device's number, which identifies no layer.
+bool is_mount_of_layer(const std::filesystem::path& path, const Digest& identity) {
+  struct statfs file_system{};
+  if (::statfs(path.c_str(), &file_system) != 0 || file_system.f_type != EROFS_SUPER_MAGIC_V1) {
+    return false;
+  }
+  const auto file_system_id = std::bit_cast<std::uint64_t>(file_system.f_fsid);
+  const auto words = std::bit_cast<std::array<std::uint64_t, 4>>(identity.bytes);
+  struct stat root{};
+  return file_system_id == (words[0] ^ words[1]) ||
+         (::stat(path.c_str(), &root) == 0 && file_system_id == root.st_dev);
+}
+
+}  // namespace
+
+Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key) {
+  RACKPOOL_ASSIGN(chain, store.open_chain(key.tenant, key.chain_id));
+  RACKPOOL_TRY(check_diff_ids(chain, key));
+  const std::vector<Digest> diff_ids = chain.list_diff_ids();
+  RACKPOOL_TRY(run_in_parallel(diff_ids.size(), kHashThreadCount, [&](std::size_t index) -> Status {
+    const image::LayerTree& layer = chain.get_tree().layers[index];
+    if (image::compute_layer_identity(std::span(diff_ids).first(index + 1), layer.get_metadata(),
+                                      layer.get_files()) == layer.get_identity()) {
+      return {};
+    }
+    return make_mismatch_error(key, concatenate("table ", index, " is that of another layer"));
+  }));
+  return std::move(chain);
+}
+
+Status check_mounted_layers(const image::Chain& chain, const TreeKey& key,
+                            const std::filesystem::path& layers_directory,
+                            std::span<const std::string> lower_names) {
+  RACKPOOL_TRY(check_diff_ids(chain, key));
+  const std::vector<std::uint32_t> indexes = chain.get_tree().list_mounted_layers();
+  if (lower_names.size() != indexes.size() + 1 || !lower_names.back().starts_with(kMarkerPrefix)) {
+    return make_mismatch_error(key, concatenate("the overlay has ", lower_names.size(), " layers"));
+  }
+  for (auto name = lower_names.begin(); const std::uint32_t index : indexes) {
+    if (!is_mount_of_layer(layers_directory / *name++,
+                           chain.get_tree().layers[index].get_identity())) {
+      return make_mismatch_error(key, concatenate("layer ", index, " has another file system"));
+    }
+  }
+  return {};
+}
+
+}  // namespace rackpool::mount

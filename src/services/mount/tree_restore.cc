@@ -1,0 +1,59 @@
+#include "services/mount/tree_restore.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "core/base/errors.h"
+#include "core/base/units.h"
+#include "services/mount/manifest_check.h"
+
+namespace rackpool::mount {
+namespace {
+
+Status restore_tree(image::Store& store, const std::filesystem::path& record_path,
+                    std::set<TreeKey>& restored_keys, RestoredTrees& restored) {
+  RACKPOOL_ASSIGN(number, parse_integer<std::uint64_t>(record_path.filename().native()));
+  const TreeRecord record(record_path);
+  const std::vector<LayerEntry> entries = record.read_layers();
+  restored.end_number = std::max(restored.end_number, number + 1);
+  for (const LayerEntry& entry : entries) {
+    restored.end_number = std::max(restored.end_number, entry.number + 1);
+  }
+  RACKPOOL_ASSIGN(key, record.read_key());
+  if (!restored_keys.insert(key).second) {
+    return make_error(ErrorCode::corrupt, "its chain has another tree");
+  }
+  RACKPOOL_ASSIGN(chain, open_checked_chain(store, key));
+  Tree tree{number, key.tenant, std::move(chain)};
+  const image::FileTree& files = tree.chain.get_tree();
+  const std::vector<std::uint32_t> indexes = files.list_mounted_layers();
+  const auto get_identity = [&](auto index) { return files.layers[index].get_identity().to_hex(); };
+  if (!std::ranges::equal(indexes, entries, {}, get_identity, &LayerEntry::identity)) {
+    restored.unnumbered_trees.push_back(std::move(tree));
+    return {};
+  }
+  tree.layer_numbers.resize(files.layers.size());
+  for (auto entry = entries.begin(); const std::uint32_t index : indexes) {
+    tree.layer_numbers[index] = entry++->number;
+  }
+  restored.numbered_trees.push_back(std::move(tree));
+  return {};
+}
+
+}  // namespace
+
+RestoredTrees restore_trees(image::Store& store,
+                            const std::filesystem::directory_iterator& records) {
+  RestoredTrees restored;
+  for (std::set<TreeKey> restored_keys; const std::filesystem::path& path : records) {
+    if (const Status status = restore_tree(store, path, restored_keys, restored); !status) {
+      spdlog::warn("dropping tree {}: {}", path.string(), status.error().describe());
+      TreeRecord(path).remove();
+    }
+  }
+  return restored;
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,98 @@
+"""A node whose state has a defect hands out no mount with another tenant's layers."""
+
+import os
+import shutil
+from pathlib import Path
+
+import grpc
+import pytest
+
+from container_fixtures import (  # noqa: F401
+    LIBC, create_registry, push_shell_image, requires_containers, run_in_layer_namespace)
+from rack_driver import EXIT_CORRUPT
+from test_layer_mounts import mount_snapshot, unpack_image
+from test_snapshot_service import connect_snapshot_service  # noqa: F401
+
+pytestmark = requires_containers
+
+MS_BIND = 0x1000
+MISMATCH = "do not match the image's manifest"
+
+
+@pytest.fixture(name="images")
+def push_tenant_images(registry):
+    """The tenants a and b have one common layer, and one private layer each."""
+    return {tenant: push_shell_image(registry, {f"secret-of-{tenant}": b"x"}, name=tenant)
+            for tenant in "ab"}
+
+
+def replace_tree_table(rack):
+    """Stores b's tree table, whose checksum is valid, under the name of a's."""
+    [own], [other] = ([path for path in rack.directory.glob("nodes/0/images/tables/erofs*")
+                       if f"secret-of-{tenant}".encode() in path.read_bytes()] for tenant in "ab")
+    rack.inject_fault("kill", 0)
+    own.unlink()
+    shutil.copy(other, own)
+
+
+def cover_layer(layers_directory):
+    """Mounts b's layer on the mount point of a's."""
+    [own], [other] = (layers_directory.glob(f"*/secret-of-{tenant}") for tenant in "ab")
+    assert LIBC.mount(bytes(other.parent), bytes(own.parent), None, MS_BIND, None) == 0
+
+
+def assert_only_tenant_a_is_refused(rack, images):
+    for command in (["mount", images["a"]], ["run", images["a"], "--", "ls"]):
+        rack.expect_error(EXIT_CORRUPT, MISMATCH, *command, tenant="a")
+    assert (rack.mount_image(images["b"], tenant="b") / "secret-of-b").exists()
+
+
+@pytest.mark.parametrize("first_command", ["pull", "mount"])
+def test_table_of_another_layer_is_refused_after_a_restart(make_rack, images, first_command):
+    rack = make_rack(nodes=1)
+    rack.run_command(first_command, images["a"], tenant="a")
+    rack.run_command("pull", images["b"], tenant="b")
+    replace_tree_table(rack)
+    rack.inject_fault("restart", 0)
+    assert list(rack.directory.glob("nodes/0/mount/root/*/secret-of-b")) == []
+    assert_only_tenant_a_is_refused(rack, images)
+
+
+def test_mount_of_another_layer_is_refused(make_rack, images):
+    rack = make_rack(nodes=1)
+    for tenant in "ab":
+        rack.run_command("run", images[tenant], "--", "ls", tenant=tenant)
+    run_in_layer_namespace(rack, lambda: cover_layer(Path("/layers")))
+    assert_only_tenant_a_is_refused(rack, images)
+
+
+def test_record_with_the_number_of_another_layer_is_refused(make_rack, images):
+    rack = make_rack(nodes=1)
+    roots = [rack.mount_image(images[tenant], tenant=tenant) for tenant in "ab"]
+    own, other = (rack.directory / "nodes/0/mount/trees" / root.name / "layers" for root in roots)
+    rack.inject_fault("kill", 0)
+    own.write_text(other.read_text().split()[0] + " " + own.read_text().split(maxsplit=1)[1])
+    rack.inject_fault("restart", 0)
+    assert_only_tenant_a_is_refused(rack, images)
+
+
+@pytest.mark.parametrize("defect", ["table", "layer mount", "host mount"])
+def test_no_snapshotter_call_returns_another_layer(snapshots, registry, tmp_path, defect):
+    rack = snapshots.rack
+    parents = {tenant: unpack_image(snapshots, registry, {f"secret-of-{tenant}": b"x"}, tenant)
+               for tenant in "ab"}
+    for tenant in "ab":
+        snapshots.get_mount("View", tenant, parents[tenant])
+    if defect == "table":
+        replace_tree_table(rack)
+        snapshots.restart_node()
+    elif defect == "layer mount":
+        run_in_layer_namespace(rack, lambda: cover_layer(Path("/layers")))
+    else:
+        cover_layer(rack.directory / "nodes/0/mount/layers")
+    for call in [("Mounts", "a"), ("Prepare", "new", parents["a"]), ("View", "new", parents["a"])]:
+        with pytest.raises(grpc.RpcError) as error:
+            snapshots.get_mount(*call)
+        assert MISMATCH in error.value.details()
+    with mount_snapshot(snapshots.get_mount("Mounts", "b"), tmp_path / "root") as root:
+        assert os.listdir(root) == ["secret-of-b"]

@@ -1,0 +1,124 @@
+"""A start touches only its own image's mounts, however many the node has."""
+
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+from container_fixtures import (  # noqa: F401
+    compute_sha256, create_registry, generate_bytes, list_host_mounts, push_shell_image,
+    receive_keeper_descriptors, requires_containers, run_shell, start_shell)
+from rack_driver import list_processes, wait_until
+from test_layer_mounts import mount_snapshot, unpack_image
+from test_mount import find_keeper
+from test_snapshot_service import connect_snapshot_service  # noqa: F401
+
+pytestmark = requires_containers
+
+RETAINED_LAYER_COUNT = 64
+# The keeper of version 0.1, which holds the FUSE device and the journal only.
+OLD_KEEPER_SOURCE = """
+import os, socket, struct, sys
+listener, *descriptors = map(int, sys.argv[1:])
+listener = socket.socket(fileno=listener)
+while True:
+    socket.send_fds(listener.accept()[0], [struct.pack("i", os.getpid())], descriptors)
+"""
+
+
+def count_runc_mounts(rack, image):
+    """Returns the size of the namespace that runc has copied and parsed."""
+    bundles = set(rack.directory.glob("nodes/0/containers/*"))
+    container = start_shell(rack, image, "read line")
+    [bundle] = set(rack.directory.glob("nodes/0/containers/*")) - bundles
+    [pid] = list_processes(f"--root\0{bundle}/runc\0run\0")
+    mount_count = len(Path(f"/proc/{pid}/mounts").read_text().splitlines())
+    container.communicate(b"\n")
+    return mount_count
+
+
+def test_other_images_add_no_mount_to_a_start(rack, registry):
+    image = push_shell_image(registry)
+    expected_count = count_runc_mounts(rack, image)
+    others = [push_shell_image(registry, *({f"{name}{index}": b""} for index in range(4)),
+                               name=name) for name in "ab"]
+    root = rack.mount_image(others[0])
+    container = start_shell(rack, others[1], "read line")
+    assert count_runc_mounts(rack, image) == expected_count
+    assert list_host_mounts(rack) == [f"{rack.directory}/nodes/0/mount/images", str(root)]
+    container.communicate(b"\n")
+
+
+def test_start_uses_the_callers_mounts_and_adds_none_to_them(rack, registry, tmp_path):
+    """The volume and runc are on shared mounts that the node has never seen."""
+    image = push_shell_image(registry)
+    run_shell(rack, image, "true")
+    script = f"""
+        mount --make-rshared /
+        mkdir outer programs bin
+        mount -t tmpfs none outer; mkdir outer/inner; mount -t tmpfs none outer/inner
+        echo text > outer/inner/file
+        mount -t tmpfs none programs; cp {shutil.which("runc")} programs; ln -s ../programs/runc bin
+        cat /proc/self/mounts > before
+        PATH=$PWD/bin:/usr/bin "$@"
+        comm -13 <(sort before) <(sort /proc/self/mounts)"""
+    command = rack.build_command("run", image, "--net-host", "--", "cat", "/v/file", "/etc/hosts",
+                                 volume="outer/inner:/v")
+    output = subprocess.check_output(["unshare", "--mount", "bash", "-ec", script, "-", *command],
+                                     cwd=tmp_path, text=True)
+    assert output == "text\n" + Path("/etc/hosts").read_text()
+
+
+def test_first_mount_reads_no_mount_table_of_another_process(snapshots, registry, tmp_path):
+    parent = unpack_image(snapshots, registry, {"file": b""})
+    pid, log = snapshots.rack.get_node_status(0)["pid"], tmp_path / "strace.log"
+    with subprocess.Popen(["strace", "-f", "-b", "execve", "-e", "openat", "-o", log, f"-p{pid}"],
+                          stderr=subprocess.PIPE) as tracer:
+        assert b"attached" in tracer.stderr.readline()
+        snapshots.get_mount("Prepare", "container", parent)
+        tracer.terminate()
+        tracer.communicate()
+    assert "/dev/fuse" in log.read_text() and '"/proc/1/' not in log.read_text()
+
+
+def test_layers_of_old_snapshots_leave_the_host_and_return_on_demand(snapshots, registry, tmp_path):
+    mounts = [
+        snapshots.get_mount("View", name, unpack_image(snapshots, registry, {name: b""}, name))
+        for name in map(str, range(RETAINED_LAYER_COUNT + 3))]
+    with mount_snapshot(snapshots.get_mount("Mounts", "0"), tmp_path / "root") as root:
+        for name in map(str, range(3, len(mounts))):
+            snapshots.get_mount("Mounts", name)
+        wait_until(lambda: len(list_host_mounts(snapshots.rack)) == RETAINED_LAYER_COUNT + 1, 60)
+        assert os.listdir(root) == ["0"]
+    # An empty mount point would give a late overlay a tree without the layer.
+    assert not os.path.exists(mounts[1].options[-1].removeprefix("lowerdir=").split(":")[0])
+    assert snapshots.get_mount("Mounts", "1") == mounts[1]
+    with mount_snapshot(mounts[1], tmp_path / "root") as root:
+        assert os.listdir(root) == ["1"]
+
+
+def test_keeper_without_namespaces_is_replaced_under_a_running_container(rack, registry):
+    data = generate_bytes(1 << 20)
+    image = push_shell_image(registry, {"data": data})
+    container = start_shell(rack, image, "read line; sha256sum < /data")
+    rack.inject_fault("kill", 0)
+    address = rack.directory / "nodes/0/mount/keeper.sock"
+    with receive_keeper_descriptors(rack) as descriptors, socket.socket(socket.AF_UNIX) as listener:
+        address.unlink()
+        listener.bind(str(address))
+        listener.listen()
+        inherited = [listener.fileno(), *descriptors[:2]]
+        old_keeper = subprocess.Popen(
+            [sys.executable, "-c", OLD_KEEPER_SOURCE, *map(str, inherited)], pass_fds=inherited)
+    try:
+        os.kill(find_keeper(rack), signal.SIGKILL)
+        rack.inject_fault("restart", 0)
+        assert old_keeper.wait(30) == -signal.SIGKILL
+    finally:
+        old_keeper.kill()
+    rack.inject_fault("restart", 0)
+    assert container.communicate(b"\n")[0].decode()[:64] == compute_sha256(data)
+    assert run_shell(rack, image, "sha256sum /data")[:64] == compute_sha256(data)
