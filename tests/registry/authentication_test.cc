@@ -17,7 +17,7 @@ class BearerTest : public ClientFixture {
   MockResponse issue_token(const MockRequest& request) {
     if (request.method == "POST") {
       if (!request.body.ends_with("grant_type=refresh_token&refresh_token=a%26b")) return {400};
-    } else if (request.get_header("authorization") != kBasicHeader) {
+    } else if (request.get_header("authorization") != (is_token_anonymous_ ? "" : kBasicHeader)) {
       return {401};
     }
     return {200,
@@ -26,7 +26,8 @@ class BearerTest : public ClientFixture {
 
   MockResponse serve_registry(const MockRequest& request) {
     const std::string header = request.get_header("authorization");
-    if (!header.empty() && header != "Bearer token" + std::to_string(token_number_)) return {403};
+    if (!header.empty() && header != "Bearer token" + std::to_string(token_number_))
+      return expiry_response_;
     if (!header.empty()) return serve_authorized_(request);
     return {401,
             "",
@@ -35,6 +36,8 @@ class BearerTest : public ClientFixture {
   }
 
   std::atomic<int> token_number_{0};
+  MockResponse expiry_response_{403};
+  std::atomic<bool> is_token_anonymous_{false};
   std::string token_suffix_ = "\"";
   MockServer::Handler serve_authorized_ = get_blob_handler();
   MockServer token_server_{[this](const MockRequest& request) { return issue_token(request); }};
@@ -64,6 +67,17 @@ TEST_F(BearerTest, AuthenticatesAgainAfter403ForExpiredToken) {
   ++token_number_;
   EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
   EXPECT_EQ(token_server_.list_requests().size(), 2);
+}
+
+TEST_F(BearerTest, AuthenticatesAgainAfterBasicChallengeForExpiredToken) {
+  expiry_response_ = {401, "", {R"(WWW-Authenticate: Basic realm="registry")"}};
+  for (const Credentials& credentials : {Credentials{}, {"alice", "secret"}}) {
+    keychain_.set_credentials(registry_.get_host(), credentials);
+    is_token_anonymous_ = credentials.is_anonymous();
+    ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
+    ++token_number_;
+    EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
+  }
 }
 
 TEST_F(BearerTest, ReplacesTokenAfterItsLifetime) {

@@ -55,7 +55,7 @@ TEST(ReferenceTest, RefusesInvalidText) {
                                                           "[::1/a",
                                                           "app@",
                                                           "app@sha256:abc",
-                                                          "app@sha512:" + std::string(128, 'a'),
+                                                          "app@sha512:" + std::string(64, 'a'),
                                                           "app@sha256:" + std::string(64, 'A'),
                                                           "a\r\nHost: b",
                                                           std::string("a\0b", 3),

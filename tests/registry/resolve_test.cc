@@ -140,7 +140,7 @@ TEST_F(ResolveTest, NamesTheDefectOfMalformedManifest) {
       {"/layers", Json::array(), ErrorCode::corrupt, "0 layers"},
       {"/layers/0", 5, ErrorCode::corrupt, "invalid digest"},
       {"/layers/0/digest", "sha256:../../x", ErrorCode::corrupt, "invalid digest"},
-      {"/layers/0/size", -1, ErrorCode::corrupt, "no valid size"},
+      {"/layers/0/size", 1.5, ErrorCode::corrupt, "no valid size"},
       {"/manifests", Json::array(), ErrorCode::corrupt, "neither"},
       {"/config/mediaType", "application/vnd.cncf.helm.config.v1+json", ErrorCode::invalid_argument,
        "helm"},

@@ -26,7 +26,7 @@ struct LayerUsage {
 class LayerMeter {
  public:
   LayerMeter(Context& context, std::span<const ListedImage> images) : context_(context) {
-    DigestSet blobs;
+    std::set<registry::ContentDigest> blobs;
     std::uint64_t page_count = 0;
     for (const ListedImage& image : images) {
       for (const ImageLayer& layer : image.record->layers) {
@@ -75,7 +75,7 @@ class LayerMeter {
   Context& context_;
   std::uint64_t sample_period_ = 1;
   // By the digest of the blob.
-  std::map<Digest, LayerUsage> layers_;
+  std::map<registry::ContentDigest, LayerUsage> layers_;
   DigestSet seen_pages_;
 };
 
@@ -108,8 +108,10 @@ Result<ImageUsage> measure_image(LayerMeter& meter, std::span<const ListedImage>
 
 std::string encode_listed_image(const ListedImage& image) {
   const ImageRecord& record = *image.record;
-  return (image.is_mounted ? "1" : "0") +
-         encode_record({record.tenant, record.reference, record.manifest_digest, record.layers});
+  ImageRecord listed{record.tenant, record.reference, record.manifest_digest, record.layers};
+  // `urls` may hold a secret, and `data` is large.
+  for (ImageLayer& layer : listed.layers) layer.blob = {layer.blob.digest, layer.blob.size};
+  return (image.is_mounted ? "1" : "0") + encode_record(listed);
 }
 
 std::optional<ListedImage> decode_listed_image(NodeId node_id, std::string_view entry) {

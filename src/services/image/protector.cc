@@ -71,7 +71,7 @@ void Protector::set_chains(std::span<const std::shared_ptr<detail::ChainState>> 
     const std::uint64_t seed =
         hash_parts({record->tenant, record->reference.repository.to_string()});
     for (const ImageLayer& layer : chain->get_layers()) {
-      const std::uint64_t blob = DigestHash()(layer.blob.digest);
+      const std::uint64_t blob = hash_parts({layer.blob.digest.to_hex()});
       const std::uint64_t id = mix_bits(mix_bits(seed ^ blob) ^ DigestHash()(layer.chain_id));
       const bool is_repeated = layers_.contains(id);
       layers_.insert(previous_layers.extract(id));

@@ -29,6 +29,18 @@ Error add_context(const std::string& context, const Error& error) {
   return {error.code, context + ": " + error.describe()};
 }
 
+// A manifest or a configuration, and the digest that it was verified against.
+struct Document {
+  std::string text;
+  ContentDigest digest;
+};
+
+std::optional<Descriptor> get_root_descriptor(const Reference& reference) {
+  return reference.digest ? std::optional(Descriptor{*reference.digest}) : std::nullopt;
+}
+
+const BlobSink kDiscardingSink = [](Bytes) { return Status{}; };
+
 }  // namespace
 
 struct Client::State {
@@ -59,12 +71,13 @@ struct Client::State {
 
   // Reports the last endpoint's error, prefixed by `context` unless it came from the sink.
   Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
-    RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry));
+    RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry, request.urls));
     Error last_error{};
     for (const Endpoint& endpoint : endpoints) {
-      // The next endpoint is a faster retry than a delay at this one.
-      const bool is_last = &endpoint == &endpoints.back();
-      auto result = fetch_with_retries(endpoint, request, is_last ? options.max_attempt_count : 1);
+      // The next endpoint is a faster retry than a delay at a mirror.
+      const bool has_retries = !endpoint.is_mirror || &endpoint == &endpoints.back();
+      auto result =
+          fetch_with_retries(endpoint, request, has_retries ? options.max_attempt_count : 1);
       if (result) return {};
       if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
       last_error = add_context(context, result.error().error);
@@ -79,54 +92,84 @@ struct Client::State {
     });
   }
 
-  Result<std::string> fetch_document(const Reference& reference, const Keychain& keychain,
-                                     const std::string& resource, DocumentDownload::Options limits,
-                                     const std::stop_token& stop_token,
-                                     const DocumentCache* cache) {
-    const std::optional<Digest> cache_key = cache ? limits.expected_digest : std::nullopt;
-    if (cache_key) {
-      std::string text = cache->find_document(*cache_key);
-      if (compute_digest(to_bytes(text)) == cache_key) return text;
+  // Without `descriptor`, `resource` names a tag.
+  Result<Document> fetch_document(const Reference& reference, const Keychain& keychain,
+                                  const std::string& resource,
+                                  const std::optional<Descriptor>& descriptor,
+                                  DocumentDownload::Options limits,
+                                  const std::stop_token& stop_token, const DocumentCache* cache) {
+    std::span<const std::string> urls;
+    if (descriptor) {
+      const ContentDigest& digest = descriptor->digest;
+      std::string text = descriptor->data ? *descriptor->data
+                         : cache          ? cache->find_document(digest)
+                                          : "";
+      if (compute_content_digest(to_bytes(text), digest) == digest)
+        return Document{std::move(text), digest};
+      limits.expected_digest = digest;
+      urls = descriptor->urls;
     }
     DocumentDownload download(std::move(limits));
     Status status =
-        fetch_from_endpoints({reference.repository, keychain, resource, download, stop_token},
+        fetch_from_endpoints({reference.repository, keychain, resource, download, stop_token, urls},
                              "image " + reference.to_string());
     metadata_bytes += download.get_received_bytes();
     RACKPOOL_TRY(status);
-    std::string text = download.take_text();
-    if (cache_key && !has_used_redirect_credentials(reference.repository.registry, keychain)) {
-      cache->store_document(*cache_key, text);
+    Document document{download.take_text(), download.get_digest()};
+    if (cache && urls.empty() &&
+        !has_used_redirect_credentials(reference.repository.registry, keychain)) {
+      cache->store_document(document.digest, document.text);
     }
-    return text;
+    return document;
   }
 
-  // Without `digest`, fetches the tag of `reference`.
-  Result<std::string> fetch_manifest_text(const Reference& reference,
-                                          const std::optional<Digest>& digest,
-                                          const Keychain& keychain,
-                                          const std::stop_token& stop_token,
-                                          const DocumentCache* cache = nullptr) {
-    return fetch_document(
-        reference, keychain, "manifests/" + (digest ? digest->to_string() : reference.tag),
-        {std::string(kManifestTypes), kMaxManifestBytes, digest}, stop_token, cache);
+  // Without `descriptor`, fetches the tag of `reference`.
+  Result<Document> fetch_manifest_document(const Reference& reference,
+                                           const std::optional<Descriptor>& descriptor,
+                                           const Keychain& keychain,
+                                           const std::stop_token& stop_token,
+                                           const DocumentCache* cache = nullptr) {
+    const std::string name = descriptor ? descriptor->digest.to_string() : reference.tag;
+    return fetch_document(reference, keychain, "manifests/" + name, descriptor,
+                          {std::string(kManifestTypes), kMaxManifestBytes}, stop_token, cache);
+  }
+
+  Status fetch_blob(const Repository& repository, const Keychain& keychain, const Descriptor& blob,
+                    BlobDownload& download, const std::stop_token& stop_token) {
+    const std::string digest = blob.digest.to_string();
+    return fetch_from_endpoints(
+        {repository, keychain, "blobs/" + digest, download, stop_token, blob.urls},
+        "blob " + repository.to_string() + "@" + digest);
+  }
+
+  // Replaces kUnknownSize, with a request for one byte.
+  Status resolve_size(const ResolvedImage& image, const Keychain& keychain, Descriptor& blob,
+                      const std::stop_token& stop_token) {
+    if (blob.size != kUnknownSize) return {};
+    BlobDownload download(kUnknownSize, {0, 1}, kDiscardingSink, blob_bytes);
+    RACKPOOL_TRY(fetch_blob(image.reference.repository, keychain, blob, download, stop_token));
+    blob.size = download.get_blob_size();
+    if (std::in_range<std::int64_t>(blob.size)) return {};
+    return reject_image(image, {ErrorCode::corrupt,
+                                "neither the manifest nor the registry states a valid size for " +
+                                    blob.digest.to_string()});
   }
 
   // Follows indexes down to the platform's manifest, and stores its digest in `image`.
   Result<Manifest> fetch_manifest(ResolvedImage& image, const Keychain& keychain,
                                   const std::stop_token& stop_token, const DocumentCache* cache) {
-    std::optional<Digest> digest = image.reference.digest;
+    std::optional<Descriptor> descriptor = get_root_descriptor(image.reference);
     for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
-      RACKPOOL_ASSIGN(text, fetch_manifest_text(image.reference, digest, keychain, stop_token,
-                                                depth > 0 ? cache : nullptr));
-      auto manifest = parse_manifest(text, options.platform);
+      RACKPOOL_ASSIGN(document, fetch_manifest_document(image.reference, descriptor, keychain,
+                                                        stop_token, depth > 0 ? cache : nullptr));
+      auto manifest = parse_manifest(document.text, options.platform);
       if (!manifest) return reject_image(image, manifest.error());
-      if (depth == 0) image.resolved_digest = compute_digest(to_bytes(text));
-      if (manifest->candidate_digests.empty()) {
-        image.manifest_digest = compute_digest(to_bytes(text));
+      if (depth == 0) image.resolved_digest = document.digest;
+      if (manifest->candidates.empty()) {
+        image.manifest_digest = compute_digest(to_bytes(document.text));
         return manifest;
       }
-      digest = manifest->candidate_digests.front();
+      descriptor = manifest->candidates.front();
     }
     return reject_image(image,
                         {ErrorCode::invalid_argument,
@@ -154,11 +197,11 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
                                             const DocumentCache* cache) {
   ResolvedImage image{.reference = reference};
   RACKPOOL_ASSIGN(manifest, state_->fetch_manifest(image, keychain, stop_token, cache));
-  image.config_digest = manifest.config_digest;
-  RACKPOOL_ASSIGN(text, state_->fetch_document(
-                            reference, keychain, "blobs/" + image.config_digest.to_string(),
-                            {"*/*", kMaxConfigBytes, image.config_digest}, stop_token, cache));
-  auto config = parse_image_config(text);
+  image.config_digest = manifest.config.digest;
+  RACKPOOL_ASSIGN(document, state_->fetch_document(
+                                reference, keychain, "blobs/" + image.config_digest.to_string(),
+                                manifest.config, {"*/*", kMaxConfigBytes}, stop_token, cache));
+  auto config = parse_image_config(document.text);
   if (!config) return State::reject_image(image, config.error());
   // Some tools give layers a wrong media type. Docker accepts that, although containerd does not.
   if (config->diff_ids.size() == manifest.listed_blobs.size())
@@ -170,22 +213,24 @@ Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Ke
                                                 config->diff_ids.size(), " diff_ids")});
   }
   for (std::size_t index = 0; index < manifest.layers.size(); ++index) {
+    RACKPOOL_TRY(state_->resolve_size(image, keychain, manifest.layers[index], stop_token));
     image.layers.push_back({std::move(manifest.layers[index]), config->diff_ids[index]});
   }
   image.runtime_config = std::move(config->runtime_config);
   return image;
 }
 
-Result<Digest> Client::find_manifest(const Reference& index, const Digest& config_digest,
-                                     const Keychain& keychain) {
+Result<ContentDigest> Client::find_manifest(const Reference& index,
+                                            const ContentDigest& config_digest,
+                                            const Keychain& keychain) {
   constexpr std::size_t kMaxFetchCount = 16;
-  std::vector<std::optional<Digest>> digests{index.digest};
-  for (std::size_t next = 0; next < std::min(digests.size(), kMaxFetchCount); ++next) {
-    RACKPOOL_ASSIGN(text, state_->fetch_manifest_text(index, digests[next], keychain, {}));
-    RACKPOOL_ASSIGN(manifest, parse_manifest(text, state_->options.platform));
-    if (manifest.config_digest == config_digest) return compute_digest(to_bytes(text));
-    digests.insert(digests.end(), manifest.candidate_digests.begin(),
-                   manifest.candidate_digests.end());
+  std::vector descriptors{get_root_descriptor(index)};
+  for (std::size_t next = 0; next < std::min(descriptors.size(), kMaxFetchCount); ++next) {
+    RACKPOOL_ASSIGN(document,
+                    state_->fetch_manifest_document(index, descriptors[next], keychain, {}));
+    RACKPOOL_ASSIGN(manifest, parse_manifest(document.text, state_->options.platform));
+    if (manifest.config.digest == config_digest) return document.digest;
+    descriptors.insert(descriptors.end(), manifest.candidates.begin(), manifest.candidates.end());
   }
   return make_error(ErrorCode::not_found,
                     concatenate("image ", index.to_string(),
@@ -202,25 +247,23 @@ Status Client::stream_blob(const Repository& repository, const Keychain& keychai
 Status Client::stream_blob_range(const Repository& repository, const Keychain& keychain,
                                  const Descriptor& blob, ByteRange range, const BlobSink& sink,
                                  const std::stop_token& stop_token) {
-  const std::string digest = blob.digest.to_string();
   if (range.offset > blob.size || range.length > blob.size - range.offset) {
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate("the range of ", range.length, " bytes at offset ", range.offset,
-                                  " exceeds the ", blob.size, " bytes of blob ", digest));
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("the range of ", range.length, " bytes at offset ", range.offset,
+                    " exceeds the ", blob.size, " bytes of blob ", blob.digest.to_string()));
   }
   if (range.length == 0 && blob.size != 0) return {};
+  if (blob.data) return sink(to_bytes(*blob.data).subspan(range.offset, range.length));
   BlobDownload download(blob.size, range, sink, state_->blob_bytes);
-  return state_->fetch_from_endpoints(
-      {repository, keychain, "blobs/" + digest, download, stop_token},
-      "blob " + repository.to_string() + "@" + digest);
+  return state_->fetch_blob(repository, keychain, blob, download, stop_token);
 }
 
 Status Client::check_blob_access(const Repository& repository, const Keychain& keychain,
                                  const Descriptor& blob, const std::stop_token& stop_token) {
   // GET rather than HEAD: some registries refuse HEAD, and it would prove a weaker permission.
-  return stream_blob_range(
-      repository, keychain, blob, {0, std::min<std::uint64_t>(blob.size, 1)},
-      [](Bytes) { return Status{}; }, stop_token);
+  return stream_blob_range(repository, keychain, {blob.digest, blob.size},
+                           {0, std::min<std::uint64_t>(blob.size, 1)}, kDiscardingSink, stop_token);
 }
 
 Keychain Client::select_credentials(const std::string& registry, const Keychain& keychain) const {

@@ -32,8 +32,8 @@ struct ByteRange {
 // Keeps the manifests and configurations that one repository has served.
 struct DocumentCache {
   // The client verifies the result, so any other text means that the document is absent.
-  std::function<std::string(const Digest&)> find_document;
-  std::function<void(const Digest&, std::string_view text)> store_document;
+  std::function<std::string(const ContentDigest&)> find_document;
+  std::function<void(const ContentDigest&, std::string_view text)> store_document;
 };
 
 // Totals since the client was constructed.
@@ -64,8 +64,9 @@ class Client {
 
   // Returns the digest of the manifest under `index` that has the configuration `config_digest`.
   // Clients may prefer different manifests among those that suit the platform.
-  [[nodiscard]] Result<Digest> find_manifest(const Reference& index, const Digest& config_digest,
-                                             const Keychain& keychain);
+  [[nodiscard]] Result<ContentDigest> find_manifest(const Reference& index,
+                                                    const ContentDigest& config_digest,
+                                                    const Keychain& keychain);
 
   // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can
   // hash on another thread.
@@ -81,7 +82,7 @@ class Client {
                                          const std::stop_token& stop_token = {});
 
   // Succeeds only if the registry serves `blob` from `repository` to these credentials now. Costs
-  // one request for one byte. The result is never cached.
+  // one request for one byte. The result is never cached, and `urls` and `data` are not used.
   [[nodiscard]] Status check_blob_access(const Repository& repository, const Keychain& keychain,
                                          const Descriptor& blob,
                                          const std::stop_token& stop_token = {});

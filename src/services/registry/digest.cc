@@ -8,13 +8,18 @@ namespace {
 
 constexpr std::string_view kPrefix = "sha256:";
 constexpr std::string_view kHexDigits = "0123456789abcdef";
+constexpr std::string_view kSha512Prefix = "sha512:";
+
+bool has_format(std::string_view text, std::string_view prefix, std::size_t digit_count) {
+  return text.starts_with(prefix) && text.size() == prefix.size() + digit_count &&
+         text.find_first_not_of(kHexDigits, prefix.size()) == std::string_view::npos;
+}
 
 }  // namespace
 
 Result<Digest> Digest::parse(std::string_view text) {
   Digest digest;
-  if (!text.starts_with(kPrefix) || text.size() != kPrefix.size() + 2 * digest.bytes.size() ||
-      text.find_first_not_of(kHexDigits, kPrefix.size()) != std::string_view::npos) {
+  if (!has_format(text, kPrefix, 2 * digest.bytes.size())) {
     return make_error(ErrorCode::invalid_argument,
                       concatenate("invalid digest ", quote_text(text),
                                   ": expected sha256: and 64 lowercase hexadecimal digits"));
@@ -37,6 +42,20 @@ std::string Digest::to_hex() const {
     hex += kHexDigits[byte & 15];
   }
   return hex;
+}
+
+Result<ContentDigest> ContentDigest::parse(std::string_view text) {
+  if (has_format(text, kPrefix, 64) || has_format(text, kSha512Prefix, 128)) {
+    return ContentDigest(text.substr(text.find(':') + 1));
+  }
+  return make_error(
+      ErrorCode::invalid_argument,
+      concatenate("invalid digest ", quote_text(text),
+                  ": expected sha256: and 64 lowercase hexadecimal digits, or sha512: and 128"));
+}
+
+std::string ContentDigest::to_string() const {
+  return std::string(is_sha512() ? kSha512Prefix : kPrefix) + hex_;
 }
 
 }  // namespace rackpool::registry

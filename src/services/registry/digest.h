@@ -14,7 +14,7 @@ struct evp_md_ctx_st;
 
 namespace rackpool::registry {
 
-// A SHA-256 digest, the only algorithm that registries are required to support.
+// A SHA-256 digest. As in containerd, diffIDs and chain ids have no other algorithm.
 struct Digest {
   std::array<std::uint8_t, 32> bytes{};
 
@@ -27,13 +27,37 @@ struct Digest {
   friend auto operator<=>(const Digest&, const Digest&) = default;
 };
 
+// The digest under which a registry serves a blob or a manifest: SHA-256 or SHA-512.
+class ContentDigest {
+ public:
+  ContentDigest(const Digest& digest = {}) : hex_(digest.to_hex()) {}
+
+  [[nodiscard]] static Result<ContentDigest> parse(std::string_view text);
+  // Returns "<algorithm>:<hex>".
+  [[nodiscard]] std::string to_string() const;
+  // Its length identifies the algorithm.
+  [[nodiscard]] const std::string& to_hex() const { return hex_; }
+  [[nodiscard]] bool is_sha512() const { return hex_.size() == 128; }
+
+  friend auto operator<=>(const ContentDigest&, const ContentDigest&) = default;
+
+ private:
+  friend class Hasher;
+  explicit ContentDigest(std::string_view hex) : hex_(hex) {}
+
+  std::string hex_;
+};
+
 // Computes a digest incrementally. Not thread-safe.
 class Hasher {
  public:
-  Hasher();
+  // Uses the algorithm of `expected`.
+  explicit Hasher(const ContentDigest& expected = {});
 
   void update(Bytes bytes);
   // Returns the digest of all bytes since the last call, and resets the hasher.
+  [[nodiscard]] ContentDigest finish_content();
+  // As finish_content, for a hasher of SHA-256.
   [[nodiscard]] Digest finish();
 
  private:
@@ -41,6 +65,8 @@ class Hasher {
 };
 
 [[nodiscard]] Digest compute_digest(Bytes bytes);
+// Uses the algorithm of `expected`.
+[[nodiscard]] ContentDigest compute_content_digest(Bytes bytes, const ContentDigest& expected);
 
 // Returns the chain id of the layer `diff_id` applied over the chain `parent_chain_id`. The chain
 // id of a bottom layer is its diffID.

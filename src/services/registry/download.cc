@@ -46,19 +46,18 @@ Attempt<void> DocumentDownload::finish_attempt() {
         ErrorCode::invalid_argument,
         concatenate("the response exceeds the limit of ", options_.max_bytes, " bytes"));
   }
-  std::optional<Digest> expected = options_.expected_digest;
+  std::optional<ContentDigest> expected = options_.expected_digest;
   // The announced digest of a signed schema 1 manifest omits its signatures. The manifest parser
   // refuses that format with a clearer message.
-  if (const auto announced = Digest::parse(announced_digest_);
+  if (const auto announced = ContentDigest::parse(announced_digest_);
       !expected && announced && text_.find("\"fsLayers\"") == std::string::npos) {
     expected = *announced;
   }
-  if (!expected) return {};
-  const Digest actual = compute_digest(to_bytes(text_));
-  if (actual == *expected) return {};
+  digest_ = compute_content_digest(to_bytes(text_), expected.value_or(ContentDigest()));
+  if (!expected || digest_ == *expected) return {};
   return make_failure(ErrorCode::corrupt,
                       concatenate("digest mismatch: expected ", expected->to_string(),
-                                  ", but the response has ", actual.to_string()));
+                                  ", but the response has ", digest_.to_string()));
 }
 
 bool BlobDownload::reject_response(std::string message) {
@@ -80,6 +79,7 @@ bool BlobDownload::begin_body(const HttpResponse& response) {
     response_offset_ = *first_offset;
     actual_size = parse_number_after(response.content_range, '/');
   }
+  if (blob_size_ == kUnknownSize) blob_size_ = actual_size.value_or(kUnknownSize);
   if (actual_size && *actual_size != blob_size_) {
     return reject_response(concatenate("size mismatch: the manifest states ", blob_size_,
                                        " bytes, but the registry has ", *actual_size));

@@ -48,7 +48,7 @@ class DocumentDownload final : public Download {
     std::string accepted_types;
     std::size_t max_bytes = 0;
     // Default: the digest in the response's Docker-Content-Digest header, if any.
-    std::optional<Digest> expected_digest;
+    std::optional<ContentDigest> expected_digest;
   };
 
   explicit DocumentDownload(Options options) : options_(std::move(options)) {}
@@ -60,6 +60,8 @@ class DocumentDownload final : public Download {
   [[nodiscard]] bool is_complete() const override { return false; }
   [[nodiscard]] Attempt<void> finish_attempt() override;
 
+  // Of a finished download, in the expected or the announced algorithm.
+  [[nodiscard]] const ContentDigest& get_digest() const { return digest_; }
   [[nodiscard]] std::string take_text() { return std::move(text_); }
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
 
@@ -67,6 +69,7 @@ class DocumentDownload final : public Download {
   Options options_;
   std::string text_;
   std::string announced_digest_;
+  ContentDigest digest_;
   bool is_oversized_ = false;
   std::uint64_t received_bytes_ = 0;
 };
@@ -93,11 +96,14 @@ class BlobDownload final : public Download {
   }
   [[nodiscard]] Attempt<void> finish_attempt() override;
 
+  // A download that starts with kUnknownSize takes the size that a response states.
+  [[nodiscard]] std::uint64_t get_blob_size() const { return blob_size_; }
+
  private:
   [[nodiscard]] std::uint64_t get_end_offset() const { return range_.offset + range_.length; }
   bool reject_response(std::string message);
 
-  const std::uint64_t blob_size_;
+  std::uint64_t blob_size_;
   const ByteRange range_;
   // The blob offset of the next byte for the sink.
   std::uint64_t next_offset_;

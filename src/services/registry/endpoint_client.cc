@@ -78,6 +78,15 @@ Digest compute_redirect_key(const std::string& registry, const std::string& targ
 }  // namespace
 
 Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const RepositoryRequest& request) {
+  if (endpoint.descriptor_url) {
+    const HttpRequest first_request{*endpoint.descriptor_url,
+                                    request.download.get_request_headers()};
+    const auto send_anonymously = [&](const HttpRequest& http_request) {
+      return send_request(endpoint, http_request, request.download, request.stop_token);
+    };
+    RACKPOOL_ASSIGN(reply, follow_redirects(first_request, send_anonymously));
+    return check_reply(reply, request.download);
+  }
   if (endpoint.is_scheme_unknown) endpoint.url.is_tls = has_used_tls(endpoint);
   RACKPOOL_ASSIGN(reply, fetch_resource(endpoint, request));
   std::string other_scheme_error;
@@ -143,11 +152,11 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
       RACKPOOL_TRY(answer);
       authorization = std::move(*answer);
     }
-    if (authorization) http_request.authorization = authorization->header;
+    http_request.authorization = authorization ? authorization->header : "";
     RACKPOOL_ASSIGN(reply,
                     send_request(endpoint, http_request, request.download, request.stop_token));
     if (!is_refusal(reply.outcome.response.status)) {
-      if (challenge) authorizations_.store_entry(cache_key, std::move(*authorization));
+      if (challenge && authorization) authorizations_.store_entry(cache_key, *authorization);
       if (!is_endpoint && authorization && !credentials.is_anonymous()) {
         redirects_.store_entry(
             compute_redirect_key(request.repository.registry, origin, credentials), {});
@@ -160,9 +169,18 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
       return std::move(reply);
     }
     challenge = select_challenge(reply.outcome.response.challenges);
-    // Some registries answer an expired token with 403 and no challenge.
-    if (!challenge && authorization) challenge = authorization->challenge;
-    if (!challenge) return std::move(reply);
+    const bool is_answerable =
+        challenge && (challenge->scheme == "bearer" ||
+                      (authentication_count > 0 && !format_basic_header(credentials).empty()));
+    if (authorization && !is_answerable) {
+      // Some registries answer an expired token with no challenge, or with a Basic one. A
+      // request without the token obtains the challenge that a new client would get.
+      authorizations_.erase_entry(cache_key);
+      authorization.reset();
+      challenge.reset();
+    } else if (!challenge) {
+      return std::move(reply);
+    }
     refusal = std::move(reply);
   }
 }

@@ -22,6 +22,8 @@ struct RepositoryRequest {
   std::string resource;
   Download& download;
   const std::stop_token& stop_token;
+  // Descriptor::urls.
+  std::span<const std::string> urls;
 };
 
 // Thread-safe.

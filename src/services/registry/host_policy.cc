@@ -70,7 +70,8 @@ Status add_host_files(const ClientOptions& options, const std::string& host, Tls
 }  // namespace
 
 Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
-                                             const std::string& registry) {
+                                             const std::string& registry,
+                                             std::span<const std::string> descriptor_urls) {
   const HostOptions& host_options = get_host_options(options, registry);
   std::vector<Endpoint> endpoints;
   for (const std::string& address : host_options.mirrors) {
@@ -82,7 +83,11 @@ Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
     RACKPOOL_ASSIGN(
         endpoint,
         parse_endpoint(options, registry == kDockerHub ? "registry-1.docker.io" : registry));
-    endpoints.push_back(std::move(endpoint));
+    endpoints.push_back(endpoint);
+    for (const std::string& url : descriptor_urls) {
+      endpoint.descriptor_url = Url::parse(url);
+      if (endpoint.descriptor_url) endpoints.push_back(endpoint);
+    }
   }
   return endpoints;
 }
@@ -107,7 +112,7 @@ Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoi
   // As in containerd, these are the endpoint's files wherever it directs the request. With the
   // target's client certificate, any registry could obtain that host's tokens.
   RACKPOOL_TRY(add_host_files(options, endpoint.credentials_host, tls));
-  return tls;
+  return endpoint.descriptor_url ? TlsSettings{.ca_pem = tls.ca_pem} : tls;
 }
 
 }  // namespace rackpool::registry

@@ -18,14 +18,19 @@ struct Endpoint {
   // Whether both schemes are permitted and the settings name neither.
   bool is_scheme_unknown = false;
   bool is_mirror = false;
+  // If set, the request goes to this URL of a descriptor, under the registry's policy. The author
+  // of an image chooses it, so it receives neither credentials nor a client certificate.
+  std::optional<Url> descriptor_url;
 };
 
-// Returns the mirrors of `registry` and then the registry itself, in the order to try them.
-[[nodiscard]] Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
-                                                           const std::string& registry);
+// Returns the mirrors of `registry`, the registry itself and the HTTP URLs among `descriptor_urls`,
+// in the order to try them. Without HostOptions::fall_back_to_registry, only the mirrors.
+[[nodiscard]] Result<std::vector<Endpoint>> list_endpoints(
+    const ClientOptions& options, const std::string& registry,
+    std::span<const std::string> descriptor_urls = {});
 
 // Fails unless a request on behalf of `endpoint` may go to `url`: the endpoint itself, its token
-// server or the target of a redirect.
+// server, a descriptor's URL or the target of a redirect.
 [[nodiscard]] Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoint,
                                          const Url& url);
 

@@ -1,32 +1,47 @@
 #include "services/registry/manifest.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "core/base/errors.h"
+#include "services/registry/base64.h"
 #include "services/registry/json_document.h"
 #include "services/registry/text.h"
 
 namespace rackpool::registry {
 namespace {
 
-Result<Digest> parse_descriptor_digest(const Json& object) {
-  return Digest::parse(get_string_member(object, "digest")).map_error([](const Error& error) {
-    return Error{ErrorCode::corrupt, "the manifest has an " + error.message};
-  });
+// Only a layer needs a size, because a document has a limit instead.
+Result<Descriptor> parse_descriptor(const Json& object) {
+  const auto digest = ContentDigest::parse(get_string_member(object, "digest"));
+  if (!digest)
+    return make_error(ErrorCode::corrupt, "the manifest has an " + digest.error().message);
+  const Json& size = get_member(object, "size");
+  Descriptor descriptor{*digest,
+                        size.is_number_unsigned() ? size.get<std::uint64_t>() : kUnknownSize,
+                        get_string_member(object, "mediaType")};
+  for (const Json& url : get_member(object, "urls")) {
+    if (url.is_string() && descriptor.urls.size() < kMaxUrlCount) descriptor.urls.push_back(url);
+  }
+  // As in containerd, data of another size is ignored.
+  auto data = decode_base64(get_string_member(object, "data"));
+  if (data && !data->empty() && data->size() == descriptor.size) {
+    descriptor.data = std::make_shared<const std::string>(std::move(*data));
+  }
+  return descriptor;
 }
 
-Result<Descriptor> parse_descriptor(const Json& object) {
-  RACKPOOL_ASSIGN(digest, parse_descriptor_digest(object));
+Result<Descriptor> parse_layer_descriptor(const Json& object) {
+  RACKPOOL_ASSIGN(layer, parse_descriptor(object));
   const Json& size = get_member(object, "size");
-  if (!size.is_number_unsigned() ||
-      size.get<std::uint64_t>() > std::uint64_t{std::numeric_limits<std::int64_t>::max()}) {
-    return make_error(ErrorCode::corrupt,
-                      "the manifest has no valid size for " + digest.to_string());
+  if (size.is_number_unsigned() ? std::in_range<std::int64_t>(layer.size)
+                                : size.is_number_integer()) {
+    return std::move(layer);
   }
-  return Descriptor{digest, size.get<std::uint64_t>(), get_string_member(object, "mediaType")};
+  return make_error(ErrorCode::corrupt,
+                    "the manifest has no valid size for " + layer.digest.to_string());
 }
 
 // Returns "os/architecture[/variant]", with aliases and default variants removed.
@@ -81,9 +96,9 @@ Result<Manifest> parse_index(const Json& entries, const Platform& platform) {
   }
   Manifest index;
   for (const auto& match : matches) {
-    const Result<Digest> digest = parse_descriptor_digest(*match.second);
-    if (digest) index.candidate_digests.push_back(*digest);
-    if (index.candidate_digests.empty()) return tl::unexpected(digest.error());
+    const Result<Descriptor> candidate = parse_descriptor(*match.second);
+    if (candidate) index.candidates.push_back(*candidate);
+    if (index.candidates.empty()) return tl::unexpected(candidate.error());
   }
   if (!matches.empty()) return index;
   available.erase("unknown/unknown");
@@ -110,7 +125,7 @@ Result<Manifest> parse_image_manifest(const Json& document, const Platform& plat
         concatenate("the manifest has ", layers.size(), " layers; the limit is ", kMaxLayerCount));
   }
   const Json& config = get_member(document, "config");
-  RACKPOOL_ASSIGN(config_digest, parse_descriptor_digest(config));
+  RACKPOOL_ASSIGN(config_descriptor, parse_descriptor(config));
   const std::string config_type = get_string_member(config, "mediaType");
   static const std::set<std::string> image_config_types = {
       "application/vnd.oci.image.config.v1+json", "application/vnd.docker.container.image.v1+json",
@@ -120,9 +135,9 @@ Result<Manifest> parse_image_manifest(const Json& document, const Platform& plat
                       "the manifest describes no container image: its configuration has the type " +
                           quote_text(config_type));
   }
-  Manifest manifest{.config_digest = config_digest};
+  Manifest manifest{.config = std::move(config_descriptor)};
   for (const Json& entry : layers) {
-    RACKPOOL_ASSIGN(layer, parse_descriptor(entry));
+    RACKPOOL_ASSIGN(layer, parse_layer_descriptor(entry));
     if (is_layer_type(layer.media_type) && match_platform(entry, platform) != PlatformMatch::none) {
       manifest.layers.push_back(layer);
     }
@@ -156,7 +171,7 @@ Result<Manifest> parse_manifest(std::string_view text, const Platform& platform)
        get_member(document, "config").is_null())) {
     return make_error(ErrorCode::invalid_argument,
                       "the manifest's schemaVersion is not 2; only OCI and Docker schema 2 images "
-                      "are supported");
+                      "are supported, as in containerd since 2.1");
   }
   if (entries.is_null()) return parse_image_manifest(document, platform);
   // One digest would otherwise mean different images to different clients.

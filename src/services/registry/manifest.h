@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,8 @@ namespace rackpool::registry {
 inline constexpr std::size_t kMaxManifestBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxConfigBytes = std::size_t{8} << 20;
 inline constexpr std::size_t kMaxIndexDepth = 4;
+// Further `urls` of a descriptor are ignored.
+inline constexpr std::size_t kMaxUrlCount = 16;
 inline constexpr std::size_t kMaxLayerCount = 1024;
 
 struct Platform {
@@ -22,12 +25,22 @@ struct Platform {
   std::string variant;
 };
 
-// Names a blob of a repository.
+// The size of a descriptor that states a negative one.
+inline constexpr std::uint64_t kUnknownSize = UINT64_MAX;
+
+// Names a blob or a manifest of a repository.
 struct Descriptor {
-  Digest digest;
+  ContentDigest digest;
   std::uint64_t size = 0;
   // The image's claim. It may misstate a layer's compression.
   std::string media_type;
+  // Where to fetch the bytes if the registry does not serve them.
+  std::vector<std::string> urls;
+  // The bytes themselves, not verified, or null.
+  std::shared_ptr<const std::string> data;
+
+  // Whether the bytes may come from elsewhere, and so prove no access to the repository's copy.
+  [[nodiscard]] bool has_other_location() const { return !urls.empty() || data; }
 };
 
 struct Layer {
@@ -49,10 +62,10 @@ struct RuntimeConfig {
 struct ResolvedImage {
   Reference reference;
   // The digest of the index or manifest that `reference` names.
-  Digest resolved_digest;
-  // The digest of the platform's manifest, not of an index.
+  ContentDigest resolved_digest;
+  // The SHA-256 digest of the platform's manifest, not of an index.
   Digest manifest_digest;
-  Digest config_digest;
+  ContentDigest config_digest;
   // Bottom layer first.
   std::vector<Layer> layers;
   RuntimeConfig runtime_config;
@@ -60,8 +73,8 @@ struct ResolvedImage {
 
 struct Manifest {
   // An index's manifests that suit the platform, best first. For an index, nothing else is set.
-  std::vector<Digest> candidate_digests;
-  Digest config_digest;
+  std::vector<Descriptor> candidates;
+  Descriptor config;
   // Every descriptor in the `layers` member, and those among them that containerd takes for layers.
   std::vector<Descriptor> listed_blobs;
   std::vector<Descriptor> layers;

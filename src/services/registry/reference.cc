@@ -95,7 +95,7 @@ Result<Reference> Reference::parse(std::string_view text) {
   };
   Reference reference;
   if (at_sign != kNone) {
-    const auto digest = Digest::parse(name.substr(at_sign + 1));
+    const auto digest = ContentDigest::parse(name.substr(at_sign + 1));
     if (!digest) return reject(digest.error().message);
     reference.digest = *digest;
     name = name.substr(0, at_sign);

@@ -28,7 +28,7 @@ struct Reference {
   // Empty only if `digest` is set.
   std::string tag;
   // Takes precedence over `tag`.
-  std::optional<Digest> digest;
+  std::optional<ContentDigest> digest;
 
   // Expands short names: "debian" is "docker.io/library/debian:latest".
   [[nodiscard]] static Result<Reference> parse(std::string_view text);

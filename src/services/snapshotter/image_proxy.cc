@@ -150,7 +150,7 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
 
   // containerd's image id is the configuration's digest. Its versions prefer different manifests of
   // an index, and the one that it selected is the one to verify.
-  RACKPOOL_ASSIGN(image_id, refuse_on_error(registry::Digest::parse(response.image_ref())));
+  RACKPOOL_ASSIGN(image_id, refuse_on_error(registry::ContentDigest::parse(response.image_ref())));
   if (image_id != pull->image->config_digest) {
     RACKPOOL_ASSIGN(manifest_digest, refuse_on_error(registry_client_.find_manifest(
                                          resolved, image_id, pull->keychain)));

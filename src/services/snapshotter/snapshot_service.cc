@@ -26,7 +26,7 @@ bool is_unpack_key(const std::string& key) { return key.find("/extract-") != std
 
 std::optional<registry::Reference> parse_image_labels(const api::CreateRequest& request) {
   const auto reference = registry::Reference::parse(get_label(request, kImageLabel));
-  const auto manifest_digest = registry::Digest::parse(get_label(request, kManifestLabel));
+  const auto manifest_digest = registry::ContentDigest::parse(get_label(request, kManifestLabel));
   if (!reference || !manifest_digest) return std::nullopt;
   return registry::Reference{reference->repository, reference->tag, *manifest_digest};
 }

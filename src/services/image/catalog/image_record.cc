@@ -45,6 +45,8 @@ std::string encode_record(const ImageRecord& record) {
   for (const ImageLayer& layer : record.layers) {
     layers.push_back({{"digest", layer.blob.digest.to_string()},
                       {"size", layer.blob.size},
+                      {"urls", layer.blob.urls},
+                      {"data", layer.blob.data ? *layer.blob.data : ""},
                       {"diff_id", layer.diff_id.to_string()},
                       {"size_bytes", layer.size_bytes},
                       {"page_count", layer.page_count},
@@ -65,7 +67,7 @@ std::string encode_record(const ImageRecord& record) {
   return bytes;
 }
 
-// The members with a default are absent from the records of version 0.1.0.
+// The members with a default are absent from the records of earlier releases.
 std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   const auto get_digest = [](const json& text) {
     return Digest::parse(text.get<std::string>()).value();
@@ -86,8 +88,14 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   document.at("is_removed").get_to(record.is_removed);
   for (const json& layer : document.at("layers")) {
     ImageLayer& added = record.layers.emplace_back();
-    added.blob.digest = get_digest(layer.at("digest"));
+    added.blob.digest =
+        registry::ContentDigest::parse(layer.at("digest").get<std::string>()).value();
     layer.at("size").get_to(added.blob.size);
+    added.blob.urls = layer.value("urls", added.blob.urls);
+    if (std::string data = layer.value("data", "");
+        !data.empty() && data.size() == added.blob.size) {
+      added.blob.data = std::make_shared<const std::string>(std::move(data));
+    }
     added.diff_id = get_digest(layer.at("diff_id"));
     added.size_bytes = layer.value("size_bytes", added.size_bytes);
     added.page_count = layer.value("page_count", added.page_count);

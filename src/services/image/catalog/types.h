@@ -52,7 +52,7 @@ enum class LayerState {
 };
 
 struct LayerProgress {
-  Digest digest;
+  registry::ContentDigest digest;
   std::uint64_t total_bytes = 0;
   std::uint64_t fetched_bytes = 0;
   LayerState state = LayerState::waiting;
@@ -106,9 +106,9 @@ struct ImageLayer {
 struct Image {
   registry::Reference reference;
   // Of the index or manifest that `reference` names.
-  Digest resolved_digest;
+  registry::ContentDigest resolved_digest;
   Digest manifest_digest;
-  Digest config_digest;
+  registry::ContentDigest config_digest;
   // Bottom layer first.
   std::vector<ImageLayer> layers;
   // Names the chain of all layers, as the registry's manifest lists them. It does not depend on

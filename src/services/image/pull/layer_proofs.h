@@ -4,8 +4,8 @@
 // the pool's copy only if the registry has just authorised that tenant for a repository with an
 // origin page of the blob. A grant page stands in for an origin page, for one tenant that has
 // proved this through another repository, or that has fetched the blob with its credentials for the
-// target of a redirect. A source page names one repository of a registry that has an origin page of
-// the blob, or from which a node is loading it.
+// target of a redirect, or from its descriptor's `urls` or `data`. A source page names one
+// repository of a registry that has an origin page of the blob, or from which a node is loading it.
 #pragma once
 
 #include "services/image/catalog/image_record.h"

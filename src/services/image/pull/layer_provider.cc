@@ -323,8 +323,9 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
   RACKPOOL_TRY(file);
   RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
   RACKPOOL_ASSIGN(verified_layer, verify_layer(layer, table));
-  verified_layer.has_origin = !context_.client.has_used_redirect_credentials(
-      record_.reference.repository.registry, record_.keychain);
+  verified_layer.has_origin = !layer.blob.has_other_location() &&
+                              !context_.client.has_used_redirect_credentials(
+                                  record_.reference.repository.registry, record_.keychain);
   RACKPOOL_TRY(context_.tables.publish_table(make_layer_table_name(layer), *file));
   RACKPOOL_TRY(proofs_.publish_proof(verified_layer));
   ++context_.layer_load_count;

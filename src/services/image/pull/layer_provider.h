@@ -91,7 +91,7 @@ class LayerProvider {
   CombinedStopSource stop_source_;
   // One for each distinct blob.
   std::deque<Job> jobs_;
-  std::map<Digest, Job*> jobs_by_blob_;
+  std::map<registry::ContentDigest, Job*> jobs_by_blob_;
   std::atomic<std::uint64_t> uncached_page_count_{0};
   // Of the layers that this object has loaded or is loading.
   std::atomic<std::uint64_t> table_bytes_{0};

@@ -17,7 +17,7 @@ constexpr std::uint64_t kMaxConcurrentResolveCount = 8;
 
 std::vector<LayerProgress> describe_layers(const ImageRecord& record, LayerState state) {
   std::vector<LayerProgress> progress;
-  DigestSet blobs;
+  std::set<registry::ContentDigest> blobs;
   for (const ImageLayer& layer : record.layers) {
     if (blobs.insert(layer.blob.digest).second) {
       progress.push_back({layer.blob.digest, layer.blob.size, 0, state});

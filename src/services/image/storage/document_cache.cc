@@ -4,10 +4,10 @@ namespace rackpool::image {
 
 registry::DocumentCache make_document_cache(PoolAccess& pool,
                                             const registry::Repository& repository) {
-  const auto make_page_name = [&](const Digest& digest) {
+  const auto make_page_name = [&](const registry::ContentDigest& digest) {
     return make_name("document", {repository.to_string(), digest.to_hex()});
   };
-  const auto find_document = [=, &pool](const Digest& digest) {
+  const auto find_document = [=, &pool](const registry::ContentDigest& digest) {
     std::string text(kPageBytes, '\0');
     const auto read_page = [&](Session& session) {
       return page_cache::read_page(session, make_shared_key(make_page_name(digest)), 0,
@@ -16,7 +16,8 @@ registry::DocumentCache make_document_cache(PoolAccess& pool,
     };
     return pool.run_once(read_page) ? text : "";
   };
-  const auto store_document = [=, &pool](const Digest& digest, std::string_view text) {
+  const auto store_document = [=, &pool](const registry::ContentDigest& digest,
+                                         std::string_view text) {
     if (text.size() > kPageBytes) return;
     std::ignore = pool.run_once([&](Session& session) {
       return page_cache::insert_page(session, make_shared_key(make_page_name(digest)),

@@ -17,10 +17,11 @@ constexpr std::size_t kSpeculationBlockBytes = 4 << 20;
 constexpr std::size_t kInputQueueLength = 10;
 constexpr std::size_t kOutputQueueLength = 6;
 
-// Computes the digest of a sequence of blocks on a thread of its own.
+// Passes a sequence of blocks to a hasher, on a thread of its own.
 class HashStage {
  public:
-  explicit HashStage(std::size_t queue_length) : blocks_(queue_length) {}
+  HashStage(std::size_t queue_length, registry::Hasher& hasher)
+      : blocks_(queue_length), hasher_(hasher) {}
   ~HashStage() { blocks_.close(); }
 
   [[nodiscard]] Status start() {
@@ -31,15 +32,14 @@ class HashStage {
 
   void add_block(Block block) { blocks_.push(std::move(block)); }
 
-  Digest finish() {
+  void finish() {
     blocks_.close();
     thread_.join();
-    return hasher_.finish();
   }
 
  private:
   Channel<Block> blocks_;
-  registry::Hasher hasher_;
+  registry::Hasher& hasher_;
   std::jthread thread_;
 };
 
@@ -97,11 +97,13 @@ class LayerLoader {
       run_stage(&LayerLoader::read_stream, output_);
     }
     RACKPOOL_TRY(status_);
-    if (const Digest digest = blob_hash_.finish(); digest != request_.blob.digest) {
+    blob_hash_.finish();
+    stream_hash_.finish();
+    if (const auto digest = blob_hasher_.finish_content(); digest != request_.blob.digest) {
       return make_error(ErrorCode::corrupt,
                         concatenate("digest mismatch: the bytes have digest ", digest.to_string()));
     }
-    summary_.diff_id = stream_hash_.finish();
+    summary_.diff_id = stream_hasher_.finish();
     return write_table();
   }
 
@@ -234,8 +236,10 @@ class LayerLoader {
   BufferPool speculation_buffers_{kSpeculationBlockBytes};
   Channel<InputItem> input_{kInputQueueLength};
   Channel<Block> output_{kOutputQueueLength};
-  HashStage blob_hash_{kInputQueueLength};
-  HashStage stream_hash_{kOutputQueueLength};
+  registry::Hasher blob_hasher_{request_.blob.digest};
+  registry::Hasher stream_hasher_;
+  HashStage blob_hash_{kInputQueueLength, blob_hasher_};
+  HashStage stream_hash_{kOutputQueueLength, stream_hasher_};
 
   std::mutex mutex_;
   Status status_;
