@@ -9,6 +9,7 @@
 #include "image/merged_tree.h"
 #include "rackpool/page_cache.h"
 #include "services/registry/base64.h"
+#include "services/support/file_replacement.h"
 #include "support/wait_until.h"
 
 namespace rackpool::image::testing {
@@ -156,9 +157,8 @@ Result<Chain> StoreFixture::start_image(std::size_t index, const registry::Refer
 
 std::size_t StoreFixture::count_files(std::size_t index, const char* name) const {
   const std::filesystem::directory_iterator files(directory_ / std::to_string(index) / name);
-  return std::count_if(begin(files), end(files), [](const auto& file) {
-    return !file.path().filename().native().starts_with("incomplete");
-  });
+  return std::count_if(begin(files), end(files),
+                       [](const auto& file) { return !FileReplacement::is_temporary_path(file); });
 }
 
 Status StoreFixture::verify_files(const Chain& chain, const TestLayer& layer) {

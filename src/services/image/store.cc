@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "services/image/maintenance.h"
 #include "services/image/pull/puller.h"
 
@@ -19,7 +20,10 @@ struct detail::StoreState {
   DurationHistogram pull_durations;
   Puller puller{context};
   Refetcher refetcher{context};
-  Maintenance maintenance{context, refetcher};
+  OpenChainTable chains;
+  ImageListPublisher publisher{context, chains};
+  GarbageCollector collector{context, chains};
+  Maintenance maintenance{context, refetcher, chains, publisher, collector};
 };
 
 namespace {
@@ -39,7 +43,7 @@ Status remove_records(StoreState& state, std::span<const RecordPointer> records,
     return make_error(ErrorCode::not_found,
                       concatenate("the tenant has no image ", image_name, " on this node"));
   }
-  state.maintenance.delete_unused_files();
+  state.collector.delete_unused_files();
   return {};
 }
 
@@ -70,8 +74,12 @@ Result<std::unique_ptr<Store>> Store::open(Node& node, registry::Client& client,
   if (::chmod(options.directory.c_str(), S_IRWXU) != 0) {
     return make_system_error(concatenate("cannot restrict access to ", options.directory));
   }
-  return std::unique_ptr<Store>(
-      new Store(std::make_unique<StoreState>(node, client, std::move(options))));
+  return catch_exceptions([&]() -> Result<std::unique_ptr<Store>> {
+    auto state = std::make_unique<StoreState>(node, client, std::move(options));
+    RACKPOOL_TRY(state->context.catalog.load_records());
+    RACKPOOL_TRY(state->maintenance.start());
+    return std::unique_ptr<Store>(new Store(std::move(state)));
+  });
 }
 
 Store::Store(std::unique_ptr<StoreState> state) : state_(std::move(state)) {}
@@ -80,24 +88,24 @@ Store::~Store() = default;
 
 Result<Image> Store::pull(const PullRequest& request) {
   const TimePoint start_time = std::chrono::steady_clock::now();
-  Result<Image> image = state_->puller.pull_image(request);
+  Result<Image> image = catch_exceptions([&] { return state_->puller.pull_image(request); });
   ++(image ? state_->pull_count : state_->failed_pull_count);
   if (image) {
     state_->pull_durations.record_duration(std::chrono::steady_clock::now() - start_time);
   } else {
-    state_->maintenance.report_failed_pull();
+    state_->collector.report_failed_pull();
   }
   return image;
 }
 
 Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id) {
-  if (auto chain = state_->maintenance.find_chain(tenant, chain_id)) return Chain(std::move(chain));
+  if (auto chain = state_->chains.find_chain(tenant, chain_id)) return Chain(std::move(chain));
   Context& context = state_->context;
   if (const RecordPointer record = context.catalog.find_record(tenant, chain_id)) {
     const auto layers = *record->find_chain(chain_id);
     RACKPOOL_ASSIGN(tree,
                     state_->puller.share_tree(*record, layers, context.stop_source.get_token()));
-    Chain chain(state_->maintenance.add_chain(
+    Chain chain(state_->chains.add_chain(
         std::make_shared<detail::ChainState>(context, state_->refetcher, record, layers, tree)));
     // Until the chain was open, nothing kept its last record from being deleted.
     if (context.catalog.find_record(tenant, chain_id)) return chain;
@@ -109,7 +117,7 @@ Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id)
 Result<std::vector<ImageUsage>> Store::list_images(std::optional<std::string_view> tenant,
                                                    ListScope scope,
                                                    std::vector<NodeId>* omitted_node_ids) {
-  RACKPOOL_ASSIGN(images, state_->maintenance.list_images(scope, omitted_node_ids));
+  RACKPOOL_ASSIGN(images, state_->publisher.list_images(scope, omitted_node_ids));
   std::erase_if(images,
                 [&](const auto& image) { return tenant && image.record->tenant != tenant; });
   return measure_images(state_->context, images);
@@ -117,14 +125,14 @@ Result<std::vector<ImageUsage>> Store::list_images(std::optional<std::string_vie
 
 Result<std::map<std::string, TenantImageUsage>> Store::list_tenants(
     std::vector<NodeId>* omitted_node_ids) {
-  RACKPOOL_ASSIGN(images, state_->maintenance.list_images(ListScope::rack, omitted_node_ids));
+  RACKPOOL_ASSIGN(images, state_->publisher.list_images(ListScope::rack, omitted_node_ids));
   return measure_tenants(state_->context, images);
 }
 
 Status Store::publish_images() {
   // A fenced node fails at once, where publishing would wait for its rejoin.
   RACKPOOL_TRY(state_->context.pool.run_once(&Session::check_attached));
-  return state_->maintenance.publish_images();
+  return state_->publisher.publish_images();
 }
 
 std::vector<ImageVersion> Store::find_images(std::string_view tenant,

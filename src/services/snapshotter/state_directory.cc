@@ -10,6 +10,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "services/support/file_replacement.h"
 #include "services/support/process.h"
 
 namespace rackpool::snapshotter {
@@ -19,13 +20,6 @@ namespace fs = std::filesystem;
 
 using TreeWalk = std::unique_ptr<FTS, decltype(&fts_close)>;
 
-Status sync_directory(const fs::path& path) {
-  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory || ::fsync(directory.get()) != 0)
-    return make_system_error("sync " + path.string());
-  return {};
-}
-
 // Sets `mode` whatever the umask is.
 Status create_directory(const fs::path& path, mode_t mode) {
   if ((::mkdir(path.c_str(), mode) != 0 && errno != EEXIST) || ::chmod(path.c_str(), mode) != 0) {
@@ -34,7 +28,8 @@ Status create_directory(const fs::path& path, mode_t mode) {
   return {};
 }
 
-// Returns the entries of `directory` whose names are numbers.
+// Returns the entries of `directory` whose names are numbers, and deletes the temporary files that
+// a crash has left.
 Result<std::vector<std::uint64_t>> list_ids(const fs::path& directory) {
   std::vector<std::uint64_t> ids;
   std::error_code error;
@@ -44,6 +39,7 @@ Result<std::vector<std::uint64_t>> list_ids(const fs::path& directory) {
     std::uint64_t id = 0;
     std::from_chars(name.data(), name.data() + name.size(), id);
     if (std::to_string(id) == name) ids.push_back(id);
+    if (FileReplacement::is_temporary_path(name)) ::unlink(entry->path().c_str());
   }
   if (error)
     return make_error(ErrorCode::io_error, concatenate("list ", directory, ": ", error.message()));
@@ -57,8 +53,8 @@ Result<StateDirectory> StateDirectory::open_directory(const fs::path& path) {
   for (const fs::path& name : {path, directory.records_, directory.data_}) {
     RACKPOOL_TRY(create_directory(name, 0700));
   }
-  RACKPOOL_TRY(sync_directory(path));
-  RACKPOOL_TRY(sync_directory(path.parent_path()));
+  RACKPOOL_TRY(sync_file(path));
+  RACKPOOL_TRY(sync_file(path.parent_path()));
   return directory;
 }
 
@@ -79,22 +75,15 @@ Result<std::vector<Record>> StateDirectory::load_records() const {
 }
 
 Status StateDirectory::save_record(const Record& record) const {
-  const fs::path path = records_ / std::to_string(record.id());
-  const fs::path temporary_path = records_.parent_path() / "record.new";
-  const FileDescriptor file(
-      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!file || !record.SerializeToFileDescriptor(file.get()) || ::fdatasync(file.get()) != 0 ||
-      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error("write " + path.string());
-  }
-  return sync_directory(records_);
+  return replace_file(records_ / std::to_string(record.id()), record.SerializeAsString(),
+                      Durability::power_loss);
 }
 
 Status StateDirectory::remove_record(std::uint64_t id) const {
   const fs::path path = records_ / std::to_string(id);
   if (::unlink(path.c_str()) != 0 && errno != ENOENT)
     return make_system_error("remove " + path.string());
-  return sync_directory(records_);
+  return sync_file(records_);
 }
 
 Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_files) const {

@@ -3,10 +3,11 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "core/base/errors.h"
 #include "services/image/storage/pool_access.h"
+#include "services/support/file_replacement.h"
+#include "services/support/files.h"
 
 namespace rackpool::image {
 namespace {
@@ -54,30 +55,21 @@ bool has_same_credentials(const ImageRecord& first, const ImageRecord& second) {
   return first.keychain == second.keychain && first.auth_file == second.auth_file;
 }
 
-void sync_file(const std::filesystem::path& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file) ::fsync(file.get());
-}
-
-Status write_file(const std::filesystem::path& path, std::string_view bytes, bool is_durable) {
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!file) return make_system_error(concatenate("cannot create ", path));
-  RACKPOOL_TRY(write_at_offset(file.get(), 0, to_bytes(bytes)));
-  if (is_durable && ::fdatasync(file.get()) != 0) {
-    return make_system_error(concatenate("cannot synchronise ", path));
-  }
-  return {};
-}
-
 }  // namespace
 
-Catalog::Catalog(std::filesystem::path directory, const registry::Client& client)
-    : directory_(std::move(directory)), client_(client) {
+Status Catalog::load_records() {
   std::error_code error;
   const std::vector<std::filesystem::path> paths(
       std::filesystem::directory_iterator(directory_, error), {});
+  if (error) {
+    return make_error(ErrorCode::io_error,
+                      concatenate("cannot list ", directory_, ": ", error.message()));
+  }
   for (const std::filesystem::path& path : paths) {
-    auto record = decode_record(concatenate(std::ifstream(path, std::ios::binary).rdbuf()));
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) return make_system_error(concatenate("cannot open ", path));
+    RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
+    auto record = decode_record(bytes);
     if (!record || make_record_name(*record) != path.filename()) {
       std::filesystem::remove(path, error);
       continue;
@@ -87,9 +79,10 @@ Catalog::Catalog(std::filesystem::path directory, const registry::Client& client
     set_record(path.filename(), std::make_shared<ImageRecord>(*record));
     // Version 0.1.0 stored the credentials of every registry.
     const auto keychain =
-        client.select_credentials(record->reference.repository.registry, record->keychain);
+        client_.select_credentials(record->reference.repository.registry, record->keychain);
     if (std::exchange(record->keychain, keychain) != keychain) std::ignore = store_record(*record);
   }
+  return {};
 }
 
 Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
@@ -133,15 +126,10 @@ Status Catalog::share_credentials(const ImageRecord& record) {
 
 Status Catalog::store_record(ImageRecord record) {
   const std::string name = make_record_name(record);
-  const std::filesystem::path temporary_path = directory_ / "incomplete";
   // A power loss must not replace a durable record with an empty file.
-  Status status = write_file(temporary_path, encode_record(record),
-                             /*is_durable=*/record.owner != Owner::tag && entries_.contains(name));
-  if (status && std::rename(temporary_path.c_str(), (directory_ / name).c_str()) != 0) {
-    status = make_system_error(concatenate("cannot rename ", temporary_path));
-  }
-  if (!status) ::unlink(temporary_path.c_str());
-  RACKPOOL_TRY(status);
+  const bool is_durable = record.owner != Owner::tag && entries_.contains(name);
+  RACKPOOL_TRY(replace_file(directory_ / name, encode_record(record),
+                            is_durable ? Durability::power_loss : Durability::process_crash));
   set_record(name, std::make_shared<ImageRecord>(std::move(record)));
   unsynced_names_.insert(name);
   ++change_count_;
@@ -272,15 +260,23 @@ std::vector<RecordPointer> Catalog::list_records() const {
   return records;
 }
 
-void Catalog::sync_records() {
+Status Catalog::sync_records() {
   const std::lock_guard sync_lock(sync_mutex_);
-  std::set<std::string> names;
-  {
-    const std::lock_guard lock(mutex_);
-    names.swap(unsynced_names_);
-  }
-  for (const std::string& name : names) sync_file(directory_ / name);
-  if (!names.empty()) sync_file(directory_);
+  std::unique_lock lock(mutex_);
+  std::set<std::string> names = std::exchange(unsynced_names_, {});
+  if (names.empty()) return {};
+  lock.unlock();
+  const auto sync_files = [&] {
+    for (const std::string& name : names) {
+      Status status = sync_file(directory_ / name);
+      if (!status && !has_error(status, ErrorCode::not_found)) return status;
+    }
+    return sync_file(directory_);
+  };
+  Status status = sync_files();
+  lock.lock();
+  if (!status) unsynced_names_.merge(names);
+  return status;
 }
 
 }  // namespace rackpool::image

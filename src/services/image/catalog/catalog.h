@@ -14,9 +14,12 @@ class Catalog {
  public:
   using ChainPredicate = std::function<bool(std::string_view tenant, const Digest& chain_id)>;
 
-  // Loads the records in `directory`, and deletes the files that a crash has left incomplete.
   // `client` tells which credentials a record needs, and must outlive the catalog.
-  Catalog(std::filesystem::path directory, const registry::Client& client);
+  Catalog(std::filesystem::path directory, const registry::Client& client)
+      : directory_(std::move(directory)), client_(client) {}
+
+  // Precedes all other calls. Also deletes the files that a crash has left incomplete.
+  [[nodiscard]] Status load_records();
 
   // Adds or replaces the record, and gives its credentials to the tenant's other records of the
   // same repository. While the result exists, the record is not deleted, even if it is obsolete.
@@ -49,7 +52,7 @@ class Catalog {
 
   // Makes the changes so far durable. A pull does not wait for that, because a container does not
   // survive a power loss either.
-  void sync_records();
+  [[nodiscard]] Status sync_records();
 
  private:
   struct Entry {

@@ -105,7 +105,7 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   report.begin_phase("record");
   RACKPOOL_ASSIGN(record_hold, context_.catalog.add_record(record));
   // The other owners store a durable reference to the image next.
-  if (record.owner != Owner::tag) context_.catalog.sync_records();
+  if (record.owner != Owner::tag) RACKPOOL_TRY(context_.catalog.sync_records());
   Image image{.reference = request.reference,
               .resolved_digest = resolved->resolved_digest,
               .manifest_digest = record.manifest_digest,

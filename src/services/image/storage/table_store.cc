@@ -5,10 +5,11 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <cstdio>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "services/image/storage/page_inserter.h"
+#include "services/support/file_replacement.h"
 
 namespace rackpool::image {
 namespace {
@@ -20,16 +21,11 @@ constexpr std::uint64_t kMaxTableBytes = std::uint64_t{16} << 30;
 constexpr std::size_t kCopyBufferBytes = page_cache::kMaxPageBatchSize * kPageBytes;
 // Cached tables leave a tenth of the file system free, or this much.
 constexpr std::uint64_t kMaxReservedBytes = 1 << 30;
-constexpr std::string_view kIncompletePrefix = "incomplete.";
-
-bool is_incomplete(const fs::path& path) {
-  return path.filename().native().starts_with(kIncompletePrefix);
-}
 
 std::vector<fs::path> list_table_files(const fs::path& directory) {
   std::error_code error;
   std::vector<fs::path> paths(fs::directory_iterator(directory, error), {});
-  std::erase_if(paths, is_incomplete);
+  std::erase_if(paths, FileReplacement::is_temporary_path);
   return paths;
 }
 
@@ -59,7 +55,7 @@ TableStore::TableStore(PoolAccess& pool, fs::path directory, std::uint64_t budge
       budget_bytes_(budget_bytes != 0 ? budget_bytes : fs::space(directory_).capacity / 2) {
   for (const fs::path& path : fs::directory_iterator(directory_)) {
     stored_bytes_ += get_file_size(path);
-    if (is_incomplete(path)) delete_file(path);
+    if (FileReplacement::is_temporary_path(path)) delete_file(path);
   }
 }
 
@@ -85,24 +81,15 @@ Result<MappedTable> TableStore::create_table(const std::string& name,
     RACKPOOL_TRY(reserve_space(0));
   }
   // There is no fsync: a table that a power loss has truncated fails its checksum and is rebuilt.
-  std::string temporary_path = directory_ / concatenate(kIncompletePrefix, "XXXXXX");
-  const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file) return make_system_error(concatenate("cannot create a file in ", directory_));
-  const auto store_table = [&]() -> Result<MappedTable> {
-    RACKPOOL_TRY(write_table(file.get()));
-    RACKPOOL_ASSIGN(table, map_table(name, file.get()));
-    const std::lock_guard lock(mutex_);
-    delete_file(directory_ / name);
-    RACKPOOL_TRY(reserve_space(table.get_bytes().size()));
-    if (std::rename(temporary_path.c_str(), (directory_ / name).c_str()) != 0) {
-      return make_system_error(concatenate("cannot rename ", temporary_path));
-    }
-    stored_bytes_ += table.get_bytes().size();
-    if (const auto hold = find_hold(name)) *hold = table;
-    return table;
-  };
-  Result<MappedTable> table = store_table();
-  if (!table) ::unlink(temporary_path.c_str());
+  RACKPOOL_ASSIGN(file, FileReplacement::create(directory_ / name));
+  RACKPOOL_TRY(catch_exceptions([&] { return write_table(file.get_descriptor()); }));
+  RACKPOOL_ASSIGN(table, map_table(name, file.get_descriptor()));
+  const std::lock_guard lock(mutex_);
+  delete_file(directory_ / name);
+  RACKPOOL_TRY(reserve_space(table.get_bytes().size()));
+  RACKPOOL_TRY(file.commit(Durability::process_crash));
+  stored_bytes_ += table.get_bytes().size();
+  if (const auto hold = find_hold(name)) *hold = table;
   return table;
 }
 
