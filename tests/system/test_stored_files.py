@@ -1,0 +1,233 @@
+"""Pool files and exports across a new boot id, a new /dev/shm, a copy and torn pages."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, Rack, is_running, needs_root,
+                         wait_until)
+from stored_files import (FIXTURE_DIRECTORY, Machine, copy_file, make_values, start_rack,
+                          take_token, tear_file, write_values)
+
+pytestmark = needs_root
+
+for_each_transport = pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+for_each_restart = pytest.mark.parametrize("has_new_boot_id", [True, False],
+                                           ids=["new_boot", "new_dev_shm"])
+for_each_released_pool = pytest.mark.parametrize(
+    ("format_version", "transport"),
+    [(2, "file"), (2, "tcp"), (3, "file"), (3, "tcp"), (3, "native")])
+
+
+@pytest.fixture
+def create_machine_rack(create_rack, tmp_path):
+    """Returns a function that gives a Rack on a new Machine."""
+    racks = []
+
+    def create(has_new_boot_id=True):
+        machine = Machine(tmp_path / f"machine-{len(racks)}", has_new_boot_id)
+        racks.append((Rack(create_rack().directory, machine.program), machine))
+        return racks[-1][0]
+
+    yield create
+    for rack, machine in racks:
+        print(rack.read_all_logs()[-10_000:])
+        rack.run_command("down", reap_timeout=0)
+        machine.close()
+
+
+def stop_rack(rack):
+    rack.run_command("down", reap_timeout=0)
+
+
+def kill_rack(rack):
+    status = rack.get_status()
+    pids = [entry["pid"] for entry in (status["pool"], *status["nodes"]) if entry.get("pid")]
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(is_running, pids)))
+    # A process releases its file locks after its command line.
+    inode = f":{(rack.directory / 'pool').stat().st_ino} "
+    wait_until(lambda: inode not in open("/proc/locks").read())
+
+
+def read_values(rack):
+    """Returns what make_values does, without the keys that read as corrupt."""
+    values = {}
+    for tenant, key in make_values(0):
+        result = rack.run_command("get", key, tenant=tenant, node=1, check=False)
+        assert result.returncode in (0, EXIT_NOT_FOUND, EXIT_CORRUPT), result.stderr
+        if result.returncode != EXIT_CORRUPT:
+            values[tenant, key] = result.stdout if result.returncode == 0 else None
+    return values
+
+
+def expect_generation(rack, pool_file, transport, generation, last_token):
+    start_rack(rack, pool_file, transport)
+    assert read_values(rack) == make_values(generation)
+    assert take_token(rack) > last_token
+    rack.run_command("check")
+
+
+def expect_refusal(rack, pool_file, transport, cause):
+    # The failed start must not make the file acceptable.
+    for _ in range(2):
+        rack.expect_error(EXIT_CORRUPT, cause, "up", pool_file=pool_file, transport=transport)
+
+
+def expect_usable_after_restore(rack, pool_file, transport, last_token):
+    rack.run_command("restore", pool_file)
+    start_rack(rack, pool_file, transport)
+    values = read_values(rack)
+    assert all(value in (make_values(0)[key], make_values(1)[key]) for key, value in values.items())
+    assert take_token(rack) > last_token
+    # Twice the size of the pool.
+    for index in range(32):
+        rack.put_value("filler", bytes([index]) * 1_000_000, node=index % 2)
+    assert read_values(rack) == values
+
+
+def write_pool(rack, directory, transport):
+    """Writes `pool` and `live-copy` as write_stopped_pools.py does. Returns the last token."""
+    start_rack(rack, directory / "pool", transport)
+    write_values(rack, 0)
+    copy_file(directory / "pool", directory / "live-copy")
+    write_values(rack, 1)
+    return take_token(rack)
+
+
+def extract_released_pool(tmp_path, format_version, transport):
+    """Returns the pool's directory and its last token."""
+    subprocess.run(["tar", "-xf", FIXTURE_DIRECTORY / f"stopped-format-{format_version}.tar.xz",
+                    "--no-same-owner", "-C", tmp_path, transport], check=True)
+    return tmp_path / transport, int((tmp_path / transport / "token").read_text())
+
+
+@for_each_transport
+def test_stopped_pool_opens_on_any_machine(create_machine_rack, tmp_path, transport):
+    rack = create_machine_rack(has_new_boot_id=False)
+    token = write_pool(rack, tmp_path, transport)
+    for has_new_boot_id, name in [(False, "pool"), (True, "pool"), (True, "copy")]:
+        stop_rack(rack)
+        copy_file(tmp_path / "pool", tmp_path / "copy")
+        rack = create_machine_rack(has_new_boot_id)
+        expect_generation(rack, tmp_path / name, transport, 1, token)
+        token += 1
+
+
+@for_each_transport
+def test_down_saves_a_rack_that_was_killed(create_machine_rack, tmp_path, transport):
+    rack = create_machine_rack()
+    token = write_pool(rack, tmp_path, transport)
+    kill_rack(rack)
+    stop_rack(rack)
+    expect_generation(create_machine_rack(), tmp_path / "pool", transport, 1, token)
+
+
+def test_last_node_to_leave_saves_the_file(create_machine_rack, tmp_path):
+    rack = create_machine_rack()
+    token = write_pool(rack, tmp_path, "file")
+    rack.run_command("leave", node=0)
+    copy_file(tmp_path / "pool", tmp_path / "copy")
+    expect_refusal(create_machine_rack(), tmp_path / "copy", "file", "was in use")
+    rack.run_command("leave", node=1)
+    expect_generation(create_machine_rack(), tmp_path / "pool", "file", 1, token)
+
+
+@for_each_restart
+@for_each_transport
+def test_file_that_lost_writes_is_refused(create_machine_rack, tmp_path, transport,
+                                          has_new_boot_id):
+    rack = create_machine_rack(has_new_boot_id)
+    token = write_pool(rack, tmp_path, transport)
+    kill_rack(rack)
+    copy_file(tmp_path / "live-copy", tmp_path / "pool")
+    rack = create_machine_rack(has_new_boot_id)
+    expect_refusal(rack, tmp_path / "pool", transport, "may have lost writes")
+    rack.run_command("restore", tmp_path / "pool")
+    expect_generation(rack, tmp_path / "pool", transport, 0, token)
+
+
+@for_each_transport
+def test_older_stopped_copy_is_refused_after_a_restart(create_machine_rack, tmp_path, transport):
+    stop_rack(start_rack(create_machine_rack(), tmp_path / "pool", transport))
+    copy_file(tmp_path / "pool", tmp_path / "copy")
+    kill_rack(start_rack(create_machine_rack(), tmp_path / "pool", transport))
+    copy_file(tmp_path / "copy", tmp_path / "pool")
+    expect_refusal(create_machine_rack(), tmp_path / "pool", transport, "is stale")
+
+
+@for_each_transport
+def test_torn_file_is_refused_until_it_is_restored(create_machine_rack, tmp_path, transport):
+    rack = create_machine_rack()
+    token = write_pool(rack, tmp_path, transport)
+    stop_rack(rack)
+    rack = create_machine_rack()
+    for seed in range(5):
+        copy_file(tmp_path / "pool", tmp_path / "torn")
+        tear_file(tmp_path / "torn", tmp_path / "live-copy", seed)
+        expect_refusal(rack, tmp_path / "torn", transport, "is torn")
+    expect_usable_after_restore(rack, tmp_path / "torn", transport, token)
+
+
+@for_each_transport
+def test_restore_refuses_a_pool_with_a_paused_node(create_rack, tmp_path, transport):
+    rack = start_rack(create_rack(), tmp_path / "pool", transport)
+    rack.run_command("leave", node=0)
+    pool_pid = rack.get_status()["pool"].get("pid")
+    rack.inject_fault("pause", 1)
+    if transport == "native":
+        os.kill(pool_pid, signal.SIGTERM)
+        wait_until(lambda: not is_running(pool_pid))
+    rack.expect_error(EXIT_OTHER, "is in use", "restore", tmp_path / "pool")
+
+
+@for_each_released_pool
+def test_released_pool_opens_on_another_machine(create_machine_rack, tmp_path, format_version,
+                                                transport):
+    directory, token = extract_released_pool(tmp_path, format_version, transport)
+    for _ in range(2):
+        rack = create_machine_rack()
+        expect_generation(rack, directory / "pool", transport, 1, token)
+        token = take_token(rack)
+        stop_rack(rack)
+
+
+@for_each_released_pool
+def test_live_copy_of_a_released_pool_needs_a_restore(create_machine_rack, tmp_path,
+                                                      format_version, transport):
+    directory, token = extract_released_pool(tmp_path, format_version, transport)
+    rack = create_machine_rack()
+    expect_refusal(rack, directory / "live-copy", transport, "was in use")
+    rack.run_command("restore", directory / "live-copy")
+    expect_generation(rack, directory / "live-copy", transport, 0, token)
+
+
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_torn_released_pool_is_refused_until_it_is_restored(create_machine_rack, tmp_path,
+                                                            format_version):
+    """Those releases did not synchronise a mapped file, so a power loss after `down` tore it."""
+    directory, token = extract_released_pool(tmp_path, format_version, "file")
+    rack = create_machine_rack()
+    for seed in range(12):
+        copy_file(directory / "pool", tmp_path / "torn")
+        tear_file(tmp_path / "torn", directory / "live-copy", seed)
+        expect_refusal(rack, tmp_path / "torn", "file", "rackpool restore")
+    expect_usable_after_restore(rack, tmp_path / "torn", "file", token)
+
+
+@for_each_transport
+def test_exports_are_imported_on_another_machine(create_machine_rack, tmp_path, transport):
+    export = extract_released_pool(tmp_path, 3, "file")[0] / "export"
+    for name in ("first", "second"):
+        rack = start_rack(create_machine_rack(), tmp_path / name, transport)
+        rack.run_command("import", "--all-tenants", export)
+        assert read_values(rack) == make_values(1)
+        export = tmp_path / f"{name}.export"
+        rack.run_command("export", "--all-tenants", export)
+    (tmp_path / "zeros").write_bytes(bytes(export.stat().st_size))
+    tear_file(export, tmp_path / "zeros", 0)
+    assert rack.run_command("import", "--all-tenants", export, check=False).returncode != 0
+    assert read_values(rack) == make_values(1)
