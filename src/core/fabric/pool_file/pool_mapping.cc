@@ -127,6 +127,11 @@ struct MappingRegistry {
 
 namespace {
 
+// Sanitizers replace munlock with a function that does nothing.
+bool unlock_range(void* address, std::uint64_t size) {
+  return syscall(SYS_munlock, address, size) == 0;
+}
+
 Result<MutableBytes> map_file(const PoolFile& file, std::uint64_t size, int protection) {
   if (size == 0) return {};
   // A segment has page tables of its own only if the address is aligned.
@@ -143,8 +148,10 @@ Result<MutableBytes> map_file(const PoolFile& file, std::uint64_t size, int prot
   std::byte* const address = reserved + skipped_bytes;
   if (skipped_bytes != 0) munmap(reserved, skipped_bytes);
   munmap(address + mapped_bytes, kAlignmentBytes - skipped_bytes);
-  if (mmap(address, size, protection, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, file.get_descriptor(),
-           0) != address) {
+  // After mlockall(MCL_FUTURE), an accessible mapping would fault in the whole pool.
+  if (mmap(address, size, PROT_NONE, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, file.get_descriptor(),
+           0) != address ||
+      !unlock_range(address, size) || mprotect(address, size, protection) != 0) {
     munmap(address, size);
     return fail();
   }
@@ -313,7 +320,8 @@ bool PoolMapping::remap_range(std::uint64_t position, std::uint64_t size) const 
   const int key = device_.get_geometry().is_native != 0 ? protection_key_ : kNoProtectionKey;
   return mmap(address, size, PROT_READ, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, descriptor_.get(),
               static_cast<off_t>(position)) == address &&
-         madvise(address, size, MADV_DONTFORK) == 0 && madvise(address, size, MADV_DONTDUMP) == 0 &&
+         unlock_range(address, size) && madvise(address, size, MADV_DONTFORK) == 0 &&
+         madvise(address, size, MADV_DONTDUMP) == 0 &&
          pkey_mprotect(address, size, PROT_READ, key) == 0;
 }
 
@@ -325,9 +333,20 @@ std::array<MutableBytes, 2> PoolMapping::list_ranges() const {
 void PoolMapping::replace() {
   for (const MutableBytes range : list_ranges()) {
     if (range.empty()) continue;
-    // The system call itself, because sanitizers intercept mmap with code that takes locks.
-    const long result = syscall(SYS_mmap, range.data(), range.size(), PROT_READ | PROT_WRITE,
-                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1L, 0L);
+    // The system calls themselves, because sanitizers intercept mmap with code that takes locks.
+    // After mlockall(MCL_FUTURE), mmap allocates its whole range, but growing an unlocked page
+    // allocates nothing.
+    const long page = syscall(SYS_mmap, nullptr, 1L, PROT_READ | PROT_WRITE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1L, 0L);
+    syscall(SYS_munlock, page, 1L);
+    long result =
+        syscall(SYS_mremap, page, 1L, range.size(), MREMAP_MAYMOVE | MREMAP_FIXED, range.data());
+    // Near vm.max_map_count or RLIMIT_AS, only a replacement in place succeeds.
+    if (result == -1) {
+      syscall(SYS_munmap, page, 1L);
+      result = syscall(SYS_mmap, range.data(), range.size(), PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1L, 0L);
+    }
     // Returning to the interrupted store would break the revocation.
     if (result == -1) std::abort();
   }
