@@ -26,7 +26,7 @@ set(cmake_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rackpool)
 set(pkgconfig_directory ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 file(RELATIVE_PATH prefix_from_pkgconfig /prefix/${pkgconfig_directory} /prefix)
 configure_file(${packaging}/rackpool.pc.in rackpool.pc @ONLY)
-write_basic_package_version_file(rackpool-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(rackpool-config-version.cmake COMPATIBILITY SameMajorVersion)
 
 install(TARGETS rackpool_shared EXPORT rackpool-targets)
 install(EXPORT rackpool-targets NAMESPACE rackpool:: DESTINATION ${cmake_directory})
@@ -47,6 +47,7 @@ install(FILES ${packaging}/completion.bash
 install(FILES ${packaging}/alerts.yml ${packaging}/rackpool.toml
               ${packaging}/kubernetes/node-taint-rbac.yml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/rackpool)
+install(FILES CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples TYPE DOC USE_SOURCE_PERMISSIONS FILES_MATCHING REGEX "\\.(cc|h|py)$")
 
@@ -70,5 +71,5 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "ca-certificates, fuse3, runc")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "bash-completion, curl, libexpected-dev")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS containerd)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/conffiles)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging}/conffiles ${packaging}/postinst)
 include(CPack)

@@ -98,6 +98,7 @@ def test_debian_package_runs_a_container(create_rack, tmp_path):
     root = tmp_path / "root"
     run_program("dpkg-deb", "--extract", package, root)
     assert (root / "usr/share/bash-completion/completions/rackpool").is_file()
+    assert (root / "usr/share/doc/rackpool/CHANGELOG.md").is_file()
     units = list(root.glob("lib/systemd/system/*.service"))
     assert len(units) == 4
     for unit in units:
