@@ -21,7 +21,7 @@ namespace {
 Result<PoolFile> begin_restore(const std::filesystem::path& path) {
   if (std::error_code error; is_character_file(path, error)) {
     return make_error(ErrorCode::invalid_argument,
-                      concatenate(path, " is a device, which other hosts may be using"));
+                      concatenate(path, " is a DAX device, which other hosts may be using"));
   }
   if (const std::uint64_t version = PoolFile::read_format_version(path); is_older_format(version)) {
     RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path, version));

@@ -39,6 +39,8 @@ class DownCommand : public Command {
                     "Also delete containerd's snapshots, with its containers' writable layers");
     parser.add_flag("--force", is_forced_,
                     "Kill the containers that containerd runs on the rack, instead of refusing");
+    parser.add_flag("--keep-pool", keeps_pool_,
+                    "Keep a pool in memory, with its values, for the next 'up'");
     add_duration_option(parser, "--reap-timeout", reap_timeout_,
                         "How long to wait for init to reap the ended processes (default: 3s)");
   }
@@ -47,9 +49,11 @@ class DownCommand : public Command {
     const daemon::RackLayout rack{options.rack_directory};
     const auto policy =
         removes_snapshots_ ? rack::SnapshotPolicy::remove : rack::SnapshotPolicy::keep;
-    RACKPOOL_ASSIGN(was_up, rack::stop_rack(rack, {policy, reap_timeout_, is_forced_}));
+    RACKPOOL_ASSIGN(was_up,
+                    rack::stop_rack(rack, {policy, reap_timeout_, is_forced_, keeps_pool_}));
     std::cout << (was_up ? "Removed the rack in " : "No rack is up in ") << rack.directory.native()
               << '\n';
+    if (was_up && keeps_pool_) std::cout << "Kept the pool for the next rack\n";
     if (rack::has_kept_snapshots(rack)) {
       std::cout << "Kept containerd's snapshots for the next rack; --purge deletes them\n";
     }
@@ -59,6 +63,7 @@ class DownCommand : public Command {
  private:
   bool removes_snapshots_ = false;
   bool is_forced_ = false;
+  bool keeps_pool_ = false;
   Duration reap_timeout_ = std::chrono::seconds(3);
 };
 

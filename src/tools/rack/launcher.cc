@@ -9,6 +9,7 @@
 #include "core/fabric/tcp/credentials.h"
 #include "core/fabric/tcp/endpoint.h"
 #include "core/node/access.h"
+#include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
 #include "tools/rack/existing_pool.h"
@@ -147,13 +148,33 @@ Status spawn_pool_process(const RackLayout& rack, Settings settings) {
   return record_pool_process(rack, settings);
 }
 
-Status provide_pool(const RackLayout& rack, const Settings& settings) {
+// Containers on any host may still map the device, and would read the values of a new pool.
+Status check_device_has_pool(const fs::path& device) {
+  if (has_pool_header(device)) return {};
+  return make_error(ErrorCode::corrupt,
+                    concatenate("device ", device,
+                                " has lost its pool, and is not formatted again "
+                                "while hosts may map it; run 'rackpool down' on every host first"));
+}
+
+// `is_restart` says that the rack directory's pool has been in use since the last `down`.
+Status provide_pool(const RackLayout& rack, const Settings& settings, bool is_restart) {
   PoolOptions options = settings.pool;
   options.is_remote = settings.transport == daemon::Transport::tcp;
   options.is_native = settings.is_native();
-  if (settings.pool_file.empty()) return create_memory_pool(rack.directory, options);
+  if (settings.pool_file.empty()) {
+    if (fs::exists(rack.directory / "pool")) return {};
+    // After a reboot, the link to a pool in memory remains without its target.
+    RACKPOOL_TRY(remove_memory_pool(rack.directory));
+    return create_memory_pool(rack.directory, options);
+  }
   if (!fs::exists(settings.pool_file)) RACKPOOL_TRY(create_pool(settings.pool_file, options));
   if (options.is_native && fs::is_character_file(settings.pool_file)) {
+    // fs::equivalent does not support devices.
+    if (std::error_code error; is_restart && fs::canonical(rack.directory / "pool", error) ==
+                                                 fs::canonical(settings.pool_file, error)) {
+      return check_device_has_pool(settings.pool_file);
+    }
     // A device that holds data is opened as an existing pool.
     const Status status = create_pool(settings.pool_file, options);
     if (!status && status.error().code != ErrorCode::conflict) return status;
@@ -168,8 +189,8 @@ Result<std::string> get_metrics_address(const std::string& first_address, std::u
   return concatenate(address.host, ":", address.port == 0 ? 0 : address.port + node_id);
 }
 
-Status start_all_processes(const RackLayout& rack, Settings settings) {
-  RACKPOOL_TRY(provide_pool(rack, settings));
+Status start_all_processes(const RackLayout& rack, Settings settings, bool is_restart) {
+  RACKPOOL_TRY(provide_pool(rack, settings, is_restart));
   // An existing pool file determines the node count, and is refused here if it is damaged.
   RACKPOOL_ASSIGN(status, daemon::load_pool_status({.rack_directory = rack.directory}));
   RACKPOOL_TRY(check_pool_matches(settings, status.options));
@@ -196,10 +217,10 @@ Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode 
   const ProcessLayout layout = rack.get_pool_process();
   RACKPOOL_TRY(check_not_running(layout, "the pool process"));
   if (!settings.pool_file.empty() || !fs::exists(rack.directory / "pool")) {
-    // After a reboot, the link to a pool in memory remains without its target.
-    if (settings.pool_file.empty()) RACKPOOL_TRY(remove_memory_pool(rack.directory));
     if (!settings.is_native()) settings.transport = daemon::Transport::tcp;
-    RACKPOOL_TRY(provide_pool(rack, settings));
+    const bool is_restart =
+        fs::exists(layout.get_settings_file()) || !list_local_nodes(rack).empty();
+    RACKPOOL_TRY(provide_pool(rack, settings, is_restart));
   }
   // The pool process would convert it too, but a large index takes longer than kStartTimeout.
   RACKPOOL_TRY(migrate_pool(rack.directory / "pool"));
@@ -231,13 +252,14 @@ Status check_node_settings(const RackLayout& rack, const Settings& settings) {
 Status start_rack(const RackLayout& rack, const Settings& settings) {
   std::error_code error;
   const bool has_pool_entry = fs::exists(fs::symlink_status(rack.directory / "pool", error));
-  if (has_pool_entry && !has_rack_files(rack) && settings.pool_file.empty()) {
+  const bool has_kept_pool = has_pool_entry && is_stopped_rack(rack);
+  if (has_pool_entry && !has_kept_pool && !has_rack_files(rack) && settings.pool_file.empty()) {
     return make_error(ErrorCode::conflict,
                       concatenate((rack.directory / "pool").native(), " already exists"));
   }
   RACKPOOL_ASSIGN(lock, create_rack_files(rack, /*may_exist=*/false));
-  Status status = start_all_processes(rack, settings);
-  if (!status) std::ignore = stop_locked_rack(rack, lock);
+  Status status = start_all_processes(rack, settings, has_kept_pool);
+  if (!status) std::ignore = stop_locked_rack(rack, lock, {.keeps_pool = has_kept_pool});
   return status;
 }
 

@@ -167,6 +167,14 @@ Status create_process_files(const daemon::ProcessLayout& process,
 }
 
 Status publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
+  const fs::path link = rack.directory / kPoolName;
+  if (std::error_code error; !is_published(rack, kPoolName) && fs::exists(link, error) &&
+                             !fs::equivalent(link, pool_file, error)) {
+    return make_error(
+        ErrorCode::conflict,
+        concatenate(link.native(), " already exists, and is another pool than ", pool_file.native(),
+                    "; 'rackpool down' deletes a pool in memory"));
+  }
   return publish_path(rack, kPoolName, pool_file);
 }
 
@@ -193,6 +201,11 @@ std::vector<NodeId> list_local_nodes(const RackLayout& rack) {
 }
 
 bool has_kept_snapshots(const RackLayout& rack) {
+  return std::ranges::any_of(list_node_directories(rack),
+                             [&](NodeId node_id) { return has_snapshots(rack.get_node(node_id)); });
+}
+
+bool is_stopped_rack(const RackLayout& rack) {
   return ::access(rack.get_stopped_marker_file().c_str(), F_OK) == 0;
 }
 
@@ -205,7 +218,7 @@ Status detach_rack_mounts(const RackLayout& rack) {
   return make_error(ErrorCode::io_error, concatenate("cannot unmount ", remaining.front()));
 }
 
-Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy) {
+Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool keeps_pool) {
   const fs::path nodes_directory = rack.get_nodes_directory();
   bool keeps_any_snapshots = false;
   for (const NodeId node_id : list_node_directories(rack)) {
@@ -216,11 +229,12 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy) {
   }
   RACKPOOL_TRY(remove_process_files(rack.get_pool_process(), /*keeps_snapshots=*/false));
   for (const char* name : {kPoolName, kAddressName, kCredentialsName}) {
+    if (keeps_pool && name == std::string_view(kPoolName)) continue;
     if (is_published(rack, name)) ::unlink((rack.directory / name).c_str());
     ::unlink((nodes_directory / name).c_str());
   }
   ::rename(rack.get_marker_file().c_str(), rack.get_stopped_marker_file().c_str());
-  if (!keeps_any_snapshots) remove_empty_directories(rack);
+  if (!keeps_any_snapshots && !keeps_pool) remove_empty_directories(rack);
   return {};
 }
 

@@ -35,9 +35,11 @@ enum class SnapshotPolicy { keep, remove };
 
 // Must precede any removal, which would otherwise descend into the mounted file systems.
 [[nodiscard]] Status detach_rack_mounts(const daemon::RackLayout& rack);
-// No process of the rack may be running.
-[[nodiscard]] Status remove_rack_files(const daemon::RackLayout& rack, SnapshotPolicy policy);
-// Whether remove_rack_files has kept snapshots, which the next rack in this directory takes over.
+// No process of the rack may be running. With `keeps_pool`, the link to the pool stays.
+[[nodiscard]] Status remove_rack_files(const daemon::RackLayout& rack, SnapshotPolicy policy,
+                                       bool keeps_pool);
+// Whether remove_rack_files has kept snapshots or a pool, which the next rack takes over.
+[[nodiscard]] bool is_stopped_rack(const daemon::RackLayout& rack);
 [[nodiscard]] bool has_kept_snapshots(const daemon::RackLayout& rack);
 
 }  // namespace rackpool::rack

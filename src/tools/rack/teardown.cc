@@ -7,7 +7,7 @@
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/units.h"
-#include "core/fabric/pool_file/pool_file.h"
+#include "core/pool/stored_pool.h"
 #include "services/container/container.h"
 #include "services/mount/containerd_containers.h"
 #include "services/mount/fuse/keeper.h"
@@ -83,12 +83,6 @@ Status check_no_containerd_containers(const daemon::RackLayout& rack) {
                   "; drain the node first, or kill the containers with --force"));
 }
 
-// The last process does this itself, unless it was killed. A file that is refused stays as it is.
-Status synchronise_pool_file(const daemon::RackLayout& rack) {
-  const Result<PoolFile> file = PoolFile::open(rack.directory / "pool");
-  return file ? file->mark_synchronised_if_unused() : Status{};
-}
-
 }  // namespace
 
 Status kill_processes(std::span<const ProcessLayout> layouts) {
@@ -136,9 +130,9 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const ProcessLayout& node : nodes) {
     RACKPOOL_TRY(mount::remove_containers(node.get_containers_directory()));
   }
-  RACKPOOL_TRY(remove_memory_pool(rack.directory));
-  Status synchronisation = synchronise_pool_file(rack);
-  RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy));
+  if (!options.keeps_pool) RACKPOOL_TRY(remove_memory_pool(rack.directory));
+  Status synchronisation = synchronise_unused_pool(rack.directory / "pool");
+  RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy, options.keeps_pool));
   wait_until_all(processes, options.reap_timeout, std::not_fn(&Process::has_pid));
   return synchronisation;
 }
@@ -147,8 +141,9 @@ Result<bool> stop_rack(const daemon::RackLayout& rack, const StopOptions& option
   Result<FileDescriptor> lock = lock_rack(rack);
   if (has_error(lock, ErrorCode::not_found)) return false;
   RACKPOOL_TRY(lock);
-  if (!has_rack_files(rack) && !has_kept_snapshots(rack)) {
+  if (!has_rack_files(rack) && !is_stopped_rack(rack)) {
     if (errno == EACCES) return make_system_error(rack.get_nodes_directory().native());
+    if (options.keeps_pool) return false;
     // A program that uses only create_memory_pool may have crashed.
     return remove_memory_pool(rack.directory).map([] { return false; });
   }

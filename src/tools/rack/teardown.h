@@ -24,6 +24,8 @@ struct StopOptions {
   // Whether to kill the containers that containerd runs on the rack, or else to fail with
   // `conflict`.
   bool kills_containerd_containers = false;
+  // Whether the pool stays for the next rack in this directory, even if it is in memory.
+  bool keeps_pool = false;
 };
 
 // Ends the rack's containers and processes, and removes its mounts, its files and a pool in

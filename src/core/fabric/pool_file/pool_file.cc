@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/errors.h"
+#include "core/base/runtime.h"
 #include "core/fabric/link.h"
 
 namespace rackpool {
@@ -44,6 +45,15 @@ struct Storage {
                         std::ssize(bytes);
   }
 };
+
+// The magic number is 0 if `path` cannot be read.
+PoolHeader read_unchecked_header(const std::filesystem::path& path) {
+  PoolHeader header{.magic = 0};
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (const Result<Storage> storage = Storage::open(path, file.get()))
+    std::ignore = storage->read_header(0, header);
+  return header;
+}
 
 std::uint64_t compute_checksum(const PoolHeader& header) {
   return XXH3_64bits(&header, offsetof(PoolHeader, checksum));
@@ -82,6 +92,25 @@ Status size_file(int descriptor, const PoolFileLayout& layout, const WordFill& f
   return make_system_error(concatenate("cannot initialise ", fill.bytes, " bytes of the pool"));
 }
 
+// Admits at most one caller on any host, with loads and stores only: the fast path of Lamport's
+// mutual exclusion. Its two lines lie in the header's page, where a pool never uses or clears them,
+// so a caller that was paused cannot pass later. Callers that contend may all lose.
+bool try_claim_formatting(const DaxDevice& device) {
+  constexpr std::uint64_t kCandidatePosition = kHeaderBytes - 2 * kLineBytes;
+  constexpr std::uint64_t kGatePosition = kHeaderBytes - kLineBytes;
+  const std::uint64_t nonce = get_system_runtime().get_random() | 1;
+  const auto store_nonce = [&](std::uint64_t position) {
+    return device.write_bytes(position, std::as_bytes(std::span(&nonce, 1)));
+  };
+  const auto has_word = [&](std::uint64_t position, std::uint64_t expected) {
+    std::uint64_t word = 0;
+    return device.read_bytes(position, std::as_writable_bytes(std::span(&word, 1))) &&
+           word == expected;
+  };
+  return store_nonce(kCandidatePosition) && has_word(kGatePosition, 0) &&
+         store_nonce(kGatePosition) && has_word(kCandidatePosition, nonce);
+}
+
 // Zeroes all before the segments, if the device is large enough and does not start with data.
 Status clear_device(const std::filesystem::path& path, const Storage& storage,
                     const Geometry& geometry) {
@@ -103,7 +132,10 @@ Status clear_device(const std::filesystem::path& path, const Storage& storage,
                       concatenate("segment_bytes is ", geometry.get_segment_bytes(), ", but ", path,
                                   " has an alignment of ", storage.device->get_page_bytes()));
   }
-  return write_words(storage, 0, layout.get_position(geometry.get_segment_offset(SegmentId{0})),
+  if (!try_claim_formatting(*storage.device))
+    return make_error(ErrorCode::conflict, concatenate("another process is formatting ", path));
+  return write_words(storage, kHeaderBytes,
+                     layout.get_position(geometry.get_segment_offset(SegmentId{0})) - kHeaderBytes,
                      [](std::uint64_t) { return std::uint64_t{0}; });
 }
 
@@ -133,7 +165,10 @@ std::string find_header_problem(const Storage& storage, std::uint64_t format_ver
   const bool is_header_whole = storage.read_header(0, header);
   if (file_bytes == 0) return "is empty: it was truncated or its memory was lost";
   if (header.magic == 0 && is_header_whole && header.checksum == 0) {
-    return "has a zeroed header: its memory was lost, or it was never formatted";
+    return concatenate("has a zeroed header: its memory was lost, or it was never formatted",
+                       storage.device ? " completely. If no host is formatting it, zero its first "
+                                        "2 MiB and start the pool process"
+                                      : "");
   }
   if (header.magic != PoolHeader::kMagic) return "is not a RackPool pool (wrong magic number)";
   if (!is_header_whole) return "is truncated inside its header";
@@ -236,12 +271,13 @@ PoolFile::PoolFile(std::filesystem::path path, FileDescriptor descriptor,
       device_(device),
       geometry_(geometry) {}
 
+bool PoolFile::has_magic_number(const std::filesystem::path& path) {
+  return read_unchecked_header(path).magic == PoolHeader::kMagic;
+}
+
 std::uint64_t PoolFile::read_format_version(const std::filesystem::path& path) {
-  PoolHeader header{.magic = 0};
-  if (std::error_code error; is_regular_file(path, error)) {
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    std::ignore = Storage{file.get()}.read_header(0, header);
-  }
+  if (std::error_code error; !is_regular_file(path, error)) return 0;
+  const PoolHeader header = read_unchecked_header(path);
   return header.magic == PoolHeader::kMagic ? header.format_version : 0;
 }
 

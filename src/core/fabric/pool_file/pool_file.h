@@ -79,6 +79,8 @@ class PoolFile {
   // Validates only the header and the size, for a caller that verifies or repairs the contents.
   [[nodiscard]] static Result<PoolFile> open_unverified(
       const std::filesystem::path& path, std::uint64_t format_version = kPoolFormatVersion);
+  // Whether the file or DAX device at `path` starts like a pool of any format version.
+  [[nodiscard]] static bool has_magic_number(const std::filesystem::path& path);
   // Returns 0 unless `path` is a regular file that starts with a pool's magic number.
   [[nodiscard]] static std::uint64_t read_format_version(const std::filesystem::path& path);
 

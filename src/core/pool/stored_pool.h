@@ -1,0 +1,17 @@
+// What the commands need from a pool file or device, without access to its memory.
+#pragma once
+
+#include <filesystem>
+
+#include "rackpool/result.h"
+
+namespace rackpool {
+
+// Whether `path` starts like a pool of any format version.
+[[nodiscard]] bool has_pool_header(const std::filesystem::path& path);
+
+// Lets a pool file whose last writer was killed survive a restart of the machine. Does nothing if
+// the file is missing, refused or in use.
+[[nodiscard]] Status synchronise_unused_pool(const std::filesystem::path& path);
+
+}  // namespace rackpool

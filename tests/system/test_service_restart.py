@@ -1,0 +1,51 @@
+"""The commands of rackpool.service keep a pool in memory across a stop and a start."""
+
+import re
+import subprocess
+
+import pytest
+
+from rack_driver import EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, needs_root
+
+UNIT = (SOURCE_DIRECTORY / "packaging/systemd/rackpool.service").read_text()
+
+
+def run_unit_commands(rack, directive_pattern, settings):
+    for command in re.findall(rf"(?m)^{directive_pattern}=/usr/bin/rackpool (.*)", UNIT):
+        arguments = command.replace("/etc/rackpool/rackpool.toml", str(settings)).split()
+        rack.run_command(*arguments, reap_timeout=0 if arguments[0] == "down" else None)
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_values_survive_a_restart_of_the_service(create_rack, tmp_path, transport):
+    rack, settings = create_rack(), tmp_path / "rackpool.toml"
+    settings.write_text(f'[pool]\nnodes = 2\nsize = "64MiB"\ntransport = "{transport}"\n')
+    run_unit_commands(rack, r"ExecStart\w*", settings)
+    rack.put_value("key", b"saved")
+    run_unit_commands(rack, "ExecStop", settings)
+    run_unit_commands(rack, r"ExecStart\w*", settings)
+    assert rack.get_value("key", node=1) == b"saved"
+    run_unit_commands(rack, "ExecStop", settings)
+    rack.run_command("down")
+    rack.assert_removed()
+
+
+def test_failed_start_keeps_the_pool(make_rack, tmp_path):
+    rack = make_rack(1, pool_size="64MiB")
+    rack.put_value("key", b"saved")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    rack.expect_error(EXIT_USAGE, "the existing pool has", "up", pool_size="128MiB")
+    rack.expect_error(EXIT_OTHER, "is another pool", "up", pool_file=tmp_path / "pool")
+    rack.run_command("up")
+    assert rack.get_value("key") == b"saved"
+
+
+@needs_root
+def test_start_after_a_reboot_creates_a_new_pool(make_rack):
+    rack = make_rack(1, pool_size="64MiB")
+    rack.put_value("key", b"saved")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    subprocess.run(["umount", "--lazy", rack.directory / "pool-memory"], check=True)
+    rack.run_command("down", "--keep-pool")
+    rack.start_nodes(1, pool_size="64MiB")
+    assert rack.run_command("get", "key", check=False).returncode == EXIT_NOT_FOUND
