@@ -78,41 +78,35 @@ struct Rates {
 
 struct Comparison {
   Rates peer;
-  Rates plain;
-  Rates tls;
+  Rates rackpool;
 
   [[nodiscard]] double get_ratio() const {
-    return round_to_hundredths(plain.get_median() / peer.get_median());
+    return round_to_hundredths(rackpool.get_median() / peer.get_median());
   }
   [[nodiscard]] Json make_row(std::size_t first_column) const {
-    return {first_column,
-            peer.values.size(),
-            peer.format_range(),
-            plain.format_range(),
-            get_ratio(),
-            tls.format_range(),
-            round_to_hundredths(tls.get_median() / plain.get_median())};
+    return {first_column, peer.values.size(), peer.format_range(), rackpool.format_range(),
+            get_ratio()};
   }
   [[nodiscard]] Json make_target(const std::string& name, const char* target, double minimum_ratio,
                                  const char* unit) const {
     return {{"name", name},
             {"target", target},
-            {"measured", concatenate(get_ratio(), "x: ", plain.format_range(), " against ",
+            {"measured", concatenate(get_ratio(), "x: ", rackpool.format_range(), " against ",
                                      peer.format_range(), " ", unit)},
             {"is_met", get_ratio() >= minimum_ratio},
-            {"value", plain.get_median()},
+            {"value", rackpool.get_median()},
             {"unit", unit}};
   }
 };
 
-// Times the peer, RackPool and RackPool with TLS alternately. Rates are divided by `unit`, and
-// appended to the three arrays of `samples`. The result covers all of those.
+// Times the peer and RackPool alternately. Rates are divided by `unit`, and
+// appended to the two arrays of `samples`. The result covers all of those.
 Comparison compare_systems(const Settings& settings, std::size_t client_count, double unit,
-                           const std::array<StepFactory, 3>& factories, Json& samples) {
+                           const std::array<StepFactory, 2>& factories, Json& samples) {
   const bool is_one_thread = client_count == 1;
   const std::size_t repeat_count = is_one_thread ? kOneThreadRepeatCount : kRepeatCount;
   const Duration duration = settings.run_duration / (is_one_thread ? 3 : 1);
-  std::array<Rates, 3> rates;
+  std::array<Rates, 2> rates;
   for (std::size_t repeat = 0; repeat < repeat_count; ++repeat) {
     for (std::size_t system = 0; system < factories.size(); ++system) {
       std::vector<Step> steps(client_count);
@@ -126,7 +120,7 @@ Comparison compare_systems(const Settings& settings, std::size_t client_count, d
   for (std::size_t system = 0; system < rates.size(); ++system) {
     std::ranges::sort(samples[system].get_to(rates[system].values));
   }
-  return {rates[0], rates[1], rates[2]};
+  return {rates[0], rates[1]};
 }
 
 class Benchmark {
@@ -141,8 +135,7 @@ class Benchmark {
       const Comparison comparison = compare_systems(
           settings_, client_count_, 1e6,
           {[&](std::size_t) { return memcached.make_lookup_step(batch_size); },
-           [&](std::size_t index) { return plain_.make_lookup_step(index, batch_size); },
-           [&](std::size_t index) { return tls_.make_lookup_step(index, batch_size); }},
+           [&](std::size_t index) { return rack_.make_lookup_step(index, batch_size); }},
           samples_[concatenate("lookups of ", batch_size, " x ", settings_.value_bytes)]);
       rows.push_back(comparison.make_row(batch_size));
       std::cout << "lookups " << rows.back() << '\n';
@@ -162,8 +155,7 @@ class Benchmark {
       const Comparison comparison = compare_systems(
           settings_, client_count, 1e9,
           {[&](std::size_t) { return stream.make_read_step(); },
-           [&](std::size_t index) { return plain_.make_read_step(index); },
-           [&](std::size_t index) { return tls_.make_read_step(index); }},
+           [&](std::size_t index) { return rack_.make_read_step(index); }},
           samples_[concatenate("reads of ", client_count, " x ", settings_.read_bytes)]);
       rows.push_back(comparison.make_row(client_count));
       std::cout << "reads " << rows.back() << '\n';
@@ -184,8 +176,8 @@ class Benchmark {
         {{"title", title},
          {"note", concatenate(note, " Loopback, ", settings_.cores_per_side,
                               " cores on each side, every byte checked. Median and range of all "
-                              "runs, which alternate.")},
-         {"columns", {first_column, "Runs", peer, "RackPool", "Ratio", "With TLS", "TLS ratio"}},
+                              "runs, which alternate. Only RackPool uses TLS.")},
+         {"columns", {first_column, "Runs", peer, "RackPool", "Ratio"}},
          {"rows", rows}});
   }
 
@@ -193,8 +185,7 @@ class Benchmark {
   const Settings settings_;
   // Enough to keep the cores of both sides busy.
   const std::size_t client_count_ = 3 * static_cast<std::size_t>(settings_.cores_per_side);
-  TcpRack plain_{settings_, client_count_, false};
-  TcpRack tls_{settings_, client_count_, true};
+  TcpRack rack_{settings_, client_count_};
 };
 
 }  // namespace

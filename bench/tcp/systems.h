@@ -43,7 +43,7 @@ class PlainStream {
 // A pool process, and one node for each client thread.
 class TcpRack {
  public:
-  TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls);
+  TcpRack(const Settings& settings, std::size_t node_count);
 
   // One get_batch of `batch_size` random keys.
   [[nodiscard]] Step make_lookup_step(std::size_t node_index, std::size_t batch_size);

@@ -27,8 +27,7 @@ TcpRack::RackDirectory::~RackDirectory() {
   static_cast<void>(rack::remove_memory_pool(get_path()));
 }
 
-TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls)
-    : settings_(settings) {
+TcpRack::TcpRack(const Settings& settings, std::size_t node_count) : settings_(settings) {
   get_or_throw(rack::create_memory_pool(
       directory_.get_path(),
       {.pool_bytes = 2 * settings.content_bytes + 2 * settings.key_count * settings.value_bytes +
@@ -36,14 +35,16 @@ TcpRack::TcpRack(const Settings& settings, std::size_t node_count, bool uses_tls
        .node_count = static_cast<std::uint32_t>(node_count),
        .index_capacity = 2 * settings.key_count + settings.content_bytes / 65536,
        .is_remote = true}));
-  PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port())};
-  std::vector<std::string> arguments{rack::get_sibling_program("rackpool-pool"), "--pool-file",
-                                     directory_.get_path() / "pool", "--listen", location.address};
-  if (uses_tls) {
-    location.credentials_directory = directory_.get_path() / "credentials";
-    get_or_throw(create_credentials(location.credentials_directory));
-    arguments.insert(arguments.end(), {"--credentials", location.credentials_directory});
-  }
+  const PoolLocation location{.address = concatenate("127.0.0.1:", find_free_port()),
+                              .credentials_directory = directory_.get_path() / "credentials"};
+  get_or_throw(create_credentials(location.credentials_directory));
+  const std::vector<std::string> arguments{rack::get_sibling_program("rackpool-pool"),
+                                           "--pool-file",
+                                           directory_.get_path() / "pool",
+                                           "--listen",
+                                           location.address,
+                                           "--credentials",
+                                           location.credentials_directory};
   process_.emplace(settings, arguments);
   wait_until("rackpool-pool", [&] { return Inspector::open(location).has_value(); });
   for (std::uint32_t id = 0; id < node_count; ++id) {

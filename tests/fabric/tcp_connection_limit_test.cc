@@ -2,6 +2,7 @@
 #include <fstream>
 #include <latch>
 
+#include "core/fabric/tcp/credentials.h"
 #include "core/rack_fixture.h"
 #include "services/pool_process/pool_server.h"
 
@@ -14,8 +15,9 @@ TEST_F(TcpConnectionLimitTest, EveryThreadGetsAConnectionWhileTheOthersKeepReadi
   constexpr Key kKey{"tenant", "key"};
   constexpr int kThreadCount = 400;
   create_rack({.renew_deadline = 60s, .is_remote = true});
-  const auto server =
-      get_or_throw(tcp::PoolServer::start({directory_ / "pool", "127.0.0.1:0", {}, 2}));
+  ASSERT_THAT(create_credentials(directory_ / "credentials"), IsOk());
+  const auto server = get_or_throw(
+      tcp::PoolServer::start({directory_ / "pool", "127.0.0.1:0", directory_ / "credentials", 2}));
   std::ofstream(directory_ / "pool.address") << server->get_address();
   Node node = join_node(0);
   ASSERT_THAT(get_or_throw(node.open_session()).put(kKey, to_bytes("value")), IsOk());

@@ -1,4 +1,4 @@
-// The TCP back end: the contract with and without TLS, and the failures of a network.
+// The TCP back end: the contract, and the failures of a network.
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <sys/socket.h>
@@ -13,6 +13,7 @@
 #include "core/fabric/tcp/credentials.h"
 #include "core/fabric/tcp/protocol.h"
 #include "core/fabric/tcp/sparse_lines.h"
+#include "core/fabric/tcp/tls_engine.h"
 #include "core/membership/lease_timing.h"
 #include "core/membership/section_table.h"
 #include "fabric/child_process.h"
@@ -26,60 +27,86 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-void run_over_tcp(bool uses_tls, const Geometry& geometry, const ContractBackend::Body& body) {
+void run_over_tcp(const Geometry& geometry, const ContractBackend::Body& body) {
   const TemporaryPool pool(geometry);
-  const std::filesystem::path credentials = uses_tls ? pool.get_directory() / "credentials" : "";
-  ASSERT_TRUE(!uses_tls || create_credentials(credentials));
+  const std::filesystem::path credentials = pool.get_directory() / "credentials";
+  ASSERT_TRUE(create_credentials(credentials));
   const auto server = PoolServer::start({pool.get_path(), "127.0.0.1:0", credentials, 3}).value();
   std::ofstream(pool.get_directory() / "pool.address") << server->get_address() << "\r\n";
   body(*pool.open_pool().value(), get_system_runtime());
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Tcp, FabricContract,
-    testing::Values(ContractBackend{"plain", std::bind_front(run_over_tcp, false)},
-                    ContractBackend{"tls", std::bind_front(run_over_tcp, true)}));
+INSTANTIATE_TEST_SUITE_P(Tcp, FabricContract,
+                         testing::Values(ContractBackend{"tls", run_over_tcp}));
 
 // A client that sends whatever bytes the test chooses.
 class RawClient {
  public:
-  explicit RawClient(const std::string& address) : socket_(socket(AF_INET, SOCK_STREAM, 0)) {
+  RawClient(const std::string& address, const std::filesystem::path& credentials)
+      : socket_(socket(AF_INET, SOCK_STREAM, 0)),
+        context_(create_tls_context(credentials, TlsRole::node).value()),
+        tls_(*context_, TlsRole::node) {
     const sockaddr_in peer{.sin_family = AF_INET,
                            .sin_port = htons(std::stoi(address.substr(address.find(':') + 1))),
                            .sin_addr = {htonl(INADDR_LOOPBACK)}};
     EXPECT_EQ(connect(socket_.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer), 0);
+    do {
+      tls_.continue_handshake(error_);
+      send_ciphertext();
+    } while (!tls_.is_established() && receive_ciphertext());
   }
 
   template <WireType... Values>
   void send_values(const Values&... values) {
-    (send(socket_.get(), &values, sizeof values, MSG_NOSIGNAL), ...);
+    ByteQueue plaintext;
+    (plaintext.append(get_wire_bytes(values)), ...);
+    while (plaintext.get_size() != 0 && !error_) {
+      tls_.refill_output(plaintext, error_);
+      send_ciphertext();
+    }
   }
   Incarnation attach_node(NodeId node_id) {
     send_values(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)},
                 OpenRequest{.role = OpenRequest::Role::attach, .node_id = node_id});
-    struct {
-      FrameHeader header;
-      OpenResponse body;
-    } response;
-    EXPECT_EQ(recv(socket_.get(), &response, sizeof response, MSG_WAITALL), sizeof response);
-    return response.body.incarnation;
+    const std::string response = receive_bytes(sizeof(FrameHeader) + sizeof(OpenResponse));
+    return read_wire_value<OpenResponse>(to_bytes(response).subspan(sizeof(FrameHeader)))
+        .incarnation;
   }
   void wait_for_response() {
     char byte = 0;
     EXPECT_EQ(recv(socket_.get(), &byte, 1, MSG_PEEK), 1);
   }
   // Returns all that the server sends until it closes the connection.
-  std::string receive_until_closed() {
+  std::string receive_until_closed() { return receive_bytes(SIZE_MAX); }
+
+ private:
+  void send_ciphertext() {
+    const Bytes bytes = tls_.get_output().get_bytes();
+    send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    tls_.get_output().consume(bytes.size());
+  }
+  bool receive_ciphertext() {
+    const MutableBytes space = tls_.get_input().reserve(4096);
+    const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+    if (size > 0) tls_.get_input().commit(size);
+    return size > 0;
+  }
+  std::string receive_bytes(std::size_t min_size) {
     std::string received;
     std::array<char, 4096> buffer;
-    for (ssize_t size = 0; (size = recv(socket_.get(), buffer.data(), buffer.size(), 0)) > 0;) {
+    while (received.size() < min_size && !error_) {
+      const std::size_t size =
+          tls_.decrypt_input(std::as_writable_bytes(std::span(buffer)), error_);
       received.append(buffer.data(), size);
+      if (size == 0 && !receive_ciphertext()) break;
     }
     return received;
   }
 
- private:
   FileDescriptor socket_;
+  std::unique_ptr<asio::ssl::context> context_;
+  TlsEngine tls_;
+  SystemError error_;
 };
 
 Geometry make_large_geometry() {
@@ -91,7 +118,8 @@ Geometry make_large_geometry() {
 
 class TcpTest : public testing::Test {
  protected:
-  void start_server(const std::filesystem::path& credentials = {}) {
+  void start_server() { start_server(credentials_); }
+  void start_server(const std::filesystem::path& credentials) {
     server_.reset();
     server_ = PoolServer::start({pool_.get_path(), address_, credentials, 2}).value();
     address_ = server_->get_address();
@@ -101,13 +129,14 @@ class TcpTest : public testing::Test {
     start_server();
     server_.reset();
     process_.emplace([&] {
-      const auto server = PoolServer::start({pool_.get_path(), address_, {}, 2});
+      const auto server = PoolServer::start({pool_.get_path(), address_, credentials_, 2});
       while (server) pause();
       return 1;
     });
     while (!connect_fabric()) std::this_thread::sleep_for(1ms);
   }
-  Result<std::shared_ptr<Fabric>> connect_fabric(const std::filesystem::path& credentials = {}) {
+  Result<std::shared_ptr<Fabric>> connect_fabric() { return connect_fabric(credentials_); }
+  Result<std::shared_ptr<Fabric>> connect_fabric(const std::filesystem::path& credentials) {
     return open_fabric({.address = address_, .credentials_directory = credentials});
   }
   std::filesystem::path make_credentials(const char* name) {
@@ -118,6 +147,7 @@ class TcpTest : public testing::Test {
   Geometry geometry_ = make_large_geometry();
   const PoolOffset control_ = geometry_.get_control_offset();
   const TemporaryPool pool_{geometry_};
+  const std::filesystem::path credentials_ = make_credentials("credentials");
   Runtime& runtime_ = get_system_runtime();
   std::string address_ = "127.0.0.1:0";
   std::unique_ptr<PoolServer> server_;
@@ -148,13 +178,9 @@ TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
   EXPECT_GE(runtime_.get_time() - start, 2s);
 }
 
-class TcpPipelineTest : public TcpTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, TcpPipelineTest, testing::Bool());
-
-TEST_P(TcpPipelineTest, PipelinesBatchesThatExceedAFrame) {
-  const auto credentials = GetParam() ? make_credentials("own") : "";
-  start_server(credentials);
-  const auto fabric = connect_fabric(credentials).value();
+TEST_F(TcpTest, PipelinesBatchesThatExceedAFrame) {
+  start_server();
+  const auto fabric = connect_fabric().value();
   TestPort port(*fabric, runtime_, 0, {.cache_bytes = 4 << 20});
   const PoolOffset offset = port.claim_segment(0);
   const auto bytes = make_pattern(1, 7 << 20);
@@ -166,14 +192,14 @@ TEST_P(TcpPipelineTest, PipelinesBatchesThatExceedAFrame) {
     ASSERT_EQ(batch[index].result, index);
 }
 
-TEST_P(TcpPipelineTest, ReadsSparseAndDenseTables) {
-  const auto credentials = GetParam() ? make_credentials("own") : "";
+TEST_F(TcpTest, ReadsSparseAndDenseTables) {
   Geometry geometry = make_test_geometry();
   geometry.control_bytes = 20 << 20;
   const TemporaryPool pool(geometry);
-  const auto server = PoolServer::start({pool.get_path(), "127.0.0.1:0", credentials, 2}).value();
+  const auto server = PoolServer::start({pool.get_path(), "127.0.0.1:0", credentials_, 2}).value();
   const auto fabric =
-      open_fabric({.address = server->get_address(), .credentials_directory = credentials}).value();
+      open_fabric({.address = server->get_address(), .credentials_directory = credentials_})
+          .value();
   TestPort port(*fabric, runtime_, 0);
   std::vector<std::uint64_t> expected(geometry.control_bytes / kWordBytes - 3);
   std::vector<WordOperation> additions;
@@ -251,7 +277,7 @@ TEST_F(TcpTest, MalformedFrameClosesOnlyItsConnection) {
       },
   };
   for (const auto& send_malformed_frame : senders) {
-    RawClient client(address_);
+    RawClient client(address_, credentials_);
     client.attach_node(NodeId{1});
     send_malformed_frame(client);
     EXPECT_EQ(client.receive_until_closed(), "");
@@ -262,10 +288,10 @@ TEST_F(TcpTest, MalformedFrameClosesOnlyItsConnection) {
 
 TEST_F(TcpTest, RequiresAnOpenRequestOfThisVersion) {
   start_server();
-  RawClient unopened(address_);
+  RawClient unopened(address_, credentials_);
   unopened.send_values(FrameHeader{FrameType::read_lines, 1, 16}, PoolRange{{}, 64});
   EXPECT_EQ(unopened.receive_until_closed(), "");
-  RawClient newer(address_);
+  RawClient newer(address_, credentials_);
   newer.send_values(FrameHeader{FrameType::open, 0, sizeof(OpenRequest)},
                     OpenRequest{.version = 9});
   EXPECT_THAT(newer.receive_until_closed(), HasSubstr("not version 9"));
@@ -274,7 +300,7 @@ TEST_F(TcpTest, RequiresAnOpenRequestOfThisVersion) {
 TEST_F(TcpTest, BytesInFlightNeverLandAfterRevocation) {
   start_server();
   TestPort revoker(*connect_fabric().value(), runtime_, 0);
-  RawClient victim(address_);
+  RawClient victim(address_, credentials_);
   const Incarnation incarnation = victim.attach_node(NodeId{1});
   victim.send_values(FrameHeader{FrameType::execute, 1, sizeof(WireOperation)});
   revoker.revoke_one(incarnation);
@@ -292,7 +318,7 @@ TEST_F(TcpTest, LargeReadsServeNothingThatIsWrittenAfterRevocation) {
   TestPort owner(*connect_fabric().value(), runtime_, 0);
   const PoolOffset offset = owner.claim_segment(0);
   owner.write_through(offset, std::vector(kMaxDataBytes, std::byte{'o'}));
-  RawClient victim(address_);
+  RawClient victim(address_, credentials_);
   const Incarnation incarnation = victim.attach_node(NodeId{1});
   struct Request {
     FrameHeader header{FrameType::read_lines, 1, sizeof(PoolRange)};
@@ -318,7 +344,7 @@ TEST_F(TcpTest, SlowReaderReceivesEveryByteOfLargeReads) {
   const PoolOffset offset = owner.claim_segment(0);
   const auto pattern = make_pattern(1, kMaxDataBytes);
   owner.write_through(offset, pattern);
-  RawClient reader(address_);
+  RawClient reader(address_, credentials_);
   reader.attach_node(NodeId{1});
   ByteQueue expected;
   for (std::size_t index = 0; index < kRequestCount; ++index) {
@@ -417,10 +443,12 @@ TEST_F(TcpTest, NeverMixesTwoPools) {
 TEST_F(TcpTest, FileHasOneKindOfWriter) {
   {
     const TestPort mapped(*pool_.open_pool().value(), runtime_, 0);
-    EXPECT_TRUE(has_error(PoolServer::start({pool_.get_path()}), ErrorCode::conflict));
+    EXPECT_TRUE(has_error(PoolServer::start({pool_.get_path(), "127.0.0.1:0", credentials_}),
+                          ErrorCode::conflict));
   }
   start_server();
-  EXPECT_TRUE(has_error(PoolServer::start({pool_.get_path()}), ErrorCode::conflict));
+  EXPECT_TRUE(has_error(PoolServer::start({pool_.get_path(), "127.0.0.1:0", credentials_}),
+                        ErrorCode::conflict));
   EXPECT_TRUE(has_error(pool_.open_pool().value()->attach({}), ErrorCode::access_denied));
 }
 
@@ -428,18 +456,8 @@ TEST_F(TcpTest, RejectsBadAddresses) {
   for (const char* address : {"localhost", ":80", "127.0.0.1:", "127.0.0.1:65536", "[::1]:x"}) {
     EXPECT_THAT(open_fabric({.address = address}).error().message, HasSubstr("not HOST:PORT"));
   }
-  EXPECT_THAT(PoolServer::start({pool_.get_path(), "0.0.0.0:0"}).error().message,
+  EXPECT_THAT(PoolServer::start({pool_.get_path(), "127.0.0.1:0"}).error().message,
               HasSubstr("needs TLS credentials"));
-}
-
-TEST_F(TcpTest, RefusesAnotherUserWithoutTls) {
-  if (geteuid() != 0) GTEST_SKIP() << "changing the user needs root";
-  start_server_process();
-  constexpr uid_t kNobody = 65534;
-  EXPECT_EQ(ChildProcess([&] {
-              return setuid(kNobody) == 0 && !connect_fabric() ? 0 : 1;
-            }).wait_for_exit(),
-            0);
 }
 
 TEST_F(TcpTest, AuthenticatesBothSides) {

@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/tcp/credentials.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
@@ -16,7 +17,9 @@ class TcpValueTest : public RackFixture {
  protected:
   void SetUp() override {
     create_rack({.is_remote = true});
-    server_ = get_or_throw(tcp::PoolServer::start({directory_ / "pool", "127.0.0.1:0", {}, 2}));
+    ASSERT_THAT(create_credentials(directory_ / "credentials"), IsOk());
+    server_ = get_or_throw(tcp::PoolServer::start(
+        {directory_ / "pool", "127.0.0.1:0", directory_ / "credentials", 2}));
     std::ofstream(directory_ / "pool.address") << server_->get_address();
   }
 

@@ -15,20 +15,17 @@ using Action = ClientSession::Action;
 
 // For the TLS handshake and the `open` request.
 constexpr Duration kOpenTimeout = 10s;
-constexpr std::size_t kMaxDeferredBytes = 4096;
 
 // Lives as long as one of its handlers is pending.
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:
-  ClientConnection(PoolService& service, Socket socket, const TlsSettings* tls)
+  ClientConnection(PoolService& service, Socket socket, const TlsSettings& tls)
       : socket_(std::move(socket)),
+        tls_(tls.context, TlsRole::pool_process),
+        handshake_loop_(tls.handshake_loop),
         timer_(socket_.get_executor()),
         open_timer_(socket_.get_executor(), kOpenTimeout),
-        session_(service, socket_.native_handle(), /*is_encrypted=*/tls != nullptr) {
-    if (tls == nullptr) return;
-    tls_.emplace(tls->context, TlsRole::pool_process);
-    handshake_loop_ = &tls->handshake_loop;
-  }
+        session_(service, socket_.native_handle()) {}
 
   void start() {
     SystemError error;
@@ -43,13 +40,15 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  private:
   void receive_input() {
     MutableBytes space = session_.reserve_input();
-    if (tls_) {
-      SystemError error;
-      const std::size_t size = tls_->is_established() ? tls_->decrypt_input(space, error) : 0;
-      if (error) return;
-      if (size != 0) return process_input(size);
-      space = tls_->get_input().reserve(space.size());
+    SystemError tls_error;
+    const std::size_t plaintext_bytes =
+        tls_.is_established() ? tls_.decrypt_input(space, tls_error) : 0;
+    if (tls_error) return;
+    if (plaintext_bytes != 0) {
+      session_.commit_input(plaintext_bytes);
+      return process_requests();
     }
+    space = tls_.get_input().reserve(space.size());
     socket_.async_read_some(
         asio::buffer(space.data(), space.size()),
         [self = shared_from_this()](const SystemError& error, std::size_t size) {
@@ -58,15 +57,14 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   }
 
   void handle_received_bytes(std::size_t size) {
-    if (!tls_) return process_input(size);
-    tls_->get_input().commit(size);
-    tls_->is_established() ? receive_input() : continue_handshake();
+    tls_.get_input().commit(size);
+    tls_.is_established() ? receive_input() : continue_handshake();
   }
 
   void continue_handshake() {
-    asio::post(*handshake_loop_, [self = shared_from_this()]() mutable {
+    asio::post(handshake_loop_, [self = shared_from_this()]() mutable {
       SystemError error;
-      self->tls_->continue_handshake(error);
+      self->tls_.continue_handshake(error);
       const auto executor = self->socket_.get_executor();
       asio::post(executor, [connection = std::move(self), error] {
         error ? connection->reject_peer() : connection->send_output(Action::receive);
@@ -74,26 +72,17 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
     });
   }
 
-  void process_input(std::size_t size) {
-    session_.commit_input(size);
-    process_requests();
-  }
-
   void process_requests() {
     const Action action = session_.process_requests();
     if (action == Action::resume) set_cork(true);
-    // The cork would hold back the rest of a direct send anyway, so the next response's system call
-    // carries it.
-    const bool is_deferred =
-        action == Action::resume && session_.get_output().get_size() < kMaxDeferredBytes;
-    is_deferred ? perform_action(action) : send_output(action);
+    send_output(action);
   }
 
   // Sends without a handler while the socket accepts bytes, which saves a pass of the event loop.
   void send_output(Action action) {
-    ByteQueue& output = tls_ ? tls_->get_output() : session_.get_output();
+    ByteQueue& output = tls_.get_output();
     for (SystemError error; !error;) {
-      if (tls_) tls_->refill_output(session_.get_output(), error);
+      tls_.refill_output(session_.get_output(), error);
       if (error) return;
       if (output.get_size() == 0) return perform_action(action);
       output.consume(socket_.write_some(to_buffer(output.get_bytes()), error));
@@ -136,7 +125,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // that names the cause.
   void reject_peer() {
     SystemError ignored;
-    socket_.write_some(to_buffer(tls_->get_output().get_bytes()), ignored);
+    socket_.write_some(to_buffer(tls_.get_output().get_bytes()), ignored);
     socket_.shutdown(Socket::shutdown_send, ignored);
     timer_.expires_after(1s);
     timer_.async_wait([self = shared_from_this()](const SystemError& /*error*/) {});
@@ -144,8 +133,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   Socket socket_;
   bool is_corked_ = false;
-  std::optional<TlsEngine> tls_;
-  asio::io_context* handshake_loop_ = nullptr;
+  TlsEngine tls_;
+  asio::io_context& handshake_loop_;
   asio::steady_timer timer_;
   asio::steady_timer open_timer_;
   // Last, so that the incarnation is detached before the peer sees the connection close.
@@ -154,7 +143,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
 }  // namespace
 
-void serve_client(PoolService& service, Socket socket, const TlsSettings* tls) {
+void serve_client(PoolService& service, Socket socket, const TlsSettings& tls) {
   std::make_shared<ClientConnection>(service, std::move(socket), tls)->start();
 }
 

@@ -13,7 +13,7 @@ struct TlsSettings {
 };
 
 // Serves `socket` on its event loop, which is the calling thread, until the connection ends or the
-// loop is destroyed. Without `tls`, the connection is plain TCP.
-void serve_client(PoolService& service, Socket socket, const TlsSettings* tls);
+// loop is destroyed.
+void serve_client(PoolService& service, Socket socket, const TlsSettings& tls);
 
 }  // namespace rackpool::tcp

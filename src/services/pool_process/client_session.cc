@@ -1,7 +1,5 @@
 #include "services/pool_process/client_session.h"
 
-#include <sys/socket.h>
-
 #include "core/base/errors.h"
 #include "core/fabric/tcp/sparse_lines.h"
 
@@ -14,8 +12,6 @@ constexpr std::size_t kSendThresholdBytes = 65536;
 // The same for reads of tables. A recovery reads the whole index against a deadline, and a
 // busy loop takes tens of milliseconds to return to a connection.
 constexpr std::size_t kTableSendThresholdBytes = kMaxDataBytes * 3 / 4;
-// Below this size, a system call costs more than the copy that it saves.
-constexpr std::size_t kMinDirectSendBytes = 32768;
 // How often a held request checks for a heal, a cut or a closed connection.
 constexpr Duration kFaultPollInterval = std::chrono::milliseconds(5);
 
@@ -37,7 +33,7 @@ void ClientSession::commit_input(std::size_t size) {
 
 ClientSession::Action ClientSession::process_requests() {
   std::size_t threshold_bytes = kSendThresholdBytes;
-  for (sent_bytes_ = 0; sent_bytes_ + output_.get_size() < threshold_bytes;) {
+  while (output_.get_size() < threshold_bytes) {
     const ParsedRequest request = parse_request(input_.get_bytes());
     if (request.state == ParsedRequest::State::malformed ||
         (!is_open_ && request.frame_bytes > sizeof(FrameHeader) + sizeof(OpenRequest))) {
@@ -176,11 +172,6 @@ bool ClientSession::handle_request(const Frame& frame) {
   }
   // A successful response therefore proves that the port was attached after the last access.
   if (is_attached()) return true;
-  // Part of a response may have been sent, so closing is the only signal left.
-  if (sent_bytes_ != 0) {
-    output_.truncate(0);
-    return false;
-  }
   output_.truncate(response_begin);
   append_header(FrameType::detached, 0);
   return false;
@@ -200,7 +191,8 @@ void ClientSession::read_lines(const Frame& frame) {
   }
   append_header(FrameType::success, total_bytes);
   for (std::size_t index = 0; index < frame.header.entry_count; ++index) {
-    append_lines(read_wire_value<PoolRange>(frame.payload, index));
+    const auto range = read_wire_value<PoolRange>(frame.payload, index);
+    device.read_lines(incarnation_, {range.offset, output_.extend(range.size)});
   }
 }
 
@@ -214,31 +206,6 @@ void ClientSession::read_sparse_lines(PoolRange range) {
   const std::size_t size = encode_sparse_lines(range.offset, bytes, space);
   append_header(FrameType::success, size);
   output_.append(space.first(size));
-}
-
-void ClientSession::append_lines(PoolRange range) {
-  const bool is_direct = !is_encrypted_ && range.size >= kMinDirectSendBytes;
-  const std::size_t sent_bytes = is_direct ? send_from_pool(range) : 0;
-  const std::size_t skipped_bytes = sent_bytes / kLineBytes * kLineBytes;
-  service_.get_device().read_lines(
-      incarnation_, {range.offset + skipped_bytes, output_.extend(range.size - skipped_bytes)});
-  output_.consume(sent_bytes - skipped_bytes);
-}
-
-// The last line is left to the output, so a response is complete only after the attachment check.
-std::size_t ClientSession::send_from_pool(PoolRange range) {
-  const std::size_t queued_bytes = output_.get_size();
-  ssize_t result = 0;
-  service_.access_segments(incarnation_, range, [&](std::byte* lines) {
-    std::array<iovec, 2> parts{{{const_cast<std::byte*>(output_.get_bytes().data()), queued_bytes},
-                                {lines, range.size - kLineBytes}}};
-    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-    result = sendmsg(socket_, &message, MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE);
-  });
-  const auto size = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
-  sent_bytes_ += size;
-  output_.consume(std::min(size, queued_bytes));
-  return size - std::min(size, queued_bytes);
 }
 
 void ClientSession::write_lines(const Frame& frame) {

@@ -25,9 +25,8 @@ class ClientSession {
     close,
   };
 
-  // Unless the connection `is_encrypted`, the session sends large reads on `socket` itself.
-  explicit ClientSession(PoolService& service, int socket = -1, bool is_encrypted = true)
-      : service_(service), socket_(socket), is_encrypted_(is_encrypted) {}
+  explicit ClientSession(PoolService& service, int socket = -1)
+      : service_(service), socket_(socket) {}
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession() { service_.release(incarnation_); }
@@ -54,18 +53,12 @@ class ClientSession {
   [[nodiscard]] Status inject_fault(const FaultRequest& request);
   void read_lines(const Frame& frame);
   void read_sparse_lines(PoolRange range);
-  void append_lines(PoolRange range);
-  // Sends the output and then the start of `range`, and returns how much of `range` it sent.
-  [[nodiscard]] std::size_t send_from_pool(PoolRange range);
   void write_lines(const Frame& frame);
   void append_header(FrameType type, std::size_t payload_bytes, std::uint16_t entry_count = 0);
   void append_failure(const Error& error);
 
   PoolService& service_;
   int socket_;
-  bool is_encrypted_;
-  // What `send_from_pool` has sent during this call of `process_requests`.
-  std::size_t sent_bytes_ = 0;
   bool is_open_ = false;
   Incarnation incarnation_ = Incarnation::none;
   ByteQueue input_;

@@ -67,8 +67,9 @@ int main(int argc, char** argv) {
   parser.add_option("--pool-file", options.pool_file, "An existing pool file")->required();
   parser.add_option("--listen", options.listen_address, "HOST:PORT; port 0 selects a free port")
       ->capture_default_str();
-  parser.add_option("--credentials", options.credentials_directory,
-                    "The directory from 'rackpool credentials'; required unless HOST is loopback");
+  parser.add_option(
+      "--credentials", options.credentials_directory,
+      "The directory from 'rackpool credentials'; required unless the pool is native");
   parser.add_option("--threads", options.thread_count, "Default: one for each core")
       ->check(CLI::Range(0, 1024));
   try {

@@ -4,7 +4,6 @@
 #include "core/base/errors.h"
 #include "core/fabric/tcp/spin_policy.h"
 #include "services/pool_process/client_connection.h"
-#include "services/pool_process/peer_user.h"
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -75,7 +74,7 @@ class AsioPoolServer final : public PoolServer {
       : service_(std::move(service)),
         tls_context_(std::move(tls_context)),
         loops_(thread_count != 0 ? thread_count : get_core_count()),
-        handshake_loops_(tls_context_ ? (loops_.size() + 1) / 2 : 0),
+        handshake_loops_((loops_.size() + 1) / 2),
         listener_(std::make_unique<Listener>()) {}
 
   ~AsioPoolServer() override { close_connections(); }
@@ -128,13 +127,8 @@ class AsioPoolServer final : public PoolServer {
   void serve(Socket socket) {
     configure_socket(socket);
     const auto socket_number = static_cast<std::size_t>(socket.native_handle());
-    if (tls_context_) {
-      const TlsSettings tls{
-          *tls_context_, handshake_loops_[socket_number % handshake_loops_.size()].get_context()};
-      serve_client(*service_, std::move(socket), &tls);
-    } else if (const auto user = find_peer_user(socket); user == geteuid() || user == 0U) {
-      serve_client(*service_, std::move(socket), nullptr);
-    }
+    EventLoop& handshake_loop = handshake_loops_[socket_number % handshake_loops_.size()];
+    serve_client(*service_, std::move(socket), {*tls_context_, handshake_loop.get_context()});
   }
 
   // A handshake refers to a loop of each kind, so all handlers go before any handshake loop does.
@@ -159,8 +153,7 @@ class AsioPoolServer final : public PoolServer {
 }  // namespace
 
 Result<std::unique_ptr<PoolServer>> PoolServer::start(const PoolServerOptions& options) {
-  RACKPOOL_ASSIGN(endpoints,
-                  resolve_address(options.listen_address, !options.credentials_directory.empty()));
+  RACKPOOL_ASSIGN(endpoints, resolve_address(options.listen_address));
   RACKPOOL_ASSIGN(tls_context,
                   create_tls_context(options.credentials_directory, TlsRole::pool_process));
   RACKPOOL_ASSIGN(service, PoolService::open(options.pool_file));

@@ -13,8 +13,6 @@ struct PoolServerOptions {
   std::filesystem::path pool_file;
   // Port 0 selects a free port.
   std::string listen_address = "127.0.0.1:0";
-  // Empty turns TLS off. Only a loopback address allows that, and only the server's own user and
-  // root may then connect.
   std::filesystem::path credentials_directory;
   // Zero selects one thread for each core that the process may use.
   unsigned thread_count = 0;

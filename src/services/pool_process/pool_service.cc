@@ -113,9 +113,7 @@ void PoolService::revoke(Incarnation issuer, Incarnation victim) {
 }
 
 void PoolService::finish_revocation(Incarnation victim) {
-  PortLock& port_lock = port_locks_[to_integer(get_node_id(victim))];
-  const std::scoped_lock send_lock(port_lock.send_mutex);
-  const std::scoped_lock lock(port_lock.mutex);
+  const std::scoped_lock lock(get_port_mutex(victim));
   get_device().finish_revocation(victim);
 }
 

@@ -33,18 +33,6 @@ class PoolService {
   void release(Incarnation incarnation);
   void execute(Incarnation issuer, std::span<WordOperation> operations);
   void write_lines(Incarnation issuer, const LineWrite& write);
-  // Calls `read(address)`, which must not block, if `range` is whole lines of the segments and
-  // `issuer` is an attached incarnation. Its revocation waits for the call.
-  template <typename Reader>
-  void access_segments(Incarnation issuer, PoolRange range, Reader read) {
-    const Device& device = get_device();
-    const std::shared_lock lock(port_locks_[to_integer(get_node_id(issuer))].send_mutex);
-    if (issuer != Incarnation::none && device.is_attached(issuer) &&
-        device.is_line_range(range.offset, range.size) &&
-        range.offset >= device.get_geometry().get_segment_offset(SegmentId{0})) {
-      read(device.get_address(range.offset));
-    }
-  }
   void revoke(Incarnation issuer, Incarnation victim);
 
   // Writes the pool to its file system, so that it survives a restart of the machine. No other
@@ -57,8 +45,6 @@ class PoolService {
     // after changing a port or a permission has waited for every operation that saw the old state.
     // Reads into a buffer need no lock, because they repeat the attachment check afterwards.
     std::shared_mutex mutex;
-    // The same for `access_segments`, whose long calls would starve a change of permission.
-    std::shared_mutex send_mutex;
   };
 
   struct Holder {

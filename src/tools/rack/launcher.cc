@@ -104,8 +104,13 @@ std::vector<std::string> make_pool_arguments(const RackLayout& rack, const Setti
 // The pool process would refuse the same settings, but only after the pool has been created.
 Status check_listen_settings(const Settings& settings) {
   if (settings.is_native()) return {};
-  RACKPOOL_TRY(
-      tcp::resolve_address(settings.listen_address, !settings.credentials_directory.empty()));
+  RACKPOOL_ASSIGN(endpoints, tcp::resolve_address(settings.listen_address));
+  const auto is_loopback = [](const tcp::Endpoint& endpoint) {
+    return endpoint.address().is_loopback();
+  };
+  // Such a rack gets credentials of its own.
+  if (settings.credentials_directory.empty() && std::ranges::all_of(endpoints, is_loopback))
+    return {};
   RACKPOOL_TRY(tcp::create_tls_context(settings.credentials_directory, tcp::TlsRole::pool_process));
   return {};
 }

@@ -17,7 +17,6 @@ namespace rackpool::tcp {
 struct Dialer {
   std::string address;
   std::vector<Endpoint> endpoints;
-  // Null without TLS.
   std::unique_ptr<asio::ssl::context> tls_context;
   // Sockets need one, but nothing runs it: all operations are synchronous.
   asio::io_context io_context;
@@ -96,7 +95,8 @@ class DeadlineSocket : public Socket {
 }  // namespace
 
 struct Connection::Transport {
-  explicit Transport(Dialer& dialer) : socket(dialer.io_context) {}
+  explicit Transport(Dialer& dialer)
+      : socket(dialer.io_context), tls(*dialer.tls_context, TlsRole::node) {}
 
   // Asio would create a descriptor that child programs inherit, and keep open after a crash.
   bool start_connect(const Endpoint& endpoint) {
@@ -129,18 +129,18 @@ struct Connection::Transport {
 
   bool complete_handshake() {
     while (true) {
-      tls->continue_handshake(error);
+      tls.continue_handshake(error);
       SystemError send_error;
-      socket.send_all(tls->get_output(), send_error);
+      socket.send_all(tls.get_output(), send_error);
       if (!error) error = send_error;
-      if (error || tls->is_established()) return !error;
+      if (error || tls.is_established()) return !error;
       receive_ciphertext();
       if (error) return false;
     }
   }
 
   void receive_ciphertext() {
-    ByteQueue& input = tls->get_input();
+    ByteQueue& input = tls.get_input();
     const MutableBytes space =
         input.reserve(std::clamp(expected_bytes, kInputBufferBytes, kMaxCiphertextBytes));
     input.commit(socket.receive_some(space, expected_bytes, error));
@@ -148,8 +148,7 @@ struct Connection::Transport {
 
   std::size_t receive_some(MutableBytes bytes) {
     std::size_t size = 0;
-    if (!tls) size = socket.receive_some(bytes, expected_bytes, error);
-    while (tls && !error && (size = tls->decrypt_input(bytes, error)) == 0 && !error) {
+    while (!error && (size = tls.decrypt_input(bytes, error)) == 0 && !error) {
       receive_ciphertext();
     }
     expected_bytes -= std::min(expected_bytes, size);
@@ -158,13 +157,13 @@ struct Connection::Transport {
 
   void send_all(ByteQueue& plaintext) {
     while (plaintext.get_size() != 0 && !error) {
-      if (tls) tls->refill_output(plaintext, error);
-      socket.send_all(tls ? tls->get_output() : plaintext, error);
+      tls.refill_output(plaintext, error);
+      socket.send_all(tls.get_output(), error);
     }
   }
 
   DeadlineSocket socket;
-  std::optional<TlsEngine> tls;
+  TlsEngine tls;
   // The response bytes that are announced and that `receive_some` has yet to return.
   std::size_t expected_bytes = 0;
   // The result of the latest operation.
@@ -176,7 +175,7 @@ struct Connection::Transport {
 
 Result<std::shared_ptr<Dialer>> create_dialer(const std::string& address,
                                               const std::filesystem::path& credentials_directory) {
-  RACKPOOL_ASSIGN(endpoints, resolve_address(address, !credentials_directory.empty()));
+  RACKPOOL_ASSIGN(endpoints, resolve_address(address));
   RACKPOOL_ASSIGN(tls_context, create_tls_context(credentials_directory, TlsRole::node));
   auto dialer = std::make_shared<Dialer>();
   dialer->address = address;
@@ -209,9 +208,7 @@ tl::unexpected<Error> Connection::describe_failure() const {
                                   "; both sides need credentials from the same directory"));
   }
   if (error == asio::error::eof) {
-    return make_error(ErrorCode::unavailable,
-                      concatenate(peer, " closed the connection; if that persists, check that ",
-                                  "both sides or neither use TLS credentials"));
+    return make_error(ErrorCode::unavailable, concatenate(peer, " closed the connection"));
   }
   return make_error(ErrorCode::unavailable,
                     concatenate("cannot reach ", peer, ": ",
@@ -229,10 +226,7 @@ Status Connection::connect() {
                            [&](const Endpoint& endpoint) { return transport.connect(endpoint); })) {
     return describe_failure();
   }
-  if (dialer_->tls_context) {
-    transport.tls.emplace(*dialer_->tls_context, TlsRole::node);
-    if (!transport.complete_handshake()) return describe_failure();
-  }
+  if (!transport.complete_handshake()) return describe_failure();
   return {};
 }
 

@@ -27,7 +27,7 @@ Result<std::pair<std::string, std::string>> split_address(const std::string& add
 
 }  // namespace
 
-Result<std::vector<Endpoint>> resolve_address(const std::string& address, bool has_credentials) {
+Result<std::vector<Endpoint>> resolve_address(const std::string& address) {
   RACKPOOL_ASSIGN(parts, split_address(address));
   asio::io_context context;
   SystemError error;
@@ -39,22 +39,17 @@ Result<std::vector<Endpoint>> resolve_address(const std::string& address, bool h
   }
   std::vector<Endpoint> endpoints(results.begin(), results.end());
   std::sort(endpoints.begin(), endpoints.end());  // Asio orders IPv4 before IPv6.
-  const auto is_loopback = [](const Endpoint& endpoint) {
-    return endpoint.address().is_loopback();
-  };
-  if (!has_credentials && !std::ranges::all_of(endpoints, is_loopback)) {
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate("pool address '", address,
-                                  "' is not a loopback address, so it needs TLS credentials; "
-                                  "create them with 'rackpool credentials'"));
-  }
   return endpoints;
 }
 
 Result<std::unique_ptr<asio::ssl::context>> create_tls_context(
     const std::filesystem::path& credentials_directory, TlsRole role) {
   using asio::ssl::context;
-  if (credentials_directory.empty()) return nullptr;
+  if (credentials_directory.empty()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "a pool over TCP needs TLS credentials; create them with 'rackpool credentials'");
+  }
   const bool is_node = role == TlsRole::node;
   auto tls = std::make_unique<context>(is_node ? context::tlsv13_client : context::tlsv13_server);
   // The authority signs one server certificate, so a host name would add nothing.

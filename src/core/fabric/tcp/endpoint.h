@@ -25,15 +25,12 @@ using SystemError = boost::system::error_code;
   return {bytes.data(), bytes.size()};
 }
 
-// Resolves HOST:PORT or [IPV6]:PORT to at least one endpoint, IPv4 first. Without credentials,
-// fails with `invalid_argument` unless all of them are loopback addresses.
-[[nodiscard]] Result<std::vector<Endpoint>> resolve_address(const std::string& address,
-                                                            bool has_credentials);
+// Resolves HOST:PORT or [IPV6]:PORT to at least one endpoint, IPv4 first.
+[[nodiscard]] Result<std::vector<Endpoint>> resolve_address(const std::string& address);
 
 enum class TlsRole { node, pool_process };
 
-// Returns a TLS 1.3 context that requires the peer's certificate, or null if
-// `credentials_directory` is empty.
+// Returns a TLS 1.3 context that requires the peer's certificate.
 [[nodiscard]] Result<std::unique_ptr<asio::ssl::context>> create_tls_context(
     const std::filesystem::path& credentials_directory, TlsRole role);
 

@@ -9,7 +9,7 @@
 
 namespace rackpool {
 
-// An empty `credentials_directory` turns TLS off, which only loopback addresses allow. The fabric
+// The fabric
 // stays bound to the pool that it finds: once `address` serves another, calls fail with `corrupt`.
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_tcp_fabric(
     const std::string& address, const std::filesystem::path& credentials_directory);
