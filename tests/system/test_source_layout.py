@@ -56,10 +56,11 @@ def test_subdirectories_have_no_include_cycle():
 
 
 def test_only_the_core_can_reach_pool_memory():
-    # Wild stores for fault injection, the pool process's address and credentials, and DAX mounts.
+    # Wild stores for fault injection, the pool process's address and credentials, DAX mounts, and
+    # the state of a stopped pool's file.
     permitted = {"core/node/access.h", "core/fabric/tcp/endpoint.h",
                  "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
-                 "core/page_cache/page_pins.h"}
+                 "core/page_cache/page_pins.h", "core/pool/stored_pool.h"}
     layers = read_layers()
     # The pool process is the other end of the fabric.
     clients = set(layers[layers.index("core/c_api"):]) - {"services/pool_process"}
