@@ -4,6 +4,8 @@
 
 #include "core/base/errors.h"
 #include "image/store_fixture.h"
+#include "services/image/pull/layer_provider.h"
+#include "services/image/pull/outdated_tables.h"
 #include "services/registry/base64.h"
 
 namespace rackpool::image::testing {
@@ -76,7 +78,7 @@ TEST_F(CatalogTest, UnusedVersionsOfAMovingTagAreDeleted) {
   EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 3; }));
   EXPECT_THAT(get_store().open_chain("a", unopened_image->chain_id), IsOk());
   evict_all_pages();
-  EXPECT_THAT(verify_files(*first_chain, TestLayer({make_file("version", "0")})), IsOk());
+  EXPECT_THAT(verify_refetched_files(*first_chain, TestLayer({make_file("version", "0")})), IsOk());
   first_chain.reset();
   unopened_image.reset();
   EXPECT_TRUE(wait_until(
@@ -95,14 +97,14 @@ TEST_F(CatalogTest, TagThatMovesBackKeepsItsCurrentVersionAfterARestart) {
   EXPECT_EQ(get_store().list_images("a").value().at(0).manifest_digest, images[0].manifest_digest);
 }
 
-TEST_F(CatalogTest, TablesOfTheFirstReleaseServeOnlyItsOwnRecords) {
+TEST_F(CatalogTest, RecordOfTheFirstReleaseOpensWithoutItsUnusedCredentials) {
   start_rack(1);
   const auto reference = registry_.push_image("app", {base_});
   ASSERT_THAT(get_store().pull({"a", reference}), IsOk());
   // Gives the record the members of version 0.1.0, and another registry's credentials.
   const std::filesystem::path path = *std::filesystem::directory_iterator(directory_ / "0/records");
   auto record = nlohmann::json::from_cbor(std::ifstream(path));
-  for (const char* name : {"size_bytes", "page_count", "has_origin", "is_legacy"}) {
+  for (const char* name : {"size_bytes", "page_count", "has_origin", "urls", "data"}) {
     record["layers"][0].erase(name);
   }
   registry::Keychain keychain;
@@ -111,15 +113,39 @@ TEST_F(CatalogTest, TablesOfTheFirstReleaseServeOnlyItsOwnRecords) {
   if (std::ofstream file(path); file) nlohmann::json::to_cbor(record, file);
   restart_store(0);
   EXPECT_FALSE(is_password_on_disk("unused"));
-  ASSERT_TRUE(wait_until([&] { return count_files(0, "tables") == 0; }));
-  evict_all_pages();
+  EXPECT_THAT(verify_files(get_store().open_chain("a", base_.diff_id).value(), base_), IsOk());
+}
 
-  const Chain legacy_chain = get_store().open_chain("a", base_.diff_id).value();
-  registry_.take_layer_bytes();
-  ASSERT_THAT(start_image(0, reference, "a"), IsOk());
-  EXPECT_EQ(registry_.take_layer_bytes(), 0);
-  ASSERT_THAT(start_image(0, reference, "b"), IsOk());
-  EXPECT_EQ(registry_.take_layer_bytes(), base_.blob.size());
+TEST_F(CatalogTest, OutdatedTableServesOnlyAMountedTreeOrAnImageThatCannotBeLoaded) {
+  start_rack(1);
+  const auto get_identity = [](const FileTree& tree) { return tree.layers.at(0).get_identity(); };
+  const auto reference = registry_.push_image("app", {base_});
+  const std::vector<ImageLayer> layers = get_store().pull({"a", reference})->layers;
+  const auto open_identity = [&](const TreePredicate& is_mounted) {
+    return get_identity(get_store().open_chain("a", base_.diff_id, is_mounted)->get_tree());
+  };
+  const Digest current_identity = open_identity({});
+  // The table of another layer stands for one with wrong ACLs.
+  const TestLayer other({make_file("other", "text")});
+  const auto other_layers = get_store().pull({"a", registry_.push_image("other", {other})})->layers;
+  restart_store(0);
+  evict_all_pages();
+  const std::filesystem::path tables = directory_ / "0/tables";
+  std::filesystem::rename(tables / list_table_names(other_layers)[1],
+                          tables / list_outdated_table_names(layers)[1]);
+  for (const std::string& name : list_table_names(layers)) std::filesystem::remove(tables / name);
+
+  registry_.set_available(false);
+  const Digest outdated_identity = open_identity({});
+  EXPECT_NE(outdated_identity, current_identity);
+  registry_.set_available(true);
+  restart_store(0);
+  EXPECT_EQ(get_identity(start_image(0, reference)->get_tree()), current_identity);
+  for (const Digest& mounted : {outdated_identity, current_identity}) {
+    restart_store(0);
+    EXPECT_EQ(open_identity([&](const FileTree& tree) { return get_identity(tree) == mounted; }),
+              mounted);
+  }
 }
 
 TEST_F(CatalogTest, TablesOfClosedImagesGiveWayWithinTheDiskBudget) {
@@ -208,7 +234,7 @@ TEST_F(CatalogTest, VersionsWithTheLayersOfAnOpenChainLeaveOneRecord) {
   }
   EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 1; }));
   evict_all_pages();
-  EXPECT_THAT(verify_files(chains[0], base_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chains[0], base_), IsOk());
 }
 
 }  // namespace

@@ -75,7 +75,7 @@ TEST_F(ChainTest, EvictedPageIsRefetchedByRangeOnceInTheRack) {
   for (auto& read : reads) EXPECT_EQ(read.get(), file_.contents.substr(0, 100));
   EXPECT_LT(registry_.take_layer_bytes(), 2 << 20);
   EXPECT_TRUE(is_cached(chains[0], file_.path));
-  EXPECT_THAT(verify_files(chains[1], layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chains[1], layer_), IsOk());
 }
 
 TEST_F(ChainTest, LayerWithoutCheckpointsIsStreamedOnceForAllMissingPages) {
@@ -85,7 +85,7 @@ TEST_F(ChainTest, LayerWithoutCheckpointsIsStreamedOnceForAllMissingPages) {
   const Chain chain = mount_image(0, registry_.push_image("zstd", {layer})).value();
   evict_all_pages();
   registry_.take_layer_bytes();
-  EXPECT_THAT(verify_files(chain, layer), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer), IsOk());
   EXPECT_EQ(registry_.take_layer_bytes(), layer.blob.size());
 }
 
@@ -108,7 +108,7 @@ TEST_F(ChainTest, RefetchNeverServesOtherBytes) {
       [](const MockRequest&, MockResponse& response) { response.body[5000] ^= 1; });
   EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::corrupt, "digest mismatch"));
   registry_.set_layer_hook({});
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST_F(ChainTest, RefetchUsesTheTenantsCurrentCredentials) {
@@ -120,7 +120,7 @@ TEST_F(ChainTest, RefetchUsesTheTenantsCurrentCredentials) {
   evict_all_pages();
   EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::access_denied, ""));
   ASSERT_THAT(mount_image(0, registry_.push_image("app", {}), "a", new_keychain), IsOk());
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST_F(ChainTest, ReadWaitsForAFailingRegistry) {
@@ -189,7 +189,7 @@ TEST_F(ChainTest, TimeoutCountsFromTheArrivalOfARead) {
   EXPECT_EQ(client_.get_counters().request_count, request_count);
 
   registry_.set_available(true);
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
   inject_fault(0, LinkFault::cut);
   EXPECT_THAT(read_expired(), FailsWith(ErrorCode::unavailable, "has not rejoined"));
 }
@@ -206,7 +206,7 @@ TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {
   EXPECT_THAT(verify_files(chain, layer_), IsOk());
   evict_all_pages();
   registry_.set_available(true);
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST_F(ChainTest, TablesLostOnDiskAndInThePoolAreRebuiltIdentically) {
@@ -217,9 +217,13 @@ TEST_F(ChainTest, TablesLostOnDiskAndInThePoolAreRebuiltIdentically) {
   for (const auto& file : std::filesystem::directory_iterator(directory_ / "0/tables")) {
     std::filesystem::resize_file(file, file.file_size() / 2);
   }
+  registry_.take_layer_bytes();
   const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
+  EXPECT_EQ(get_store().get_counters().damaged_table_count, 2);
+  EXPECT_EQ(get_store().get_counters().layer_load_count, 1);
+  EXPECT_EQ(registry_.take_layer_bytes(), layer_.blob.size());
   EXPECT_EQ(get_identity(chain), identity);
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST_F(ChainTest, EveryByteIsRightUnderConcurrentCutsEvictionsAndPulls) {
@@ -287,7 +291,7 @@ TEST_F(ChainTest, RemovalAffectsNeitherOpenChainsNorImagesThatShareLayers) {
   ASSERT_THAT(get_store().remove_image("a", derived), IsOk());
   EXPECT_TRUE(get_store().list_images(std::nullopt).value().empty());
   evict_all_pages();
-  EXPECT_THAT(verify_files(*chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(*chain, layer_), IsOk());
   EXPECT_THAT(verify_files(*chain, top), IsOk());
   chain.reset();
   EXPECT_TRUE(

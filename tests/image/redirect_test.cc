@@ -31,7 +31,7 @@ TEST_P(RedirectTest, BlobFetchedWithTheCredentialsOfAnotherHostIsNotSharedWithOt
   EXPECT_THAT(get_store(1).pull({"a", reference, keychain}), IsOk());
   EXPECT_EQ(registry_.take_layer_bytes(), 0);
   evict_all_pages();
-  EXPECT_THAT(verify_files(chain, layer), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer), IsOk());
 }
 
 INSTANTIATE_TEST_SUITE_P(Blobs, RedirectTest, ::testing::Bool());

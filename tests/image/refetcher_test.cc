@@ -33,7 +33,7 @@ TEST_F(RefetcherTest, TriesEveryRepositoryFromWhichTheTenantHasTheLayer) {
   ASSERT_THAT(get_store().pull({"a", preview}), IsOk());
   registry_.delete_repository("preview");
   evict_all_pages();
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 
   // The same layer with another compression, above another layer and on another registry.
   TestLayer recompressed = layer_;
@@ -46,7 +46,7 @@ TEST_F(RefetcherTest, TriesEveryRepositoryFromWhichTheTenantHasTheLayer) {
   EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::not_found));
   ASSERT_THAT(get_store().pull({"a", copy}), IsOk());
   evict_all_pages();
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST_F(RefetcherTest, StalledRepositoryDoesNotBlockAReadThatHasAnother) {
@@ -56,7 +56,7 @@ TEST_F(RefetcherTest, StalledRepositoryDoesNotBlockAReadThatHasAnother) {
   ASSERT_THAT(get_store().pull({"a", registry_.push_image("preview", {layer_})}), IsOk());
   evict_all_pages();
   stall_repository("preview");
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST_F(RefetcherTest, UsesTheCredentialsThatTheAuthenticationFileHoldsNow) {
@@ -76,7 +76,7 @@ TEST_F(RefetcherTest, UsesTheCredentialsThatTheAuthenticationFileHoldsNow) {
   const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
   std::filesystem::remove(auth_file);
   evict_all_pages();
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 
   registry_.set_password("production", "second");
   evict_all_pages();
@@ -84,7 +84,7 @@ TEST_F(RefetcherTest, UsesTheCredentialsThatTheAuthenticationFileHoldsNow) {
     EXPECT_THAT(verify_files(chain, layer_), FailsWith(ErrorCode::access_denied));
   }
   rotate_password("second");
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST_F(RefetcherTest, UsesTheCredentialsOfALaterPullFromAnotherRepository) {
@@ -94,7 +94,7 @@ TEST_F(RefetcherTest, UsesTheCredentialsOfALaterPullFromAnotherRepository) {
   const auto keychain = registry_.set_password("production", "new");
   ASSERT_THAT(get_store().pull({"a", registry_.push_image("unrelated", {}), keychain}), IsOk());
   evict_all_pages();
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST_F(RefetcherTest, LostBlobIsRequestedWithBackoffAndRecovers) {
@@ -129,7 +129,7 @@ TEST_F(RefetcherTest, BlockedReadsAndTheirRepeatsFailWithinOneTimeout) {
       return verify_files(chain, layer_);
     });
   }
-  EXPECT_THAT(verify_files(healthy_chain, healthy_layer), IsOk());
+  EXPECT_THAT(verify_refetched_files(healthy_chain, healthy_layer), IsOk());
   EXPECT_LT(Clock::now() - start_time, options_.retry_timeout);
   for (auto& read : reads) EXPECT_THAT(read.get(), FailsWith(ErrorCode::io_error));
   EXPECT_GE(Clock::now() - start_time, options_.retry_timeout);
@@ -181,7 +181,7 @@ TEST_F(RefetcherTest, SpansThatTheNodeServesToTheRackDoNotBlockOtherFetches) {
   for (int pass = 0; pass < 2; ++pass) {
     evict_all_pages();
     registry_.take_layer_bytes();
-    EXPECT_THAT(verify_files(chain, layer), IsOk());
+    EXPECT_THAT(verify_refetched_files(chain, layer), IsOk());
     EXPECT_GE(registry_.take_layer_bytes(), frames.size());
   }
 }
@@ -205,7 +205,7 @@ TEST_F(RefetcherTest, StalledLayerOfManyTenantsGetsBoundedFetchesAndBlocksNoOthe
   EXPECT_THAT(chain.read({.output = image}, Clock::now(), tenants), FailsWith(ErrorCode::io_error));
   const std::filesystem::directory_iterator threads("/proc/self/task");
   EXPECT_LT(std::distance(begin(threads), end(threads)), tenants.size() / 2);
-  EXPECT_THAT(verify_files(healthy_chain, healthy_layer), IsOk());
+  EXPECT_THAT(verify_refetched_files(healthy_chain, healthy_layer), IsOk());
 }
 
 TEST_F(RefetcherTest, LargeZstdWindowWaitsForTheMemoryBudgetAndOtherLayersDoNot) {
@@ -222,7 +222,7 @@ TEST_F(RefetcherTest, LargeZstdWindowWaitsForTheMemoryBudgetAndOtherLayersDoNot)
   const Chain chain = mount_image(0, reference_).value();
   evict_all_pages();
   EXPECT_THAT(verify_files(large_chain, layer), FailsWith(ErrorCode::full, "budget"));
-  EXPECT_THAT(verify_files(chain, layer_), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 TEST(RetryTimeoutTest, RepeatStaysExpiredAfterALaterExpiry) {

@@ -1,5 +1,7 @@
 #include "image/store_fixture.h"
 
+#include <fcntl.h>
+
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -8,6 +10,7 @@
 #include "core/node/session_state.h"
 #include "image/merged_tree.h"
 #include "rackpool/page_cache.h"
+#include "services/image/storage/pool_access.h"
 #include "services/registry/base64.h"
 #include "services/support/file_replacement.h"
 #include "support/wait_until.h"
@@ -174,6 +177,30 @@ Status StoreFixture::verify_files(const Chain& chain, const TestLayer& layer) {
   return {};
 }
 
+Status StoreFixture::verify_refetched_files(const Chain& chain, const TestLayer& layer) const {
+  RACKPOOL_TRY(verify_files(chain, layer));
+  if (client_.get_counters().blob_bytes > blob_bytes_at_eviction_) return {};
+  return make_error(ErrorCode::conflict, "no byte was downloaded since the eviction");
+}
+
+std::vector<Digest> StoreFixture::list_content_pages() const {
+  std::vector<Digest> digests;
+  for (std::size_t index = 0; index < stores_.size(); ++index) {
+    for (const auto& entry :
+         std::filesystem::directory_iterator(directory_ / std::to_string(index) / "tables")) {
+      if (!entry.path().filename().native().starts_with("erofs") ||
+          FileReplacement::is_temporary_path(entry))
+        continue;
+      // The store may have deleted the table of an obsolete image meanwhile.
+      const FileDescriptor file(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+      if (!file) continue;
+      const LayerTree tree = MappedTable::map(file.get()).and_then(LayerTree::open).value();
+      for (const PageRecord& page : tree.get_pages()) digests.push_back(page.digest);
+    }
+  }
+  return digests;
+}
+
 void StoreFixture::evict_all_pages() {
   Session session = nodes_[0].open_session().value();
   // The stores restore their lists and tables all the time, so the pool may never be empty.
@@ -190,6 +217,13 @@ void StoreFixture::evict_all_pages() {
     ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
     ASSERT_TRUE(wait_until(is_evicted));
   }
+  const std::vector<Digest> digests = list_content_pages();
+  ASSERT_FALSE(digests.empty());
+  for (const Digest& digest : digests) {
+    ASSERT_THAT(page_cache::read_page(session, make_content_key(digest), 0, {}),
+                FailsWith(ErrorCode::not_found));
+  }
+  blob_bytes_at_eviction_ = client_.get_counters().blob_bytes;
 }
 
 void StoreFixture::inject_fault(std::size_t index, LinkFault fault) {

@@ -78,7 +78,9 @@ class StoreFixture : public ::testing::Test {
   [[nodiscard]] std::size_t count_files(std::size_t index, const char* name) const;
   // Reads every regular file of `layer`, and fails if one differs from it.
   static Status verify_files(const Chain& chain, const TestLayer& layer);
-  // Returns once the pool holds no page.
+  // As verify_files, but also fails unless a node has downloaded bytes since the last eviction.
+  Status verify_refetched_files(const Chain& chain, const TestLayer& layer) const;
+  // Fails the test unless the pool then lacks every content page of every table on any node's disk.
   void evict_all_pages();
   void inject_fault(std::size_t index, LinkFault fault);
   [[nodiscard]] static bool wait_until(const std::function<bool()>& condition);
@@ -95,6 +97,11 @@ class StoreFixture : public ::testing::Test {
   std::optional<Inspector> inspector_;
   std::deque<Node> nodes_;
   std::deque<std::unique_ptr<Store>> stores_;
+
+ private:
+  [[nodiscard]] std::vector<Digest> list_content_pages() const;
+
+  std::uint64_t blob_bytes_at_eviction_ = 0;
 };
 
 }  // namespace rackpool::image::testing

@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 
+#include "services/image/pull/outdated_tables.h"
+
 namespace rackpool::image {
 
 void GarbageCollector::delete_unused_files() {
@@ -14,6 +16,7 @@ void GarbageCollector::delete_unused_files() {
     std::set<std::string> names;
     for (const RecordPointer& record : context_.catalog.list_records()) {
       for (std::string& name : list_table_names(record->layers)) names.insert(std::move(name));
+      for (const std::string& name : list_outdated_table_names(record->layers)) names.insert(name);
     }
     return names;
   };

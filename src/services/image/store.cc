@@ -6,6 +6,7 @@
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "services/image/maintenance.h"
+#include "services/image/pull/outdated_tables.h"
 #include "services/image/pull/puller.h"
 
 namespace rackpool::image {
@@ -45,6 +46,22 @@ Status remove_records(StoreState& state, std::span<const RecordPointer> records,
   }
   state.collector.delete_unused_files();
   return {};
+}
+
+Result<std::shared_ptr<const FileTree>> select_tree(StoreState& state, const ImageRecord& record,
+                                                    std::span<const ImageLayer> layers,
+                                                    const TreePredicate& is_mounted) {
+  if (is_mounted) {
+    auto outdated_tree = open_outdated_tree(state.context, layers);
+    if (outdated_tree && is_mounted(**outdated_tree)) return outdated_tree;
+  }
+  auto tree = state.puller.share_tree(record, layers, state.context.stop_source.get_token());
+  if (tree) return tree;
+  auto outdated_tree = open_outdated_tree(state.context, layers);
+  if (!outdated_tree) return tree;
+  spdlog::warn("cannot load {} again, so it has the ACLs that version 0.1.0 read: {:?}",
+               record.reference.to_string(), tree.error().describe());
+  return outdated_tree;
 }
 
 std::vector<ImageVersion> describe_versions(std::span<const RecordPointer> records) {
@@ -98,13 +115,13 @@ Result<Image> Store::pull(const PullRequest& request) {
   return image;
 }
 
-Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id) {
+Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id,
+                                const TreePredicate& is_mounted) {
   if (auto chain = state_->chains.find_chain(tenant, chain_id)) return Chain(std::move(chain));
   Context& context = state_->context;
   if (const RecordPointer record = context.catalog.find_record(tenant, chain_id)) {
     const auto layers = *record->find_chain(chain_id);
-    RACKPOOL_ASSIGN(tree,
-                    state_->puller.share_tree(*record, layers, context.stop_source.get_token()));
+    RACKPOOL_ASSIGN(tree, select_tree(*state_, *record, layers, is_mounted));
     Chain chain(state_->chains.add_chain(
         std::make_shared<detail::ChainState>(context, state_->refetcher, record, layers, tree)));
     // Until the chain was open, nothing kept its last record from being deleted.

@@ -56,6 +56,8 @@ class Chain {
   std::shared_ptr<detail::ChainState> state_;
 };
 
+using TreePredicate = std::function<bool(const FileTree&)>;
+
 // Thread-safe. `node` and `client` must outlive it, and no call may be in progress when it is
 // destroyed.
 class Store {
@@ -73,8 +75,10 @@ class Store {
 
   // Opens the chain of any layer of an image that `tenant` has pulled on this node, before a
   // restart too, and otherwise fails with `not_found`. A chain that was open before needs neither
-  // the registry nor the pool. Cheap if the chain is open already.
-  [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id);
+  // the registry nor the pool. Cheap if the chain is open already. After a restart, `is_mounted`
+  // tells whether the kernel has a tree mounted, which the chain must then keep.
+  [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id,
+                                         const TreePredicate& is_mounted = {});
 
   // Lists the images of `tenant`, or all if it is nullopt. Those of another node are as it last
   // published them, which it does within a second of a change. `omitted_node_ids`, unless null,

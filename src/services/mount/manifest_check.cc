@@ -50,8 +50,9 @@ bool is_mount_of_layer(const std::filesystem::path& path, const Digest& identity
 
 }  // namespace
 
-Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key) {
-  RACKPOOL_ASSIGN(chain, store.open_chain(key.tenant, key.chain_id));
+Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key,
+                                        const image::TreePredicate& is_mounted) {
+  RACKPOOL_ASSIGN(chain, store.open_chain(key.tenant, key.chain_id, is_mounted));
   RACKPOOL_TRY(check_diff_ids(chain, key));
   const std::vector<Digest> diff_ids = chain.list_diff_ids();
   RACKPOOL_TRY(run_in_parallel(diff_ids.size(), kHashThreadCount, [&](std::size_t index) -> Status {

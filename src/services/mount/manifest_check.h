@@ -18,7 +18,8 @@ namespace rackpool::mount {
 
 // Opens the chain of `key`, and fails unless each of its tables was built from the manifest's
 // layer. It hashes all of their metadata.
-[[nodiscard]] Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key);
+[[nodiscard]] Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key,
+                                                      const image::TreePredicate& is_mounted = {});
 
 // Fails unless the overlay of `lower_names` in `layers_directory` would show exactly the layers of
 // `chain`, which is from open_checked_chain. It sends no request to the FUSE mount.

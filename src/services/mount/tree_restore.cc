@@ -25,17 +25,22 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
   if (!restored_keys.insert(key).second) {
     return make_error(ErrorCode::corrupt, "its chain has another tree");
   }
-  RACKPOOL_ASSIGN(chain, open_checked_chain(store, key));
+  const auto is_mounted = [&](const image::FileTree& files) {
+    const auto get_identity = [&](auto index) {
+      return files.layers[index].get_identity().to_hex();
+    };
+    return std::ranges::equal(files.list_mounted_layers(), entries, {}, get_identity,
+                              &LayerEntry::identity);
+  };
+  RACKPOOL_ASSIGN(chain, open_checked_chain(store, key, is_mounted));
   Tree tree{number, key.tenant, std::move(chain)};
   const image::FileTree& files = tree.chain.get_tree();
-  const std::vector<std::uint32_t> indexes = files.list_mounted_layers();
-  const auto get_identity = [&](auto index) { return files.layers[index].get_identity().to_hex(); };
-  if (!std::ranges::equal(indexes, entries, {}, get_identity, &LayerEntry::identity)) {
+  if (!is_mounted(files)) {
     restored.unnumbered_trees.push_back(std::move(tree));
     return {};
   }
   tree.layer_numbers.resize(files.layers.size());
-  for (auto entry = entries.begin(); const std::uint32_t index : indexes) {
+  for (auto entry = entries.begin(); const std::uint32_t index : files.list_mounted_layers()) {
     tree.layer_numbers[index] = entry++->number;
   }
   restored.numbered_trees.push_back(std::move(tree));

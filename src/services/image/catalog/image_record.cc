@@ -50,8 +50,7 @@ std::string encode_record(const ImageRecord& record) {
                       {"diff_id", layer.diff_id.to_string()},
                       {"size_bytes", layer.size_bytes},
                       {"page_count", layer.page_count},
-                      {"has_origin", layer.has_origin},
-                      {"is_legacy", layer.is_legacy}});
+                      {"has_origin", layer.has_origin}});
   }
   std::string bytes;
   json::to_cbor({{"tenant", record.tenant},
@@ -100,7 +99,6 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
     added.size_bytes = layer.value("size_bytes", added.size_bytes);
     added.page_count = layer.value("page_count", added.page_count);
     added.has_origin = layer.value("has_origin", added.has_origin);
-    added.is_legacy = layer.value("is_legacy", true);
   }
   compute_chain_ids(record.layers);
   return record;

@@ -98,9 +98,6 @@ struct ImageLayer {
   std::uint64_t page_count = 0;
   // Whether the rack has downloaded the blob from this image's own repository.
   bool has_origin = false;
-  // Whether version 0.1.0 loaded the layer. It read some ACLs and attributes wrongly, so its tables
-  // have names of their own, and serve only the images that it pulled.
-  bool is_legacy = false;
 };
 
 struct Image {

@@ -52,14 +52,12 @@ Result<ImageLayer> verify_layer(const ImageLayer& layer, const LayerTable& table
 
 std::string LayerProofs::make_origin_name(const registry::Repository& repository,
                                           const ImageLayer& layer) {
-  return make_name(layer.is_legacy ? "origin" : "origin2",
-                   {repository.to_string(), layer.blob.digest.to_hex()});
+  return make_name("origin2", {repository.to_string(), layer.blob.digest.to_hex()});
 }
 
 std::string LayerProofs::make_grant_name(const ImageLayer& layer) const {
-  return make_name(
-      layer.is_legacy ? "grant" : "grant2",
-      {record_.tenant, record_.reference.repository.to_string(), layer.blob.digest.to_hex()});
+  return make_name("grant2", {record_.tenant, record_.reference.repository.to_string(),
+                              layer.blob.digest.to_hex()});
 }
 
 std::string LayerProofs::make_source_name(const ImageLayer& layer) const {
@@ -82,8 +80,7 @@ Result<std::vector<std::optional<ImageLayer>>> LayerProofs::find_proofs(
   RACKPOOL_TRY(pool_.look_up_pages(lookups, page_cache::PageAccess::probe));
   std::vector<std::optional<ImageLayer>> proven_layers(layers.size());
   for (std::size_t index = 0; index < names.size(); ++index) {
-    // A page of version 0.1.0 ends before the sizes, which stay zero.
-    if (!lookups[index].result || proven_layers[index / 2]) continue;
+    if (!is_page_hit(lookups[index]) || proven_layers[index / 2]) continue;
     RACKPOOL_ASSIGN(layer, apply_proof(layers[index / 2], proofs[index], index % 2 == 0));
     proven_layers[index / 2] = layer;
   }

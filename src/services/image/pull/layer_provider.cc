@@ -34,7 +34,7 @@ Result<T> add_layer_to_error(const ImageLayer& layer, Result<T> result) {
 }  // namespace
 
 std::string make_layer_table_name(const ImageLayer& layer) {
-  return make_name(layer.is_legacy ? "layer" : "layer2", {layer.blob.digest.to_hex()});
+  return make_name("layer2", {layer.blob.digest.to_hex()});
 }
 
 std::vector<std::string> list_table_names(std::span<const ImageLayer> layers) {
@@ -83,8 +83,7 @@ Result<std::vector<LayerProvider::Job*>> LayerProvider::find_missing_layers() {
   std::vector<Job*> missing_jobs;
   for (const ImageLayer& layer : record_.layers) {
     const auto has_same_claims = [&](const ImageLayer& other) {
-      return other.diff_id == layer.diff_id && other.blob.size == layer.blob.size &&
-             other.is_legacy == layer.is_legacy;
+      return other.diff_id == layer.diff_id && other.blob.size == layer.blob.size;
     };
     Job*& job = jobs_by_blob_[layer.blob.digest];
     if (job != nullptr && has_same_claims(*job->layer)) continue;

@@ -85,12 +85,8 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
                      .keychain = request.keychain,
                      .auth_file = request.auth_file,
                      .owner = request.owner};
-  // A repeated pull must not change the files of an image that containers may be running on.
-  const auto earlier = context_.catalog.find_records(record.tenant, record.manifest_digest, 1);
-  const bool is_legacy =
-      !earlier.empty() && std::ranges::any_of(earlier[0]->layers, &ImageLayer::is_legacy);
   for (const registry::Layer& layer : resolved->layers) {
-    record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id, .is_legacy = is_legacy});
+    record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id});
   }
   compute_chain_ids(record.layers);
   const Digest manifest_chain_id = get_chain_id(record.layers);

@@ -89,8 +89,7 @@ struct TreeOpener {
 
 std::string make_tree_table_name(const ImageLayer& layer) {
   // The index separates a chain from a single layer whose bytes are the text that its id hashes.
-  return make_name(layer.is_legacy ? "erofs-tree" : "erofs2",
-                   {std::to_string(layer.index), layer.chain_id.to_hex()});
+  return make_name("erofs2", {std::to_string(layer.index), layer.chain_id.to_hex()});
 }
 
 Result<FileTree> open_tree(Context& context, const ImageRecord& record,

@@ -46,14 +46,12 @@ Status LayerSource::try_credentials(
 
 std::vector<LayerSource> list_layer_sources(const Catalog& catalog, std::string_view tenant,
                                             const Digest& diff_id) {
-  std::map<std::tuple<registry::Repository, registry::ContentDigest, bool>, LayerSource>
-      sources_by_blob;
+  std::map<std::tuple<registry::Repository, registry::ContentDigest>, LayerSource> sources_by_blob;
   for (const RecordPointer& record : catalog.find_records(tenant, diff_id)) {
     const auto layer = std::ranges::find(record->layers, diff_id, &ImageLayer::diff_id);
     if (layer == record->layers.end()) continue;
-    sources_by_blob.try_emplace(
-        {record->reference.repository, layer->blob.digest, layer->is_legacy},
-        LayerSource{record, &*layer});
+    sources_by_blob.try_emplace({record->reference.repository, layer->blob.digest},
+                                LayerSource{record, &*layer});
   }
   std::vector<LayerSource> sources;
   for (auto& [blob, source] : sources_by_blob) {

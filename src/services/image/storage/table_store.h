@@ -35,6 +35,7 @@ class TableStore {
                                                  const std::function<Status(int)>& write_table);
   // Copies `table` to the pool, as far as it fits.
   [[nodiscard]] Status publish_table(const std::string& name, const MappedTable& table);
+  [[nodiscard]] std::optional<MappedTable> find_on_disk(const std::string& name);
   // Returns the table from disk, or else copies it from the pool to disk.
   [[nodiscard]] Result<std::optional<MappedTable>> find_table(const std::string& name);
   // As find_table, but it stores nothing on disk.
@@ -59,7 +60,6 @@ class TableStore {
 
   // Checks the table's checksum, and reports a mismatch.
   [[nodiscard]] Result<MappedTable> map_table(const std::string& name, int descriptor);
-  [[nodiscard]] std::optional<MappedTable> find_on_disk(const std::string& name);
   // Deletes cached tables until `size` more bytes fit. This and the next two require `mutex_`.
   [[nodiscard]] Status reserve_space(std::uint64_t size);
   [[nodiscard]] std::shared_ptr<HeldTable> find_hold(const std::string& name) const;
