@@ -114,6 +114,8 @@ struct SegmentState : Segment {
   UsageWords usage;
   // Decoded from `words`, and at most the sealed prefix.
   std::uint64_t garbage_bytes;
+  // How many of the other bytes of a value segment an audit could not prove to be linked.
+  std::uint64_t uncertain_bytes;
   // Whether it is a page segment that some host may have mapped.
   bool is_pinned;
 
@@ -123,6 +125,7 @@ struct SegmentState : Segment {
   [[nodiscard]] std::uint64_t get_live_bytes() const {
     return permission.sealed_bytes - garbage_bytes;
   }
+  [[nodiscard]] bool may_be_empty() const { return get_live_bytes() <= uncertain_bytes; }
   [[nodiscard]] bool is_marked() const {
     return get_kind() == ObjectKind::page && (usage.last_use & kMarkedBit) != 0;
   }
@@ -130,7 +133,7 @@ struct SegmentState : Segment {
   // is cheap, and keeps a writer from touching all memory of a pool that is mostly empty.
   [[nodiscard]] bool is_due(std::uint64_t segment_bytes) const {
     return is_closed() && !is_pinned &&
-           (get_live_bytes() == 0 || is_marked() ||
+           (may_be_empty() || is_marked() ||
             (get_kind() == ObjectKind::value && garbage_bytes >= segment_bytes / 8 * 7 &&
              garbage_bytes > kSealBytes));
   }

@@ -15,17 +15,20 @@ constexpr std::size_t kSummaryField = offsetof(SegmentWords, summary);
 
 // The garbage word is kNoGarbageWord + count * kGarbageMultiplier. The count has the lines of
 // values in its low half and those of pages in its high half, so that a late report about the
-// values that a segment used to hold does not evict the pages that it holds now.
+// values that a segment used to hold does not evict the pages that it holds now. In a value
+// segment, the high half has the uncertain lines instead.
 constexpr std::uint64_t kNoGarbageWord = 0x5bd1e9955bd1e995;
 constexpr std::uint64_t kGarbageMultiplier = 0x9e3779b97f4a7c15;
 constexpr std::uint64_t kGarbageInverse = 0xf1de83e19937733d;
 static_assert(kGarbageMultiplier * kGarbageInverse == 1);
 
-std::uint64_t decode_garbage(std::uint64_t word, const Permission& permission) {
+void decode_garbage(std::uint64_t word, SegmentState& state) {
   const std::uint64_t count = (word - kNoGarbageWord) * kGarbageInverse;
-  const auto line_count =
-      static_cast<std::uint32_t>(get_kind(permission) == ObjectKind::page ? count >> 32 : count);
-  return std::min(line_count * kLineBytes, permission.sealed_bytes);
+  const std::uint64_t low_bytes = static_cast<std::uint32_t>(count) * kLineBytes;
+  const std::uint64_t high_bytes = (count >> 32) * kLineBytes;
+  const bool is_page = state.get_kind() == ObjectKind::page;
+  state.garbage_bytes = std::min(is_page ? high_bytes : low_bytes, state.permission.sealed_bytes);
+  state.uncertain_bytes = is_page ? 0 : high_bytes;
 }
 
 // `words` and `usage` point to the segment's SegmentWords and UsageWords.
@@ -34,7 +37,7 @@ SegmentState decode_state(SegmentId id, std::uint64_t permission_word, const std
   SegmentState state{{id, Permission::decode(permission_word)}};
   std::memcpy(&state.words, words, sizeof state.words);
   std::memcpy(&state.usage, usage, sizeof state.usage);
-  state.garbage_bytes = decode_garbage(state.words.garbage, state.permission);
+  decode_garbage(state.words.garbage, state);
   return state;
 }
 
@@ -412,14 +415,18 @@ std::vector<SegmentId> SegmentTable::add_garbage(std::span<const Garbage> garbag
     const WordOperation& addition = operations[2 * index];
     SegmentState state{
         {garbage[index].segment, Permission::decode(operations[2 * index + 1].result)}};
-    state.garbage_bytes = decode_garbage(addition.result, state.permission);
+    decode_garbage(addition.result, state);
     const bool was_due = state.is_due(segment_bytes);
-    state.garbage_bytes = decode_garbage(addition.result + addition.operand, state.permission);
+    decode_garbage(addition.result + addition.operand, state);
     // An empty segment is reported again, because its cleaning needs no free space.
-    if (state.is_due(segment_bytes) && (!was_due || state.get_live_bytes() == 0))
-      due.push_back(state.id);
+    if (state.is_due(segment_bytes) && (!was_due || state.may_be_empty())) due.push_back(state.id);
   }
   return due;
+}
+
+std::vector<SegmentId> SegmentTable::add_uncertain_bytes(std::vector<Garbage> entries) {
+  for (Garbage& entry : entries) entry.is_page = 1;  // Selects the high half of the count.
+  return add_garbage(entries);
 }
 
 void SegmentTable::reset_garbage(std::span<const Segment> segments) {

@@ -87,6 +87,8 @@ class SegmentTable {
 
   // Adds to the garbage counts in one round trip, and returns the segments that this made due.
   std::vector<SegmentId> add_garbage(std::span<const Garbage> garbage);
+  // The same for the uncertain bytes of value segments.
+  std::vector<SegmentId> add_uncertain_bytes(std::vector<Garbage> entries);
   // Sets the garbage counts of owned segments to zero.
   void reset_garbage(std::span<const Segment> segments);
   // Whether the `size` bytes at `offset` include a position whose tenant is sampled.

@@ -106,8 +106,9 @@ Duration Allocator::back_off(Duration attempt_duration) {
       parameters.tick_interval / 2, parameters.renew_deadline * 2 / 3);
   const Duration delay = limit / 2 + runtime_.get_random_duration(limit);
   runtime_.sleep_for(delay);
+  const TimePoint pause_time = runtime_.get_time();
   port_.wait_for_admission();
-  return delay;
+  return delay + (runtime_.get_time() - pause_time);
 }
 
 Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {

@@ -86,7 +86,8 @@ class Allocator {
 
   SpaceEstimate estimate_space(std::uint64_t seed) { return {layout_, table_, seed}; }
   Status ensure_capacity(AllocationRequest request);
-  // Sleeps until the next attempt is due, and returns how long it asked to sleep.
+  // Sleeps until the next attempt is due, and returns the duration of the requested sleep and of
+  // the wait for admission.
   Duration back_off(Duration attempt_duration);
   Shortage open_segment(const AllocationRequest& request);
   Shortage open_sampled_segment(const AllocationRequest& request, SpaceEstimate& estimate);

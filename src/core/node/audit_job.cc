@@ -7,6 +7,9 @@ namespace {
 
 // After each part of an audit, the job pauses for this multiple of the part's duration.
 constexpr int kAuditIdleFactor = 3;
+// A healthy node has sealed twice, and so reported its garbage, after this many sealing intervals.
+// An audit waits no longer, because allocations may need its unscanned segments.
+constexpr int kSealingWaitCount = 4;
 
 }  // namespace
 
@@ -112,28 +115,32 @@ void AuditJob::take_over_segments() {
   });
 }
 
+// It never blocks, so that takeovers keep their deadline. A congested fabric lengthens each part,
+// and with it the pause that follows.
 Duration AuditJob::continue_audit() {
-  const PoolParameters& parameters = layout_.parameters;
-  const TimePoint now = runtime_.get_time();
+  const Duration sealing_interval = get_sealing_interval(layout_);
   if (!audit_) {
     if (!needs_audit_.exchange(false) && !table_.has_unscanned()) return Worker::kUntilWoken;
     audit_.emplace(port_, layout_, table_, damage_);
-    sealing_deadline_ = now + 2 * parameters.lease_duration;
-  } else if (now < next_audit_time_) {
-    return next_audit_time_ - now;
+    sealing_deadline_ = runtime_.get_time() + kSealingWaitCount * sealing_interval;
   }
-  if (sealing_deadline_ && now < *sealing_deadline_ && !audit_->poll_open_segments())
-    return get_sealing_interval(layout_);
+  const TimePoint start = runtime_.get_time();
+  if (start < next_audit_time_) return next_audit_time_ - start;
+  if (sealing_deadline_ && !audit_->poll_open_segments() && start < *sealing_deadline_)
+    return sealing_interval;
   sealing_deadline_.reset();
 
-  port_.wait_for_admission(parameters.renew_deadline);
-  const TimePoint start = runtime_.get_time();
-  if (audit_->scan_next_part()) {
+  if (std::exchange(is_scan_complete_, false)) {
     callbacks_.on_segments_due(audit_->finish_audit());
     audit_.reset();
+    return Duration::zero();
   }
+  is_scan_complete_ = audit_->scan_next_part();
   const TimePoint end = runtime_.get_time();
-  next_audit_time_ = end + std::min(kAuditIdleFactor * (end - start), parameters.renew_deadline);
+  // The correction would include the garbage that healthy nodes have yet to report.
+  next_audit_time_ = end + (is_scan_complete_ ? kSealingWaitCount * sealing_interval
+                                              : std::min(kAuditIdleFactor * (end - start),
+                                                         layout_.parameters.renew_deadline));
   return Duration::zero();
 }
 

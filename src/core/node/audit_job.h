@@ -56,6 +56,7 @@ class AuditJob {
   std::optional<IndexAudit> audit_;
   // Until when the audit waits for other nodes to seal, while it still does.
   std::optional<TimePoint> sealing_deadline_;
+  bool is_scan_complete_ = false;
   TimePoint next_audit_time_{};
   Worker worker_;
 };

@@ -44,8 +44,9 @@ void CleaningJob::start(std::function<void()> on_malformed_segment) {
 PendingRecoveryWork CleaningJob::finish_cleaning() {
   if (close_destinations(Duration::zero())) return PendingRecoveryWork::unknown;
   const std::lock_guard lock(mutex_);
-  return retired_.empty() && due_.empty() && deferred_.empty() ? PendingRecoveryWork::none
-                                                               : PendingRecoveryWork::segments;
+  return retired_.empty() && due_.empty() && admitted_.empty() && retry_times_.empty()
+             ? PendingRecoveryWork::none
+             : PendingRecoveryWork::segments;
 }
 
 void CleaningJob::request_space(SpaceDemand demand) {
@@ -107,12 +108,23 @@ Duration CleaningJob::run_step() {
   const bool has_more_demand = clean_for_demand(cleaner_);
   const Duration idle_timeout = 2 * get_sealing_interval(layout_);
   const bool has_destination = close_destinations(idle_timeout);
+  const Duration retry_delay = enqueue_retries();
   if (has_more_due || has_more_demand) return Duration::zero();
 
   const std::lock_guard lock(mutex_);
-  std::ranges::copy(std::exchange(deferred_, {}), std::back_inserter(due_));
-  if (!retired_.empty() || !due_.empty()) return layout_.parameters.tick_interval;
-  return has_destination ? idle_timeout : Worker::kUntilWoken;
+  if (!retired_.empty()) return layout_.parameters.tick_interval;
+  return has_destination ? std::min(idle_timeout, retry_delay) : retry_delay;
+}
+
+Duration CleaningJob::enqueue_retries() {
+  Duration delay = Worker::kUntilWoken;
+  std::erase_if(retry_times_, [&, now = runtime_.get_time()](const auto& entry) {
+    const auto& [id, time] = entry;
+    if (time <= now) enqueue_segments({&id, 1});
+    if (time > now) delay = std::min(delay, time - now);
+    return time <= now;
+  });
+  return delay;
 }
 
 void CleaningJob::close_destination(Cleaner& cleaner) {
@@ -148,19 +160,25 @@ void CleaningJob::free_expired() {
 }
 
 bool CleaningJob::clean_due_segment() {
-  SegmentId id{};
-  {
-    const std::lock_guard lock(mutex_);
+  if (admitted_.empty()) {
+    std::unique_lock lock(mutex_);
     if (due_.empty()) return false;
-    id = due_.back();
-    due_.pop_back();
+    lock.unlock();
+    port_.wait_for_admission(layout_.parameters.renew_deadline);
+    lock.lock();
+    admitted_.swap(due_);
   }
-  port_.wait_for_admission(layout_.parameters.renew_deadline);
+  const SegmentId id = admitted_.back();
+  admitted_.pop_back();
   const SegmentState state = table_.load_state(id);
   if (!state.is_due(layout_.geometry.get_segment_bytes())) return true;
   const SegmentCleaner::Outcome outcome =
       is_claimed(cleaner_, state) ? SegmentCleaner::Outcome{} : clean_segment(cleaner_, state);
-  if (!outcome.retired && !outcome.needs_destination) deferred_.push_back(id);
+  if (outcome.retired) return true;
+  // A pool may stay without a free segment for as long as nobody needs one.
+  const PoolParameters& parameters = layout_.parameters;
+  retry_times_[id] = runtime_.get_time() + (outcome.needs_destination ? parameters.lease_duration
+                                                                      : parameters.tick_interval);
   return true;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "core/base/worker.h"
 #include "core/membership/membership.h"
@@ -56,6 +57,8 @@ class CleaningJob {
   // Returns whether any cleaner still has a destination.
   bool close_destinations(Duration min_idle_duration);
   void free_expired();
+  // Enqueues the segments whose retry time has come, and returns the time until the next one.
+  Duration enqueue_retries();
   // Each returns whether it has made an attempt.
   bool clean_due_segment();
   bool clean_for_demand(Cleaner& cleaner);
@@ -83,8 +86,10 @@ class CleaningJob {
 
   // The job's thread only.
   Cleaner cleaner_;
-  // Due segments that are tried again after a pause.
-  std::vector<SegmentId> deferred_;
+  // Taken from `due_`. They share one wait for admission.
+  std::vector<SegmentId> admitted_;
+  // Due segments that could not be cleaned, and when to try again.
+  std::map<SegmentId, TimePoint> retry_times_;
   Worker worker_;
 };
 

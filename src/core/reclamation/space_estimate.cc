@@ -18,11 +18,10 @@ bool holds_values(const SegmentState& state) {
   return !state.is_free() && !state.is_retired() && state.get_kind() == ObjectKind::value;
 }
 
-double get_garbage_share(const SegmentState* state) {
-  if (state == nullptr) return 0;
-  return state->get_live_bytes() == 0
+double get_garbage_share(const SegmentState& state) {
+  return state.get_live_bytes() == 0
              ? 1
-             : static_cast<double>(state->garbage_bytes) / state->permission.sealed_bytes;
+             : static_cast<double>(state.garbage_bytes) / state.permission.sealed_bytes;
 }
 
 }  // namespace
@@ -62,7 +61,8 @@ bool SpaceEstimate::are_cleaners_starved() const {
 bool SpaceEstimate::is_worth_cleaning(const SegmentState& state) const {
   const std::uint64_t batch_count = state.get_live_bytes() / SegmentCleaner::kBatchBytes + 2;
   return holds_values(state) && state.is_closed() &&
-         (state.get_live_bytes() == 0 || state.garbage_bytes >= batch_count * kSealBytes);
+         (state.may_be_empty() ||
+          state.garbage_bytes + state.uncertain_bytes >= batch_count * kSealBytes);
 }
 
 bool SpaceEstimate::can_compact() const {
@@ -129,7 +129,7 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
       compacted_count += is_page ? 0 : static_cast<double>(state.garbage_bytes) / segment_bytes_;
     } else if (is_page) {
       pages.push_back(&state);
-    } else if (get_garbage_share(&state) > get_garbage_share(sparsest) &&
+    } else if ((sparsest == nullptr || get_garbage_share(state) > get_garbage_share(*sparsest)) &&
                is_worth_cleaning(state)) {
       sparsest = &state;
     }
@@ -141,7 +141,7 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
       sparsest != nullptr &&
       (free_count_ > 0 ||
        sparsest->get_live_bytes() <= std::max(destination_bytes, max_value_tail_bytes_));
-  const double share = has_destination ? get_garbage_share(sparsest) : 0;
+  const double share = has_destination ? get_garbage_share(*sparsest) : 0;
   // Values cannot be served from elsewhere. If they use the free segments up faster than grace
   // periods end, as beside a slow node, more segments must be on their way.
   const bool is_outrun = demand.is_for_values && free_count_ <= retired_count_ / 8;

@@ -9,6 +9,10 @@ namespace {
 constexpr std::uint64_t kPartBucketCount = (std::uint64_t{1} << 20) / kLineBytes;
 constexpr std::size_t kHeaderBatchSize = 512;
 
+std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
 }  // namespace
 
 IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
@@ -126,19 +130,24 @@ void IndexAudit::verify_headers() {
   unverified_.clear();
 }
 
-// A block that is unlinked after the scan has seen it counts both as linked and as garbage. Against
-// the count from the start of the scan, the correction is thus never too small, and against the
-// current one never too large. Too little garbage would leak a value segment, whereas too much only
-// causes an early cleaning. For pages it would cause an eviction, and no page segment can leak.
-std::uint64_t IndexAudit::compute_correction(const SegmentState& state) const {
+// A block that is unlinked during the audit is in the current count, and may or may not be in
+// `linked_bytes`. The current count thus gives a lower bound, and the initial one an upper bound.
+IndexAudit::Correction IndexAudit::compute_correction(const SegmentState& state) const {
   const Tally& tally = tallies_[to_integer(state.id)];
-  if (RACKPOOL_MUTANT(skip_garbage_correction) && !tally.is_unscanned) return 0;
-  const bool is_reused = state.is_free() || state.get_summary().generation != tally.generation;
-  if (!tally.is_unscanned && is_reused) return 0;
-  const bool rounds_up = tally.kind == ObjectKind::value;
-  const std::uint64_t known_bytes =
-      tally.linked_bytes + (rounds_up ? tally.garbage_bytes : state.garbage_bytes);
-  return tally.sealed_bytes - std::min<std::uint64_t>(known_bytes, tally.sealed_bytes);
+  if (RACKPOOL_MUTANT(skip_garbage_correction) && !tally.is_unscanned) return {};
+  // The segment has been cleaned meanwhile.
+  if (state.get_kind() != tally.kind || state.permission.sealed_bytes < tally.sealed_bytes)
+    return {};
+  const std::uint64_t unlinked_bytes =
+      tally.sealed_bytes - std::min(tally.linked_bytes, tally.sealed_bytes);
+  const std::uint64_t tail_bytes =
+      tally.has_unsealed_blocks ? layout_.geometry.get_segment_bytes() - tally.sealed_bytes : 0;
+  const std::uint64_t max_bytes =
+      subtract_saturating(unlinked_bytes, tally.garbage_bytes) + tail_bytes;
+  if (tally.is_unscanned || state.get_summary().generation == tally.generation)
+    return {subtract_saturating(unlinked_bytes, state.garbage_bytes), max_bytes};
+  // A stray store changes the generation too, so only a count that has fallen proves a reuse.
+  return {0, state.garbage_bytes < tally.garbage_bytes ? 0 : max_bytes};
 }
 
 std::vector<SegmentId> IndexAudit::finish_audit() {
@@ -148,14 +157,24 @@ std::vector<SegmentId> IndexAudit::finish_audit() {
     if (permission != segment.permission) table_.change_permission(segment, permission);
   }
   table_.close_segments(unscanned_);
+  for (const Segment& segment : awaited_)
+    tallies_[to_integer(segment.id)].has_unsealed_blocks = true;
   std::vector<SegmentId> due;
-  std::vector<Garbage> corrections;
+  std::vector<Garbage> garbage;
+  std::vector<Garbage> uncertain;
   table_.visit_all([&](const SegmentState& state) {
     if (state.is_due(layout_.geometry.get_segment_bytes())) due.push_back(state.id);
-    if (const auto bytes = static_cast<std::uint32_t>(compute_correction(state)); bytes != 0)
-      corrections.push_back({state.id, bytes, state.get_kind() == ObjectKind::page});
+    const auto [min_bytes, max_bytes] = compute_correction(state);
+    const bool is_page = state.get_kind() == ObjectKind::page;
+    if (min_bytes != 0)
+      garbage.push_back({state.id, static_cast<std::uint32_t>(min_bytes), is_page});
+    // Eviction frees a page segment whatever its count, so that needs no upper bound.
+    const auto bytes = static_cast<std::uint32_t>(
+        subtract_saturating(max_bytes, min_bytes + state.uncertain_bytes));
+    if (bytes != 0 && !is_page) uncertain.push_back({state.id, bytes});
   });
-  std::ranges::copy(table_.add_garbage(corrections), std::back_inserter(due));
+  std::ranges::copy(table_.add_garbage(garbage), std::back_inserter(due));
+  std::ranges::copy(table_.add_uncertain_bytes(std::move(uncertain)), std::back_inserter(due));
   return due;
 }
 

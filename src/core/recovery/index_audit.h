@@ -18,7 +18,8 @@ class IndexAudit {
   IndexAudit(Port& port, const Layout& layout, SegmentTable& table, const DamageReporter& damage);
 
   // Returns whether every value that was written before the audit began is now sealed. The scan
-  // should wait for that, since it counts only blocks in sealed prefixes.
+  // should wait for that, since it counts only blocks in sealed prefixes. Tails that it does not
+  // wait for become uncertain.
   [[nodiscard]] bool poll_open_segments();
   // Scans the next part of the index, and returns whether that was the last.
   [[nodiscard]] bool scan_next_part();
@@ -35,6 +36,14 @@ class IndexAudit {
     std::uint32_t linked_bytes = 0;
     ObjectKind kind = ObjectKind::value;
     bool is_unscanned = false;
+    // Whether blocks past `sealed_bytes` may have been unlinked before the audit began.
+    bool has_unsealed_blocks = false;
+  };
+
+  // A segment's unreported garbage is at least `min_bytes` and at most `max_bytes`.
+  struct Correction {
+    std::uint64_t min_bytes = 0;
+    std::uint64_t max_bytes = 0;
   };
 
   struct AwaitedSegment : Segment {
@@ -43,7 +52,7 @@ class IndexAudit {
 
   void count_slot(PoolOffset offset, Slot slot);
   void verify_headers();
-  [[nodiscard]] std::uint64_t compute_correction(const SegmentState& state) const;
+  [[nodiscard]] Correction compute_correction(const SegmentState& state) const;
 
   Port& port_;
   const Layout& layout_;

@@ -1,0 +1,270 @@
+// Audits, cleaning and waits for space, in the situations that about one random seed in 100,000
+// reaches.
+#include <gtest/gtest.h>
+
+#include "core/node/access.h"
+#include "core/node/session_state.h"
+#include "simulator/campaign.h"
+#include "simulator/rack/rack.h"
+#include "simulator/rack/workload.h"
+#include "simulator/run.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kSeedCount = 4;
+constexpr std::uint32_t kSegmentCount = 12;
+constexpr std::uint64_t kSegmentBytes = 4096;
+// One such value fills a segment.
+constexpr std::size_t kLargeValueBytes = 3700;
+// Each call then pauses for 0.6 to 1.3 s.
+constexpr LinkOptions kCongestedLinks{.is_remote = true, .queueing_delay = 30ms};
+
+// Three running nodes, of which node 0 ticks.
+class Scenario {
+ public:
+  explicit Scenario(World& world) : world_(world), rack_(world, [](Rack&, NodeProcess&) {}) {
+    create_keys(world);
+    for (std::uint32_t id = 0; id < 3; ++id) {
+      rack_.start_node(NodeId{id});
+      sleep_for(200ms);
+    }
+  }
+
+  const Task& start_client(std::uint32_t id, const std::function<void(Client&, Member&)>& body) {
+    return rack_.start_application_task(
+        rack_.get_process(NodeId{id}), "client", [this, body](Node& node) {
+          Client client(world_, node);
+          require_condition(client.ensure_session(1s), "the node has no session");
+          body(client, detail::Access::get_state(client.get_session()).get_member());
+        });
+  }
+  void run_client(std::uint32_t id, const std::function<void(Client&, Member&)>& body) {
+    world_.scheduler.join_task(start_client(id, body));
+  }
+  void sleep_for(Duration duration) { world_.scheduler.sleep_for(duration); }
+  [[nodiscard]] Duration get_time() const { return world_.scheduler.get_time(); }
+  void pause_node(std::uint32_t id) { rack_.get_process(NodeId{id}).process.is_paused = true; }
+  void resume_node(std::uint32_t id) {
+    world_.scheduler.resume_process(rack_.get_process(NodeId{id}).process);
+  }
+
+  void require_condition(bool holds, const char* message) {
+    if (!holds) world_.recorder.report_violation("scenario", message);
+  }
+  [[nodiscard]] std::vector<Segment> list_used_segments() const {
+    std::vector<Segment> segments;
+    for (std::uint32_t id = 0; id < kSegmentCount; ++id) {
+      const PoolOffset offset = world_.layout.geometry.get_permission_offset(SegmentId{id});
+      if (const std::uint64_t word = world_.pool.get_device().get_word(offset); word != 0)
+        segments.push_back({SegmentId{id}, Permission::decode(word)});
+    }
+    return segments;
+  }
+
+ private:
+  World& world_;
+  Rack rack_;
+};
+
+void expect_no_violation(LinkOptions links, void (*script)(Scenario&)) {
+  const auto run_seed = [&](std::uint64_t seed) {
+    const Configuration configuration{
+        .seed = seed,
+        .pool = {.pool_bytes = kSegmentCount * kSegmentBytes,
+                 .node_count = 40,
+                 .application_count = 0,
+                 .index_capacity = 64,
+                 .lock_capacity = 8,
+                 .segment_bytes = kSegmentBytes,
+                 .tenant_quota_percent = 100,
+                 .lease_duration = 2s,
+                 .tick_interval = 10ms},
+        .tuning = {.page_bytes = 1024},
+        .cache_bytes = 16384,
+        .links = links,
+        .schedule = {.round_trip = 20us},
+        .workload = {.key_count = kSegmentCount, .max_value_bytes = kLargeValueBytes}};
+    const auto run_scenario = [script](World& world) {
+      Scenario scenario(world);
+      script(scenario);
+    };
+    return run_script(configuration, nullptr, run_scenario).violation;
+  };
+  for (const FailedCase& failure : run_campaign({.case_count = kSeedCount}, run_seed).failures) {
+    ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
+  }
+}
+
+// The link's estimate of the delay rises with each call.
+void saturate_pacer(Client& client) {
+  for (int count = 0; count < 12; ++count) client.get_value(0);
+}
+
+void complete_audit(IndexAudit& audit) {
+  while (!audit.scan_next_part()) continue;
+  std::ignore = audit.finish_audit();
+}
+
+TEST(Audit, DoesNotWaitForSegmentsThatAWaitingAtomicPublishHoldsOpen) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      // A free segment with a damaged summary is usable only after an audit.
+      for (std::uint32_t id = 1; id < kSegmentCount; ++id) {
+        member.port.fetch_add(
+            member.segments.get_word_offset(SegmentId{id}, offsetof(SegmentWords, summary)), 1);
+      }
+      const Duration start_time = scenario.get_time();
+      client.put_atomic(std::array<KeyIndex, 2>{0, 1}, 3000, 0);
+      scenario.require_condition(client.get_value(1), "the atomic publish was refused");
+      scenario.require_condition(scenario.get_time() - start_time < 1s, "it waited for over 1 s");
+    });
+  });
+}
+
+TEST(Audit, DoesNotDelayATakeoverOnACongestedLink) {
+  expect_no_violation(kCongestedLinks, [](Scenario& scenario) {
+    scenario.run_client(0, [](Client& client, Member& member) {
+      saturate_pacer(client);
+      member.audit.request_work(PendingRecoveryWork::unknown);
+    });
+    scenario.sleep_for(10ms);
+    scenario.run_client(1, [&](Client& client, Member& member) {
+      client.put_value(0, 100);
+      member.port.detach();
+    });
+    scenario.sleep_for(200ms);
+    scenario.require_condition(
+        get_node_id(scenario.list_used_segments().at(0).permission.owner) != NodeId{1},
+        "node 1 still owns its segment 200 ms after its detachment");
+  });
+}
+
+TEST(Audit, CorrectsASegmentWhoseGenerationIsDamagedDuringTheScan) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      for (const KeyIndex key : {0, 1}) client.put_value(key, 500);
+      client.erase_value(0);
+      scenario.sleep_for(300ms);
+      const std::vector<Segment> segments = scenario.list_used_segments();
+      member.segments.reset_garbage(segments);
+
+      IndexAudit audit(member.port, member.layout, member.segments, member.damage);
+      const SegmentId id = segments.at(0).id;
+      const std::uint64_t generation = member.segments.load_state(id).get_summary().generation;
+      member.port.fetch_add(member.segments.get_word_offset(id, offsetof(SegmentWords, summary)),
+                            std::uint64_t{1} << 63);
+      scenario.require_condition(
+          member.segments.load_state(id).get_summary().generation != generation,
+          "the stray store missed the generation");
+      complete_audit(audit);
+      client.erase_value(1);
+    });
+    scenario.sleep_for(1s);
+    scenario.require_condition(scenario.list_used_segments().empty(), "the segment is not free");
+  });
+}
+
+TEST(Audit, CorrectsTheUnsealedTailOfAPausedNode) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(1, [](Client& client, Member&) { client.put_value(0, 500); });
+    scenario.pause_node(1);
+    scenario.run_client(2, [](Client& client, Member& member) {
+      client.erase_value(0);
+      member.port.detach();
+    });
+    scenario.sleep_for(600ms);
+    scenario.resume_node(1);
+    scenario.sleep_for(1s);
+    scenario.require_condition(scenario.list_used_segments().empty(), "the segment is not free");
+  });
+}
+
+TEST(Audit, CountsABlockThatIsUnlinkedDuringItOnce) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      for (const KeyIndex key : {0, 1, 2}) client.put_value(key, 500);
+      scenario.sleep_for(300ms);
+      IndexAudit audit(member.port, member.layout, member.segments, member.damage);
+      client.erase_value(0);
+      scenario.sleep_for(100ms);
+      const SegmentId id = scenario.list_used_segments().at(0).id;
+      const std::uint64_t live_bytes = member.segments.load_state(id).get_live_bytes();
+      complete_audit(audit);
+      scenario.require_condition(member.segments.load_state(id).get_live_bytes() == live_bytes,
+                                 "the audit changed a correct count");
+    });
+  });
+}
+
+TEST(Audit, CountsABlockThatALiveNodeHasYetToReportOnce) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      for (const KeyIndex key : {0, 1, 2}) client.put_value(key, 500);
+      scenario.sleep_for(300ms);
+      const SegmentId id = scenario.list_used_segments().at(0).id;
+      const std::uint64_t live_bytes = member.segments.load_state(id).get_live_bytes();
+      client.erase_value(0);
+      member.audit.request_work(PendingRecoveryWork::unknown);
+      scenario.sleep_for(1s);
+      scenario.require_condition(
+          member.segments.load_state(id).get_live_bytes() == live_bytes / 3 * 2,
+          "the live bytes are not those of two values");
+    });
+  });
+}
+
+TEST(Cleaning, RetriesADueSegmentThatFoundNoDestination) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      client.put_value(0, kLargeValueBytes);
+      client.put_value(1, 16);
+      const SegmentId id = scenario.list_used_segments().at(0).id;
+      std::vector<SegmentState> sample = member.segments.load_sample(0);
+      std::vector<Segment> claimed;
+      while (const auto segment = member.segments.open_segment(sample, kPageLabel, 64, true))
+        claimed.push_back(*segment);
+      client.erase_value(0);
+      scenario.sleep_for(500ms);
+      scenario.require_condition(member.segments.load_state(id).is_due(kSegmentBytes),
+                                 "the segment is not due");
+      for (const Segment& segment : claimed) member.segments.free_segment(segment);
+      scenario.sleep_for(3s);
+      scenario.require_condition(member.segments.load_state(id).is_free() && client.get_value(1),
+                                 "the segment was not cleaned");
+    });
+  });
+}
+
+TEST(Cleaning, PausesOnceForManyDueSegmentsOnACongestedLink) {
+  expect_no_violation(kCongestedLinks, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member&) {
+      const std::vector<std::byte> page(kLargeValueBytes);
+      for (int index = 0; index < 8; ++index)
+        std::ignore =
+            page_cache::insert_page(client.get_session(), {"a", std::to_string(index)}, page);
+      saturate_pacer(client);
+      scenario.require_condition(scenario.list_used_segments().size() == 8, "a page is missing");
+      std::ignore = page_cache::evict_all_pages(client.get_session());
+    });
+    scenario.sleep_for(2500ms);
+    scenario.require_condition(scenario.list_used_segments().empty(), "a segment is not free");
+  });
+}
+
+TEST(Allocation, CountsPausesTowardsItsTimeoutOnACongestedLink) {
+  expect_no_violation(kCongestedLinks, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member&) {
+      Duration start_time{};
+      for (KeyIndex key = 0; client.put_value(key, kLargeValueBytes); ++key)
+        start_time = scenario.get_time();
+      scenario.require_condition(scenario.get_time() - start_time < 3s,
+                                 "a full pool took over 3 s to refuse a value");
+    });
+  });
+}
+
+}  // namespace
+}  // namespace rackpool::simulation
