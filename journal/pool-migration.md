@@ -40,3 +40,6 @@ and started in 1.6 s. A power loss in the middle is covered by the same argument
 
 The first version left segments without an owner for the recovery to take. The recovery later began to report
 such a word as damage, and the test's count of mismatches showed it. They now belong to a revoked incarnation.
+
+The intermediate header no longer holds the highest token. The counters are set to the clock instead, which also keeps
+two conversions of one file from repeating a token.

@@ -1,4 +1,4 @@
-# A pool that went back in time
+# Stale and torn pool files
 
 ## Problem
 
@@ -27,7 +27,55 @@ acknowledged commit shows. On the mapped file the ticking node raises it, and so
 The witness is named by a random number that the pool gets at its first use, not by the pool id alone. Two
 conversions of one format-2 file are then two pools, and neither is refused.
 
+## A clean stop
+
+Only a pool process synchronised the file and cleared its boot id. On the mapped transport nothing did, so every such
+file was refused after a reboot. Now the last node that leaves does it, and `down` does it for processes that were
+killed. The slow steps hold no lock: the mark is written only if the port lines, which every attach changes, are still
+the same afterwards. Holding the exclusive lock throughout was simpler, but a node that is paused in `fdatasync` would
+block every join.
+
+The mark holds a checksum of all words before the segments, in the header and in the trailer. A copy that begins on a
+stopped file and ends on a running one is thus refused. The segments are left out, because they are 250 times larger and
+their objects have checksums of their own.
+
+## A new /dev/shm in the same boot
+
+A restarted container has the boot id of its host, and no volatile witness. A file that had lost writes was served.
+
+| Option | Why not |
+|---|---|
+| Map `FILE.progress` and update it with every change | The file system that loses the pool's writes loses these too |
+| Synchronise it periodically | The writes of the last period go unnoticed |
+| Recognise the mounted file system | Every container has new mount ids, and Linux has no generic id of a superblock's lifetime |
+| **Refuse a file in use that has neither a witness nor a live writer** | Built. An intact file of a killed container needs `restore` too, unless its `/dev/shm` persists |
+
+The first three were judged on paper.
+
+## Files that 0.1.0 stopped
+
+They have a foreign boot id and no attached port. A power loss soon after `down` could have torn them, so they are
+verified once: every object, and for format 3 also that no closed segment has bytes that are neither linked nor garbage.
+The opposite difference is legitimate after an audit. The tokens are raised to the clock, as in a restore.
+
+Three nodes of each release wrote, erased and failed conditional puts, and in every other run one was killed. Then
+random pages were replaced with those of a copy from 200 ms earlier.
+
+| | Format 2 | Format 3 |
+|---|---|---|
+| Intact files refused | 0 of 16 | 0 of 16 |
+| Accepted with 1 old page | 3 of 12 | 0 of 12 |
+| Accepted with 8 old pages, or half of those that differ | 0 of 24 | 0 of 24 |
+
+An old index page whose objects are intact looks like a few erases and failed puts, and format 2 counts no garbage. In
+format 3, old and new objects of equal size in one segment cancel out.
+
 ## Restoring
+
+Restore used to trust the segment words and the index. In a torn file a segment could be free while slots referenced it,
+and a key could have a slot in each of its buckets. It now keeps only slots whose objects verify, derives the segment
+words from them as the conversion of format 2 does, and zeroes the other control words. Old slots may reference every
+segment, which would leave the cleaner without a destination, so it then empties one into the gaps of the others.
 
 `rackpool restore` marks the file as unusable, gives it a new id, revokes every port and then clears the mark, so an
 interrupted restore serves nothing. Adding a constant to the token counters would repeat tokens when one copy is restored

@@ -24,3 +24,14 @@ change, so this does not test the refusal of a pool file that was in use during 
 
 `rackpool.service` is a oneshot around `up`, so it does not restart a node that dies. One unit per node
 would, but needs the node count in the unit's name. The manual states the limit instead.
+
+## Restarts that destroyed data
+
+`rackpool.service` stopped with `down`, which deletes a pool in memory, so every upgrade lost all values. A default
+`pool.file` would have put the pool on a disk or lost its huge pages. The unit uses `down --keep-pool` instead, and `up`
+takes the kept pool over. The package reloads systemd, because the old unit would otherwise still run the stop.
+
+`Restart=always` made a pool process format a device that had lost its memory, while containers on other hosts still
+mapped it. A `--format` flag would be safest, but breaks the documented first start. A rack directory that has used the
+device now never formats it, until `down`. The first version compared the paths with `std::filesystem::equivalent`, which
+reports an error for two devices; only the test in guests showed that.

@@ -41,10 +41,11 @@ class MappedLink final : public Link {
     mapping_->record_progress();
     MappedLink::detach();
     if (!has_left_.load()) return;
+    const Result<PoolFile> file = pool_->reopen_file();
     // This releases the node's locks first, so of several that leave at once, one finds no writer.
     mapping_.reset();
     // After a failure the file stays marked as in use, which is safe.
-    std::ignore = pool_->reopen_file().and_then(&PoolFile::mark_synchronised_if_unused);
+    if (file) std::ignore = file->mark_synchronised_if_unused();
   }
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
