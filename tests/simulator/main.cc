@@ -29,6 +29,12 @@ struct Arguments {
   bool prints_cases = false;
 };
 
+struct SeedCase {
+  std::uint64_t seed = 0;
+  // 0 lets the seed choose.
+  std::uint32_t node_count = 0;
+};
+
 bool has_features(const Arguments& arguments, std::uint64_t seed) {
   const std::vector<std::string>& required = arguments.features;
   if (required.empty()) return true;
@@ -38,29 +44,34 @@ bool has_features(const Arguments& arguments, std::uint64_t seed) {
       required, [&](const std::string& name) { return std::ranges::count(features, name) != 0; });
 }
 
-// Each line is blank, a comment that starts with '#', or a seed and an optional comment.
-std::vector<std::uint64_t> list_seeds(const Arguments& arguments) {
-  std::vector<std::uint64_t> seeds;
+// Each line is blank, a comment that starts with '#', or a seed and its options.
+std::vector<SeedCase> list_seeds(const Arguments& arguments) {
+  std::vector<SeedCase> seeds;
   if (arguments.seed_file.empty()) {
     // Bounded, since no seed may have all the features.
     for (std::uint64_t seed = arguments.first_seed;
          seeds.size() < arguments.seed_count &&
          (seed - arguments.first_seed) / 1000 < arguments.seed_count;
          ++seed) {
-      if (has_features(arguments, seed)) seeds.push_back(seed);
+      if (has_features(arguments, seed)) seeds.push_back({seed, arguments.node_count});
     }
     return seeds;
   }
   std::ifstream file(arguments.seed_file);
   for (std::string line; std::getline(file >> std::ws, line);) {
-    if (!line.starts_with('#')) seeds.push_back(std::stoull(line));
+    if (line.starts_with('#')) continue;
+    seeds.push_back({.node_count = arguments.node_count});
+    CLI::App parser;
+    parser.add_option("seed", seeds.back().seed)->required();
+    parser.add_option("--node-count", seeds.back().node_count);
+    parser.parse(line);
   }
   return seeds;
 }
 
-RunResult run_seed(const Arguments& arguments, std::uint64_t seed, std::ostream* trace_stream,
+RunResult run_seed(const Arguments& arguments, SeedCase seed_case, std::ostream* trace_stream,
                    bool is_mutant_enabled = true) {
-  Configuration configuration = draw_configuration(seed, arguments.node_count);
+  Configuration configuration = draw_configuration(seed_case.seed, seed_case.node_count);
   if (!arguments.mutant.empty()) {
     set_mutant_enabled(arguments.mutant, is_mutant_enabled);
     const bool skips_checksums = is_mutant_enabled && arguments.mutant == "skip_checksums";
@@ -99,12 +110,13 @@ CampaignResult run_and_print(const Arguments& arguments, std::uint64_t case_coun
 
 int run_seeds(const Arguments& arguments) {
   if (arguments.traced_case)
-    return print_trace_result(run_seed(arguments, *arguments.traced_case, &std::cout));
-  const std::vector<std::uint64_t> seeds = list_seeds(arguments);
+    return print_trace_result(
+        run_seed(arguments, {*arguments.traced_case, arguments.node_count}, &std::cout));
+  const std::vector<SeedCase> seeds = list_seeds(arguments);
   const CampaignResult result = run_and_print(
       arguments, seeds.size(),
       [&](std::uint64_t index) { return run_seed(arguments, seeds[index], nullptr).violation; },
-      [&](std::uint64_t index) { return concatenate("seed ", seeds[index]); });
+      [&](std::uint64_t index) { return concatenate("seed ", seeds[index].seed); });
   const std::vector<std::string_view> missed = list_missed_cases(result.case_counts);
   for (const std::string_view name : missed) {
     if (arguments.requires_coverage) std::cout << "no run exercised the case " << name << '\n';
@@ -117,7 +129,7 @@ int run_seeds(const Arguments& arguments) {
 
 // A seed counts only if it fails with the mutant and passes without it.
 int detect_mutant(const Arguments& arguments) {
-  const std::vector<std::uint64_t> seeds = list_seeds(arguments);
+  const std::vector<SeedCase> seeds = list_seeds(arguments);
   const auto run_case = [&](std::uint64_t index) {
     return run_seed(arguments, seeds[index], nullptr).violation;
   };
@@ -131,9 +143,9 @@ int detect_mutant(const Arguments& arguments) {
     return 1;
   }
   const auto& [index, violation] = mutated.failures.front();
-  std::cout << arguments.mutant << ": seed " << seeds[index] << ": " << violation.checker << ": "
-            << violation.message << '\n';
-  const std::uint64_t seed = seeds[index];
+  std::cout << arguments.mutant << ": seed " << seeds[index].seed << ": " << violation.checker
+            << ": " << violation.message << '\n';
+  const SeedCase seed = seeds[index];
   const CampaignResult original = run_campaign(
       {1}, [&](std::uint64_t) { return run_seed(arguments, seed, nullptr, false).violation; });
   if (!original.failures.empty()) std::cout << "but that seed also fails without the mutant\n";
@@ -191,8 +203,11 @@ int run_program(int argument_count, char** argument_values) {
 }  // namespace rackpool::simulation
 
 // Crashed nodes never unwind, so the process exits without a leak check.
-int main(int argument_count, char** argument_values) {
+int main(int argument_count, char** argument_values) try {
   const int exit_code = rackpool::simulation::run_program(argument_count, argument_values);
   std::cout.flush();
   std::_Exit(exit_code);
+} catch (const CLI::ParseError& error) {
+  std::cerr << "invalid line in --seed-file: " << error.what() << '\n';
+  return 2;
 }
