@@ -4,10 +4,26 @@
 
 #include "core/base/errors.h"
 #include "core/base/rack_directory.h"
+#include "services/container/container.h"
 #include "services/daemon/pool_status.h"
 #include "services/mount/containerd_containers.h"
 
 namespace rackpool::daemon {
+
+std::shared_ptr<mount::PoolLossMonitor> start_pool_loss_monitor(const RackLayout& rack,
+                                                                NodeId node_id,
+                                                                const Settings& settings) {
+  const std::filesystem::path pool_device = rack.directory / "pool";
+  if (std::error_code error; !is_character_file(pool_device, error)) return nullptr;
+  const ProcessLayout layout = rack.get_node(node_id);
+  return std::make_shared<mount::PoolLossMonitor>(mount::PoolLossMonitor::Options{
+      node_id, pool_device, settings.fsdax_device, layout.get_mount_directory(), [layout] {
+        mount::kill_containers(layout.get_containers_directory());
+        mount::kill_containerd_containers(
+            {.snapshots_directories = {layout.get_snapshots_directory()},
+             .needs_pool_layer = true});
+      }});
+}
 
 Result<ImageServices*> LazyImageServices::open_services() {
   const std::lock_guard lock(mutex_);

@@ -8,6 +8,7 @@
 #include "services/daemon/settings.h"
 #include "services/image/store.h"
 #include "services/mount/dax/dax_layers.h"
+#include "services/mount/dax/pool_loss_monitor.h"
 #include "services/mount/mount_server.h"
 
 namespace rackpool::daemon {
@@ -22,6 +23,10 @@ struct ImageServices {
   std::unique_ptr<mount::DaxLayers> dax_layers;
   std::unique_ptr<mount::MountServer> mounts;
 };
+
+// Returns null unless the rack's pool is in a DAX device.
+[[nodiscard]] std::shared_ptr<mount::PoolLossMonitor> start_pool_loss_monitor(
+    const RackLayout& rack, NodeId node_id, const Settings& settings);
 
 // Opens the services on their first use, so that a node without images uses no memory or thread for
 // them. Thread-safe.

@@ -234,11 +234,16 @@ Status run_daemon(const RackLayout& rack, NodeId node_id) {
   configure_logging(settings.log_level);
   const PoolLocation location{rack.directory, settings.pool_address,
                               settings.credentials_directory};
+  const auto loss_monitor = start_pool_loss_monitor(rack, node_id, settings);
+  const auto handle_event = [loss_monitor](const NodeEvent& event) {
+    log_node_event(event);
+    if (loss_monitor && event.kind == NodeEvent::Kind::joined) loss_monitor->check_device();
+  };
   RACKPOOL_ASSIGN(node, join_rack({.location = location,
                                    .node_id = node_id,
                                    .cache_bytes = settings.cache_bytes,
                                    .accept_new_pool = true,
-                                   .on_event = log_node_event},
+                                   .on_event = handle_event},
                                   stop_signal));
   Daemon daemon(std::move(node), location, layout, settings);
   const Status status = daemon.serve_requests(stop_signal);

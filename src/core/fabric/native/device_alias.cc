@@ -1,5 +1,7 @@
 #include "core/fabric/native/device_alias.h"
 
+#include <fcntl.h>
+
 #include "core/base/errors.h"
 #include "core/fabric/native/host.h"
 
@@ -32,6 +34,25 @@ Status write_spare_page(const std::filesystem::path& path, Bytes bytes) {
   if (device.write_bytes(get_spare_page_position(MailboxLayout(file.get_geometry())), bytes))
     return {};
   return make_system_error(concatenate("cannot map ", path));
+}
+
+Result<std::uint64_t> read_pool_id(const std::filesystem::path& path) {
+  std::error_code error;
+  const bool is_block_device = is_block_file(path, error);
+  const FileDescriptor file(
+      ::open(path.c_str(), O_RDONLY | O_CLOEXEC | (is_block_device ? O_DIRECT : 0)));
+  alignas(MailboxLayout::kPageBytes) std::array<std::byte, MailboxLayout::kPageBytes> page{};
+  bool is_read = false;
+  if (file && is_block_device) {
+    is_read = ::read(file.get(), page.data(), page.size()) == std::ssize(page);
+  } else if (file) {
+    RACKPOOL_ASSIGN(device, DaxDevice::open(path, file.get()));
+    is_read = device.read_bytes(0, page);
+  }
+  if (!is_read) return make_system_error(concatenate("cannot read ", path));
+  PoolHeader header;
+  std::memcpy(static_cast<void*>(&header), page.data(), sizeof header);
+  return header.magic == PoolHeader::kMagic ? header.geometry.pool_id : 0;
 }
 
 void invalidate_alias(Bytes mapped_bytes) {

@@ -26,6 +26,10 @@ struct DeviceDescription {
 // Every host must write the same `bytes`, so that a stale line of the page is zero or current.
 [[nodiscard]] Status write_spare_page(const std::filesystem::path& path, Bytes bytes);
 
+// Returns the id of the pool that starts the memory of `path` now, or 0 if there is none. `path` is
+// a DAX device or an fsdax block device.
+[[nodiscard]] Result<std::uint64_t> read_pool_id(const std::filesystem::path& path);
+
 // Later loads of `mapped_bytes` on this host return what the pool holds now.
 void invalidate_alias(Bytes mapped_bytes);
 

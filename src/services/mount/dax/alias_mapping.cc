@@ -75,9 +75,7 @@ Result<AliasMapping> AliasMapping::create(const DeviceMapper& mapper,
   RACKPOOL_TRY(native::write_spare_page(pool_device, std::as_bytes(std::span(&metadata, 1))));
   const std::array<DeviceExtent, 2> extents{
       {{pool.spare_page_position, kBlockBytes}, {kBlockBytes, file_bytes}}};
-  RACKPOOL_ASSIGN(device, mapper.open_device(kAliasDeviceName).or_else([&](const Error&) {
-    return mapper.create_device(kAliasDeviceName, alias_device, extents);
-  }));
+  RACKPOOL_ASSIGN(device, mapper.create_device(kAliasDeviceName, alias_device, extents));
   RACKPOOL_ASSIGN(file, open_image_file(device.path));
   void* const address = ::mmap(nullptr, file_bytes, PROT_READ, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error("map the fsdax device");

@@ -38,6 +38,7 @@ DaxLayers::DaxLayers(Node& node, std::filesystem::path pool_device,
       maintenance_thread_(std::bind_front(&DaxLayers::run_maintenance, this)) {}
 
 Result<DaxLayers::Context> DaxLayers::open_context() const {
+  RACKPOOL_TRY(check_kernel_tracks_dax_pages());
   // Linux warns once when two files map one DAX page, as files with equal contents do.
   if (bool panics = false; std::ifstream("/proc/sys/kernel/panic_on_warn") >> panics && panics)
     return make_error(ErrorCode::invalid_argument, "kernel.panic_on_warn is set");
@@ -78,7 +79,6 @@ Result<OpenDevice> DaxLayers::provide_device(const Context& context, const image
                                              std::uint32_t layer_index) {
   const image::LayerTree& layer = chain.get_tree().layers[layer_index];
   const std::string name = layer.get_identity().to_hex();
-  if (Result<OpenDevice> device = context.mapper.open_device(name)) return device;
 
   RACKPOOL_ASSIGN(session, node_.open_session());
   if (layer.get_image_bytes() > page_cache::get_capacity_bytes(session) / 2) {
@@ -127,9 +127,9 @@ Status DaxLayers::release_unused_pins() {
   if (names == pinned_device_names_) return {};
   std::vector<std::uint64_t> offsets;
   for (const std::string& name : names) {
-    RACKPOOL_ASSIGN(positions, mapper.list_positions(name));
+    RACKPOOL_ASSIGN(table, mapper.read_table(name));
     // The extents of AliasMapping's device start before the address space.
-    for (const std::uint64_t position : positions) {
+    for (const std::uint64_t position : table.positions) {
       if (position >= pool.address_space_position)
         offsets.push_back(position - pool.address_space_position);
     }

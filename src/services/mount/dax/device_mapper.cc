@@ -4,16 +4,18 @@
 #include <linux/dm-ioctl.h>
 #include <sys/ioctl.h>
 #include <sys/sysmacros.h>
+#include <sys/utsname.h>
 
 #include <cstring>
+#include <random>
 
 #include "core/base/errors.h"
-#include "core/base/units.h"
 
 namespace rackpool::mount {
 namespace {
 
 constexpr std::uint64_t kSectorBytes = 512;
+constexpr std::uint64_t kRevokedDeviceBytes = 4096;
 
 template <typename Record>
 Record read_record(std::string_view bytes, std::size_t offset) {
@@ -22,19 +24,44 @@ Record read_record(std::string_view bytes, std::size_t offset) {
   return record;
 }
 
+void append_target(std::string_view type, std::uint64_t offset, std::uint64_t size,
+                   std::string parameters, std::string& targets) {
+  parameters.append(alignof(dm_target_spec) - parameters.size() % alignof(dm_target_spec), '\0');
+  dm_target_spec target{.sector_start = offset / kSectorBytes,
+                        .length = size / kSectorBytes,
+                        .next = static_cast<std::uint32_t>(sizeof target + parameters.size())};
+  type.copy(target.target_type, sizeof target.target_type);
+  targets.append(reinterpret_cast<const char*>(&target), sizeof target).append(parameters);
+}
+
 }  // namespace
+
+// Since Linux 6.17, erofs_evict_inode calls dax_break_layout_final.
+Status check_kernel_tracks_dax_pages() {
+  utsname kernel{};
+  ::uname(&kernel);
+  if (::strverscmp(kernel.release, "6.17") >= 0) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate("DAX mounts need Linux 6.17 or later, not ", kernel.release));
+}
 
 struct DeviceMapper::Reply {
   dm_ioctl header;
   std::string data;
 };
 
-Result<DeviceMapper> DeviceMapper::open(std::uint64_t pool_id, NodeId node_id) {
+Result<DeviceMapper> DeviceMapper::open_all() {
   DeviceMapper mapper;
   mapper.control_ = FileDescriptor(::open("/dev/mapper/control", O_RDWR | O_CLOEXEC));
   if (!mapper.control_) return make_system_error("open /dev/mapper/control");
-  mapper.prefix_ = concatenate("rackpool-", pool_id, '-', static_cast<std::uint32_t>(node_id), '-');
+  mapper.prefix_ = "rackpool-";
   return mapper;
+}
+
+Result<DeviceMapper> DeviceMapper::open(std::uint64_t pool_id, NodeId node_id) {
+  RACKPOOL_ASSIGN(mapper, open_all());
+  mapper.prefix_ += concatenate(pool_id, '-', static_cast<std::uint32_t>(node_id), '-');
+  return std::move(mapper);
 }
 
 Result<DeviceMapper::Reply> DeviceMapper::send_command(unsigned long command, std::string_view name,
@@ -52,73 +79,97 @@ Result<DeviceMapper::Reply> DeviceMapper::send_command(unsigned long command, st
     full_name.copy(header.name, sizeof header.name - 1);
     std::memcpy(buffer.data(), &header, sizeof header);
     targets.copy(&buffer[sizeof header], targets.size());
-    if (::ioctl(control_.get(), command, buffer.data()) != 0)
+    if (::ioctl(control_.get(), command, buffer.data()) != 0) {
+      if (errno == ENXIO) errno = ENOENT;
       return make_system_error(
           concatenate("device mapper command ", _IOC_NR(command), " on ", full_name));
+    }
     header = read_record<dm_ioctl>(buffer, 0);
     if ((header.flags & DM_BUFFER_FULL_FLAG) == 0)
       return Reply{header, buffer.substr(header.data_start)};
   }
 }
 
-Result<OpenDevice> DeviceMapper::open_device(std::string_view name) const {
-  RACKPOOL_ASSIGN(reply, send_command(DM_DEV_STATUS, name));
-  if ((reply.header.flags & DM_ACTIVE_PRESENT_FLAG) == 0)
-    return make_error(ErrorCode::not_found, concatenate("device ", name, " has no table"));
+Result<DeviceMapper::Reply> DeviceMapper::replace_table(std::string_view name,
+                                                        std::string_view targets,
+                                                        std::uint32_t target_count) const {
+  RACKPOOL_TRY(send_command(DM_TABLE_LOAD, name, DM_READONLY_FLAG, targets, target_count));
+  // Without DM_SUSPEND_FLAG, this activates the table. Freezing the file system would wait for an
+  // unmount in progress.
+  return send_command(DM_DEV_SUSPEND, name, DM_SKIP_LOCKFS_FLAG);
+}
+
+Result<OpenDevice> DeviceMapper::create_device(std::string_view name_prefix,
+                                               dev_t underlying_device,
+                                               std::span<const DeviceExtent> extents) const {
+  const std::string source =
+      concatenate(major(underlying_device), ':', minor(underlying_device), ' ');
+  std::string targets;
+  for (std::uint64_t offset = 0; const auto& [position, size] : extents) {
+    append_target("linear", offset, size, source + std::to_string(position / kSectorBytes),
+                  targets);
+    offset += size;
+  }
+  const std::string name = concatenate(name_prefix, '-', std::random_device()());
+  RACKPOOL_TRY(send_command(DM_DEV_CREATE, name));
+  RACKPOOL_ASSIGN(reply, replace_table(name, targets, extents.size()));
   OpenDevice device{concatenate("/dev/dm-", minor(reply.header.dev))};
   device.descriptor = FileDescriptor(::open(device.path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!device.descriptor) return make_system_error("open " + device.path);
+  remove_when_unused(name);
   return device;
 }
 
-Result<OpenDevice> DeviceMapper::create_device(std::string_view name, dev_t underlying_device,
-                                               std::span<const DeviceExtent> extents) const {
-  const std::string device =
-      concatenate(major(underlying_device), ':', minor(underlying_device), ' ');
-  std::string targets;
-  for (std::uint64_t first_sector = 0; const DeviceExtent& extent : extents) {
-    std::string parameters = device + std::to_string(extent.position / kSectorBytes);
-    parameters.append(alignof(dm_target_spec) - parameters.size() % alignof(dm_target_spec), '\0');
-    dm_target_spec target{.sector_start = first_sector,
-                          .length = extent.size / kSectorBytes,
-                          .next = static_cast<std::uint32_t>(sizeof target + parameters.size())};
-    std::string_view("linear").copy(target.target_type, sizeof target.target_type);
-    targets.append(reinterpret_cast<const char*>(&target), sizeof target).append(parameters);
-    first_sector += target.length;
+Result<std::vector<std::string>> DeviceMapper::list_devices() const {
+  RACKPOOL_ASSIGN(list, send_command(DM_LIST_DEVICES, ""));
+  std::vector<std::string> names;
+  for (std::size_t offset = 0, distance = 1; distance != 0; offset += distance) {
+    distance = read_record<std::uint32_t>(list.data, offset + offsetof(dm_name_list, next));
+    const std::string_view name = &list.data[offset + offsetof(dm_name_list, name)];
+    if (name.starts_with(prefix_)) names.emplace_back(name.substr(prefix_.size()));
   }
-  std::ignore = send_command(DM_DEV_REMOVE, name);
-  RACKPOOL_TRY(send_command(DM_DEV_CREATE, name));
-  RACKPOOL_TRY(send_command(DM_TABLE_LOAD, name, DM_READONLY_FLAG, targets, extents.size()));
-  // Without DM_SUSPEND_FLAG, this activates the table.
-  RACKPOOL_TRY(send_command(DM_DEV_SUSPEND, name));
-  return open_device(name);
+  return names;
+}
+
+Result<DeviceTable> DeviceMapper::read_table(std::string_view name) const {
+  Result<Reply> reply = send_command(DM_TABLE_STATUS, name, DM_STATUS_TABLE_FLAG);
+  if (has_error(reply, ErrorCode::not_found)) return DeviceTable{};
+  RACKPOOL_TRY(reply);
+  DeviceTable table;
+  for (std::size_t index = 0, offset = 0; index < reply->header.target_count; ++index) {
+    const auto target = read_record<dm_target_spec>(reply->data, offset);
+    std::istringstream parameters(&reply->data[offset + sizeof target]);
+    unsigned major_number = 0;
+    unsigned minor_number = 0;
+    std::uint64_t sector = 0;
+    // An error target has no parameters.
+    if (!((parameters >> major_number).ignore() >> minor_number >> sector)) break;
+    table.underlying_device = makedev(major_number, minor_number);
+    table.positions.push_back(sector * kSectorBytes);
+    // In a reply, `next` counts from the first target.
+    offset = target.next;
+  }
+  return table;
+}
+
+void DeviceMapper::remove_when_unused(std::string_view name) const {
+  if (check_kernel_tracks_dax_pages())
+    std::ignore = send_command(DM_DEV_REMOVE, name, DM_DEFERRED_REMOVE);
 }
 
 Result<std::vector<std::string>> DeviceMapper::remove_unused_devices() const {
-  RACKPOOL_ASSIGN(list, send_command(DM_LIST_DEVICES, ""));
-  std::vector<std::string> remaining_names;
-  for (std::size_t offset = 0, distance = 1; distance != 0; offset += distance) {
-    distance = read_record<std::uint32_t>(list.data, offset + offsetof(dm_name_list, next));
-    std::string_view name = &list.data[offset + offsetof(dm_name_list, name)];
-    if (!name.starts_with(prefix_)) continue;
-    name.remove_prefix(prefix_.size());
-    if (!send_command(DM_DEV_REMOVE, name)) remaining_names.emplace_back(name);
-  }
-  return remaining_names;
+  RACKPOOL_ASSIGN(names, list_devices());
+  for (const std::string& name : names) remove_when_unused(name);
+  return list_devices();
 }
 
-Result<std::vector<std::uint64_t>> DeviceMapper::list_positions(std::string_view name) const {
-  RACKPOOL_ASSIGN(table, send_command(DM_TABLE_STATUS, name, DM_STATUS_TABLE_FLAG));
-  std::vector<std::uint64_t> positions;
-  // In a reply, `next` counts from the first target.
-  for (std::size_t offset = 0; positions.size() < table.header.target_count;
-       offset = read_record<dm_target_spec>(table.data, offset).next) {
-    const std::string_view parameters = &table.data[offset + sizeof(dm_target_spec)];
-    RACKPOOL_ASSIGN(sector,
-                    parse_integer<std::uint64_t>(parameters.substr(parameters.find(' ') + 1)));
-    positions.push_back(sector * kSectorBytes);
-  }
-  return positions;
+// Accesses past the end of the new table fail too.
+Status DeviceMapper::revoke_device(std::string_view name) const {
+  std::string target;
+  append_target("error", 0, kRevokedDeviceBytes, "", target);
+  Result<Reply> reply = replace_table(name, target, 1);
+  if (!has_error(reply, ErrorCode::not_found)) RACKPOOL_TRY(reply);
+  return {};
 }
 
 }  // namespace rackpool::mount

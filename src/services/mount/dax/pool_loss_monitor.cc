@@ -1,0 +1,142 @@
+#include "services/mount/dax/pool_loss_monitor.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <csignal>
+#include <fstream>
+#include <set>
+
+#include "core/base/errors.h"
+#include "core/base/waiting.h"
+#include "core/fabric/native/device_alias.h"
+#include "services/mount/dax/device_mapper.h"
+#include "services/mount/layers/mount_layout.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kPollInterval = std::chrono::milliseconds(100);
+
+// `directory` may vanish at any time.
+bool has_entry(const fs::path& directory, const std::function<bool(const fs::path&)>& matches) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != end(entry);
+       entry.increment(error)) {
+    if (matches(*entry)) return true;
+  }
+  return false;
+}
+
+// overlayfs hides a file's device, but not its attributes.
+bool is_revoked_file(const fs::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
+      !S_ISREG(status.stx_mode) || (status.stx_attributes & STATX_ATTR_DAX) == 0) {
+    return false;
+  }
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  char byte = 0;
+  return file && ::read(file.get(), &byte, 1) < 0;
+}
+
+// Only the end of a process removes its page table entries. One may fork during a pass, so the
+// passes repeat until one finds no further process.
+std::size_t kill_mapping_processes() {
+  std::set<fs::path> killed_processes;
+  const auto kill_if_mapping = [&](const fs::path& directory) {
+    const FileDescriptor process(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC));
+    if (has_entry(directory / "map_files", is_revoked_file)) {
+      ::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
+      killed_processes.insert(directory);
+    }
+    return false;
+  };
+  std::size_t previous_count = 0;
+  do {
+    previous_count = killed_processes.size();
+    has_entry("/proc", kill_if_mapping);
+  } while (killed_processes.size() != previous_count);
+  return previous_count;
+}
+
+}  // namespace
+
+PoolLossMonitor::PoolLossMonitor(Options options)
+    : options_(std::move(options)), thread_([this](const std::stop_token& stop_token) {
+        while (!stop_token.stop_requested()) {
+          check_device();
+          sleep_unless_stopped(kPollInterval, stop_token);
+        }
+      }) {}
+
+void PoolLossMonitor::check_device() {
+  const std::scoped_lock lock(mutex_);
+  const Status status = revoke_lost_devices();
+  // A node without DAX mounts need not have access to the device mapper.
+  if (!std::exchange(has_failed_, !status) && !status && !options_.alias_device.empty())
+    spdlog::warn("cannot check for mounts of a lost pool yet: {}", status.error().describe());
+}
+
+// The host may have other pools on other devices. The node's own device is preferred to its alias,
+// because the kernel reads that without an invalidation.
+Result<bool> PoolLossMonitor::is_pool_lost(std::uint64_t pool_id, dev_t underlying_device) const {
+  RACKPOOL_ASSIGN(own_pool_id, native::read_pool_id(options_.pool_device));
+  if (pool_id == own_pool_id) return false;
+  struct stat alias = {};
+  ::stat(options_.alias_device.c_str(), &alias);
+  if (underlying_device == 0 || underlying_device == alias.st_rdev) return true;
+  std::error_code error;
+  const fs::path link =
+      concatenate("/sys/dev/block/", major(underlying_device), ':', minor(underlying_device));
+  RACKPOOL_ASSIGN(other_pool_id,
+                  native::read_pool_id("/dev" / read_symlink(link, error).filename()));
+  return pool_id != other_pool_id;
+}
+
+Status PoolLossMonitor::revoke_lost_devices() {
+  RACKPOOL_ASSIGN(pool_id, native::read_pool_id(options_.pool_device));
+  if (pool_id == checked_pool_id_) return {};
+  RACKPOOL_ASSIGN(mapper, DeviceMapper::open_all());
+  RACKPOOL_ASSIGN(names, mapper.list_devices());
+  std::size_t revoked_count = 0;
+  // For each lost pool of this node: a file that exists once the node's mounts have been ended.
+  std::set<fs::path> markers;
+  const auto revoke_if_lost = [&](const std::string& name) -> Status {
+    std::uint64_t device_pool_id = 0;
+    std::uint32_t node_id = 0;
+    (std::istringstream(name) >> device_pool_id).ignore() >> node_id;
+    RACKPOOL_ASSIGN(table, mapper.read_table(name));
+    RACKPOOL_ASSIGN(is_lost, is_pool_lost(device_pool_id, table.underlying_device));
+    if (!is_lost) return {};
+    ++revoked_count;
+    if (NodeId{node_id} == options_.node_id)
+      markers.insert(options_.mount_directory / concatenate("lost-pool-", device_pool_id));
+    mapper.remove_when_unused(name);
+    return mapper.revoke_device(name);
+  };
+  Status status;
+  for (const std::string& name : names) {
+    if (Status result = revoke_if_lost(name); !result) status = std::move(result);
+  }
+  if (revoked_count != 0) {
+    spdlog::error("the device has lost its pool: revoked {} DAX layers and killed {} processes",
+                  revoked_count, kill_mapping_processes());
+  }
+  for (std::error_code error; const fs::path& marker : markers) {
+    if (exists(marker, error)) continue;
+    options_.kill_containers();
+    // This aborts the FUSE connection, so that the mount server replaces all its mounts.
+    ::umount2((options_.mount_directory / kImagesName).c_str(), MNT_FORCE | MNT_DETACH);
+    const std::ofstream file(marker);
+  }
+  if (status) checked_pool_id_ = pool_id;
+  return status;
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,48 @@
+// Ends this host's DAX mounts of a pool that its device no longer holds, because they would show
+// the bytes of the next pool.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "rackpool/result.h"
+#include "rackpool/types.h"
+
+namespace rackpool::mount {
+
+// Thread-safe. It needs no membership in any pool.
+class PoolLossMonitor {
+ public:
+  struct Options {
+    NodeId node_id{};
+    std::filesystem::path pool_device;
+    // The fsdax device with the same memory. Empty if this node makes no DAX mounts.
+    std::filesystem::path alias_device;
+    // MountOptions::directory.
+    std::filesystem::path mount_directory;
+    // Called if a layer of this node is lost. It must kill the node's containers.
+    std::function<void()> kill_containers;
+  };
+
+  explicit PoolLossMonitor(Options options);
+
+  // Revokes the lost devices of all nodes of this host, and kills the processes that map their
+  // files. It also runs periodically. Call it before the node writes to a pool that it has joined.
+  void check_device();
+
+ private:
+  [[nodiscard]] Status revoke_lost_devices();
+  [[nodiscard]] Result<bool> is_pool_lost(std::uint64_t pool_id, dev_t underlying_device) const;
+
+  const Options options_;
+  std::mutex mutex_;
+  // What the device held at the latest complete revocation.
+  std::optional<std::uint64_t> checked_pool_id_;
+  bool has_failed_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace rackpool::mount

@@ -1,0 +1,17 @@
+// hold_mapping FILE [FIFO]: maps the first 64 KiB of FILE. It then moves references to the mapped
+// pages into FIFO and exits, or else prints a line and keeps the mapping for ever.
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+int main(int argument_count, char** arguments) {
+  const size_t size = 64 << 10;
+  const struct iovec range = {
+      mmap(NULL, size, PROT_READ, MAP_SHARED | MAP_POPULATE, open(arguments[1], O_RDONLY), 0),
+      size};
+  if (range.iov_base == MAP_FAILED) return 1;
+  if (argument_count > 2) return vmsplice(open(arguments[2], O_WRONLY), &range, 1, 0) != size;
+  write(STDOUT_FILENO, "mapped\n", 7);
+  return pause();
+}

@@ -1,0 +1,135 @@
+"""Zero-copy mounts on one guest: what they show, and when their pins are released."""
+
+import hashlib
+import random
+import subprocess
+import sys
+import time
+
+import pytest
+
+from image_builder import Entry, build_image, list_program_entries
+from rack_driver import IS_SANITIZED, RACKPOOL, SOURCE_DIRECTORY, needs_root, wait_until
+from registry_fixtures import Registry
+
+sys.path.append(str(SOURCE_DIRECTORY / "scripts"))
+from guest_rack import TIMING_OPTIONS, Host  # noqa: E402
+from guests import HOST_ADDRESS, start_guests  # noqa: E402
+
+pytestmark = [needs_root, pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")]
+
+FILE_BYTES = random.Random(0).randbytes(64 << 10)
+FILE_DIGEST = hashlib.sha256(FILE_BYTES).hexdigest()
+NODE_COMMAND = (f"{RACKPOOL} node --detach --node 0 --pool-file /dev/dax0.0 "
+                "--config /shared/node.toml")
+TIMEOUT_S = 120
+
+
+class DaxHost(Host):
+    def run_script(self, script):
+        return self.guest.run_command("sh", "-ec", script, timeout_s=TIMEOUT_S)
+
+    def format_device(self):
+        self.run_script(
+            "dd if=/dev/zero of=/dev/pmem1 bs=1M count=80 oflag=direct status=none; "
+            f"{RACKPOOL} pool --detach --transport native --pool-file /dev/dax0.0 --nodes 2 "
+            f"--pool-size 64MiB {TIMING_OPTIONS}")
+
+    def kill_pool_process(self):
+        self.run_script("pid=$(pidof rackpool-pool); kill -KILL $pid; "
+                        "while [ -e /proc/$pid ]; do sleep 0.1; done")
+
+    def push_image(self, name, layers):
+        return self.registry.push_image(name, build_image(layers)).replace("127.0.0.1",
+                                                                           HOST_ADDRESS)
+
+    def hash_file_in_container(self):
+        return self.run_script(f"{RACKPOOL} run --node 0 {self.image} -- sha256sum /file")[:64]
+
+    def get_pinned_bytes(self):
+        return self.get_status()["pool"]["pinned_bytes"]
+
+    def read_job_file(self, name):
+        path = self.shared_directory / name
+        return path.read_text() if path.exists() else ""
+
+
+@pytest.fixture(scope="module")
+def booted_host(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("guest")
+    with (Registry(directory / "registry") as registry,
+          start_guests(directory, 1, 256 << 20, core_count=1) as [guest]):
+        host = DaxHost(guest, 0, directory / "shared")
+        host.create_devices()
+        program = host.shared_directory / "hold_mapping"
+        subprocess.run(["cc", "-static", "-o", program,
+                        SOURCE_DIRECTORY / "tests/system/data/hold_mapping.c"], check=True)
+        host.registry = registry
+        host.image = host.push_image("app:1", [[
+            *list_program_entries("sha256sum"), Entry("file", FILE_BYTES),
+            Entry("bin/hold_mapping", program.read_bytes(), mode=0o755)]])
+        (host.shared_directory / "node.toml").write_text(
+            f'[registry.hosts."{host.image.split("/")[0]}"]\nallow_plain_http = true\n')
+        yield host
+
+
+@pytest.fixture
+def host(booted_host):
+    booted_host.format_device()
+    yield booted_host
+    print(booted_host.run_script(f"cat /run/rackpool/nodes/*/process.log; {RACKPOOL} down; "
+                                 "rm -rf /run/rackpool /shared/*.exit"))
+
+
+@pytest.mark.parametrize("node_state", ["running", "restarted", "restarted_without_fsdax"])
+def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
+    host.start_node()
+    root = host.run_script(f"{RACKPOOL} mount --node 0 {host.image}").strip()
+    assert host.get_pinned_bytes() > 0
+    host.start_job("container", f"{RACKPOOL} run --node 0 {host.image} -- hold_mapping /file")
+    host.start_job("process", f"/shared/hold_mapping {root}/file")
+    host.start_job("reader", f"rm -f /run/read; exec <{root}/file; echo opened; "
+                             "until [ -e /run/read ]; do sleep 0.5; done; sha256sum")
+    for name in ("container", "process", "reader"):
+        wait_until(lambda: host.read_job_file(f"{name}.log"), TIMEOUT_S)
+
+    if node_state != "running":
+        host.stop_node("KILL")
+    host.kill_pool_process()
+    host.format_device()
+    if node_state == "restarted":
+        host.start_node()
+    elif node_state == "restarted_without_fsdax":
+        host.run_script(NODE_COMMAND)
+    wait_until(lambda: host.get_status()["nodes"][0]["state"] == "live", TIMEOUT_S)
+    host.run_script(f"yes secret | head -c 1000000 | {RACKPOOL} put key --node 0; touch /run/read")
+
+    wait_until(lambda: host.read_job_file("reader.exit"), TIMEOUT_S)
+    assert "Input/output error" in host.read_job_file("reader.log")
+    for name in ("container", "process"):
+        wait_until(lambda: host.read_job_file(f"{name}.exit") == "137\n", TIMEOUT_S)
+    assert host.hash_file_in_container() == FILE_DIGEST
+
+
+def test_pages_stay_pinned_while_a_pipe_references_them(host):
+    host.start_node()
+    host.run_script("mkdir /run/volume; mkfifo /run/volume/fifo")
+    host.start_job("pipe", "exec <>/run/volume/fifo; until [ -e /run/volume/read ]; do sleep 0.5; "
+                           f"done; head -c {len(FILE_BYTES)} | sha256sum")
+    host.run_script(f"{RACKPOOL} run --node 0 -v /run/volume:/volume {host.image} -- "
+                    f"hold_mapping /file /volume/fifo; {RACKPOOL} remove --node 0 {host.image}")
+    wait_until(lambda: "dax=always" not in host.run_script("cat /proc/mounts"), TIMEOUT_S)
+    time.sleep(3)
+    assert host.get_pinned_bytes() > 0
+
+    host.run_script("touch /run/volume/read")
+    host.wait_for_job("pipe")
+    assert host.read_job_file("pipe.log").startswith(FILE_DIGEST)
+    wait_until(lambda: host.get_pinned_bytes() == 0, TIMEOUT_S)
+
+
+def test_kernel_that_ignores_page_references_gets_the_ordinary_mount(host):
+    host.run_script(f"setarch --uname-2.6 {NODE_COMMAND} --fsdax-device /dev/pmem1")
+    assert host.hash_file_in_container() == FILE_DIGEST
+    assert host.get_pinned_bytes() == 0
+    assert "need Linux 6.17" in host.run_script("cat /run/rackpool/nodes/0/process.log")
