@@ -1,5 +1,6 @@
 #include "core/node/audit_job.h"
 
+#include "core/base/parallel.h"
 #include "core/heap/heap.h"
 
 namespace rackpool {
@@ -24,8 +25,11 @@ AuditJob::AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTa
 
 void AuditJob::wake() {
   const std::lock_guard lock(start_mutex_);
-  if (std::exchange(may_start_, false))
+  const auto start_worker = [this] {
     worker_.start("pool-auditor", ThreadPriority::normal, [this] { return run_step(); });
+  };
+  may_start_ = may_start_ && !catch_exceptions(start_worker);
+  lacks_thread_ = may_start_;
   worker_.wake();
 }
 

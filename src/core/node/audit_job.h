@@ -31,6 +31,8 @@ class AuditJob {
   void request_work(PendingRecoveryWork pending_work);
   // Thread-safe. The segment table has unscanned segments.
   void wake();
+  // Whether the last `wake` met the process's thread limit, and must be repeated.
+  [[nodiscard]] bool lacks_thread() const { return lacks_thread_; }
 
  private:
   Duration run_step();
@@ -47,6 +49,7 @@ class AuditJob {
   Callbacks callbacks_;
   Mutex start_mutex_;
   bool may_start_ = true;
+  std::atomic<bool> lacks_thread_{false};
   std::atomic<bool> needs_takeover_{false};
   std::atomic<bool> needs_audit_{false};
 

@@ -1,4 +1,5 @@
 #include "core/base/backoff.h"
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/locks/lock_grants.h"
 #include "core/node/session_state.h"
@@ -17,7 +18,7 @@ struct detail::LockState {
   // Returns whether the lock was still held.
   bool release() {
     member->port.register_thread();
-    const bool was_held = grant->release();
+    const bool was_held = get_checked(grant).release();
     grant.reset();
     member->lock_queue.notify_release(name_hash);
     return was_held;
@@ -211,13 +212,13 @@ Status Lock::check_held() const {
     RACKPOOL_TRY(member.check_attached());
     return make_released_error();
   }
-  if (state_->grant->verify() && member.port.confirm_round_trips()) return {};
+  if (get_checked(state_->grant).verify() && member.port.confirm_round_trips()) return {};
   return make_lost_lock_error(member);
 }
 
 Result<Duration> Lock::extend() {
   RACKPOOL_TRY(check_held());
-  if (!state_->grant->extend()) return state_->member->make_fenced_error();
+  if (!get_checked(state_->grant).extend()) return state_->member->make_fenced_error();
   return state_->member->membership.get_timing().lock_extension;
 }
 

@@ -8,6 +8,7 @@
 // 3. A read-ahead that fails is forgotten: the read that needs its bytes calls the loader itself.
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/hash.h"
 #include "core/node/access.h"
@@ -194,7 +195,7 @@ class SourceReader {
       if (pages_.contains_extent(session, next).value_or(true)) continue;
       record_missing_extent(next);
       Result<std::optional<LoadLock>> lock = pages_.lock_extent(session, next, Duration::zero());
-      if (lock && *lock) start_load(session, slot, next, std::move(**lock));
+      if (lock && *lock) start_load(session, slot, next, std::move(get_checked(*lock)));
     }
   }
 
@@ -273,8 +274,8 @@ void PageReader::announce_range(std::uint64_t offset, std::uint64_t size) {
 
 Result<ReadOutcome> PageReader::read(Session& session, std::uint64_t offset, MutableBytes output) {
   if (!state_->reader) state_->reader.emplace(session, state_->source, /*reads_ahead=*/true);
-  return state_->reader->read(session, offset, output, state_->announced_begin,
-                              state_->announced_end);
+  return get_checked(state_->reader)
+      .read(session, offset, output, state_->announced_begin, state_->announced_end);
 }
 
 }  // namespace rackpool

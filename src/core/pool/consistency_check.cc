@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/heap/segment_table.h"
 #include "core/index/bucket_check.h"
@@ -192,7 +193,8 @@ class Checker {
       finding.object = identify_object(layout_, finding.reference.slot, loads[index].output);
       if (!finding.object) {
         finding.problem = "has a damaged header or key";
-      } else if (!finding.object->probe.buckets.contains(finding.reference.slot_offset)) {
+      } else if (!get_checked(finding.object)
+                      .probe.buckets.contains(finding.reference.slot_offset)) {
         finding.problem = "is in the wrong bucket";
       }
     }
@@ -203,7 +205,7 @@ class Checker {
     std::vector<RangeReader::Request> requests;
     MutableBytes space = values_;
     for (Finding* finding : findings) {
-      const auto& [header, probe] = *finding->object;
+      const auto& [header, probe] = get_checked(finding->object);
       if (header.value_size == 0) continue;
       nonempty.push_back(finding);
       requests.push_back({finding->reference.slot, header, header.compute_identity(probe.hash), 0,
@@ -219,14 +221,15 @@ class Checker {
   void check_buckets(std::span<Finding* const> findings) {
     std::vector<PoolOffset> lines;
     for (const Finding* finding : findings) {
-      std::ranges::copy(finding->object->probe.buckets.lines, std::back_inserter(lines));
+      std::ranges::copy(get_checked(finding->object).probe.buckets.lines,
+                        std::back_inserter(lines));
     }
     std::vector<std::uint64_t> words(findings.size() * kPairSlotCount);
     port_.load_word_lines(lines, words);
     for (std::size_t index = 0; index < findings.size(); ++index) {
       Finding& finding = *findings[index];
       const PairWords pair(&words[index * kPairSlotCount], kPairSlotCount);
-      if (has_duplicate(finding.reference, finding.object->probe, pair)) {
+      if (has_duplicate(finding.reference, get_checked(finding.object).probe, pair)) {
         finding.problem = "shares its key with another slot";
       }
     }

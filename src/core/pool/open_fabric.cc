@@ -1,5 +1,6 @@
 #include <fstream>
 
+#include "core/base/errors.h"
 #include "core/base/rack_directory.h"
 #include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/mapped/mapped_fabric.h"
@@ -23,6 +24,8 @@ Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
   }
   const std::filesystem::path directory = resolve_rack_directory(location.rack_directory);
   std::ifstream address_file(directory / "pool.address");
+  if (!address_file && errno != ENOENT && errno != ENOTDIR)
+    return make_system_error(concatenate("cannot open ", directory / "pool.address"));
   if (!address_file) return open_mapped_fabric(directory / "pool");
 
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";

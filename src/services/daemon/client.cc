@@ -1,6 +1,7 @@
 #include "services/daemon/client.h"
 
 #include "core/base/backoff.h"
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/units.h"
 
@@ -63,7 +64,7 @@ Result<std::optional<Message>> Client::receive_result_if_ready(
   Result<std::optional<Message>> frame = receive_frame(socket_.get());
   if (!frame) return describe_failure(frame.error());
   if (!frame->has_value()) return std::nullopt;
-  Message& message = **frame;
+  Message& message = get_checked(*frame);
   if (message.contains("error")) return make_error(message["error"], message["message"]);
   if (message.contains("result")) return std::make_optional(std::move(message["result"]));
   if (message.contains("busy")) {

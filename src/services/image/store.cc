@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "services/image/maintenance.h"
@@ -120,7 +121,7 @@ Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id,
   if (auto chain = state_->chains.find_chain(tenant, chain_id)) return Chain(std::move(chain));
   Context& context = state_->context;
   if (const RecordPointer record = context.catalog.find_record(tenant, chain_id)) {
-    const auto layers = *record->find_chain(chain_id);
+    const auto layers = get_checked(record->find_chain(chain_id));
     RACKPOOL_ASSIGN(tree, select_tree(*state_, *record, layers, is_mounted));
     Chain chain(state_->chains.add_chain(
         std::make_shared<detail::ChainState>(context, state_->refetcher, record, layers, tree)));

@@ -8,6 +8,7 @@
 
 #include <thread>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "services/snapshotter/image_proxy.h"
 #include "services/snapshotter/snapshot_service.h"
@@ -65,7 +66,7 @@ class Server::State {
       const Status status = connection ? start_services() : make_system_error("accept");
       is_failing_ = !status;
       if (status) {
-        grpc::AddInsecureChannelFromFd(services_->server.get(), connection.release());
+        grpc::AddInsecureChannelFromFd(get_checked(services_).server.get(), connection.release());
       } else {
         spdlog::error("the snapshotter cannot serve a connection: {}", status.error().describe());
         std::this_thread::sleep_for(std::chrono::milliseconds(100));

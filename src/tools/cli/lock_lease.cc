@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 
 namespace rackpool::cli {
@@ -74,7 +75,7 @@ Status LockLease::request_extension() {
 Status LockLease::receive_frame() {
   RACKPOOL_ASSIGN(reply, client_.receive_result_if_ready());
   if (!reply.has_value() || !pending_request_time_) return {};
-  const Duration start = *std::exchange(pending_request_time_, std::nullopt);
+  const Duration start = get_checked(std::exchange(pending_request_time_, std::nullopt));
   const Duration extension(reply->at("extension_ns").get<std::int64_t>());
   next_request_time_ = start + extension * kRenewalPercent / 100;
   expiry_time_ = start + extension * kExpiryPercent / 100;

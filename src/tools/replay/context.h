@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/checked_optional.h"
 #include "rackpool/node.h"
 #include "tools/replay/memcpy_peer.h"
 #include "tools/replay/replay.h"
@@ -43,7 +44,7 @@ class CheckedSession {
   [[nodiscard]] Session* begin_operation() {
     if (!session_ && !open_session()) return nullptr;
     was_revoked_ = record_.revoked_incarnation == incarnation_;
-    return &*session_;
+    return &get_checked(session_);
   }
 
   // Returns false if the operation failed because of a fence. Otherwise reports a violation if

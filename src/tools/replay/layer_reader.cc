@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/hash.h"
 #include "tools/replay/content.h"
@@ -111,14 +112,14 @@ Status LayerReader::begin_download(Session& session, std::uint64_t extent_offset
   if (has_error(lock, ErrorCode::timeout)) return {};
   RACKPOOL_TRY(lock);
   if (!*lock || is_loaded()) return {};
-  download_ = {extent_offset, std::move(**lock),
+  download_ = {extent_offset, std::move(get_checked(*lock)),
                state_.request_registry_bytes(get_extent_size(extent_offset), previous_end_time)};
   return {};
 }
 
 // A request continues into the next extent while that is missing and no other reader has locked it.
 Status LayerReader::finish_download(Session& session) {
-  const Download download = *std::exchange(download_, std::nullopt);
+  const Download download = get_checked(std::exchange(download_, std::nullopt));
   if (const std::uint64_t next_offset = download.offset + kExtentBytes;
       next_offset < std::min(download_end_, layer_->bytes)) {
     RACKPOOL_TRY(begin_download(session, next_offset, Duration::zero(), download.end_time));

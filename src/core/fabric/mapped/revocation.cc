@@ -24,8 +24,9 @@ pid_t get_thread_id(std::uint64_t slot) {
   return static_cast<pid_t>(slot & ((std::uint64_t{1} << kThreadIdBits) - 1));
 }
 
-// A listing can skip a thread while another one exits, so there are two.
-void append_all_threads(pid_t process_id, std::vector<pid_t>& thread_ids) {
+// A listing can skip a thread while another one exits, so there are two. Returns false if one
+// fails.
+bool append_all_threads(pid_t process_id, std::vector<pid_t>& thread_ids) {
   for (int pass = 0; pass < 2; ++pass) {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(concatenate("/proc/", process_id, "/task"),
@@ -33,10 +34,12 @@ void append_all_threads(pid_t process_id, std::vector<pid_t>& thread_ids) {
          entry != std::filesystem::directory_iterator(); entry.increment(error)) {
       thread_ids.push_back(std::stoi(entry->path().filename()));
     }
+    if (error && error != std::errc::no_such_file_or_directory) return false;
   }
+  return true;
 }
 
-// Returns false if the kernel refused to signal a thread.
+// Returns false if the kernel refused to list or to signal a thread.
 bool signal_threads(const ThreadTable& table, Incarnation incarnation) {
   const auto process_id = static_cast<pid_t>(table.process_id.load());
   std::vector<pid_t> thread_ids;
@@ -45,7 +48,8 @@ bool signal_threads(const ThreadTable& table, Incarnation incarnation) {
     if (get_incarnation(value) != incarnation) break;
     thread_ids.push_back(get_thread_id(value));
   }
-  if (thread_ids.size() == table.slots.size()) append_all_threads(process_id, thread_ids);
+  if (thread_ids.size() == table.slots.size() && !append_all_threads(process_id, thread_ids))
+    return false;
   return std::ranges::count_if(thread_ids, [&](pid_t thread_id) {
            return tgkill(process_id, thread_id, SIGURG) != 0 && errno != ESRCH;
          }) == 0;

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <vector>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/fabric/link.h"
@@ -117,7 +118,7 @@ Status clear_device(const std::filesystem::path& path, const Storage& storage,
   const PoolFileLayout layout(geometry);
   // Wide enough for the superblock of any file system.
   std::vector<std::byte> start(kHugePageBytes);
-  if (!storage.device->read_bytes(0, start))
+  if (!get_checked(storage.device).read_bytes(0, start))
     return make_system_error(concatenate("cannot map ", path));
   if (start != std::vector<std::byte>(start.size())) {
     return make_error(ErrorCode::conflict,
@@ -127,12 +128,13 @@ Status clear_device(const std::filesystem::path& path, const Storage& storage,
     return make_error(ErrorCode::full, concatenate("the pool needs ", layout.file_bytes,
                                                    " bytes, but ", path, " has ", storage.size));
   }
-  if (geometry.get_segment_bytes() < storage.device->get_page_bytes()) {
-    return make_error(ErrorCode::invalid_argument,
-                      concatenate("segment_bytes is ", geometry.get_segment_bytes(), ", but ", path,
-                                  " has an alignment of ", storage.device->get_page_bytes()));
+  if (geometry.get_segment_bytes() < get_checked(storage.device).get_page_bytes()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate("segment_bytes is ", geometry.get_segment_bytes(), ", but ", path,
+                    " has an alignment of ", get_checked(storage.device).get_page_bytes()));
   }
-  if (!try_claim_formatting(*storage.device))
+  if (!try_claim_formatting(get_checked(storage.device)))
     return make_error(ErrorCode::conflict, concatenate("another process is formatting ", path));
   return write_words(storage, kHeaderBytes,
                      layout.get_position(geometry.get_segment_offset(SegmentId{0})) - kHeaderBytes,

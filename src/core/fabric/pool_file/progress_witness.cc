@@ -33,8 +33,12 @@ WitnessRecord read_progress(const PoolFile& file) {
 }
 
 // Returns nullopt unless `path` is a witness with `name`.
-std::optional<std::uint64_t> read_witnessed_count(const fs::path& path, std::uint64_t name) {
+Result<std::optional<std::uint64_t>> read_witnessed_count(const fs::path& path,
+                                                          std::uint64_t name) {
   const FileDescriptor witness(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  // A witness that exists must not be skipped for lack of descriptors or memory.
+  if (!witness && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
+    return make_system_error(concatenate("cannot open ", path));
   WitnessRecord record;
   if (read(witness.get(), &record, sizeof record) != sizeof record || record.name != name)
     return std::nullopt;
@@ -114,7 +118,8 @@ Status ProgressWitness::verify_progress(const PoolFile& file) {
   if (name == 0) return {};
   RACKPOOL_TRY(create_volatile_directory());
   const auto compare_counts = [&](const fs::path& path) -> Status {
-    const std::uint64_t witnessed_count = read_witnessed_count(path, name).value_or(0);
+    RACKPOOL_ASSIGN(count, read_witnessed_count(path, name));
+    const std::uint64_t witnessed_count = count.value_or(0);
     const std::uint64_t change_count = read_progress(file).change_count;
     if (change_count >= witnessed_count) return {};
     return make_restorable_error(
@@ -129,18 +134,21 @@ Status ProgressWitness::verify_progress(const PoolFile& file) {
   return {};
 }
 
-bool ProgressWitness::is_volatile_witness_lost(const PoolFile& file) {
+Result<bool> ProgressWitness::is_volatile_witness_lost(const PoolFile& file) {
   const std::uint64_t name = read_progress(file).name;
-  return name != 0 && !read_witnessed_count(get_volatile_path(name), name);
+  RACKPOOL_ASSIGN(count, read_witnessed_count(get_volatile_path(name), name));
+  return name != 0 && !count;
 }
 
 bool ProgressWitness::is_unchanged_since_persisted(const PoolFile& file) {
   const WitnessRecord progress = read_progress(file);
-  return read_witnessed_count(get_durable_path(file), progress.name) == progress.change_count;
+  return read_witnessed_count(get_durable_path(file), progress.name).value_or(std::nullopt) ==
+         progress.change_count;
 }
 
 Status ProgressWitness::create_volatile_witness(const PoolFile& file) {
-  if (is_volatile_witness_lost(file)) RACKPOOL_TRY(open_volatile_witness(file));
+  RACKPOOL_ASSIGN(is_lost, is_volatile_witness_lost(file));
+  if (is_lost) RACKPOOL_TRY(open_volatile_witness(file));
   return {};
 }
 

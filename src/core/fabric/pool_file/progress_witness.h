@@ -31,7 +31,7 @@ class ProgressWitness {
   // Fails with `corrupt` if the counter of `file` is behind a witness.
   [[nodiscard]] static Status verify_progress(const PoolFile& file);
   // Whether `file` has been used, but not with this /dev/shm.
-  [[nodiscard]] static bool is_volatile_witness_lost(const PoolFile& file);
+  [[nodiscard]] static Result<bool> is_volatile_witness_lost(const PoolFile& file);
   // Whether the counter equals the durable witness.
   [[nodiscard]] static bool is_unchanged_since_persisted(const PoolFile& file);
   // Makes `is_volatile_witness_lost` false.

@@ -40,15 +40,16 @@ struct UseMark {
 
 constexpr UseMark kRestoringMark{{"restoring"}, UseMark::kInUse};
 
-UseMark make_in_use_mark() {
+Result<UseMark> make_in_use_mark() {
   UseMark mark{.checksum = UseMark::kInUse};
-  std::ifstream("/proc/sys/kernel/random/boot_id").getline(mark.boot_id.data(), sizeof(BootId));
-  return mark;
+  if (std::ifstream("/proc/sys/kernel/random/boot_id").getline(mark.boot_id.data(), sizeof(BootId)))
+    return mark;
+  return make_system_error("cannot read /proc/sys/kernel/random/boot_id");
 }
 
 // Version 0.1.0 sets the boot id and leaves the checksum.
-bool has_checksum(const UseMark& mark) {
-  return (mark.checksum & UseMark::kChecksumBit) != 0 && mark.boot_id != make_in_use_mark().boot_id;
+bool has_checksum(const UseMark& mark, const UseMark& in_use_mark) {
+  return (mark.checksum & UseMark::kChecksumBit) != 0 && mark.boot_id != in_use_mark.boot_id;
 }
 
 Result<UseMark> read_mark(const PoolFile& file, std::uint64_t header_position = 0) {
@@ -117,12 +118,13 @@ Status PoolFile::verify_state() const {
 
 Status PoolFile::verify_mark() const {
   RACKPOOL_ASSIGN(mark, read_mark(*this));
+  RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
   if (mark.boot_id == kRestoringMark.boot_id)
     return make_pool_file_error(path_, "is partly restored; run 'rackpool restore' again");
-  if (mark.boot_id == BootId{} || has_checksum(mark)) return {};
-  const bool is_same_boot = mark.boot_id == make_in_use_mark().boot_id;
-  if (is_same_boot && (!ProgressWitness::is_volatile_witness_lost(*this) || has_writer()))
-    return {};
+  if (mark.boot_id == BootId{} || has_checksum(mark, in_use_mark)) return {};
+  const bool is_same_boot = mark.boot_id == in_use_mark.boot_id;
+  RACKPOOL_ASSIGN(is_witness_lost, ProgressWitness::is_volatile_witness_lost(*this));
+  if (is_same_boot && (!is_witness_lost || has_writer())) return {};
   // A read that overlaps a write of the mark can return parts of both.
   if (read_mark(*this).value_or(mark) != mark) return verify_mark();
   return make_restorable_error(
@@ -135,7 +137,8 @@ Status PoolFile::verify_mark() const {
 
 Status PoolFile::verify_checksum() const {
   RACKPOOL_ASSIGN(mark, read_mark(*this));
-  if (!has_checksum(mark)) return {};
+  RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
+  if (!has_checksum(mark, in_use_mark)) return {};
   RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
   RACKPOOL_ASSIGN(trailer_mark, read_mark(*this, PoolFileLayout(geometry_).trailer));
   if (checksum == mark.checksum && checksum == trailer_mark.checksum) return {};
@@ -168,9 +171,10 @@ Status PoolFile::mark_in_use() const {
   if (TEMP_FAILURE_RETRY(fcntl(get_descriptor(), F_OFD_SETLKW, &range)) != 0)
     return make_system_error(concatenate("cannot lock pool file ", path_));
   RACKPOOL_ASSIGN(mark, read_mark(*this));
-  if (mark == make_in_use_mark()) return {};
+  RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
+  if (mark == in_use_mark) return {};
   RACKPOOL_TRY(ProgressWitness::create_volatile_witness(*this));
-  return write_durable_mark(*this, make_in_use_mark());
+  return write_durable_mark(*this, in_use_mark);
 }
 
 Status PoolFile::mark_synchronised() const {
@@ -187,7 +191,8 @@ Status PoolFile::mark_synchronised_if_unused() const {
   if (device_) return {};
   RACKPOOL_ASSIGN(ports, read_port_lines(*this));
   RACKPOOL_ASSIGN(mark, read_mark(*this));
-  if (mark.boot_id != make_in_use_mark().boot_id || has_writer()) return {};
+  RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
+  if (mark.boot_id != in_use_mark.boot_id || has_writer()) return {};
   RACKPOOL_TRY(synchronise_file(*this));
   RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
   if (!try_lock_range(F_WRLCK, kMarkLock, 1)) return {};

@@ -17,7 +17,7 @@ constexpr std::size_t kSliceBytes = 32 << 10;
 
 // For window index i, the first byte is the low 8 bits of kWindowBytes + i, and the exclusive or of
 // both bytes is its high 8 bits, which are never zero.
-constexpr auto kSyntheticWindows = [] {
+const auto kSyntheticWindows = [] {
   std::array<Window, 2> windows{};
   for (unsigned index = 0; index < kWindowBytes; ++index) {
     windows[0][index] = static_cast<std::byte>(index);

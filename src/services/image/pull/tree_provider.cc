@@ -1,5 +1,6 @@
 #include "services/image/pull/tree_provider.h"
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "services/image/erofs/tree_builder.h"
@@ -43,8 +44,8 @@ struct TreeOpener {
     }
     RACKPOOL_TRY(write_tables(opened_layers));
     for (const std::size_t index : missing_indexes) {
-      RACKPOOL_TRY(
-          context.tables.publish_table(make_tree_table_name(layers[index]), *tables[index]));
+      RACKPOOL_TRY(context.tables.publish_table(make_tree_table_name(layers[index]),
+                                                get_checked(tables[index])));
     }
     return {};
   }
@@ -108,7 +109,7 @@ Result<FileTree> open_tree(Context& context, const ImageRecord& record,
   }
   FileTree tree;
   for (const auto& table : opener.tables) {
-    RACKPOOL_ASSIGN(layer, LayerTree::open(*table));
+    RACKPOOL_ASSIGN(layer, LayerTree::open(get_checked(table)));
     tree.layers.push_back(std::move(layer));
   }
   return tree;

@@ -1,4 +1,5 @@
 #include "tools/torture/load/recording_session.h"
+#include "core/base/checked_optional.h"
 
 #include <fmt/format.h>
 
@@ -105,7 +106,7 @@ Outcome RecordingSession::read_value(std::uint32_t key, std::size_t output_bytes
   const KeyName name(key);
   const MutableBytes output = prepare_output(output_bytes);
   Record call = begin_call(RecordKind::read, key);
-  seen = complete_read(call, session_->get(name.get_key(), output), output);
+  seen = complete_read(call, get_checked(session_).get(name.get_key(), output), output);
   history_.append(call);
   return call.outcome;
 }
@@ -117,7 +118,7 @@ Outcome RecordingSession::put_value(std::uint32_t key, std::size_t size) {
   Record call = begin_call(RecordKind::put, key);
   call.value = header.id;
   record_invocation(call);
-  const Result<Version> result = session_->put(name.get_key(), value);
+  const Result<Version> result = get_checked(session_).put(name.get_key(), value);
   complete_call(call, result);
   if (result) call.version = digest_version(*result);
   history_.append(call);
@@ -129,8 +130,9 @@ Outcome RecordingSession::erase_value(std::uint32_t key, const std::optional<See
   Record call = begin_call(RecordKind::erase, key);
   call.expected = expected ? expected->header.id : 0;
   record_invocation(call);
-  complete_call(call, session_->erase(name.get_key(),
-                                      expected ? std::optional(expected->version) : std::nullopt));
+  complete_call(call,
+                get_checked(session_).erase(
+                    name.get_key(), expected ? std::optional(expected->version) : std::nullopt));
   history_.append(call);
   return call.outcome;
 }
@@ -138,7 +140,7 @@ Outcome RecordingSession::erase_value(std::uint32_t key, const std::optional<See
 Outcome RecordingSession::check_attached(bool is_drained) {
   Record call = begin_call(RecordKind::attachment_check);
   call.variant = is_drained ? 1 : 0;
-  complete_call(call, session_->check_attached());
+  complete_call(call, get_checked(session_).check_attached());
   history_.append(call);
   return call.outcome;
 }

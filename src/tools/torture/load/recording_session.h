@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/base/checked_optional.h"
 #include "rackpool/node.h"
 #include "tools/torture/history/history_file.h"
 #include "tools/torture/load/payload.h"
@@ -30,7 +31,7 @@ class RecordingSession {
   // Whether there is a session, and none of its calls has reported a fence.
   [[nodiscard]] bool is_usable() const { return session_.has_value() && !is_fenced_; }
   [[nodiscard]] bool has_session() const { return session_.has_value(); }
-  [[nodiscard]] Session& get_session() { return *session_; }
+  [[nodiscard]] Session& get_session() { return get_checked(session_); }
   [[nodiscard]] Random& get_random() { return random_; }
 
   // Returns the record of a call that starts now.
