@@ -90,6 +90,8 @@ struct NodeStatus {
   std::uint64_t quarantined_bytes = 0;
   // Of the segments that containers on the node's host may have mapped.
   std::uint64_t pinned_bytes = 0;
+  // In a native pool, the name of the host that the node runs on, or last ran on.
+  std::string host;
 };
 
 struct PoolStatus {
@@ -114,6 +116,8 @@ struct PoolStatus {
   std::vector<NodeStatus> nodes;
   // Of the segments that at least one node has pinned.
   std::uint64_t pinned_bytes = 0;
+  // The host whose pool process may be serving a native pool. Empty if any host can start one.
+  std::string server_host;
 };
 
 // Both count against PoolOptions::index_capacity. In a full index, a value displaces a page.
@@ -164,6 +168,9 @@ class Inspector {
   // States that the host of a quarantined node, or without `node_id` that of the pool process, can
   // no longer reach a native pool. If that is false, the host can destroy other nodes' data.
   [[nodiscard]] Status confirm_fence(std::optional<NodeId> node_id);
+  // States that the host `host_name` is powered off. Any host can then start the pool process,
+  // which ends that host's quarantines and pins.
+  [[nodiscard]] Status confirm_host_fence(std::string_view host_name);
 
  private:
   friend struct detail::Access;

@@ -32,6 +32,7 @@ class OtherHost final : public Host {
 
   [[nodiscard]] const Geometry& get_geometry() const override { return host_->get_geometry(); }
   [[nodiscard]] HostId get_id() const override { return id_; }
+  [[nodiscard]] std::string get_name() const override { return "other"; }
   [[nodiscard]] Runtime& get_runtime() const override { return host_->get_runtime(); }
   Result<std::unique_ptr<Mapping>> map_pool(Incarnation) override {
     return host_->map_pool(Incarnation::none);
@@ -224,9 +225,10 @@ TEST_F(NativeTest, OnlyTheRequestLinesAndTheUnsealedTailAreWritable) {
     if (count_writable_addresses(pool_.get_path(), page) != 0) pages.push_back(page);
   }
   const std::uint64_t ring = layout.get_request(NodeId{2}, 0);
-  std::vector<std::uint64_t> expected{layout.host_requests, ring,
-                                      ring + 4096,          ring + 8192,
-                                      ring + 12288,         layout.get_position(tail)};
+  std::vector<std::uint64_t> expected{layout.host_requests};
+  for (const std::uint64_t start : {layout.heartbeats, ring})
+    expected.insert(expected.end(), {start, start + 4096, start + 8192, start + 12288});
+  expected.push_back(layout.get_position(tail));
   if (get_protection_key() != kNoProtectionKey) expected.clear();
   EXPECT_EQ(pages, expected);
 }

@@ -7,7 +7,8 @@ endif()
 
 find_package(CLI11 REQUIRED)
 
-add_executable(rackpool-native-simulator device_checker.cc main.cc native_rack.cc node_workload.cc)
+add_executable(rackpool-native-simulator device_checker.cc main.cc native_rack.cc node_workload.cc
+                                         unattended_hosts.cc)
 target_link_libraries(rackpool-native-simulator PRIVATE rackpool_simulator CLI11::CLI11)
 
 function(add_native_simulator_test name)

@@ -2,6 +2,7 @@
 
 #include "core/fabric/native/mailbox_server.h"
 #include "native_simulator/node_workload.h"
+#include "native_simulator/unattended_hosts.h"
 #include "simulator/engine/simulated_pool.h"
 #include "simulator/engine/simulated_runtime.h"
 #include "simulator/engine/step_policy.h"
@@ -12,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 using native::NativeFabric;
 
-constexpr std::size_t kHostCount = 3;
 constexpr Geometry kGeometry{.pool_id = 1,
                              .port_count = 3,
                              .segment_count = 4,
@@ -38,7 +38,7 @@ class NativeRack {
   std::optional<Violation> run_rack() {
     bool is_complete = false;
     scheduler_.start_task(scheduler_.create_process("rack"), "faults", [&] {
-      inject_faults();
+      is_unattended_ ? inject_host_faults() : inject_faults();
       check_every_port_is_usable();
       is_complete = true;
       scheduler_.stop();
@@ -49,17 +49,7 @@ class NativeRack {
   }
 
  private:
-  using Body = std::function<void(const std::shared_ptr<native::Host>&)>;
-  struct HostedProcess {
-    std::size_t host_index = 0;
-    const Task* main_task = nullptr;
-
-    [[nodiscard]] bool is_running() const {
-      return main_task != nullptr && !main_task->is_finished && !main_task->process->is_crashed;
-    }
-  };
-
-  HostedProcess start_process(const char* name, std::size_t host_index, Body body) {
+  HostedProcess start_process(const char* name, std::size_t host_index, HostedProcess::Body body) {
     Process& process =
         scheduler_.create_process(concatenate(name, "@", host_index), static_cast<int>(host_index));
     Runtime& runtime = runtimes_.emplace_back(scheduler_, process, random_.draw_bits());
@@ -107,10 +97,7 @@ class NativeRack {
 
   void start_server_on_any_host() {
     attempt_servers(random_.draw_below(kHostCount), 60);
-    if (server_.is_running()) return;
-    RACKPOOL_COUNT_CASE("native.all_contenders_lost");
-    clear_server_claim();
-    attempt_servers(random_.draw_below(kHostCount), 0);
+    if (!server_.is_running()) recorder_.report_violation("liveness", "every contender has lost");
   }
 
   void wait_for_step_of(const HostedProcess& target) {
@@ -189,21 +176,61 @@ class NativeRack {
     }
   }
 
+  // Starts the missing nodes on hosts that `is_usable` accepts, and lets them run.
+  void run_nodes(Duration mean_duration, const std::function<bool(std::size_t)>& is_usable) {
+    for (HostedProcess& node : nodes_) {
+      const std::size_t host_index = random_.draw_below(kHostCount);
+      if (node.is_running() || !is_usable(host_index)) continue;
+      node = start_process("node", host_index, std::bind_front(&NativeRack::run_node, this));
+    }
+    for (int part = 0; part < 4; ++part) {
+      scheduler_.sleep_for(random_.draw_duration(mean_duration / 2));
+      if (has_wild_stores_) memory_.store_wild_line();
+      if (random_.draw_percent(30)) memory_.write_back_random_line();
+    }
+  }
+
+  [[nodiscard]] std::size_t get_port_host(NodeId node_id) const {
+    return device_.get_word(Geometry::get_port_offset(node_id) +
+                            offsetof(native::PortLine, host.machine)) -
+           1;
+  }
+
+  [[nodiscard]] bool has_port(std::size_t host_index) const {
+    for (std::uint32_t id = 0; id < kGeometry.port_count; ++id) {
+      if (!device_.get_port(NodeId{id}).is_free() && get_port_host(NodeId{id}) == host_index)
+        return true;
+    }
+    return false;
+  }
+
+  void inject_host_faults() {
+    const Duration silence_timeout = 600 * schedule_.round_trip;
+    UnattendedHosts& hosts = unattended_hosts_.emplace(
+        UnattendedHosts::Context{scheduler_, recorder_, random_, policy_, memory_, silence_timeout,
+                                 std::bind_front(&NativeRack::start_process, this),
+                                 std::bind_front(&NativeRack::run_server, this), server_,
+                                 std::bind_front(&NativeRack::has_port, this)});
+    // The slots of the workload must last for many timeouts.
+    workload_.max_pause = silence_timeout / 4;
+    thread_count_ = std::min<std::uint64_t>(thread_count_, 2);
+    nodes_.resize(3);
+    hosts.start_daemons();
+    scheduler_.sleep_for(silence_timeout / 4);
+    for (int round = 0; round < 20; ++round) {
+      hosts.start_missing_processes();
+      run_nodes(silence_timeout / 2, std::bind_front(&UnattendedHosts::can_start_process, &hosts));
+      hosts.inject_fault();
+    }
+    hosts.check_recovery();
+  }
+
   void inject_faults() {
     start_server_on_any_host();
     nodes_.resize(random_.draw_between(2, 4));
     const std::uint64_t server_fault_percent = random_.draw_from({0, 5, 25});
     for (int round = 0; round < 24; ++round) {
-      for (HostedProcess& node : nodes_) {
-        if (node.is_running()) continue;
-        node = start_process("node", random_.draw_below(kHostCount),
-                             std::bind_front(&NativeRack::run_node, this));
-      }
-      for (int part = 0; part < 4; ++part) {
-        scheduler_.sleep_for(random_.draw_duration(24 * schedule_.round_trip));
-        if (has_wild_stores_) memory_.store_wild_line();
-        if (random_.draw_percent(30)) memory_.write_back_random_line();
-      }
+      run_nodes(48 * schedule_.round_trip, [](std::size_t) { return true; });
       if (random_.draw_percent(server_fault_percent)) replace_server();
       if (has_node_faults_ && random_.draw_percent(10)) {
         fail_process(nodes_[random_.draw_below(nodes_.size())]);
@@ -236,9 +263,7 @@ class NativeRack {
 
   void fence_host(NodeId node_id) {
     RACKPOOL_COUNT_CASE("native.host_fenced_by_operator");
-    memory_.crash_host(device_.get_word(Geometry::get_port_offset(node_id) +
-                                        offsetof(native::PortLine, host.machine)) -
-                       1);
+    memory_.crash_host(get_port_host(node_id));
     if (!server_.is_running()) attempt_servers(server_.host_index, 0);
     run_command(random_.draw_below(kHostCount), [&](NativeFabric& fabric) {
       const Incarnation incarnation = device_.get_port(node_id).incarnation;
@@ -255,6 +280,7 @@ class NativeRack {
   const ScheduleOptions schedule_ = draw_schedule(random_);
   StepPolicy policy_{scheduler_, recorder_, schedule_, random_.draw_bits()};
   bool has_node_faults_ = random_.draw_percent(75);
+  const bool is_unattended_ = has_node_faults_ && random_.draw_percent(40);
   const bool has_wild_stores_ = has_node_faults_ && random_.draw_percent(50);
   std::uint64_t thread_count_ = random_.draw_from({1, 1, 2, 2, 6});
   IncoherentMemory memory_{
@@ -267,6 +293,7 @@ class NativeRack {
                             !has_node_faults_};
   std::deque<SimulatedRuntime> runtimes_;
   HostedProcess server_;
+  std::optional<UnattendedHosts> unattended_hosts_;
   std::vector<HostedProcess> nodes_;
   std::set<Incarnation> attached_incarnations_;
 };

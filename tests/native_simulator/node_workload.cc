@@ -168,6 +168,7 @@ void run_node_thread(WorkloadContext& context, Port& port, std::uint64_t operati
   NodeThread thread(context, port, *slot);
   for (; operation_count > 0 && thread.perform_operation(); --operation_count) {
     RACKPOOL_COUNT_CASE("native.operation");
+    Scheduler::get_instance()->sleep_for(context.random.draw_duration(context.max_pause));
   }
 }
 

@@ -16,6 +16,8 @@ struct WorkloadContext {
   // every operation must succeed.
   std::uint64_t revocation_percent = 0;
   bool expects_no_detachment = false;
+  // The limit of the random pause after each operation.
+  Duration max_pause{1};
   // What the increments of the shared counter have returned.
   std::set<std::uint64_t> shared_results;
 };

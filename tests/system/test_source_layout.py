@@ -62,8 +62,8 @@ def test_only_the_core_can_reach_pool_memory():
                  "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/pool/stored_pool.h"}
     layers = read_layers()
-    # The pool process is the other end of the fabric.
-    clients = set(layers[layers.index("core/c_api"):]) - {"services/pool_process"}
+    # The pool process and the fencing of hosts are the other end of the fabric.
+    clients = set(layers[layers.index("core/c_api"):]) - {"services/hosts", "services/pool_process"}
     violations = [
         f"{path} includes {header}"
         for layer in sorted(clients)

@@ -111,6 +111,12 @@ class Fabric {
   [[nodiscard]] virtual Status confirm_fence(std::optional<NodeId> /*node_id*/) {
     return make_error(ErrorCode::invalid_argument, "only a native pool quarantines hosts");
   }
+  // The same statement for everything that ran on the host `host_name`.
+  [[nodiscard]] virtual Status confirm_host_fence(std::string_view /*host_name*/) {
+    return Fabric::confirm_fence(std::nullopt);
+  }
+  // Sets the names of the hosts in `status`, if the back end records them.
+  virtual void add_host_names(PoolStatus& /*status*/) const {}
 };
 
 // Creates a pool file with `geometry`, whose address space is zero apart from `fill`. For a native

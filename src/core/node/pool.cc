@@ -202,8 +202,11 @@ Result<std::uint64_t> Inspector::get_epoch() {
 }
 
 Result<PoolStatus> Inspector::get_status() {
-  return state_->read_pool(
-      [this](Port& port) { return read_status(port, state_->layout, state_->runtime); });
+  return state_->read_pool([this](Port& port) {
+    PoolStatus status = read_status(port, state_->layout, state_->runtime);
+    state_->fabric->add_host_names(status);
+    return status;
+  });
 }
 
 Result<PoolStatus> Inspector::get_verified_status() {
@@ -242,6 +245,10 @@ Result<CheckReport> Inspector::check() {
 
 Status Inspector::confirm_fence(std::optional<NodeId> node_id) {
   return state_->fabric->confirm_fence(node_id);
+}
+
+Status Inspector::confirm_host_fence(std::string_view host_name) {
+  return state_->fabric->confirm_host_fence(host_name);
 }
 
 Status Inspector::inject_fault(NodeId node_id, LinkFault fault, Duration amount) {

@@ -103,6 +103,18 @@ void add_transport_fields(std::vector<SettingField>& fields, Settings& settings)
                   "Directory made by 'rackpool credentials'; required beyond loopback"}});
 }
 
+void add_failover_fields(std::vector<SettingField>& fields, Settings& settings) {
+  hosts::FenceAgent& agent = settings.fence_agent;
+  fields.insert(fields.end(),
+                {{"pool.standby", &settings.is_standby, "--standby", kPoolScope,
+                  "Wait, and serve a native pool once no other pool process can be serving it"},
+                 {"pool.fence_command", &agent.command, "--fence-command", kPoolScope | kNodeScope,
+                  "A Pacemaker fence agent, which powers off the silent hosts of a native pool"},
+                 {"pool.fence_parameters", &agent.parameters},
+                 {"pool.fence_host_map", &agent.host_map},
+                 {"pool.fence_timeout", &agent.timeout}});
+}
+
 void add_node_fields(std::vector<SettingField>& fields, Settings& settings) {
   constexpr unsigned kScopes = kUpScope | kNodeScope;
   fields.insert(
@@ -136,6 +148,7 @@ std::vector<SettingField> list_setting_fields(Settings& settings) {
   std::vector<SettingField> fields;
   add_pool_fields(fields, settings);
   add_transport_fields(fields, settings);
+  add_failover_fields(fields, settings);
   add_node_fields(fields, settings);
   return fields;
 }
@@ -209,6 +222,9 @@ Status validate_settings(const Settings& settings) {
   RACKPOOL_TRY(check_address("pool.listen", settings.listen_address, ""));
   RACKPOOL_TRY(check_address("pool.address", settings.pool_address, ""));
   RACKPOOL_TRY(check_address("metrics.listen", settings.metrics_address, kMetricsDisabled));
+  RACKPOOL_TRY(settings.fence_agent.validate_settings());
+  if (settings.is_standby && !settings.is_native())
+    return make_error(ErrorCode::invalid_argument, "--standby needs --transport native");
   return validate_cache_bytes("node.cache_size", settings.cache_bytes);
 }
 

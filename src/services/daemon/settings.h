@@ -9,6 +9,7 @@
 
 #include "rackpool/pool.h"
 #include "rackpool/result.h"
+#include "services/hosts/fence_agent.h"
 #include "services/registry/client_options.h"
 #include "services/snapshotter/options.h"
 
@@ -29,6 +30,8 @@ struct Settings {
   std::uint32_t pool_thread_count = 0;
   std::string pool_address;
   std::filesystem::path credentials_directory;
+  bool is_standby = false;
+  hosts::FenceAgent fence_agent;
 
   std::uint32_t node_id = 0;
   std::uint64_t cache_bytes = std::uint64_t{1} << 20;

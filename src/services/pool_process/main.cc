@@ -10,8 +10,11 @@
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
-#include "core/fabric/native/mailbox_server.h"
+#include "core/fabric/pool_file/pool_file.h"
 #include "rackpool/pool.h"
+#include "services/daemon/layout.h"
+#include "services/daemon/settings.h"
+#include "services/pool_process/native_service.h"
 #include "services/pool_process/pool_server.h"
 
 namespace rackpool::tcp {
@@ -28,15 +31,14 @@ void raise_limits() {
   if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceValue;
 }
 
+// `rackpool pool` passes the rack's link to its pool, and has saved the settings in that rack.
 Status serve_mailboxes(const std::filesystem::path& pool_file, const sigset_t& stop_signals) {
-  RACKPOOL_ASSIGN(server,
-                  native::open_system_host(pool_file).and_then(native::MailboxServer::start));
-  std::cout << "listening on mailboxes\n" << std::flush;
-  constexpr timespec kCheckInterval{.tv_sec = 1, .tv_nsec = 0};
-  while (sigtimedwait(&stop_signals, nullptr, &kCheckInterval) < 0) {
-    RACKPOOL_TRY(server->check_pool());
-  }
-  return server->shut_down();
+  const std::filesystem::path settings_file =
+      daemon::RackLayout{pool_file.parent_path()}.get_pool_process().get_settings_file();
+  RACKPOOL_ASSIGN(settings, ::access(settings_file.c_str(), F_OK) == 0
+                                ? daemon::load_settings(settings_file)
+                                : daemon::Settings());
+  return native::serve_pool(pool_file, settings.is_standby, settings.fence_agent, stop_signals);
 }
 
 Status serve_until_signal(const PoolServerOptions& options) {

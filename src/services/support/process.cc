@@ -16,6 +16,8 @@ Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                             const SpawnOptions& options) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
+  if (options.input_descriptor >= 0)
+    ::posix_spawn_file_actions_adddup2(&actions, options.input_descriptor, STDIN_FILENO);
   // The copies lie above every target number, so that no dup2 overwrites a later source.
   const int descriptor_end = kFirstInheritedDescriptor + options.descriptors.size();
   std::vector<FileDescriptor> copies;

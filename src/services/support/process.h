@@ -18,6 +18,8 @@ struct SpawnOptions {
   bool is_detached = false;
   // The child has these from kFirstInheritedDescriptor on, and no others but its standard streams.
   std::vector<int> descriptors;
+  // Unless it is negative, the child's standard input.
+  int input_descriptor = -1;
 };
 
 // Searches $PATH for `arguments[0]`. The child starts with no signal blocked or ignored.

@@ -1,17 +1,17 @@
 // rackpool fence.
 
 #include <algorithm>
+#include <iostream>
+#include <thread>
 
-#include "core/page_cache/page_pins.h"
-#include "rackpool/node.h"
 #include "rackpool/pool.h"
+#include "services/hosts/host_pins.h"
 #include "services/mount/dax/device_mapper.h"
 #include "tools/cli/command.h"
 
 namespace rackpool::cli {
 namespace {
 
-// Joining as the node keeps any successor from pinning during the release.
 Status release_node_pins(Inspector& inspector, const GlobalOptions& options) {
   RACKPOOL_ASSIGN(status, inspector.get_status());
   const auto entry = std::ranges::find(status.nodes, options.node_id, &NodeStatus::id);
@@ -21,15 +21,33 @@ Status release_node_pins(Inspector& inspector, const GlobalOptions& options) {
     if (!names.empty())
       return make_error(ErrorCode::conflict, "the node's layers are still mounted on this host");
   }
-  RACKPOOL_ASSIGN(node, Node::join({.location = {.rack_directory = options.rack_directory},
-                                    .node_id = options.node_id}));
-  RACKPOOL_ASSIGN(session, node.open_session());
-  return page_cache::release_pins(session, std::nullopt);
+  RACKPOOL_ASSIGN(pins, hosts::HostPins::open(options.rack_directory / "pool"));
+  return pins.release_node_pins(options.node_id);
+}
+
+// The pool process ends the host's quarantines and pins, and a standby may have to start first.
+Status wait_for_host_release(Inspector& inspector, const std::string& host_name) {
+  const auto is_held = [&](const NodeStatus& node) {
+    return ::strcasecmp(node.host.c_str(), host_name.c_str()) == 0 &&
+           (!node.is_revoked || node.is_quarantined || node.pinned_bytes != 0);
+  };
+  for (const auto start_time = std::chrono::steady_clock::now();;) {
+    RACKPOOL_ASSIGN(status, inspector.get_status());
+    if (std::ranges::none_of(status.nodes, is_held)) return {};
+    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+    if (elapsed > status.options.lease_duration * (status.server_host.empty() ? 1 : 3)) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  std::cout << "Host " << host_name << " is recorded as off. Its quarantines and pins end as soon "
+            << "as a pool process serves the pool\n";
+  return {};
 }
 
 class FenceCommand : public Command {
  public:
   void add_options(CLI::App& parser) override {
+    parser.add_option("--host", host_name_, "End every quarantine, pin and claim of this host")
+        ->type_name("NAME");
     parser.add_flag("--pool-process", is_pool_process_,
                     "The host is that of the pool process, which may then start on any host");
     parser.footer(
@@ -38,10 +56,16 @@ class FenceCommand : public Command {
   }
 
   Result<int> run_command(const GlobalOptions& options) override {
-    if (options.has_explicit_node == is_pool_process_) {
-      return make_error(ErrorCode::invalid_argument, "fence needs either --node or --pool-process");
+    if (int{options.has_explicit_node} + int{is_pool_process_} + int{!host_name_.empty()} != 1) {
+      return make_error(ErrorCode::invalid_argument,
+                        "fence needs --host, or else either --node or --pool-process");
     }
     RACKPOOL_ASSIGN(inspector, Inspector::open({.rack_directory = options.rack_directory}));
+    if (!host_name_.empty()) {
+      RACKPOOL_TRY(inspector.confirm_host_fence(host_name_));
+      RACKPOOL_TRY(wait_for_host_release(inspector, host_name_));
+      return 0;
+    }
     RACKPOOL_TRY(
         inspector.confirm_fence(is_pool_process_ ? std::nullopt : std::optional(options.node_id)));
     if (!is_pool_process_) RACKPOOL_TRY(release_node_pins(inspector, options));
@@ -49,6 +73,7 @@ class FenceCommand : public Command {
   }
 
  private:
+  std::string host_name_;
   bool is_pool_process_ = false;
 };
 

@@ -26,6 +26,10 @@ void SettingsOptions::add_options(CLI::App& parser, daemon::SettingScope scope) 
     const auto store_text = [this, key = field.key](const std::string& text) {
       text_by_key_[key] = text;
     };
+    if (std::holds_alternative<bool*>(field.target)) {
+      parser.add_flag_callback(field.flag, [=] { store_text("true"); }, field.description);
+      continue;
+    }
     parser.add_option_function<std::string>(field.flag, store_text, field.description)
         ->type_name(field.get_type_name());
   }
@@ -43,6 +47,8 @@ Result<daemon::Settings> SettingsOptions::load_settings() const {
       return make_error(status.error().code, concatenate(field.flag, ": ", status.error().message));
     }
   }
+  if (settings.is_standby && !settings.explicit_keys.contains("pool.transport"))
+    settings.transport = daemon::Transport::native;
   RACKPOOL_TRY(daemon::validate_settings(settings));
   return std::move(settings);
 }

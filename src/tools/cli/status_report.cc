@@ -1,8 +1,10 @@
 #include "tools/cli/status_report.h"
 
 #include <fmt/format.h>
+#include <sys/utsname.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "core/base/units.h"
 #include "services/daemon/pool_status.h"
@@ -20,12 +22,21 @@ Json get_process_id_json(const daemon::ProcessLayout& layout) {
   return pid ? Json(*pid) : Json();
 }
 
+// Only a native pool records the hosts of other machines.
+Json get_host_json(const std::string& recorded_host, const daemon::ProcessLayout& layout) {
+  if (!recorded_host.empty()) return recorded_host;
+  utsname names{};
+  const bool is_local = ::access(layout.directory.c_str(), F_OK) == 0 && ::uname(&names) == 0;
+  return is_local ? Json(names.nodename) : Json();
+}
+
 Json make_node_json(const daemon::RackLayout& rack, const NodeStatus& node) {
   const daemon::ProcessLayout layout = rack.get_node(node.id);
   const bool is_local = ::access(layout.directory.c_str(), F_OK) == 0;
   const Result<std::string> metrics_address = daemon::read_file(layout.get_metrics_address_file());
   return {{"id", node.id},
           {"state", daemon::get_state_name(node.state)},
+          {"host", get_host_json(node.host, layout)},
           {"incarnation", node.incarnation},
           {"pid", get_process_id_json(layout)},
           {"snapshotter_socket", is_local ? Json(layout.get_snapshotter_socket()) : Json()},
@@ -59,6 +70,7 @@ Json make_pool_json(const daemon::RackLayout& rack, const PoolStatus& status) {
           {"epoch", status.epoch},
           {"safe_epoch", status.safe_epoch},
           {"pid", get_process_id_json(rack.get_pool_process())},
+          {"host", status.server_host.empty() ? Json() : Json(status.server_host)},
           {"node_count", options.node_count},
           {"index_capacity", options.index_capacity},
           {"segment_bytes", options.segment_bytes},
@@ -91,6 +103,25 @@ std::string describe_grace_period(const PoolStatus& status, const daemon::PoolTo
   return text;
 }
 
+// With no pool process, no node is live and none gets quarantined.
+std::vector<TableRow> describe_hosts(const PoolStatus& status, const daemon::PoolTotals& totals) {
+  std::set<std::string> hosts;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.is_quarantined || node.quarantined_bytes != 0) hosts.insert(node.host);
+  }
+  if (totals.get_node_count(NodeState::live) == 0 && totals.get_node_count(NodeState::fenced) != 0)
+    hosts.insert(status.server_host);
+  hosts.erase("");
+  std::vector<TableRow> rows{
+      {"Pool process:", status.server_host.empty() ? "none" : "on host " + status.server_host}};
+  for (const std::string& host : hosts) {
+    rows.push_back({"Waiting:", fmt::format("for host {0}; if it has failed, power it off and run "
+                                            "'rackpool fence --host {0}'",
+                                            host)});
+  }
+  return rows;
+}
+
 }  // namespace
 
 std::string format_pool_summary(const PoolStatus& status) {
@@ -102,24 +133,26 @@ std::string format_pool_summary(const PoolStatus& status) {
           ? fmt::format(", {} pinned, {} quarantined", format_size(status.pinned_bytes),
                         format_size(totals.quarantined_bytes))
           : "";
-  return format_table(
-      {{"Nodes:",
-        fmt::format("{} live, {} fenced, {} absent", totals.get_node_count(NodeState::live),
-                    totals.get_node_count(NodeState::fenced),
-                    totals.get_node_count(NodeState::absent))},
-       {"Pool:", fmt::format("{} of {} used ({}), {} awaiting reclamation{}",
-                             format_size(used_bytes), format_size(status.capacity_bytes),
-                             format_percentage(used_bytes, status.capacity_bytes),
-                             format_size(status.pending_reclaim_bytes), quarantine)},
-       {"Contents:",
-        fmt::format("{} of values, {} of pages, page hit ratio {}", format_size(totals.value_bytes),
-                    format_size(totals.page_bytes),
-                    format_percentage(totals.page_hit_count,
-                                      totals.page_hit_count + totals.page_miss_count))},
-       {"Leases:", fmt::format("renew deadline {}, lease duration {}",
-                               format_duration(status.options.renew_deadline),
-                               format_duration(status.options.lease_duration))},
-       {"Grace period:", describe_grace_period(status, totals)}});
+  std::vector<TableRow> rows{
+      {"Nodes:",
+       fmt::format("{} live, {} fenced, {} absent", totals.get_node_count(NodeState::live),
+                   totals.get_node_count(NodeState::fenced),
+                   totals.get_node_count(NodeState::absent))},
+      {"Pool:", fmt::format("{} of {} used ({}), {} awaiting reclamation{}",
+                            format_size(used_bytes), format_size(status.capacity_bytes),
+                            format_percentage(used_bytes, status.capacity_bytes),
+                            format_size(status.pending_reclaim_bytes), quarantine)},
+      {"Contents:", fmt::format("{} of values, {} of pages, page hit ratio {}",
+                                format_size(totals.value_bytes), format_size(totals.page_bytes),
+                                format_percentage(totals.page_hit_count,
+                                                  totals.page_hit_count + totals.page_miss_count))},
+      {"Leases:", fmt::format("renew deadline {}, lease duration {}",
+                              format_duration(status.options.renew_deadline),
+                              format_duration(status.options.lease_duration))},
+      {"Grace period:", describe_grace_period(status, totals)}};
+  if (status.options.is_native)
+    std::ranges::move(describe_hosts(status, totals), std::back_inserter(rows));
+  return format_table(rows);
 }
 
 std::string format_node_table(const daemon::RackLayout& rack, std::span<const NodeStatus> nodes) {

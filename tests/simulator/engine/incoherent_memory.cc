@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/fabric/native/host_table.h"
 #include "simulator/engine/simulated_pool.h"
 
 namespace rackpool::simulation {
@@ -70,6 +71,7 @@ class IncoherentMemory::SimulatedHost final : public native::Host {
 
   [[nodiscard]] const Geometry& get_geometry() const override { return memory_.geometry_; }
   [[nodiscard]] native::HostId get_id() const override { return id_; }
+  [[nodiscard]] std::string get_name() const override { return std::to_string(id_.machine - 1); }
   [[nodiscard]] Runtime& get_runtime() const override { return runtime_; }
 
   Result<std::unique_ptr<native::Mapping>> map_pool(Incarnation incarnation) override {
@@ -79,8 +81,9 @@ class IncoherentMemory::SimulatedHost final : public native::Host {
     return std::make_unique<SimulatedMapping>(memory_, host_, process_, incarnation, false);
   }
   [[nodiscard]] bool is_locked(Incarnation incarnation) const override {
-    return has_mapping(
-        [&](const SimulatedMapping& other) { return other.incarnation == incarnation; });
+    return has_mapping([&](const SimulatedMapping& other) {
+      return (other.is_server ? native::kServerLock : other.incarnation) == incarnation;
+    });
   }
   Result<std::unique_ptr<native::Mapping>> map_pool_for_server() override {
     if (has_mapping([](const SimulatedMapping& other) { return other.is_server; })) {
@@ -154,6 +157,32 @@ void IncoherentMemory::crash_host(std::size_t host_index) {
   host = {.boot_count = host.boot_count + 1};
 }
 
+void IncoherentMemory::set_host_frozen(std::size_t host_index, bool is_frozen) {
+  for (Process* process : hosts_[host_index].processes)
+    is_frozen ? void(process->is_paused = true) : scheduler_.resume_process(*process);
+}
+
+void IncoherentMemory::remove_device(std::size_t host_index, const Process& survivor) {
+  HostState& host = hosts_[host_index];
+  for (Process* process : host.processes) {
+    if (process != &survivor) kill_process(*process);
+  }
+  host.loss_time = time_;
+  if (random_.draw_percent(50)) host.word_after_loss = random_.draw_percent(50) ? 0 : kAllOnes;
+}
+
+bool IncoherentMemory::has_fence_target(std::size_t host_index) const {
+  using native::HostRecord;
+  for (std::size_t index = 0;; ++index) {
+    const std::uint64_t record = layout_.get_host_record(index);
+    if (get_word(record + offsetof(HostRecord, gate)) == 0) return false;
+    if (get_word(record + offsetof(HostRecord, id.machine)) == host_index + 1 &&
+        get_word(record + offsetof(HostRecord, fence_target)) != 0) {
+      return true;
+    }
+  }
+}
+
 void IncoherentMemory::store_wild_line() {
   for (SimulatedMapping* mapping : mappings_) {
     const std::set<std::uint64_t>& lines = mapping->writable_lines;
@@ -200,6 +229,7 @@ void IncoherentMemory::take_step(std::uint32_t site, const SimulatedMapping& map
 
 void IncoherentMemory::land_word(HostState& host, Incarnation writer, std::uint64_t position,
                                  std::uint64_t value) {
+  if (host.loss_time) return;
   if (get_word(position) != value) {
     RACKPOOL_TRACE(recorder_, "  ", format_hex(position), " = ", format_hex(value));
     observer_(writer, position, value);
@@ -276,6 +306,11 @@ IncoherentMemory::Line IncoherentMemory::load_line(HostState& host, std::uint64_
   }
   CachedLine& cached = host.lines[line_index];
   if (!cached.is_present || random_.draw_percent(2)) cached = {time_, true};
+  cached.fill_time = std::min(cached.fill_time, host.loss_time.value_or(kAllOnes));
+  if (Line line{}; host.word_after_loss) {
+    line.fill(*host.word_after_loss);
+    return line;
+  }
   if (const auto changes = history_.find(line_index); changes != history_.end()) {
     const auto change = std::ranges::upper_bound(changes->second, cached.fill_time, {},
                                                  &std::pair<std::uint64_t, Line>::first);

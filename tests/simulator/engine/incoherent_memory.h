@@ -42,6 +42,12 @@ class IncoherentMemory {
   void kill_process(Process& process);
   // Kills the host's processes, loses a random part of their stores, and starts a new boot.
   void crash_host(std::size_t host_index);
+  void set_host_frozen(std::size_t host_index, bool is_frozen);
+  // Until the host's next boot, its stores are dropped, and its loads return zeros, all-ones or the
+  // device's present contents. Of its processes, only `survivor` runs on.
+  void remove_device(std::size_t host_index, const Process& survivor);
+  // Whether the device shows that the host may be powering another one off.
+  [[nodiscard]] bool has_fence_target(std::size_t host_index) const;
   // An ordinary store to a random line that a node's page tables allow.
   void store_wild_line();
   void write_back_random_line();
@@ -71,6 +77,9 @@ class IncoherentMemory {
     std::unordered_map<std::uint64_t, CachedLine> lines;
     std::map<std::uint64_t, DirtyLine> dirty_lines;
     std::vector<Process*> processes;
+    // Set once the host has lost the device.
+    std::optional<std::uint64_t> loss_time;
+    std::optional<std::uint64_t> word_after_loss;
   };
   struct BufferedWord {
     const SimulatedMapping* mapping;

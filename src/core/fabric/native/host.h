@@ -10,6 +10,10 @@
 
 namespace rackpool::native {
 
+// File locks with numbers that no incarnation has. A mapping for the server holds the first.
+inline constexpr Incarnation kServerLock{1};
+inline constexpr Incarnation kFencerLock{2};
+
 // A process's view of the whole pool file. Thread-safe.
 class Mapping {
  public:
@@ -41,6 +45,7 @@ class Host {
 
   [[nodiscard]] virtual const Geometry& get_geometry() const = 0;
   [[nodiscard]] virtual HostId get_id() const = 0;
+  [[nodiscard]] virtual std::string get_name() const = 0;
   [[nodiscard]] virtual Runtime& get_runtime() const = 0;
   // Returns a read-only mapping. It holds the file lock of `incarnation`, unless that is none.
   // Fails with `conflict` if a process of this host holds that lock, and with `corrupt` if the pool

@@ -1,7 +1,6 @@
 #include "core/fabric/native/mailbox_server.h"
 
 #include "core/base/errors.h"
-#include "core/fabric/native/server_claim.h"
 
 namespace rackpool::native {
 namespace {
@@ -32,10 +31,10 @@ constexpr Duration kQuarantineCheckInterval = 50ms;
 }  // namespace
 
 MailboxServer::MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
-                             const HostId& host)
+                             const ServerClaim& claim)
     : fabric_(std::move(fabric)),
       mapping_(std::move(mapping)),
-      host_(host),
+      claim_(claim),
       layout_(fabric_->get_layout()),
       device_(mapping_->for_loads + layout_.address_space, fabric_->get_geometry()),
       log_(*mapping_, layout_),
@@ -43,26 +42,20 @@ MailboxServer::MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_p
               to_integer(fabric_->get_geometry().get_end_offset())}),
       clients_(fabric_->get_geometry().port_count),
       server_(fabric_->get_runtime()),
-      quarantine_monitor_(fabric_->get_runtime()) {}
+      host_monitor_(fabric_->get_runtime()) {}
 
 Result<std::unique_ptr<MailboxServer>> MailboxServer::start(const std::shared_ptr<Host>& host) {
   RACKPOOL_ASSIGN(fabric, NativeFabric::open(host));
   RACKPOOL_ASSIGN(mapping, host->map_pool_for_server());
-  const ServerClaim claim(*mapping, fabric->get_layout(), host->get_id());
-  if (!claim.try_acquire()) {
-    return make_error(
-        ErrorCode::conflict,
-        "a pool process on another host may still serve the pool. Stop it, or cut its "
-        "host off and run 'rackpool fence --pool-process'");
-  }
+  RACKPOOL_ASSIGN(claim, ServerClaim::acquire(*host, fabric->get_host_table(), *mapping));
   std::unique_ptr<MailboxServer> server(
-      new MailboxServer(std::move(fabric), std::move(mapping), host->get_id()));
+      new MailboxServer(std::move(fabric), std::move(mapping), claim));
   MailboxServer& self = *server;
   self.recover_state();
   self.server_.start("pool-mailboxes", ThreadPriority::mailbox_server,
                      [&self] { return self.serve_round(); });
-  self.quarantine_monitor_.start("pool-quarantine", ThreadPriority::normal, [&self] {
-    self.fabric_->release_unmapped_incarnations();
+  self.host_monitor_.start("pool-host", ThreadPriority::recovery, [&self] {
+    self.fabric_->maintain_host(/*is_server=*/true);
     return kQuarantineCheckInterval;
   });
   return server;
@@ -71,14 +64,16 @@ Result<std::unique_ptr<MailboxServer>> MailboxServer::start(const std::shared_pt
 Status MailboxServer::check_pool() const {
   const std::byte* const pool_id = mapping_->for_loads + offsetof(PoolHeader, geometry.pool_id);
   invalidate_range(pool_id, kWordBytes);
-  if (load_cached_word(pool_id) == device_.get_geometry().pool_id) return {};
-  return make_error(ErrorCode::corrupt, "the pool was overwritten or has lost its memory");
+  if (load_cached_word(pool_id) != device_.get_geometry().pool_id)
+    return make_error(ErrorCode::corrupt, "the pool was overwritten or has lost its memory");
+  if (claim_.is_held()) return {};
+  return make_error(ErrorCode::fenced, "this pool process was declared dead while it was running");
 }
 
 Status MailboxServer::shut_down() {
-  quarantine_monitor_.stop();
-  server_.stop();
-  ServerClaim(*mapping_, layout_, host_).release();
+  host_monitor_.stop();
+  stop_serving();
+  claim_.release();
   return mapping_->persist();
 }
 
@@ -152,7 +147,7 @@ Duration MailboxServer::serve_round() {
 }
 
 void MailboxServer::select_ports(bool should_poll_all) {
-  ++poll_count_;
+  published_poll_count_.store(++poll_count_, std::memory_order_relaxed);
   std::erase_if(active_ids_, [this](NodeId id) {
     Client& client = clients_[to_integer(id)];
     if (client.last_active_poll < poll_count_) client.last_active_poll = 0;

@@ -6,6 +6,7 @@
 #include "core/base/worker.h"
 #include "core/fabric/native/native_fabric.h"
 #include "core/fabric/native/round.h"
+#include "core/fabric/native/server_claim.h"
 
 namespace rackpool::native {
 
@@ -16,8 +17,12 @@ class MailboxServer {
   [[nodiscard]] static Result<std::unique_ptr<MailboxServer>> start(
       const std::shared_ptr<Host>& host);
 
-  // Fails with `corrupt` once the pool's file was truncated or overwritten.
+  // Fails with `corrupt` once the pool's file was truncated or overwritten, and with `fenced` once
+  // an operator has declared this process dead.
   [[nodiscard]] Status check_pool() const;
+  // Increases unless the serving thread hangs.
+  [[nodiscard]] std::uint64_t get_poll_count() const { return published_poll_count_.load(); }
+  void stop_serving() { server_.stop(); }
   // Stops serving, and lets any host start the next pool process.
   [[nodiscard]] Status shut_down();
 
@@ -40,7 +45,7 @@ class MailboxServer {
   };
 
   MailboxServer(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Mapping> mapping,
-                const HostId& host);
+                const ServerClaim& claim);
 
   void recover_state();
   // Returns how long to sleep before the next one.
@@ -64,7 +69,7 @@ class MailboxServer {
 
   std::shared_ptr<NativeFabric> fabric_;
   std::unique_ptr<Mapping> mapping_;
-  HostId host_;
+  ServerClaim claim_;
   const MailboxLayout& layout_;
   Device device_;
   RedoLog log_;
@@ -73,6 +78,7 @@ class MailboxServer {
   std::array<std::uint64_t, kHostRequestLineCount> served_nonces_{};
 
   std::uint64_t poll_count_ = 0;
+  std::atomic<std::uint64_t> published_poll_count_{0};
   std::uint64_t round_count_ = 0;
   // Set while no request has arrived since then.
   std::optional<TimePoint> idle_start_;
@@ -84,7 +90,7 @@ class MailboxServer {
   std::vector<Response> responses_;
 
   Worker server_;
-  Worker quarantine_monitor_;
+  Worker host_monitor_;
 };
 
 }  // namespace rackpool::native

@@ -23,6 +23,8 @@ struct HostId {
   [[nodiscard]] bool can_confirm(const HostId& other) const {
     return boot == other.boot ? inode == other.inode : machine == other.machine;
   }
+  // Identifies the host in the pin table. Never zero.
+  [[nodiscard]] std::uint64_t get_pin_token() const { return machine | 1; }
   friend bool operator==(const HostId&, const HostId&) = default;
 };
 
@@ -107,8 +109,14 @@ struct MailboxLayout : PoolFileLayout {
   static constexpr std::uint64_t kRingBytes = kRingLineCount * kLineBytes;
   static constexpr std::uint64_t kPageBytes = 4096;
   static constexpr std::uint64_t kLogBytes = 128 << 10;
+  static constexpr std::uint64_t kMaxHostCount = 2048;
+  static constexpr std::uint64_t kHostRecordBytes = 256;
+  static constexpr std::uint64_t kHeartbeatsOffset = 256 << 10;
+  static_assert(kPageBytes + kHeartbeatsOffset + 2 * kMaxNodeCount * kWordBytes +
+                    kMaxHostCount * (kWordBytes + kHostRecordBytes) <=
+                sizeof(LineQueues));
   static_assert(2 * kRingBytes <= sizeof(ThreadTable));
-  static_assert(3 * kPageBytes + kLogBytes <= sizeof(LineQueues));
+  static_assert(3 * kPageBytes + kLogBytes <= kHeartbeatsOffset);
 
   using PoolFileLayout::PoolFileLayout;
 
@@ -119,12 +127,21 @@ struct MailboxLayout : PoolFileLayout {
   [[nodiscard]] std::uint64_t get_response(NodeId node_id, std::uint64_t sequence) const {
     return get_request(node_id, sequence) + kRingBytes;
   }
+  [[nodiscard]] std::uint64_t get_host_record(std::size_t index) const {
+    return departures + kMaxNodeCount * kWordBytes + index * kHostRecordBytes;
+  }
 
   std::uint64_t host_requests = round_up(line_queues, kPageBytes);
+  std::uint64_t standby_heartbeat = host_requests + kHostRequestLineCount * kLineBytes;
   std::uint64_t server_claim = host_requests + kPageBytes;
+  std::uint64_t version_one_claim = server_claim + 2 * kLineBytes;
   std::uint64_t log = server_claim + kPageBytes;
   // Its first word counts the rounds.
   std::uint64_t log_header = log + kLineBytes;
+  // See host_table.h.
+  std::uint64_t heartbeats = host_requests + kHeartbeatsOffset;
+  std::uint64_t node_hosts = heartbeats + kMaxHostCount * kWordBytes;
+  std::uint64_t departures = node_hosts + kMaxNodeCount * kWordBytes;
 };
 
 // A message is one line that ends with its checksum. The parts of a non-temporal store can arrive

@@ -1,5 +1,7 @@
 #include "core/fabric/native/native_fabric.h"
 
+#include <strings.h>
+
 #include "core/base/backoff.h"
 #include "core/base/errors.h"
 #include "core/fabric/native/native_link.h"
@@ -20,19 +22,21 @@ bool is_released(const PortWord& port, Incarnation incarnation) {
 
 }  // namespace
 
-NativeFabric::NativeFabric(std::shared_ptr<Host> host, std::unique_ptr<Mapping> mapping)
-    : host_(std::move(host)),
+NativeFabric::NativeFabric(Role role, std::shared_ptr<Host> host, std::unique_ptr<Mapping> mapping)
+    : role_(role),
+      host_(std::move(host)),
       mapping_(std::move(mapping)),
       layout_(host_->get_geometry()),
       device_(mapping_->for_loads + layout_.address_space, host_->get_geometry()) {}
 
-Result<std::shared_ptr<NativeFabric>> NativeFabric::open(std::shared_ptr<Host> host) {
+Result<std::shared_ptr<NativeFabric>> NativeFabric::open_as(Role role, std::shared_ptr<Host> host) {
   RACKPOOL_ASSIGN(mapping, host->map_pool(Incarnation::none));
-  if (!mapping->set_writable(MailboxLayout(host->get_geometry()).host_requests,
-                             MailboxLayout::kPageBytes, true)) {
+  const MailboxLayout layout(host->get_geometry());
+  if (!mapping->set_writable(layout.host_requests, MailboxLayout::kPageBytes, true) ||
+      !mapping->set_writable(layout.heartbeats, layout.node_hosts - layout.heartbeats, true)) {
     return make_system_error("cannot map the pool's request lines");
   }
-  return std::shared_ptr<NativeFabric>(new NativeFabric(std::move(host), std::move(mapping)));
+  return std::shared_ptr<NativeFabric>(new NativeFabric(role, std::move(host), std::move(mapping)));
 }
 
 template <typename Line>
@@ -48,6 +52,15 @@ PortLine NativeFabric::load_port_line(NodeId node_id) const {
   return load_lines<PortLine>(Geometry::get_port_offset(node_id), 1).front();
 }
 
+std::vector<PortLine> NativeFabric::load_port_lines() const {
+  return load_lines<PortLine>(PoolOffset{0}, get_geometry().port_count);
+}
+
+std::uint64_t NativeFabric::load_word(std::uint64_t position) const {
+  invalidate_range(mapping_->for_loads + position, kWordBytes);
+  return load_cached_word(mapping_->for_loads + position);
+}
+
 // The pool process writes an incarnation's host before its port word, and an incarnation takes its
 // lock before it attaches. So both are read after the port word. If the host is already that of a
 // successor, the incarnation is released anyway.
@@ -58,14 +71,16 @@ bool NativeFabric::is_unmapped(const PortLine& line) const {
          (!host_->is_locked(incarnation) || RACKPOOL_MUTANT(confirm_while_mapped));
 }
 
-bool NativeFabric::is_served_by_this_host() const {
-  return ServerClaim(*mapping_, layout_, host_->get_id()).is_held();
+// The host's record is read after the host, which was registered before it attached.
+bool NativeFabric::is_on_fenced_host(const PortLine& line) const {
+  const HostId id = load_port_line(get_node_id(line.get_port().incarnation)).host;
+  const std::vector<HostEntry> hosts = host_table_.load_hosts();
+  const HostEntry* const host = find_host(hosts, id);
+  return host != nullptr && host->is_off();
 }
 
 Status NativeFabric::check_pool() const {
-  const std::byte* const pool_id = mapping_->for_loads + offsetof(PoolHeader, geometry.pool_id);
-  invalidate_range(pool_id, kWordBytes);
-  if (load_cached_word(pool_id) == get_geometry().pool_id) return {};
+  if (load_word(offsetof(PoolHeader, geometry.pool_id)) == get_geometry().pool_id) return {};
   return make_error(ErrorCode::corrupt, "the pool was overwritten or has lost its memory");
 }
 
@@ -76,9 +91,12 @@ Result<PortLine> NativeFabric::send_request(
   const TimePoint deadline = runtime.get_time() + timeout;
   Backoff backoff(runtime, 200us, 20ms);
   request.host = host_->get_id();
+  bool is_repetition = false;
   do {
     // A new pool in the same memory uses the same incarnations.
     RACKPOOL_TRY(check_pool());
+    // A process that waits for a missing pool process has no other thread that does this.
+    if (std::exchange(is_repetition, true)) host_table_.store_heartbeat(host_table_.load_hosts());
     request.nonce = runtime.get_random();
     {
       const ProtectionKeyScope scope(mapping_->protection_key);
@@ -101,8 +119,7 @@ Status NativeFabric::send_release(Incarnation incarnation, Duration timeout) con
   return {};
 }
 
-Status NativeFabric::release_incarnations(std::span<const Incarnation> incarnations,
-                                          Duration timeout) const {
+void NativeFabric::flush_incarnations(std::span<const Incarnation> incarnations) const {
   const Geometry& geometry = get_geometry();
   const std::uint64_t segment_bytes = geometry.get_segment_bytes();
   const auto permission_lines = load_lines<std::array<std::uint64_t, kWordsPerLine>>(
@@ -124,33 +141,70 @@ Status NativeFabric::release_incarnations(std::span<const Incarnation> incarnati
                   MailboxLayout::kRingBytes);
     }
   });
+}
+
+Status NativeFabric::release_incarnations(std::span<const Incarnation> incarnations) const {
+  flush_incarnations(incarnations);
   for (const Incarnation incarnation : incarnations)
-    RACKPOOL_TRY(send_release(incarnation, timeout));
+    RACKPOOL_TRY(send_release(incarnation, kRequestTimeout));
   return {};
 }
 
-void NativeFabric::release_own_incarnation(Incarnation incarnation) const {
+void NativeFabric::release_own_incarnation(Incarnation incarnation, bool has_left) {
   const PortWord port = load_port_line(get_node_id(incarnation)).get_port();
-  if (is_released(port, incarnation)) return;
+  const Departure departure{to_integer(incarnation), has_left ? 1U : 0U};
+  if (RACKPOOL_MUTANT(depart_before_flush)) {
+    host_table_.store_departure(departure);
+    get_runtime().sleep_for(3ms);
+  }
+  if (!is_released(port, incarnation)) flush_incarnations({&incarnation, 1});
+  if (port.incarnation == incarnation) host_table_.store_departure(departure);
   // Only a revocation shows that a pool process has been serving.
-  std::ignore =
-      release_incarnations({&incarnation, 1}, port.is_quarantined ? kRequestTimeout : 100ms);
+  if (!is_released(port, incarnation))
+    std::ignore = send_release(incarnation, port.is_quarantined ? kRequestTimeout : 100ms);
 }
 
 void NativeFabric::release_unmapped_incarnations() const {
   std::vector<Incarnation> incarnations;
-  for (const PortLine& line : load_lines<PortLine>(PoolOffset{0}, get_geometry().port_count)) {
-    const PortWord port = line.get_port();
-    if (port.is_quarantined && is_unmapped(line)) incarnations.push_back(port.incarnation);
+  const std::vector<HostEntry> hosts = host_table_.load_hosts();
+  if (RACKPOOL_MUTANT(load_off_mark_before_port)) get_runtime().sleep_for(10ms);
+  const std::vector<Departure> departures = host_table_.load_departures();
+  const std::vector<PortLine> lines = load_port_lines();
+  for (std::size_t id = 0; id < lines.size(); ++id) {
+    const PortWord port = lines[id].get_port();
+    if (port.is_free()) continue;
+    const HostEntry* const host = find_host(hosts, lines[id].host);
+    const bool was_host_off = host != nullptr && host->is_off();
+    if (RACKPOOL_MUTANT(load_off_mark_before_port) && was_host_off)
+      incarnations.push_back(port.incarnation);
+    if (departures[id].incarnation == to_integer(port.incarnation) ||
+        (port.is_quarantined && is_unmapped(lines[id])) ||
+        (was_host_off && is_on_fenced_host(lines[id]))) {
+      incarnations.push_back(port.incarnation);
+    }
   }
   // The next call repeats what fails.
-  if (!incarnations.empty()) std::ignore = release_incarnations(incarnations, kRequestTimeout);
+  if (!incarnations.empty()) std::ignore = release_incarnations(incarnations);
+}
+
+void NativeFabric::maintain_host(bool is_server) {
+  if (!check_pool()) return;
+  const std::vector<HostEntry> hosts = host_table_.load_hosts();
+  host_table_.store_heartbeat(hosts);
+  if (is_server) return release_unmapped_incarnations();
+  end_dead_claims(*host_, host_table_, hosts);
+  // A pool process on this host releases them itself, and without one nobody can.
+  const auto is_other_server = [this](const HostEntry& host) {
+    return host.has_claim() && !host_->get_id().can_confirm(host.id);
+  };
+  if (std::ranges::any_of(hosts, is_other_server)) release_unmapped_incarnations();
 }
 
 Status NativeFabric::free_port(const PortLine& line) const {
   const PortWord port = line.get_port();
   if (port.is_free()) return {};
-  if (is_unmapped(line)) return release_incarnations({&port.incarnation, 1}, kRequestTimeout);
+  if (is_unmapped(line) || is_on_fenced_host(line))
+    return release_incarnations({&port.incarnation, 1});
   const NodeId node_id = get_node_id(port.incarnation);
   if (!port.is_quarantined) return make_port_conflict_error(node_id);
   return make_error(ErrorCode::conflict,
@@ -167,6 +221,7 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
   RACKPOOL_TRY(FaultState{load_port_line(node_id).faults}.check_attachable(node_id));
   RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(node_id));
   RACKPOOL_ASSIGN(mapping, host_->map_pool(incarnation));
+  RACKPOOL_ASSIGN(host_index, host_table_.register_host(/*replaces_name=*/false));
   // Read under the lock. An attach that was executed before it might already be confirmed as gone.
   const PortLine previous = load_port_line(node_id);
   if (previous.get_port().incarnation >= incarnation) return make_port_conflict_error(node_id);
@@ -191,6 +246,7 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
   if (!mapping->set_writable(layout_.get_request(node_id, 0), MailboxLayout::kRingBytes, true)) {
     return make_system_error("cannot map the node's mailbox");
   }
+  if (role_ == Role::node) host_table_.store_node_host(node_id, host_index);
   return std::make_unique<NativeLink>(shared_from_this(), std::move(mapping), incarnation,
                                       options.link_timeout);
 }
@@ -213,27 +269,50 @@ Status NativeFabric::inject_fault(NodeId node_id, LinkFault fault, Duration amou
 }
 
 bool NativeFabric::observe_change(std::uint64_t position) const {
-  const auto load_word = [&] {
-    invalidate_range(mapping_->for_loads + position, kWordBytes);
-    return load_cached_word(mapping_->for_loads + position);
-  };
-  const std::uint64_t initial = load_word();
+  const std::uint64_t initial = load_word(position);
   // The request has no effect, but a pool process logs a round for it.
   return send_request({HostRequest::Kind::attach, NodeId{0}}, kObservationTimeout,
-                      [&](const PortLine&) { return load_word() != initial; })
+                      [&](const PortLine&) { return load_word(position) != initial; })
       .has_value();
 }
 
-// The checks catch an operator's mistake where they can. A paused host passes them.
-Status NativeFabric::confirm_fence(std::optional<NodeId> node_id) {
-  if (!node_id) {
-    RACKPOOL_ASSIGN(mapping, host_->map_pool_for_server());
-    if (observe_change(layout_.log_header)) {
-      return make_error(ErrorCode::conflict, "the pool process is still running");
-    }
-    ServerClaim(*mapping, layout_, host_->get_id()).release();
-    return {};
+// The checks of these three catch an operator's mistake where they can. A paused host passes them.
+Status NativeFabric::confirm_host_fence(std::string_view host_name) {
+  const std::string name(host_name);
+  std::vector<HostEntry> hosts = host_table_.load_hosts();
+  std::erase_if(hosts, [&](const HostEntry& host) {
+    return ::strcasecmp(host.get_name().c_str(), name.c_str()) != 0;
+  });
+  if (hosts.empty()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "no host named '" + name + "' has used the pool; 'rackpool status' names them");
   }
+  for (const HostEntry& host : hosts) {
+    if (host.id.boot == host_->get_id().boot ||
+        observe_change(layout_.heartbeats + host.index * kWordBytes)) {
+      return make_error(ErrorCode::conflict, "host " + name + " is still running");
+    }
+  }
+  for (const HostEntry& host : hosts) host_table_.mark_off(host);
+  return check_pool();
+}
+
+Status NativeFabric::confirm_server_fence() {
+  RACKPOOL_ASSIGN(mapping, host_->map_pool_for_server());
+  const std::vector<HostEntry> hosts = host_table_.load_hosts();
+  if (observe_change(layout_.log_header))
+    return make_error(ErrorCode::conflict, "the pool process is still running");
+  revoke_version_one_claim(*host_, *mapping);
+  for (const HostEntry& host : hosts) {
+    if (host.has_claim())
+      host_table_.store_field(host.index, &HostRecord::claim_end_mark, ~host.claim);
+  }
+  return {};
+}
+
+Status NativeFabric::confirm_fence(std::optional<NodeId> node_id) {
+  if (!node_id) return confirm_server_fence();
   RACKPOOL_TRY(device_.check_node_id(*node_id));
   const PortWord port = load_port_line(*node_id).get_port();
   if (port.is_free()) return {};
@@ -245,7 +324,17 @@ Status NativeFabric::confirm_fence(std::optional<NodeId> node_id) {
   if (host_->is_locked(port.incarnation)) {
     return make_error(ErrorCode::conflict, name + " still has a process on this host");
   }
-  return release_incarnations({&port.incarnation, 1}, kRequestTimeout);
+  return release_incarnations({&port.incarnation, 1});
+}
+
+void NativeFabric::add_host_names(PoolStatus& status) const {
+  const std::vector<std::uint64_t> node_hosts = host_table_.load_node_hosts();
+  for (const HostEntry& host : host_table_.load_hosts()) {
+    if (host.has_claim()) status.server_host = host.get_name();
+    for (NodeStatus& node : status.nodes) {
+      if (node_hosts[to_integer(node.id)] == host.index + 1) node.host = host.get_name();
+    }
+  }
 }
 
 }  // namespace rackpool::native

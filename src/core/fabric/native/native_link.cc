@@ -18,25 +18,27 @@ NativeLink::NativeLink(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Map
       timeout_(timeout),
       mailbox_(*mapping_, layout_, fabric_->get_runtime(), incarnation, timeout,
                [this] { return is_attached(); }),
-      quarantine_monitor_(fabric_->get_runtime()) {
+      host_monitor_(fabric_->get_runtime()) {
   if (incarnation == Incarnation::none) return;
   port_word_ = device_.get_address(Geometry::get_port_offset(get_node_id(incarnation)));
   attached_word_ = PortWord{incarnation, PortState::attached}.encode();
   pool_id_word_ = port_word_ + offsetof(PortLine, pool_id);
   fault_word_ = port_word_ + offsetof(PortLine, faults);
-  // The pool process does this for its own host.
-  quarantine_monitor_.start("pool-quarantine", ThreadPriority::normal, [this]() -> Duration {
-    if (!fabric_->is_served_by_this_host()) fabric_->release_unmapped_incarnations();
-    return std::chrono::seconds(1);
+  const Duration interval = timeout > Duration::zero()
+                                ? std::min(timeout / 8, kMaxHeartbeatInterval)
+                                : kMaxHeartbeatInterval;
+  host_monitor_.start("pool-host", ThreadPriority::recovery, [this, interval] {
+    fabric_->maintain_host(/*is_server=*/false);
+    return interval;
   });
 }
 
-NativeLink::~NativeLink() { release_port(); }
+NativeLink::~NativeLink() { release_port(/*has_left=*/false); }
 
-// After a failure, another process of this host or the port's next attach releases it.
-void NativeLink::release_port() {
+void NativeLink::release_port(bool has_left) {
   mapping_->close();
-  if (incarnation_ != Incarnation::none) fabric_->release_own_incarnation(incarnation_);
+  if (incarnation_ != Incarnation::none && !is_released_.exchange(true))
+    fabric_->release_own_incarnation(incarnation_, has_left);
 }
 
 void NativeLink::detach() { mapping_->close(); }
@@ -167,7 +169,7 @@ void NativeLink::revoke(std::span<const Incarnation> incarnations) {
                                 return operation.operand != to_integer(incarnation_);
                               }).empty();
   execute_in_pool_process(operations);
-  if (includes_self && incarnation_ != Incarnation::none) release_port();
+  if (includes_self && incarnation_ != Incarnation::none) release_port(/*has_left=*/true);
 }
 
 }  // namespace rackpool::native

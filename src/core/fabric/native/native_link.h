@@ -50,7 +50,7 @@ class NativeLink final : public Link {
   void store_wild_line(const LineWrite& write);
 
  private:
-  void release_port();
+  void release_port(bool has_left);
   void wait_for_faulty_link();
   // Detaches the link unless `write` lies in its writable ranges.
   [[nodiscard]] bool check_writable(const LineWrite& write);
@@ -69,10 +69,11 @@ class NativeLink final : public Link {
   const std::byte* fault_word_;
   Device device_;
   Duration timeout_;
+  std::atomic<bool> is_released_{false};
   Mailbox mailbox_;
   // Held from a check or change of a permission word to the store or the change of the page tables.
   Mutex permission_mutex_;
-  Worker quarantine_monitor_;
+  Worker host_monitor_;
 };
 
 }  // namespace rackpool::native

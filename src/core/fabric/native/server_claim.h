@@ -1,66 +1,39 @@
-// Admits one host at a time to serve a native pool, with loads and stores only. A file lock
+// Admits one pool process at a time to serve a native pool, with loads and stores only. kServerLock
 // excludes the processes of one host from each other.
 //
-// It is the fast path of Lamport's fast mutual exclusion. A claim has no timeout, because a paused
-// pool process would resume its stores. It outlasts a killed process, so that only its host can
-// start the successor. Hosts that contend at the same moment may all lose.
+// A process stores a new token as its host's claim, and serves if it then sees no other claim. A
+// claim has no timeout, because a paused process would resume its stores. It ends when its host
+// finds the lock free, or when that host is off.
 #pragma once
 
-#include "core/fabric/native/host.h"
+#include "core/fabric/native/host_table.h"
 
 namespace rackpool::native {
 
 class ServerClaim {
  public:
-  ServerClaim(const Mapping& mapping, const MailboxLayout& layout, const HostId& host)
-      : mapping_(mapping), position_(layout.server_claim), host_(host) {}
+  // `mapping` is from `map_pool_for_server`. Fails with `conflict` while another host has a claim.
+  [[nodiscard]] static Result<ServerClaim> acquire(const Host& host, HostTable& table,
+                                                   const Mapping& mapping);
 
-  // Whether this host holds the claim.
-  [[nodiscard]] bool is_held() const { return names_this_host(Register::holder); }
-  // These two need a mapping from `map_pool_for_server`.
-  [[nodiscard]] bool try_acquire() const {
-    if (is_set(Register::holder)) return is_held();
-    // Otherwise a killed process of this host had come this far.
-    if (!names_this_host(Register::gate)) {
-      store_host(Register::candidate, host_);
-      if (is_set(Register::gate)) return false;
-      store_host(Register::gate, host_);
-    }
-    if (!names_this_host(Register::candidate) && !RACKPOOL_MUTANT(skip_claim_recheck)) return false;
-    store_host(Register::holder, host_);
-    return true;
-  }
-  // Ends the claim of whichever host holds it.
-  void release() const {
-    store_host(Register::holder, {});
-    store_host(Register::gate, {});
-  }
+  // False after an operator has wrongly fenced this host.
+  [[nodiscard]] bool is_held() const;
+  void release() const { table_->store_field(index_, &HostRecord::claim, 0); }
 
  private:
-  enum class Register : std::uint64_t { candidate, gate, holder };
+  ServerClaim(HostTable& table, std::size_t index, std::uint64_t token)
+      : table_(&table), index_(index), token_(token) {}
 
-  [[nodiscard]] const std::byte* invalidate_register(Register name) const {
-    const std::byte* const address = mapping_.for_loads + position_ + to_integer(name) * kLineBytes;
-    invalidate_range(address, kLineBytes);
-    return address;
-  }
-  // A line that is partly written names no particular host.
-  [[nodiscard]] bool is_set(Register name) const {
-    return load_cached_word(invalidate_register(name)) != 0;
-  }
-  [[nodiscard]] bool names_this_host(Register name) const {
-    const std::optional<HostId> host = load_cached_message<HostId>(invalidate_register(name));
-    return host && host_.can_confirm(*host);
-  }
-  void store_host(Register name, const HostId& host) const {
-    stream_message(mapping_.for_stores + position_ + to_integer(name) * kLineBytes,
-                   encode_message(host));
-    fence_stores();
-  }
-
-  const Mapping& mapping_;
-  std::uint64_t position_;
-  HostId host_;
+  HostTable* table_;
+  std::size_t index_;
+  std::uint64_t token_;
 };
+
+// Ends those claims of `hosts` whose process has run on `host` and is gone.
+void end_dead_claims(const Host& host, HostTable& table, std::span<const HostEntry> hosts);
+
+// A pool process of version 0.1 names its host in one line, and serves only if no other host is
+// named there. This ends such a claim, and keeps that version from serving again.
+void revoke_version_one_claim(const Host& host, const Mapping& mapping);
 
 }  // namespace rackpool::native

@@ -95,6 +95,8 @@ std::string read_first_line(const std::filesystem::path& path) {
   return line;
 }
 
+std::string read_host_name() { return read_first_line("/proc/sys/kernel/hostname"); }
+
 // Machines that were installed from one image can share their name and their machine id, so the
 // token is created on first use. It is empty if this user can neither read nor create it.
 std::string provide_host_token() {
@@ -121,10 +123,8 @@ Result<HostId> identify_host(const std::filesystem::path& path, const PoolFile& 
   if (boot_id.empty()) return make_system_error("cannot read /proc/sys/kernel/random/boot_id");
   // Without a token, this host does not recognise its earlier boots.
   const std::string token = provide_host_token();
-  return HostId{
-      hash_text((token.empty() ? boot_id : token) + read_first_line("/proc/sys/kernel/hostname"),
-                0),
-      hash_text(boot_id, 0), mix_bits(status.st_dev) ^ status.st_ino};
+  return HostId{hash_text((token.empty() ? boot_id : token) + read_host_name(), 0),
+                hash_text(boot_id, 0), mix_bits(status.st_dev) ^ status.st_ino};
 }
 
 class SystemHost final : public Host {
@@ -134,6 +134,7 @@ class SystemHost final : public Host {
 
   [[nodiscard]] const Geometry& get_geometry() const override { return file_.get_geometry(); }
   [[nodiscard]] HostId get_id() const override { return id_; }
+  [[nodiscard]] std::string get_name() const override { return read_host_name(); }
   [[nodiscard]] Runtime& get_runtime() const override { return get_system_runtime(); }
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) override {
@@ -154,6 +155,8 @@ class SystemHost final : public Host {
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
     RACKPOOL_TRY(locked_file->file.value().lock_for_pool_process());
+    if (!locked_file->file.value().try_lock_incarnation(kServerLock))
+      return make_system_error(concatenate("cannot lock pool file ", path_));
     return map_file(std::move(locked_file), PoolMapping::Access::all);
   }
 

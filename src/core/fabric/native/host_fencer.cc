@@ -1,0 +1,187 @@
+#include "core/fabric/native/host_fencer.h"
+
+#include "core/fabric/native/server_claim.h"
+
+namespace rackpool::native {
+
+using State = SilentHost::State;
+
+// It is random, so that hosts that have withdrawn for each other do not collide again.
+Duration HostFencer::draw_poll_interval() const {
+  const Duration interval = std::min(options_.silence_timeout / 32, kMaxHeartbeatInterval);
+  return interval / 2 + host_.get_runtime().get_random_duration(interval / 2);
+}
+
+std::vector<SilentHost> HostFencer::poll_hosts() {
+  table_.store_heartbeat(table_.load_hosts());
+  const std::vector<HostEntry> hosts = table_.load_hosts();
+  if (!observe_hosts(hosts)) return {};
+  end_dead_claims(host_, table_, hosts);
+  clear_abandoned_targets(hosts);
+
+  std::vector<SilentHost> silent_hosts;
+  std::optional<std::set<std::uint64_t>> holding_boots;
+  for (auto& [boot, observation] : observations_) {
+    if (is_silent(observation) && !holding_boots) holding_boots = list_holding_boots(hosts);
+    if (!is_silent(observation) || !holding_boots.value().contains(boot)) {
+      observation.quorum_age = {};
+      continue;
+    }
+    SilentHost& host =
+        silent_hosts.emplace_back(assess_host(observation.record, hosts, holding_boots.value()));
+    if (host.state == State::no_quorum) observation.quorum_age = {};
+    if (host.state != State::pending) continue;
+    if (!options_.run_agent) {
+      host.state = State::no_agent;
+    } else if (observation.quorum_age >= options_.silence_timeout / 2) {
+      try_start_agent(observation.record, holding_boots.value());
+    }
+    if (observation.has_failed_agent) host.state = State::agent_failed;
+  }
+  return silent_hosts;
+}
+
+bool HostFencer::observe_hosts(Hosts hosts) {
+  const TimePoint now = host_.get_runtime().get_time();
+  Duration max_elapsed = options_.silence_timeout / 8;
+  if (RACKPOOL_MUTANT(count_own_stall_as_silence)) max_elapsed = options_.silence_timeout;
+  const Duration elapsed = std::min(now - std::exchange(poll_time_, now), max_elapsed);
+  auto previous_observations = std::exchange(observations_, {});
+  for (const HostEntry& host : hosts) {
+    if (host.is_off() || observations_.contains(host.id.boot)) continue;
+    Observation& current = observations_[host.id.boot] = {host};
+    const auto entry = previous_observations.find(host.id.boot);
+    if (entry == previous_observations.end()) continue;
+    const Observation& previous = entry->second;
+    if (host.fence_target == previous.record.fence_target)
+      current.target_age = previous.target_age + elapsed;
+    const bool is_running = host.heartbeat != previous.record.heartbeat;
+    current.was_seen_running = previous.was_seen_running || is_running;
+    if (is_running) continue;
+    const bool has_new_failure = host.failure_nonce != previous.record.failure_nonce;
+    current.silence = previous.silence + elapsed;
+    current.has_failed_agent = previous.has_failed_agent || has_new_failure;
+    if (!has_new_failure) current.quorum_age = previous.quorum_age + elapsed;
+  }
+  const auto own = observations_.find(host_.get_id().boot);
+  if (RACKPOOL_MUTANT(ignore_lost_device) && own != observations_.end()) own->second.silence = {};
+  if (own != observations_.end() && own->second.silence == Duration::zero()) return true;
+  observations_.clear();
+  return false;
+}
+
+// A node that has left may have running containers, and will be back after its upgrade.
+std::set<std::uint64_t> HostFencer::list_holding_boots(Hosts hosts) const {
+  const std::vector<PortLine> lines = fabric_->load_port_lines();
+  const std::vector<std::uint64_t> node_hosts = table_.load_node_hosts();
+  const std::vector<Departure> departures = table_.load_departures();
+  std::set<std::uint64_t> boots;
+  for (const HostEntry& host : hosts) {
+    bool is_holding = host.has_claim() || host.fence_target != 0;
+    for (std::uint32_t id = 0; id < lines.size() && !is_holding; ++id) {
+      const PortWord port = lines[id].get_port();
+      const bool is_placed_here = node_hosts[id] == host.index + 1;
+      const bool has_departed = departures[id].incarnation == to_integer(port.incarnation);
+      if (has_departed && departures[id].has_left != 0) continue;
+      is_holding =
+          (!has_departed && !port.is_free() && find_host(hosts, lines[id].host) == &host) ||
+          (is_placed_here && options_.has_pins(host.id, NodeId{id}));
+    }
+    if (is_holding) boots.insert(host.id.boot);
+  }
+  return boots;
+}
+
+SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts,
+                                   const std::set<std::uint64_t>& holding_boots) const {
+  const auto make_result = [&](State state, std::string other_name = {}) {
+    const bool has_claim = std::ranges::any_of(hosts, [&](const HostEntry& host) {
+      return host.id.boot == target.id.boot && host.has_claim();
+    });
+    return SilentHost{target.get_name(), state, std::move(other_name), has_claim};
+  };
+  for (const HostEntry& host : hosts) {
+    if (RACKPOOL_MUTANT(ignore_other_targets)) break;
+    if (host.is_off()) continue;
+    if (host.fence_target == observations_.at(host_.get_id().boot).record.get_name_hash())
+      return make_result(State::targeted, host.get_name());
+    // A second agent is harmless, so one on a silent host or in a paused process is not awaited.
+    const auto other = observations_.find(host.id.boot);
+    const bool is_own_target = host.index == own_index_ && !is_agent_running_ && fencer_lock_;
+    if (host.fence_target == target.get_name_hash() && !is_own_target &&
+        other != observations_.end() && !is_silent(other->second) &&
+        (other->second.record.fence_target != target.get_name_hash() ||
+         other->second.target_age < 2 * options_.agent_timeout)) {
+      return make_result(State::agent_running, host.get_name());
+    }
+  }
+  const Duration silence = observations_.at(target.id.boot).silence;
+  const Duration margin = options_.silence_timeout / 2;
+  int survivor_surplus = 0;
+  for (const auto& [boot, other] : observations_) {
+    const bool is_in_use = holding_boots.contains(boot) || !is_silent(other);
+    if (is_in_use && boot != target.id.boot && other.record.name == target.name)
+      return make_result(State::ambiguous_name);
+    if (other.silence + margin <= silence) {
+      ++survivor_surplus;
+    } else if ((is_in_use || other.was_seen_running) && other.silence < silence + margin) {
+      --survivor_surplus;
+    }
+  }
+  if (RACKPOOL_MUTANT(fence_without_quorum)) survivor_surplus = 0;
+  return make_result(survivor_surplus < 0 ? State::no_quorum : State::pending);
+}
+
+// The agent of a process ends with that process.
+void HostFencer::clear_abandoned_targets(Hosts hosts) {
+  for (const HostEntry& host : hosts) {
+    if (host.fence_target == 0 || !host_.get_id().can_confirm(host.id)) continue;
+    if (const auto lock = host_.map_pool(kFencerLock))
+      table_.store_field(host.index, &HostRecord::fence_target, 0);
+  }
+}
+
+void HostFencer::try_start_agent(const HostEntry& target,
+                                 const std::set<std::uint64_t>& holding_boots) {
+  if (is_agent_running_.load()) return;
+  fencer_lock_ = host_.map_pool(kFencerLock).value_or(nullptr);
+  if (!fencer_lock_) return;
+  table_.store_field(own_index_, &HostRecord::fence_target, target.get_name_hash());
+  const std::vector<HostEntry> hosts = table_.load_hosts();
+  const auto own = std::ranges::find(hosts, own_index_, &HostEntry::index);
+  const auto current = std::ranges::find(hosts, target.index, &HostEntry::index);
+  bool is_announced = own != hosts.end() && own->fence_target == target.get_name_hash();
+  if (RACKPOOL_MUTANT(ignore_lost_device)) is_announced = true;
+  if (!is_announced || current == hosts.end() || current->is_off() ||
+      current->heartbeat != target.heartbeat ||
+      assess_host(target, hosts, holding_boots).state != State::pending) {
+    table_.store_field(own_index_, &HostRecord::fence_target, 0);
+    fencer_lock_.reset();
+    return;
+  }
+  is_agent_running_.store(true);
+  agent_thread_ = host_.get_runtime().start_thread("pool-host-fence", ThreadPriority::normal,
+                                                   [this, target] { fence_host(target); });
+}
+
+void HostFencer::fence_host(HostEntry target) {
+  if (RACKPOOL_MUTANT(mark_off_before_agent)) table_.mark_off(target);
+  if (RACKPOOL_MUTANT(clear_target_before_agent))
+    table_.store_field(own_index_, &HostRecord::fence_target, 0);
+  const bool is_off = options_.run_agent(target.get_name());
+  if (RACKPOOL_MUTANT(load_boot_after_agent)) {
+    for (const HostEntry& host : table_.load_hosts()) {
+      if (host.index == target.index) target = host;
+    }
+  }
+  if (is_off) {
+    table_.mark_off(target);
+  } else {
+    table_.store_field(target.index, &HostRecord::failure_nonce, host_.get_runtime().get_random());
+  }
+  table_.store_field(own_index_, &HostRecord::fence_target, 0);
+  fencer_lock_.reset();
+  is_agent_running_.store(false);
+}
+
+}  // namespace rackpool::native

@@ -1,0 +1,177 @@
+#include "core/fabric/native/host_table.h"
+
+#include "core/base/errors.h"
+
+namespace rackpool::native {
+namespace {
+
+std::array<char, kLineBytes> encode_name(const std::string& name) {
+  std::array<char, kLineBytes> characters{};
+  name.copy(characters.data(), characters.size());
+  return characters;
+}
+
+}  // namespace
+
+// An agent splits a name at commas, and removes quotation marks and spaces around it.
+std::string HostRecord::get_name() const {
+  constexpr std::string_view kDigits = "0123456789ABCDEF";
+  const std::string_view bytes(name.data(), strnlen(name.data(), name.size()));
+  std::string text;
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    const auto byte = static_cast<unsigned char>(bytes[index]);
+    const bool is_outer_space = byte == ' ' && (index == 0 || index + 1 == bytes.size());
+    if (byte < ' ' || byte > '~' || byte == ',' || byte == '"' || byte == '%' || is_outer_space) {
+      text += {'%', kDigits[byte / 16], kDigits[byte % 16]};
+    } else {
+      text += bytes[index];
+    }
+  }
+  return text;
+}
+
+const HostEntry* find_host(std::span<const HostEntry> hosts, const HostId& id) {
+  for (const auto part : {&HostId::boot, &HostId::machine}) {
+    for (const HostEntry& host : hosts) {
+      if (host.id.*part == id.*part) return &host;
+    }
+  }
+  return nullptr;
+}
+
+std::vector<HostEntry> HostTable::load_hosts() const {
+  std::vector<HostEntry> hosts;
+  for (std::size_t index = 0; index < MailboxLayout::kMaxHostCount; ++index) {
+    const std::byte* const address = mapping_.for_loads + layout_.get_host_record(index);
+    const std::byte* const heartbeat = mapping_.for_loads + layout_.heartbeats + index * kWordBytes;
+    HostRecord record{};
+    invalidate_lines([&] {
+      flush_range(address, sizeof record);
+      flush_range(heartbeat, kWordBytes);
+    });
+    load_cached_lines(address, std::as_writable_bytes(std::span(&record, 1)));
+    if (record.gate != 1) break;
+    if (record.id.boot != 0) hosts.push_back({record, index, load_cached_word(heartbeat)});
+  }
+  return hosts;
+}
+
+// Processes of one host that register at the same time may create a record each.
+Result<std::size_t> HostTable::register_host(bool replaces_name) {
+  const HostId id = host_.get_id();
+  std::optional<std::size_t> own_index;
+  for (const HostEntry& host : load_hosts()) {
+    if (!id.can_confirm(host.id)) continue;
+    const bool is_renamed = host.id != id || host.name != encode_name(host_.get_name());
+    if (host.id.boot != id.boot || (replaces_name && is_renamed)) store_identity(host.index);
+    // An operator has fenced this boot while none of its processes ran.
+    if (host.off_mark == ~id.boot) store_field(host.index, &HostRecord::off_mark, 0);
+    own_index = own_index.value_or(host.index);
+  }
+  if (!own_index) own_index = allocate_record();
+  if (!own_index) {
+    return make_error(ErrorCode::full, concatenate("the pool has no record left for this host: ",
+                                                   MailboxLayout::kMaxHostCount, " have used it"));
+  }
+  const std::vector<HostEntry> hosts = load_hosts();
+  if (const HostEntry* host = find_host(hosts, id);
+      !host || host->id.boot != id.boot || host->is_off())
+    return make_error(ErrorCode::unavailable, "this host's record did not reach the pool");
+  is_registered_.store(true);
+  return *own_index;
+}
+
+std::optional<std::size_t> HostTable::allocate_record() {
+  const std::uint64_t nonce = host_.get_runtime().get_random();
+  for (std::size_t index = 0; index < MailboxLayout::kMaxHostCount; ++index) {
+    const std::uint64_t record = layout_.get_host_record(index);
+    if (load_word(record + offsetof(HostRecord, gate)) != 0) continue;
+    store_field(index, &HostRecord::candidate, nonce);
+    if (load_word(record + offsetof(HostRecord, gate)) != 0) continue;
+    store_field(index, &HostRecord::gate, 1);
+    if (RACKPOOL_MUTANT(skip_record_recheck)) store_field(index, &HostRecord::candidate, nonce);
+    if (load_word(record + offsetof(HostRecord, candidate)) != nonce) continue;
+    store_identity(index);
+    return index;
+  }
+  return std::nullopt;
+}
+
+// The boot comes last, because it makes the record valid.
+void HostTable::store_identity(std::size_t index) {
+  const HostId id = host_.get_id();
+  const std::uint64_t record = layout_.get_host_record(index);
+  store_protected_words(
+      record + offsetof(HostRecord, name),
+      std::bit_cast<std::array<std::uint64_t, kWordsPerLine>>(encode_name(host_.get_name())));
+  store_protected_words(record + offsetof(HostRecord, id.machine), {&id.machine, 1});
+  store_protected_words(record + offsetof(HostRecord, id.inode), {&id.inode, 1});
+  store_protected_words(record + offsetof(HostRecord, id.boot), {&id.boot, 1});
+}
+
+void HostTable::store_heartbeat(std::span<const HostEntry> hosts) const {
+  if (!is_registered_.load()) return;
+  for (const HostEntry& host : hosts) {
+    if (host.id.boot == host_.get_id().boot)
+      store_random_word(layout_.heartbeats + host.index * kWordBytes);
+  }
+}
+
+void HostTable::store_field(std::size_t index, std::uint64_t HostRecord::* field,
+                            std::uint64_t value) {
+  static constexpr HostRecord kRecord{};
+  const auto offset = reinterpret_cast<const std::byte*>(&(kRecord.*field)) -
+                      reinterpret_cast<const std::byte*>(&kRecord);
+  store_protected_words(layout_.get_host_record(index) + offset, {&value, 1});
+}
+
+// The claim gets a mark of its own, so that it stays ended when the machine boots again.
+void HostTable::mark_off(const HostEntry& host) {
+  for (const HostEntry& record : load_hosts()) {
+    if (record.id.boot != host.id.boot) continue;
+    store_field(record.index, &HostRecord::off_mark, ~host.id.boot);
+  }
+  store_field(host.index, &HostRecord::claim_end_mark, ~host.claim);
+}
+
+void HostTable::store_node_word(std::uint64_t position, NodeId node_id, std::uint64_t word) {
+  position += to_integer(node_id) * kWordBytes;
+  if (load_word(position) != word) store_protected_words(position, {&word, 1});
+}
+
+std::uint64_t HostTable::load_standby_heartbeat() const {
+  return load_word(layout_.standby_heartbeat);
+}
+
+void HostTable::store_standby_heartbeat() const { store_random_word(layout_.standby_heartbeat); }
+
+std::uint64_t HostTable::load_word(std::uint64_t position) const {
+  invalidate_range(mapping_.for_loads + position, kWordBytes);
+  return load_cached_word(mapping_.for_loads + position);
+}
+
+void HostTable::store_random_word(std::uint64_t position) const {
+  const ProtectionKeyScope scope(mapping_.protection_key);
+  stream_word(mapping_.for_stores + position, host_.get_runtime().get_random());
+  fence_stores();
+}
+
+void HostTable::store_protected_words(std::uint64_t position,
+                                      std::span<const std::uint64_t> words) {
+  constexpr std::uint64_t kPageBytes = MailboxLayout::kPageBytes;
+  const std::uint64_t page = position / kPageBytes * kPageBytes;
+  const std::scoped_lock lock(mutex_);
+  // The memory may hold another pool by now.
+  if (load_word(offsetof(PoolHeader, geometry.pool_id)) != host_.get_geometry().pool_id ||
+      !mapping_.set_writable(page, kPageBytes, true)) {
+    return;
+  }
+  const ProtectionKeyScope scope(mapping_.protection_key);
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    stream_word(mapping_.for_stores + position + index * kWordBytes, words[index]);
+  }
+  fence_stores();
+  std::ignore = mapping_.set_writable(page, kPageBytes, false);
+}
+
+}  // namespace rackpool::native

@@ -1,0 +1,95 @@
+#include "services/pool_process/native_service.h"
+
+#include <iostream>
+
+#include "core/base/errors.h"
+#include "core/fabric/native/mailbox_server.h"
+#include "services/hosts/host_pins.h"
+#include "services/hosts/host_supervisor.h"
+#include "services/pool_process/watchdog.h"
+
+namespace rackpool::native {
+namespace {
+
+void log_message(const std::string& message) { std::cerr << message + '\n'; }
+
+class NativeService {
+ public:
+  NativeService(hosts::HostPins pins, const Watchdog& watchdog, const sigset_t& stop_signals)
+      : pins_(std::move(pins)), watchdog_(watchdog), stop_signals_(stop_signals) {}
+
+  // Returns null after a stop signal.
+  Result<std::unique_ptr<MailboxServer>> wait_for_claim(bool is_standby) {
+    Result<std::unique_ptr<MailboxServer>> server = try_start_server();
+    if (!is_standby || !has_error(server, ErrorCode::conflict)) return server;
+    std::cout << "listening on the host table, as a standby\n" << std::flush;
+    HostTable& table = fabric_.get_host_table();
+    while (has_error(server, ErrorCode::conflict)) {
+      RACKPOOL_TRY(fabric_.check_pool());
+      table.store_standby_heartbeat();
+      if (wait_for_stop_signal()) return nullptr;
+      const std::vector<HostEntry> hosts = table.load_hosts();
+      end_dead_claims(*fabric_.get_host(), table, hosts);
+      if (std::ranges::none_of(hosts, &HostEntry::has_claim)) server = try_start_server();
+    }
+    return server;
+  }
+
+  Status serve_until_signal(MailboxServer& server) {
+    std::cout << "listening on mailboxes\n" << std::flush;
+    Worker pin_releaser(fabric_.get_runtime());
+    pin_releaser.start("pool-pins", ThreadPriority::normal, [this] {
+      const Status status = pins_.release_pins_of_fenced_hosts();
+      if (!status) log_message("cannot release a fenced host's pins: " + status.error().describe());
+      return status ? 2 * poll_interval_ : kMaxHeartbeatInterval;
+    });
+    Status status;
+    while (status && !wait_for_stop_signal()) {
+      watchdog_.report_progress(1 + server.get_poll_count());
+      status = server.check_pool();
+    }
+    if (!status) {
+      server.stop_serving();
+      return status;
+    }
+    // Writing a large pool to its file system is no hang.
+    watchdog_.report_progress(0);
+    pin_releaser.stop();
+    return server.shut_down();
+  }
+
+ private:
+  Result<std::unique_ptr<MailboxServer>> try_start_server() {
+    watchdog_.report_progress(fabric_.get_runtime().get_random() | 1);
+    Result<std::unique_ptr<MailboxServer>> server = MailboxServer::start(fabric_.get_host());
+    if (!server) watchdog_.report_progress(0);
+    return server;
+  }
+
+  [[nodiscard]] bool wait_for_stop_signal() const {
+    const timespec timeout{.tv_sec = 0, .tv_nsec = poll_interval_.count()};
+    return sigtimedwait(&stop_signals_, nullptr, &timeout) >= 0;
+  }
+
+  hosts::HostPins pins_;
+  NativeFabric& fabric_ = *pins_.get_fabric();
+  const Duration poll_interval_ =
+      std::min<Duration>(pins_.get_lease_duration() / 32, std::chrono::milliseconds(25));
+  const Watchdog& watchdog_;
+  const sigset_t& stop_signals_;
+};
+
+}  // namespace
+
+Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
+                  const hosts::FenceAgent& agent, const sigset_t& stop_signals) {
+  RACKPOOL_ASSIGN(watchdog, Watchdog::start(pool_file));
+  RACKPOOL_ASSIGN(pins, hosts::HostPins::open(pool_file));
+  RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*replaces_name=*/true));
+  const hosts::HostSupervisor supervisor(pool_file, agent, log_message);
+  NativeService service(pins, *watchdog, stop_signals);
+  RACKPOOL_ASSIGN(server, service.wait_for_claim(is_standby));
+  return server ? service.serve_until_signal(*server) : Status{};
+}
+
+}  // namespace rackpool::native

@@ -1,0 +1,136 @@
+"""Standbys and fence agents on a native pool in a file. test_guest_failover.py has real hosts."""
+
+import mmap
+import os
+import signal
+import socket
+import struct
+import time
+
+import pytest
+
+from rack_driver import EXIT_OTHER, EXIT_USAGE, is_running, wait_until
+
+# Positions in a pool file with at most 64 node ids.
+HOST_RECORDS, HOST_RECORD_BYTES = 0x4e000, 256
+
+
+@pytest.fixture
+def pool_file(tmp_path):
+    return tmp_path / "memory"
+
+
+@pytest.fixture
+def start_standby(create_rack, pool_file):
+    def start(**options):
+        rack = create_rack()
+        rack.run_command("pool", "--detach", "--standby", pool_file=pool_file, nodes=2,
+                         pool_size="64MiB", **options)
+        return rack
+
+    return start
+
+
+@pytest.fixture
+def add_dead_server(start_standby, pool_file):
+    """Returns a function that leaves the pool as if the serving host `name` had died."""
+    def add(name):
+        start_standby().run_command("down")
+        with open(pool_file, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            struct.pack_into("8Q64s", memory, HOST_RECORDS + HOST_RECORD_BYTES,
+                             1, 1, 7, 7, 7, 0, 5, 0, name)
+
+    return add
+
+
+def write_agent(directory, script, settings=""):
+    """Returns a settings file whose agent appends its arguments and input to `directory`/input."""
+    agent = directory / "fence agent"
+    agent.write_text(f'#!/bin/sh\ncd "{directory}"\n(echo "$#"; cat) >>input\n{script}\n')
+    agent.chmod(0o755)
+    (directory / "rackpool.toml").write_text(f'[pool]\nfence_command = "{agent}"\n{settings}')
+    return directory / "rackpool.toml"
+
+
+def is_serving(rack):
+    return "listening on mailboxes" in rack.read_log("pool-process")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+def test_standby_takes_over_without_a_fence(create_rack, start_standby, pool_file, signal_number):
+    server, standby, node = start_standby(), start_standby(), create_rack()
+    node.run_command("node", "--detach", node=1, pool_file=pool_file)
+    node.put_value("key", b"before", node=1)
+    status = node.get_node_status(1)
+    assert status["host"] == socket.gethostname()
+    assert is_serving(server) and not is_serving(standby)
+
+    os.kill(server.get_status()["pool"]["pid"], signal_number)
+    wait_until(lambda: is_serving(standby), timeout_s=2)
+    assert node.get_value("key", node=1) == b"before"
+    node.put_value("key", b"after", node=1)
+    assert node.get_node_status(1)["incarnation"] == status["incarnation"]
+    node.run_command("check")
+
+
+def test_paused_pool_process_is_not_killed_without_a_standby(start_standby):
+    pid = start_standby().get_status()["pool"]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(1.5)
+    assert is_running(pid)
+    os.kill(pid, signal.SIGCONT)
+
+
+def test_agent_gets_pacemakers_input_and_is_repeated(add_dead_server, start_standby, tmp_path):
+    add_dead_server(b"Host7")
+    config = write_agent(tmp_path, "test -e works", 'fence_parameters = ["password=a b=$c"]\n'
+                         'fence_host_map = ["host70:1", "host7:fe80::7"]')
+    standby = start_standby(config=config)
+    wait_until(lambda: "exited with 1" in standby.read_log("pool-process"))
+    assert not is_serving(standby)
+    (tmp_path / "works").touch()
+    wait_until(lambda: is_serving(standby))
+    assert (tmp_path / "input").read_text().startswith(
+        2 * "0\npassword=a b=$c\naction=off\nnodename=Host7\nport=fe80::7\nplug=fe80::7\n")
+
+
+@pytest.mark.parametrize("cause", ["timeout", signal.SIGKILL, signal.SIGTERM])
+def test_hanging_agent_ends_with_its_children(add_dead_server, start_standby, tmp_path, cause):
+    add_dead_server(b"victim")
+    standby = start_standby(config=write_agent(
+        tmp_path, "sleep 600 & echo $! >new; mv new pid; wait",
+        'fence_timeout = "500ms"' if cause == "timeout" else ""))
+    wait_until((tmp_path / "pid").exists)
+    child = int((tmp_path / "pid").read_text())
+    if cause == "timeout":
+        wait_until(lambda: "ran for longer than 500" in standby.read_log("pool-process"))
+    else:
+        os.kill(standby.get_status()["pool"]["pid"], cause)
+    wait_until(lambda: not is_running(child), timeout_s=5)
+    assert standby.get_status()["pool"]["host"] == "victim"
+
+
+def test_operator_fences_the_serving_host_by_name(add_dead_server, start_standby):
+    add_dead_server(b"victim")
+    standby = start_standby()
+    assert b"on host victim" in standby.run_command("status").stdout
+    standby.expect_error(EXIT_USAGE, "no host named 'victin'", "fence", host="victin")
+    standby.expect_error(EXIT_OTHER, "still running", "fence", host=socket.gethostname())
+    assert not is_serving(standby)
+    standby.run_command("fence", host="VICTIM")
+    wait_until(lambda: is_serving(standby), timeout_s=2)
+
+
+@pytest.mark.parametrize("setting, message", [
+    ('fence_command = "/bin/true --off"', "is not the path of a program"),
+    ('fence_parameters = ["ip"]', "entry 1 is not one line NAME=VALUE"),
+    ('fence_parameters = ["ip=a\\naction=on"]', "entry 1 is not one line NAME=VALUE"),
+    ('fence_parameters = ["Plug=3"]', "sets 'plug' itself"),
+    ('fence_host_map = "a:1;b:2"', "is not one HOST:PLUG"),
+    ('fence_host_map = ["a:1", "A:2"]', "appears twice"),
+    ('transport = "tcp"', "--standby needs --transport native"),
+])
+def test_invalid_setting_is_refused(create_rack, tmp_path, setting, message):
+    config = tmp_path / "rackpool.toml"
+    config.write_text(f"[pool]\n{setting}\n")
+    create_rack().expect_error(EXIT_USAGE, message, "pool", "--detach", "--standby", config=config)
