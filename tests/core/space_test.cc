@@ -118,6 +118,24 @@ TEST_F(SpaceTest, ValuesEvictPages) {
   EXPECT_GE(fill_pool(values, "tenant", "key", 30000) * 30000, 0.85 * 128 * kMebibyte);
 }
 
+TEST_F(SpaceTest, ValuesOfTheMaximumSizeFillMostOfADefaultPool) {
+  create_rack({.pool_bytes = 256 * kMebibyte});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  EXPECT_GE(fill_pool(session, "tenant", "key", kMaxValueBytes), 256 * 2 / 3);
+}
+
+TEST_F(SpaceTest, ARefusalNamesTheSegmentSizeIfThatIsItsCause) {
+  create_rack();
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  fill_pool(session, "tenant", "key", kMaxValueBytes);
+  EXPECT_THAT(last_refusal_, testing::HasSubstr("a segment of 2097152 bytes holds only 1 of them"));
+  EXPECT_THAT(last_refusal_, testing::Not(testing::HasSubstr("quota")));
+  fill_pool(session, "tenant", "small", 30000);
+  EXPECT_GE(get_fill_ratio(), 0.85);
+}
+
 TEST_F(SpaceTest, OneTenantCannotFillThePoolAgainstAnother) {
   create_rack();
   Node first_node = join_node(0);

@@ -36,12 +36,16 @@ T apply_default(T requested, T default_value) {
   return requested == T{} ? default_value : requested;
 }
 
-// Large segments pack large values better. Each node keeps up to three partly filled, and cleaning
-// frees whole ones, so they stay small against a node's share and against the pool.
+// Each node keeps up to three segments partly filled, and cleaning frees whole ones, so they stay
+// small against a node's share and against the pool. But values of kMaxValueBytes fill only half of
+// a 2 MiB segment, so a small pool has fewer segments. See journal/segment-size.md.
 std::uint64_t choose_segment_bytes(const PoolOptions& options) {
-  const std::uint64_t segment_count = std::max<std::uint64_t>(128, 64ULL * options.node_count);
+  const std::uint64_t min_count = std::max<std::uint64_t>(64, 16ULL * options.node_count);
+  const std::uint64_t preferred_count = std::max<std::uint64_t>(128, 64ULL * options.node_count);
+  const std::uint64_t min_bytes =
+      std::clamp(options.pool_bytes / min_count, 2 * kMebibyte, 4 * kMebibyte);
   return std::bit_floor(
-      std::clamp(options.pool_bytes / segment_count, 2 * kMebibyte, 16 * kMebibyte));
+      std::clamp(options.pool_bytes / preferred_count, min_bytes, 16 * kMebibyte));
 }
 
 PoolParameters choose_parameters(const PoolOptions& options, std::uint64_t hash_seed,

@@ -129,6 +129,7 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
   if (shortage == Shortage::none) return shortage;
   const bool is_within_quota =
       shortage != Shortage::tenant_quota || get_quota_headroom(request, *estimate_) >= 0;
+  is_fragmented_ = request.kind == ObjectKind::value && estimate_->is_fragmented(request.bytes);
   estimate_.reset();
   if (is_within_quota) {
     callbacks_.request_space({.is_for_values = request.kind == ObjectKind::value,
@@ -215,13 +216,21 @@ tl::unexpected<Error> Allocator::refuse_allocation(const AllocationRequest& requ
   const std::string detail =
       concatenate("no free space for a block of ", request.bytes, " bytes in a pool of ",
                   layout_.data_end - layout_.data_begin, " bytes");
+  if (is_fragmented_) {
+    const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
+    return make_error(
+        ErrorCode::full,
+        concatenate("the pool is full for values of this size: ", detail, ", because a segment of ",
+                    segment_bytes, " bytes holds only ", segment_bytes / request.bytes,
+                    " of them; use smaller values or a larger segment size"));
+  }
   if (shortage != Shortage::tenant_quota) {
     return make_error(ErrorCode::full, "the pool is full: " + detail);
   }
-  return make_error(
-      ErrorCode::full,
-      concatenate("the pool is full for tenant '", request.tenant, "', whose quota is ",
-                  layout_.parameters.tenant_quota_percent, "%: ", detail));
+  return make_error(ErrorCode::full,
+                    concatenate("the pool is full for tenant '", request.tenant,
+                                "', whose quota is ", layout_.parameters.tenant_quota_percent,
+                                "%, including the unused tails of its segments: ", detail));
 }
 
 }  // namespace rackpool

@@ -123,6 +123,8 @@ class Allocator {
   TimePoint estimate_time_{};
   std::uint64_t estimate_reuse_count_ = 0;
   std::optional<Refusal> last_refusal_;
+  // SpaceEstimate::is_fragmented at the latest attempt that found no segment.
+  std::atomic<bool> is_fragmented_{false};
 };
 
 }  // namespace rackpool

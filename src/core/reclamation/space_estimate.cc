@@ -112,6 +112,15 @@ std::uint64_t SpaceEstimate::estimate_bytes_for_values() const {
   return scale_count(std::max(bytes, 0.0));
 }
 
+bool SpaceEstimate::is_fragmented(std::uint64_t block_bytes) const {
+  std::uint64_t unusable_bytes = 0;
+  for (const SegmentState& state : sample_) {
+    const std::uint64_t tail_bytes = state.get_tail_bytes(segment_bytes_);
+    if (holds_values(state) && tail_bytes < block_bytes) unusable_bytes += tail_bytes;
+  }
+  return unusable_bytes > get_spare_count() * segment_bytes_;
+}
+
 SpaceEstimate::Victim SpaceEstimate::choose_victim(
     SpaceDemand demand, const PageUsage& usage,
     const std::function<bool(const SegmentState&)>& is_claimed,

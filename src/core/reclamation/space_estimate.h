@@ -67,6 +67,9 @@ class SpaceEstimate {
     return scale_count(page_count_);
   }
   [[nodiscard]] std::uint64_t estimate_bytes_for_values() const;
+  // Whether the tails of value segments that are shorter than `block_bytes` together exceed the
+  // segments that hold no values.
+  [[nodiscard]] bool is_fragmented(std::uint64_t block_bytes) const;
 
   // `is_claimed` says whether another cleaner is at work on a segment. `destination_bytes` is the
   // room that this cleaner has for copies.
