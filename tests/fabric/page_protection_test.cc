@@ -31,6 +31,7 @@ TEST_F(PageProtectionTest, OnlyTheUnsealedTailIsWritable) {
   const PoolOffset segment = geometry_.get_segment_offset(SegmentId{1});
   const auto list_writable_pages = [&] {
     std::string pages;
+    const ProtectionKeyScope scope(get_protection_key());
     for (int page = -1; page <= 4; ++page) {
       pages += std::to_string(count_writable(segment + page * kSealBytes));
     }
@@ -47,6 +48,13 @@ TEST_F(PageProtectionTest, OnlyTheUnsealedTailIsWritable) {
   EXPECT_EQ(list_writable_pages(), "000010");
   EXPECT_TRUE(port_.change_permission(1, partly_sealed, {.label = 1}));
   EXPECT_EQ(list_writable_pages(), "000000");
+}
+
+// Sealing waits for the address space's lock, which another thread can hold for seconds.
+TEST_F(PageProtectionTest, ProtectionKeyGuardsTheUnsealedTail) {
+  const PoolOffset segment = port_.claim_segment(1);
+  port_.write_through(segment, make_pattern(1, 64));
+  EXPECT_EQ(count_writable(segment), get_protection_key() == kNoProtectionKey ? 1 : 0);
 }
 
 TEST_F(PageProtectionTest, HeaderAndItsCopyAreReadOnly) {

@@ -163,6 +163,7 @@ void Device::write_lines(Incarnation issuer, const LineWrite& write) const {
     if (!can_write_segment(issuer, offset)) return detach(issuer);
     const std::uint64_t size = std::min(write.bytes.size() - done,
                                         segment_bytes - (to_integer(offset) & (segment_bytes - 1)));
+    const ProtectionKeyScope scope(memory_.protection_key);
     copy_lines(write.bytes.data() + done, memory_.for_line_stores + to_integer(offset), size);
     done += size;
   }

@@ -45,7 +45,7 @@ struct DeviceMemory {
   std::byte* for_loads = nullptr;
   std::byte* for_word_stores = for_loads;
   std::byte* for_line_stores = for_loads;
-  // The key of the pages at `for_word_stores`.
+  // The key of the pages at `for_word_stores` and `for_line_stores`.
   int protection_key = kNoProtectionKey;
 };
 

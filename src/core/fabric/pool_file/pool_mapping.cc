@@ -216,10 +216,9 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
       return make_system_error("cannot exclude the pool mapping from child processes");
     }
   }
-  bool is_protected = true;
-  if (access == Access::none || access == Access::native_node) {
-    is_protected = pkey_mprotect(stores->data(), stores->size(), PROT_READ, key) == 0;
-  } else if (is_restricted) {
+  bool is_protected =
+      !is_restricted || pkey_mprotect(stores->data(), stores->size(), PROT_READ, key) == 0;
+  if (is_protected && (access == Access::port_words || access == Access::node)) {
     std::byte* const words = mapping->get_memory(layout.address_space).for_word_stores;
     is_protected = mprotect(&whole[layout.fault_states], layout.address_space - layout.fault_states,
                             kReadWrite) == 0 &&
@@ -317,12 +316,11 @@ bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool 
 // The range gets the attributes of its neighbours, so that their areas merge.
 bool PoolMapping::remap_range(std::uint64_t position, std::uint64_t size) const {
   void* const address = store_mapping_.data() + position;
-  const int key = device_.get_geometry().is_native != 0 ? protection_key_ : kNoProtectionKey;
   return mmap(address, size, PROT_READ, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, descriptor_.get(),
               static_cast<off_t>(position)) == address &&
          unlock_range(address, size) && madvise(address, size, MADV_DONTFORK) == 0 &&
          madvise(address, size, MADV_DONTDUMP) == 0 &&
-         pkey_mprotect(address, size, PROT_READ, key) == 0;
+         pkey_mprotect(address, size, PROT_READ, protection_key_) == 0;
 }
 
 std::array<MutableBytes, 2> PoolMapping::list_ranges() const {

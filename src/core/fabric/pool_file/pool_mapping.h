@@ -30,8 +30,8 @@ class PoolMapping {
     native_node,
   };
 
-  // Unless `access` is `all`, words are writable only inside Device, if the processor has
-  // protection keys.
+  // Unless `access` is `all`, words and segments are writable only inside Device, if the processor
+  // has protection keys.
   [[nodiscard]] static Result<std::unique_ptr<PoolMapping>> create(const PoolFile& file,
                                                                    Access access = Access::all);
 
