@@ -73,9 +73,9 @@ void Heap::record_activity() {
   if (!needs_sealing() && !needs_sealing_.exchange(true)) on_activity_();
 }
 
-Heap::SealResult Heap::seal(bool closes_all) {
+Heap::SealResult Heap::seal(bool closes_all, int extra_idle_count) {
   needs_sealing_.store(false);
-  const std::vector<OpenSegment> segments = fix_prefixes(closes_all);
+  const std::vector<OpenSegment> segments = fix_prefixes(closes_all, extra_idle_count);
   collect_reports();
   write_fillers();
   SealResult result{.discarded_count = std::exchange(report_.discarded_count, 0)};
@@ -86,12 +86,14 @@ Heap::SealResult Heap::seal(bool closes_all) {
   return result;
 }
 
-std::vector<Heap::OpenSegment> Heap::fix_prefixes(bool closes_all) {
+std::vector<Heap::OpenSegment> Heap::fix_prefixes(bool closes_all, int extra_idle_count) {
   const std::lock_guard lock(segments_mutex_);
   for (OpenSegment& segment : segments_) {
     const bool is_idle = segment.cursor == segment.permission.sealed_bytes;
     segment.idle_count = is_idle ? segment.idle_count + 1 : 0;
-    if (closes_all || segment.idle_count >= kMaxIdleCount) segment.is_current = false;
+    const int max_idle_count =
+        kMaxIdleCount + (segment.get_kind() == ObjectKind::value ? extra_idle_count : 0);
+    if (closes_all || segment.idle_count >= max_idle_count) segment.is_current = false;
     const std::uint64_t end = round_up(segment.cursor, kSealBytes);
     report_.add_gap(
         layout_, segment.get_kind(),

@@ -112,8 +112,9 @@ class Heap {
 
   [[nodiscard]] bool needs_sealing() const { return needs_sealing_.load(); }
   // Seals all that is written, reports the garbage, and closes the segments that are full or idle,
-  // or all of them. One thread calls it at a time.
-  [[nodiscard]] SealResult seal(bool closes_all);
+  // or all of them. A value segment may be idle for `extra_idle_count` more sealings than others.
+  // One thread calls it at a time.
+  [[nodiscard]] SealResult seal(bool closes_all, int extra_idle_count);
   // Calls `action(is_settled)` while no session can append or begin a commit. The heap is settled
   // if it has no open segment, no unreported garbage and no commit in progress.
   void run_exclusively(const std::function<void(bool is_settled)>& action);
@@ -142,7 +143,7 @@ class Heap {
   [[nodiscard]] std::optional<std::uint64_t> find_uncommitted(SegmentId segment) const;
   void record_activity();
   // Rounds each cursor up to the next sealed prefix, and returns copies of the segments.
-  std::vector<OpenSegment> fix_prefixes(bool closes_all);
+  std::vector<OpenSegment> fix_prefixes(bool closes_all, int extra_idle_count);
   void collect_reports();
   void write_fillers();
   // Returns the garbage of `report_`, with one entry per segment and kind.

@@ -41,7 +41,7 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       lock_queue(runtime),
       allocator(port, layout, runtime, membership, signals, segments, heap, page_usage, *counters),
       cleaning(port, layout, runtime, membership, segments, page_usage, damage, *counters),
-      sealing(port, layout, runtime, heap, *counters),
+      sealing(port, layout, runtime, signals, heap, *counters),
       audit(port, layout, runtime, segments, damage),
       recovery(port, layout, runtime, segments) {}
 

@@ -4,14 +4,15 @@
 
 #include "core/base/worker.h"
 #include "core/heap/heap.h"
+#include "core/membership/signal_board.h"
 #include "core/node/shared_counters.h"
 
 namespace rackpool {
 
 class SealingJob {
  public:
-  SealingJob(Port& port, const Layout& layout, Runtime& runtime, Heap& heap,
-             SharedCounters& counters);
+  SealingJob(Port& port, const Layout& layout, Runtime& runtime, const SignalBoard& signals,
+             Heap& heap, SharedCounters& counters);
 
   void start(DueSegmentHandler on_segments_due);
   void stop() { worker_.stop(); }
@@ -24,10 +25,13 @@ class SealingJob {
 
  private:
   Duration run_step();
+  // As for Heap::seal.
+  [[nodiscard]] int compute_extra_idle_count() const;
 
   Port& port_;
   const Layout& layout_;
   Runtime& runtime_;
+  const SignalBoard& signals_;
   Heap& heap_;
   SharedCounters& counters_;
   DueSegmentHandler on_segments_due_;

@@ -56,7 +56,7 @@ class Scenario {
   }
   [[nodiscard]] std::vector<Segment> list_used_segments() const {
     std::vector<Segment> segments;
-    for (std::uint32_t id = 0; id < kSegmentCount; ++id) {
+    for (std::uint32_t id = 0; id < world_.layout.geometry.segment_count; ++id) {
       const PoolOffset offset = world_.layout.geometry.get_permission_offset(SegmentId{id});
       if (const std::uint64_t word = world_.pool.get_device().get_word(offset); word != 0)
         segments.push_back({SegmentId{id}, Permission::decode(word)});
@@ -69,12 +69,14 @@ class Scenario {
   Rack rack_;
 };
 
-void expect_no_violation(LinkOptions links, void (*script)(Scenario&)) {
+void expect_no_violation(LinkOptions links, void (*script)(Scenario&),
+                         std::uint32_t node_count = 40,
+                         std::uint32_t segment_count = kSegmentCount) {
   const auto run_seed = [&](std::uint64_t seed) {
     const Configuration configuration{
         .seed = seed,
-        .pool = {.pool_bytes = kSegmentCount * kSegmentBytes,
-                 .node_count = 40,
+        .pool = {.pool_bytes = segment_count * kSegmentBytes,
+                 .node_count = node_count,
                  .application_count = 0,
                  .index_capacity = 64,
                  .lock_capacity = 8,
@@ -264,6 +266,26 @@ TEST(Allocation, CountsPausesTowardsItsTimeoutOnACongestedLink) {
                                  "a full pool took over 3 s to refuse a value");
     });
   });
+}
+
+TEST(Allocation, KeepsAnIdleSegmentOpenInALargeRemoteRack) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member&) {
+      const auto is_open = [&] { return !scenario.list_used_segments().at(0).is_closed(); };
+      client.put_value(0, 100);
+      scenario.sleep_for(4s);
+      scenario.require_condition(is_open(), "the segment was closed within the longest pause");
+      scenario.sleep_for(3s);
+      scenario.require_condition(!is_open(), "the idle segment stays open");
+
+      client.put_value(1, 100);
+      scenario.run_client(
+          1, [](Client&, Member& member) { member.signals.raise_once_per_tick(Signal::pressure); });
+      scenario.sleep_for(200ms);
+      scenario.require_condition(!is_open(), "the segment stays open under pressure");
+    });
+  };
+  expect_no_violation({.is_remote = true}, script, /*node_count=*/100, /*segment_count=*/200);
 }
 
 }  // namespace
