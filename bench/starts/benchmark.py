@@ -17,6 +17,7 @@ sys.path += [str(SOURCE_DIRECTORY / "scripts"), str(SOURCE_DIRECTORY / "tests/sy
 
 import idle_rack  # noqa: E402
 from containerd_starts import measure_containerd_starts  # noqa: E402
+from crowded_node import measure_crowded_starts  # noqa: E402
 from harness import Harness, Report  # noqa: E402
 from loopback_registry import start_registry  # noqa: E402
 from runners import run_command  # noqa: E402
@@ -34,6 +35,7 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "rate": idle_rack.measure_start_rate,
     "programs": idle_rack.measure_programs,
     "containerd": measure_containerd_starts,
+    "crowded": measure_crowded_starts,
     "cold": idle_rack.measure_cold_starts,
     "load_tcp": lambda harness: measure_sustained_load(harness, "over TCP", "--transport=tcp"),
 }

@@ -96,7 +96,8 @@ class Harness:
                    is_resident: bool = True) -> Iterator[Rack]:
         """If `is_resident`, node 0 loads the images, and the limit's files are cached."""
         rack = Rack(self.state_directory / "rack", self.node_count, self.registry)
-        pool_bytes = max(image.contents.uncompressed_bytes for image in images) * 3 // 2 + (4 << 30)
+        image_bytes = max((image.contents.uncompressed_bytes for image in images), default=0)
+        pool_bytes = image_bytes * 3 // 2 + (4 << 30)
         try:
             rack.run_command("up", "--nodes", self.node_count, f"--pool-size={pool_bytes}B", *flags)
             for image in images:
