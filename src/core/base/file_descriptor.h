@@ -1,8 +1,10 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace rackpool {
@@ -29,12 +31,17 @@ class FileDescriptor {
   int number_ = -1;
 };
 
-// Raises the soft limit on open descriptors to the hard limit.
+// Raises the soft limit on open descriptors to the hard limit, and enlarges the descriptor table.
+// Once a process has a second thread, each doubling of the table blocks every thread that opens a
+// descriptor for an RCU grace period, about 20 ms (journal/start-latency.md).
 inline void raise_descriptor_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  constexpr rlim_t kTableSize = 4096;
+  const FileDescriptor highest(
+      ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(kTableSize, limit.rlim_cur) - 1));
 }
 
 }  // namespace rackpool

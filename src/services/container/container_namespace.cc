@@ -18,6 +18,15 @@ namespace fs = std::filesystem;
 // By mount point, so that a parent precedes the mounts under it.
 using MountClones = std::map<fs::path, FileDescriptor>;
 
+std::vector<fs::path> split_search_path(const char* variable) {
+  const char* const value = std::getenv(variable);
+  std::istringstream text(value == nullptr ? "" : value);
+  std::vector<fs::path> directories;
+  for (std::string entry; std::getline(text, entry, ':');)
+    directories.push_back("/" / fs::path(entry));
+  return directories;
+}
+
 std::vector<fs::path> list_needed_paths(const fs::path& containers_directory,
                                         const ContainerOptions& options) {
   std::vector<fs::path> paths{"/dev",
@@ -32,12 +41,10 @@ std::vector<fs::path> list_needed_paths(const fs::path& containers_directory,
                               containers_directory,
                               options.tree.get_layers_directory()};
   for (const Volume& volume : list_volumes(options)) paths.push_back(volume.host_path);
-  for (const char* variable : {"PATH", "LD_LIBRARY_PATH"}) {
-    const char* const value = std::getenv(variable);
-    std::istringstream directories(value == nullptr ? "" : value);
-    // The walk ends at the directory unless that has runc, which may be a link to another mount.
-    for (std::string directory; std::getline(directories, directory, ':');) {
-      paths.push_back(fs::path("/") / directory / "runc");
+  std::ranges::copy(split_search_path("LD_LIBRARY_PATH"), std::back_inserter(paths));
+  for (const fs::path& directory : split_search_path("PATH")) {
+    for (const char* program : {"runc", "rm"}) {
+      if (::access((directory / program).c_str(), X_OK) == 0) paths.push_back(directory / program);
     }
   }
   return paths;

@@ -1,6 +1,7 @@
 #include "services/daemon/image_handlers.h"
 
 #include <algorithm>
+#include <future>
 
 #include "core/base/errors.h"
 
@@ -83,6 +84,11 @@ Result<Message> handle_mount(ImageServices& services, const Message& request,
   const bool is_for_container = request.at("is_for_container");
   pull_request.owner = is_for_container ? image::Owner::tag : image::Owner::mount_command;
   pull_request.is_for_start = true;
+  // Without a free thread, the future is deferred and never runs.
+  std::future<void> preparation;
+  if (services.mounts->get_counters().tree_count == 0) {
+    preparation = std::async([&] { services.mounts->prepare_mount(); });
+  }
   RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
   const mount::TreeKey key{get_tenant(request), image.chain_id};
   RACKPOOL_ASSIGN(mounts, services.mounts->attach(key, pull_request.owner));

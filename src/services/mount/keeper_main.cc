@@ -46,6 +46,7 @@ Status run_helper_mode(std::string_view mode, const fs::path& directory,
 // `arguments` are the mode, MountOptions::directory and the mode's operands.
 Status run_mode(const std::vector<std::string>& arguments) {
   if (arguments.size() > 1 && arguments[0] == kPrefetchArgument) {
+    raise_descriptor_limit();
     RACKPOOL_ASSIGN(namespaces, receive_namespaces(arguments[1]));
     RACKPOOL_TRY(enter_namespace(namespaces.layers));
     run_prefetcher("/");

@@ -6,14 +6,12 @@
 
 #include <bit>
 
-#include "core/base/parallel.h"
+#include "core/base/errors.h"
 
 namespace rackpool::mount {
 namespace {
 
 using image::Digest;
-
-constexpr std::size_t kHashThreadCount = 4;
 
 tl::unexpected<Error> make_mismatch_error(const TreeKey& key, std::string_view cause) {
   return make_error(ErrorCode::corrupt,
@@ -55,14 +53,16 @@ Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key,
   RACKPOOL_ASSIGN(chain, store.open_chain(key.tenant, key.chain_id, is_mounted));
   RACKPOOL_TRY(check_diff_ids(chain, key));
   const std::vector<Digest> diff_ids = chain.list_diff_ids();
-  RACKPOOL_TRY(run_in_parallel(diff_ids.size(), kHashThreadCount, [&](std::size_t index) -> Status {
+  for (std::size_t index = 0; index < diff_ids.size(); ++index) {
     const image::LayerTree& layer = chain.get_tree().layers[index];
-    if (image::compute_layer_identity(std::span(diff_ids).first(index + 1), layer.get_metadata(),
-                                      layer.get_files()) == layer.get_identity()) {
-      return {};
+    const auto origin = std::span(diff_ids).first(index + 1);
+    // The identity proves the same for a table without an origin, but takes 1 ms for each megabyte.
+    if (!layer.has_origin(origin) &&
+        image::compute_layer_identity(origin, layer.get_metadata(), layer.get_files()) !=
+            layer.get_identity()) {
+      return make_mismatch_error(key, concatenate("table ", index, " is that of another layer"));
     }
-    return make_mismatch_error(key, concatenate("table ", index, " is that of another layer"));
-  }));
+  }
   return std::move(chain);
 }
 

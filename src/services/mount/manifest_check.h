@@ -4,7 +4,7 @@
 // It trusts only TreeKey::chain_id, which hashes the manifest's diffIDs, and which the registry
 // client or containerd has computed. It follows hashes from there to the mounted file systems:
 //
-//   chain id -> diffIDs -> identity of each layer's table -> UUID in each mount's superblock
+//   chain id -> diffIDs -> origin and identity of each table -> UUID in each mount's superblock
 //
 // A fault in pulling, in the records, in the tables' names or in mounting thus gives `corrupt`.
 #pragma once

@@ -61,6 +61,11 @@ class MountServer::State {
     return {};
   }
 
+  void prepare_mount() {
+    const std::scoped_lock lock(mutex_);
+    std::ignore = start_serving();
+  }
+
   Result<TreeMounts> attach(const TreeKey& key, Owner owner) {
     std::unique_lock lock(mutex_);
     if (!attachments_.contains(key)) RACKPOOL_TRY(add_tree(key, lock));
@@ -428,6 +433,8 @@ Result<std::unique_ptr<MountServer>> MountServer::open(image::Store& store, Moun
 MountServer::MountServer(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 MountServer::~MountServer() = default;
+
+void MountServer::prepare_mount() { state_->prepare_mount(); }
 
 Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner) {
   return state_->attach(key, owner);

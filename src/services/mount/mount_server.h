@@ -68,6 +68,8 @@ class MountServer {
   // Leaves the mount in place. Its requests wait for the next server.
   ~MountServer();
 
+  // Does what the first `attach` must do whatever its image is. That call reports any failure.
+  void prepare_mount();
   // Attaches a chain that the tenant has pulled into the store. Idempotent, and cheap for an
   // attached chain. The tree keeps its paths, across restarts too, while it has any owner:
   //

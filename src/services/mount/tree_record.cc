@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "core/base/errors.h"
+#include "services/support/file_replacement.h"
 
 namespace rackpool::mount {
 namespace {
@@ -51,12 +52,10 @@ Result<TreeKey> TreeRecord::read_key() const {
 }
 
 Status TreeRecord::write_layers(std::span<const LayerEntry> layers) const {
-  const std::filesystem::path path = path_ / kLayerListName;
-  const std::string temporary_path = path.native() + ".new";
-  std::ofstream file(temporary_path);
-  for (const LayerEntry& layer : layers) file << layer.number << ' ' << layer.identity << '\n';
-  if (file.flush() && ::rename(temporary_path.c_str(), path.c_str()) == 0) return {};
-  return make_system_error(concatenate("write ", path));
+  std::string text;
+  for (const LayerEntry& layer : layers)
+    text += concatenate(layer.number, ' ', layer.identity, '\n');
+  return replace_file(path_ / kLayerListName, text, Durability::process_crash);
 }
 
 std::vector<LayerEntry> TreeRecord::read_layers() const {

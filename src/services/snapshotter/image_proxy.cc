@@ -146,6 +146,11 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   const registry::Reference resolved{reference.repository, "", pull->image->resolved_digest};
   request.mutable_image()->set_image(resolved.to_string());
   set_credentials(request, *pull);
+  // The kubelet pulls for a pod right before it creates the container, so the replay can run beside
+  // containerd's pull. Without a free thread, the future is deferred and never runs.
+  std::future<void> preparation;
+  if (!pod_namespace.empty())
+    preparation = std::async([this, pull] { puller_.prepare_start(*pull); });
   RACKPOOL_ASSIGN(response, forward_pull(context, request));
 
   // containerd's image id is the configuration's digest. Its versions prefer different manifests of
@@ -165,8 +170,9 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   }
   // containerd may have reused another tenant's snapshot. The pod that follows this pull should
   // depend on its own tenant's credentials and quota.
-  RACKPOOL_TRY(snapshots_.reassign_pool_snapshots(
-      {tenant, pull->image->chain_id, pull->image->manifest_digest}));
+  RACKPOOL_ASSIGN(old_images, snapshots_.reassign_pool_snapshots(
+                                  {tenant, pull->image->chain_id, pull->image->manifest_digest}));
+  puller_.release_unused_images(old_images);
   return response;
 }
 

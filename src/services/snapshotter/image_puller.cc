@@ -52,6 +52,7 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
   lock.lock();
   running_pulls_.erase(entry);
   finished_pulls_.push_front(pull);
+  if (pull->image) unconfirmed_images_.emplace(tenant, pull->image->manifest_digest);
   return pull;
 }
 
@@ -116,25 +117,31 @@ std::shared_ptr<const Pull> ImagePuller::find_pull(
   return pull == pulls.end() ? nullptr : *pull;
 }
 
-void ImagePuller::release_unused_images() {
+void ImagePuller::prepare_start(const Pull& pull) const {
+  const mount::TreeKey key{pull.tenant, pull.image->chain_id};
+  if (pull.capacity_status && backend_.mount_server->attach(key, image::Owner::tag)) {
+    backend_.mount_server->begin_start(key);
+  }
+}
+
+void ImagePuller::release_unused_images(std::span<const OwnedImage> images) {
   const std::lock_guard lock(mutex_);
+  unconfirmed_images_.insert(images.begin(), images.end());
   // Pulls first: a snapshot is stored before the last pointer to its pull goes.
-  std::set<std::pair<std::string, registry::Digest>> used_images;
+  std::set<OwnedImage> pulled_images;
   for (const auto& pull : list_existing_pulls()) {
-    if (pull->image) used_images.emplace(pull->tenant, pull->image->manifest_digest);
+    if (pull->image) pulled_images.emplace(pull->tenant, pull->image->manifest_digest);
   }
-  for (const OwnedChain& chain : snapshots_.list_owned_chains()) {
-    used_images.emplace(chain.tenant, chain.manifest_digest);
-  }
-  for (const auto& [tenant, manifest_digest] : backend_.store->list_snapshotter_images()) {
+  std::erase_if(unconfirmed_images_, [&](const OwnedImage& image) {
+    const auto& [tenant, manifest_digest] = image;
+    if (snapshots_.uses_image(image)) return true;
     // A running pull may have recorded an image of its tenant that nothing refers to yet.
-    if (running_pulls_.contains(tenant) || used_images.contains({tenant, manifest_digest}))
-      continue;
-    if (const Status status = backend_.store->release_snapshotter_image(tenant, manifest_digest);
-        !status) {
-      spdlog::warn("cannot release {}: {}", manifest_digest.to_string(), status.error().describe());
-    }
-  }
+    if (running_pulls_.contains(tenant) || pulled_images.contains(image)) return false;
+    const Status status = backend_.store->release_snapshotter_image(tenant, manifest_digest);
+    if (status || has_error(status, ErrorCode::not_found)) return true;
+    spdlog::warn("cannot release {}: {}", manifest_digest.to_string(), status.error().describe());
+    return false;
+  });
 }
 
 std::vector<std::shared_ptr<const Pull>> ImagePuller::list_existing_pulls() {

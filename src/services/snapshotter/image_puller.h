@@ -50,7 +50,16 @@ class ImagePuller {
       const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
       const grpc::ServerContext& context);
 
-  void release_unused_images();
+  // Mounts the image of a successful pull and replays its trace, for a container that will follow.
+  // That container's start reports any failure.
+  void prepare_start(const Pull& pull) const;
+
+  // Releases those of `images`, and of the images of earlier pulls, that nothing refers to.
+  void release_unused_images(std::span<const OwnedImage> images = {});
+  // Takes time in proportion to the number of images.
+  void release_all_unused_images() {
+    release_unused_images(backend_.store->list_snapshotter_images());
+  }
 
  private:
   struct RunningPull {
@@ -77,6 +86,8 @@ class ImagePuller {
   std::mutex mutex_;
   std::list<std::weak_ptr<const Pull>> finished_pulls_;
   std::list<RetainedPull> retained_pulls_;
+  // The images that only a pull may refer to.
+  std::set<OwnedImage> unconfirmed_images_;
   // By tenant.
   std::multimap<std::string, RunningPull> running_pulls_;
   std::condition_variable_any pull_started_;

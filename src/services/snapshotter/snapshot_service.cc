@@ -33,12 +33,12 @@ std::optional<registry::Reference> parse_image_labels(const api::CreateRequest& 
 
 // containerd sends one filter only, `labels."containerd.io/snapshot.ref"==CHAIN_ID,parent=="NAME"`,
 // and checks each result against it again. Returns its CHAIN_ID.
-std::optional<std::string> parse_target_filter(const api::ListRequest& request) {
+std::optional<registry::Digest> parse_target_filter(const api::ListRequest& request) {
   const std::string prefix = concatenate("labels.\"", kTargetLabel, "\"==");
   if (request.filters_size() != 1 || !request.filters(0).starts_with(prefix)) return std::nullopt;
-  std::string target = request.filters(0).substr(prefix.size());
-  target = target.substr(0, target.find(','));
-  return registry::Digest::parse(target) ? std::optional(target) : std::nullopt;
+  const std::string text = request.filters(0).substr(prefix.size());
+  const auto target = registry::Digest::parse(text.substr(0, text.find(',')));
+  return target ? std::optional(*target) : std::nullopt;
 }
 
 }  // namespace
@@ -138,7 +138,7 @@ grpc::Status SnapshotService::Usage(Context*, const api::KeyRequest* request,
 }
 
 grpc::Status SnapshotService::Cleanup(Context*, const api::Empty*, api::Empty*) {
-  puller_.release_unused_images();
+  puller_.release_all_unused_images();
   return get_grpc_status(snapshots_.remove_unused_data());
 }
 

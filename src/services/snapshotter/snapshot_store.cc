@@ -46,6 +46,16 @@ OwnedChain decode_chain(const PoolChain& chain) {
   return {chain.tenant(), decode_digest(chain.chain_id()), decode_digest(chain.manifest_digest())};
 }
 
+const PoolChain& get_chain(const Record& record) {
+  return record.has_pool_chain() ? record.pool_chain() : record.mounted_chain();
+}
+
+std::vector<registry::Digest> list_index_digests(const Record& record) {
+  const PoolChain& chain = get_chain(record);
+  if (chain.chain_id().empty()) return {};
+  return {decode_digest(chain.chain_id()), decode_digest(chain.manifest_digest())};
+}
+
 // Restores invariant 2 after a client has set the labels of `record`.
 void reset_target_label(Record& record) {
   auto& labels = *record.mutable_info()->mutable_labels();
@@ -134,7 +144,7 @@ Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path&
                                     directory, " is missing"));
     }
     store->next_id_ = std::max(store->next_id_, record.id() + 1);
-    store->records_.emplace(record.info().name(), record);
+    store->insert_record(std::move(record));
   }
   return store;
 }
@@ -169,8 +179,8 @@ RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& re
                                                     const OwnedChain& chain) {
   const std::lock_guard lock(mutex_);
   const std::string chain_id = encode_digest(chain.chain_id);
-  for (const Record& record : std::views::values(records_)) {
-    if (record.pool_chain().chain_id() == chain_id && record.info().parent() == request.parent())
+  for (const Record* record : find_records(chain.chain_id)) {
+    if (record->pool_chain().chain_id() == chain_id && record->info().parent() == request.parent())
       return {};
   }
   RACKPOOL_ASSIGN(record, build_record(api::COMMITTED, request));
@@ -178,21 +188,23 @@ RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& re
   return store_record(std::move(record));
 }
 
-RpcResult<void> SnapshotStore::reassign_pool_snapshots(const OwnedChain& chain) {
+RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(const OwnedChain& chain) {
   const std::lock_guard lock(mutex_);
   const PoolChain new_chain = encode_chain(chain);
-  for (const Record& record : std::views::values(records_)) {
-    const PoolChain& old_chain = record.pool_chain();
+  std::vector<OwnedImage> old_images;
+  for (const Record* record : find_records(chain.chain_id)) {
+    const PoolChain& old_chain = record->pool_chain();
     if (old_chain.chain_id() != new_chain.chain_id() ||
         (old_chain.tenant() == new_chain.tenant() &&
          old_chain.manifest_digest() == new_chain.manifest_digest())) {
       continue;
     }
-    Record updated = record;
+    old_images.emplace_back(old_chain.tenant(), decode_digest(old_chain.manifest_digest()));
+    Record updated = *record;
     *updated.mutable_pool_chain() = new_chain;
     RACKPOOL_TRY(store_record(std::move(updated)));
   }
-  return {};
+  return old_images;
 }
 
 RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request) {
@@ -219,7 +231,7 @@ RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request
   *info.mutable_labels() = request.labels();
   *info.mutable_created_at() = *info.mutable_updated_at() = get_current_time();
   RACKPOOL_TRY(store_record(std::move(record)));
-  records_.erase(request.key());
+  erase_record(request.key());
   return {};
 }
 
@@ -246,7 +258,7 @@ RpcResult<api::Info> SnapshotStore::update_labels(const api::UpdateRequest& requ
   }
   *record.mutable_info()->mutable_updated_at() = get_current_time();
   RACKPOOL_TRY(store_record(std::move(record)));
-  return current->info();
+  return records_.at(request.info().name()).info();
 }
 
 RpcResult<void> SnapshotStore::remove_snapshot(const std::string& name) {
@@ -259,7 +271,7 @@ RpcResult<void> SnapshotStore::remove_snapshot(const std::string& name) {
   // Before the record goes, so that a crash in between leaves no chain attached for ever.
   RACKPOOL_TRY(release_mounts(*record));
   RACKPOOL_TRY(to_rpc_result(directory_.remove_record(record->id())));
-  records_.erase(name);
+  erase_record(name);
   return {};
 }
 
@@ -325,26 +337,25 @@ RpcResult<api::DiskUsage> SnapshotStore::measure_usage(const std::string& name) 
   return directory_.measure_data(id);
 }
 
-std::vector<api::Info> SnapshotStore::list_snapshots(const std::optional<std::string>& target) {
+std::vector<api::Info> SnapshotStore::list_snapshots(
+    const std::optional<registry::Digest>& target) {
   const std::lock_guard lock(mutex_);
   std::vector<api::Info> infos;
-  for (const Record& record : std::views::values(records_)) {
-    if (!target ||
-        (record.has_pool_chain() && record.info().labels().at(kTargetLabel) == *target)) {
-      infos.push_back(record.info());
-    }
+  if (!target) {
+    for (const Record& record : std::views::values(records_)) infos.push_back(record.info());
+    return infos;
+  }
+  for (const Record* record : find_records(*target)) {
+    if (record->pool_chain().chain_id() == encode_digest(*target)) infos.push_back(record->info());
   }
   return infos;
 }
 
-std::vector<OwnedChain> SnapshotStore::list_owned_chains() {
+bool SnapshotStore::uses_image(const OwnedImage& image) {
   const std::lock_guard lock(mutex_);
-  std::vector<OwnedChain> chains;
-  for (const Record& record : std::views::values(records_)) {
-    if (record.has_pool_chain()) chains.push_back(decode_chain(record.pool_chain()));
-    if (record.has_mounted_chain()) chains.push_back(decode_chain(record.mounted_chain()));
-  }
-  return chains;
+  return std::ranges::any_of(find_records(image.second), [&](const Record* record) {
+    return get_chain(*record).tenant() == image.first;
+  });
 }
 
 RpcResult<Record*> SnapshotStore::find_record(const std::string& name) {
@@ -381,9 +392,32 @@ RpcResult<Record> SnapshotStore::build_record(api::Kind kind, const api::CreateR
 RpcResult<void> SnapshotStore::store_record(Record record) {
   reset_target_label(record);
   RACKPOOL_TRY(to_rpc_result(directory_.save_record(record)));
-  Record& stored = records_[record.info().name()];
-  stored = std::move(record);
+  insert_record(std::move(record));
   return {};
+}
+
+void SnapshotStore::insert_record(Record record) {
+  const std::string name = record.info().name();
+  erase_record(name);
+  const Record& stored = records_[name] = std::move(record);
+  for (const auto& digest : list_index_digests(stored)) records_by_digest_.emplace(digest, &stored);
+}
+
+void SnapshotStore::erase_record(const std::string& name) {
+  const auto node = records_.extract(name);
+  if (!node) return;
+  for (const registry::Digest& digest : list_index_digests(node.mapped())) {
+    auto entry = records_by_digest_.lower_bound(digest);
+    while (entry->second != &node.mapped()) ++entry;
+    records_by_digest_.erase(entry);
+  }
+}
+
+std::vector<const Record*> SnapshotStore::find_records(const registry::Digest& digest) const {
+  const auto [first, end] = records_by_digest_.equal_range(digest);
+  std::vector<const Record*> records;
+  for (auto entry = first; entry != end; ++entry) records.push_back(entry->second);
+  return records;
 }
 
 SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record) const {
@@ -401,16 +435,17 @@ SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record
 
 RpcResult<void> SnapshotStore::release_mounts(const Record& record) {
   if (record.info().labels().contains(kUserMapLabel)) mount_server_.unmap_ids(record.id());
+  const PoolChain& chain = get_chain(record);
+  const mount::TreeKey key{chain.tenant(), decode_digest(chain.chain_id())};
+  if (record.has_pool_chain()) mount_server_.cancel_idle_timeout(key);
   if (!record.has_mounted_chain()) return {};
-  const PoolChain& chain = record.mounted_chain();
-  for (const Record& other : std::views::values(records_)) {
-    if (other.id() != record.id() && other.mounted_chain().chain_id() == chain.chain_id() &&
-        other.mounted_chain().tenant() == chain.tenant()) {
+  for (const Record* other : find_records(key.chain_id)) {
+    if (other != &record && other->mounted_chain().chain_id() == chain.chain_id() &&
+        other->mounted_chain().tenant() == chain.tenant()) {
       return {};
     }
   }
-  return to_rpc_result(mount_server_.release({chain.tenant(), decode_digest(chain.chain_id())},
-                                             image::Owner::snapshotter));
+  return to_rpc_result(mount_server_.release(key, image::Owner::snapshotter));
 }
 
 }  // namespace rackpool::snapshotter

@@ -13,6 +13,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "services/mount/mount_server.h"
 #include "services/snapshotter/grpc_status.h"
@@ -30,6 +31,9 @@ struct OwnedChain {
   registry::Digest manifest_digest;
 };
 
+// The tenant and the manifest digest of such an image.
+using OwnedImage = std::pair<std::string, registry::Digest>;
+
 // Thread-safe.
 class SnapshotStore {
  public:
@@ -42,8 +46,9 @@ class SnapshotStore {
   // Does nothing if `request.parent` already has a pool snapshot of this chain id as a child.
   [[nodiscard]] RpcResult<void> create_pool_snapshot(const api::CreateRequest& request,
                                                      const OwnedChain& chain);
-  // Makes later snapshots above the chain id of `chain` use its tenant and its image.
-  [[nodiscard]] RpcResult<void> reassign_pool_snapshots(const OwnedChain& chain);
+  // Makes later snapshots above the chain id of `chain` use its tenant and its image. Returns the
+  // images that they used before.
+  [[nodiscard]] RpcResult<std::vector<OwnedImage>> reassign_pool_snapshots(const OwnedChain& chain);
   [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
   [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
   // Leaves the snapshot's files to `remove_unused_data`.
@@ -55,8 +60,9 @@ class SnapshotStore {
   // A pool snapshot uses none of the node's disk.
   [[nodiscard]] RpcResult<api::DiskUsage> measure_usage(const std::string& name);
   // With `target`, lists only the pool snapshots of that chain id.
-  [[nodiscard]] std::vector<api::Info> list_snapshots(const std::optional<std::string>& target);
-  [[nodiscard]] std::vector<OwnedChain> list_owned_chains();
+  [[nodiscard]] std::vector<api::Info> list_snapshots(
+      const std::optional<registry::Digest>& target);
+  [[nodiscard]] bool uses_image(const OwnedImage& image);
 
  private:
   // What lies under a snapshot: local layers, topmost first, and then at most one chain.
@@ -71,15 +77,21 @@ class SnapshotStore {
   // The callers of these functions hold `mutex_`.
   RpcResult<Record*> find_record(const std::string& name);
   RpcResult<Record> build_record(api::Kind kind, const api::CreateRequest& request);
+  // Returns the records whose chain has `digest` as its chain id or its manifest digest.
+  std::vector<const Record*> find_records(const registry::Digest& digest) const;
   RpcResult<void> store_record(Record record);
+  // These two change memory only.
+  void insert_record(Record record);
+  void erase_record(const std::string& name);
   LowerLayers find_lower_layers(const Record& record) const;
   RpcResult<void> release_mounts(const Record& record);
 
   const StateDirectory directory_;
   mount::MountServer& mount_server_;
   std::mutex mutex_;
-  // By name. Guarded by `mutex_`, as is `next_id_`.
+  // By name. Guarded by `mutex_`, as are the next two members.
   std::map<std::string, Record> records_;
+  std::multimap<registry::Digest, const Record*> records_by_digest_;
   std::uint64_t next_id_ = 1;
   // Keeps two calls of `remove_unused_data` from removing the same tree.
   std::mutex removal_mutex_;

@@ -79,6 +79,8 @@ Status TreeBuilder::write_table(std::size_t layer_index, int descriptor) const {
   RACKPOOL_TRY(writer.append_records(TreeSection::directories, image.directories));
   RACKPOOL_TRY(writer.append_records(TreeSection::pages, layers_[layer_index].shared.pages));
   RACKPOOL_TRY(writer.append_records(TreeSection::summary, std::array{summary}));
+  const Digest origin = registry::compute_digest(std::as_bytes(std::span(diff_ids)));
+  RACKPOOL_TRY(writer.append_records(TreeSection::origin, std::array{origin}));
   return writer.finish();
 }
 

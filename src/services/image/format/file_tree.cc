@@ -41,6 +41,7 @@ Result<LayerTree> LayerTree::parse(Bytes table) {
   sections.get_records(TreeSection::directories, tree.directories_);
   sections.get_records(TreeSection::pages, tree.pages_);
   sections.get_records(TreeSection::summary, tree.summary_);
+  sections.get_records(TreeSection::origin, tree.origin_);
   if (tree.summary_.size() != 1 || tree.metadata_.size() < kBlockBytes) {
     return make_error(ErrorCode::corrupt, "a tree table lacks its summary or its metadata");
   }
@@ -51,6 +52,10 @@ Result<LayerTree> LayerTree::open(const MappedTable& table) {
   RACKPOOL_ASSIGN(tree, parse(table.get_bytes()));
   tree.table_ = table;
   return tree;
+}
+
+bool LayerTree::has_origin(std::span<const Digest> diff_ids) const {
+  return !origin_.empty() && origin_.front() == registry::compute_digest(std::as_bytes(diff_ids));
 }
 
 std::uint64_t LayerTree::get_image_bytes() const {

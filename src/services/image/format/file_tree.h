@@ -40,6 +40,8 @@ class LayerTree {
 
   // Trees with equal identities have the same diffID and byte-for-byte equal images.
   [[nodiscard]] const Digest& get_identity() const { return summary_.front().identity; }
+  // Whether the table states that it was built from the layers `diff_ids`, bottom layer first.
+  [[nodiscard]] bool has_origin(std::span<const Digest> diff_ids) const;
   [[nodiscard]] bool has_32_bit_program() const { return summary_.front().has_32_bit_program != 0; }
   [[nodiscard]] std::uint64_t get_image_bytes() const;
   // The first bytes of the image.
@@ -59,6 +61,7 @@ class LayerTree {
   std::span<const NameRecord> directories_;
   std::span<const PageRecord> pages_;
   std::span<const TreeSummary> summary_;
+  std::span<const Digest> origin_;
 };
 
 // No method blocks or touches the pool. Thread-safe.

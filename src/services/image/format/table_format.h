@@ -46,6 +46,7 @@ enum class TreeSection {
   directories,  // NameRecord, each after that of its parent
   pages,        // PageRecord, as in the layer table
   summary,      // One TreeSummary
+  origin,  // One Digest, of the diffIDs in the layer tables up to this one. Absent before 0.2.0
 };
 
 // Sections follow each other in the order of their enumeration, each padded to 8 bytes.
