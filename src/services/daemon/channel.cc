@@ -100,7 +100,10 @@ Result<std::optional<Message>> receive_frame(int socket) {
   return make_error(ErrorCode::invalid_argument, "a control message is not a CBOR map");
 }
 
+// A socket is writable while its buffer is mostly empty. The heartbeats to a stopped client thus
+// leave room for the reply.
 void send_heartbeat(int socket) {
+  if (!wait_for_events(socket, POLLOUT, {})) return;
   const FrameLength length = 0;
   ::send(socket, &length, sizeof length, MSG_NOSIGNAL | MSG_DONTWAIT);
 }

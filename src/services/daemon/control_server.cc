@@ -66,7 +66,8 @@ void accept_connection(int listener, std::vector<std::weak_ptr<Connection>>& con
                        const HandlerTable& handlers,
                        const std::shared_ptr<image::RequestAdmission>& admission) {
   FileDescriptor socket(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
-  if (!socket || !set_socket_timeout(socket.get(), SO_RCVTIMEO, kSilenceTimeout)) {
+  if (!socket || !set_socket_timeout(socket.get(), SO_RCVTIMEO, kSilenceTimeout) ||
+      !set_socket_timeout(socket.get(), SO_SNDTIMEO, kSilenceTimeout)) {
     spdlog::warn(make_system_error("cannot accept a control connection").value().message);
     std::this_thread::sleep_for(kHeartbeatInterval);
     return;
