@@ -4,7 +4,7 @@
  * slots, so that inserters see different empty slots. A crash is a process that is never scheduled
  * again, and a retry is a new inserter. Invariant: no key is ever committed in two slots.
  *
- * must fail: SKIP_REREAD IGNORE_TENTATIVE_RIVAL IGNORE_FAILED_CLEAR
+ * must fail: SKIP_REREAD IGNORE_TENTATIVE_INSERT IGNORE_FAILED_CLEAR
  */
 #define SLOT_COUNT 3
 #define TENTATIVE 4
@@ -46,7 +46,7 @@ proctype insert(byte word) {
     :: has_key(other, get_key(word)) ->
        compare_exchange(position, word + TENTATIVE, 0);
        goto done
-#ifndef IGNORE_TENTATIVE_RIVAL
+#ifndef IGNORE_TENTATIVE_INSERT
     :: other > TENTATIVE ->
        atomic {
          compare_exchange(index, other, 0);

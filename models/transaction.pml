@@ -1,5 +1,5 @@
-/* Atomic publishes, as in src/core/index/transaction_table.h with src/core/node/batch_validator.h
- * and scan_amender.h.
+/* Atomic publishes, as in src/core/index/transaction_table.h with batch_validator.h and
+ * src/core/node/scan_amender.h.
  *
  * An owner runs two transactions over the same two keys, with one descriptor. It may crash at any
  * step, and is then recovered. Beside it runs a reader, which reads both keys in one batch, a cleaner,

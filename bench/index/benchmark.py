@@ -298,9 +298,9 @@ def compare_designs(benchmark: Benchmark) -> None:
         "title": "Publishes of one key, in millions a second",
         "columns": ["A writer that loses a race", "Fast cache", f"{SWITCH_LATENCY_NS} ns"],
         "rows": [
-            [name, *(benchmark.measure_rates(phases, key_count=1, absorbs_writes=absorbs_writes,
+            [name, *(benchmark.measure_rates(phases, key_count=1, supersedes_writes=is_enabled,
                                              **environment)[0] for environment in environments[:2])]
-            for name, absorbs_writes in (("is absorbed", True), ("retries", False))
+            for name, is_enabled in (("is superseded", True), ("retries", False))
         ],
     })
 

@@ -21,7 +21,7 @@ Node join_node(const Scenario& scenario, const std::filesystem::path& directory,
                std::optional<NodeId> node_id) {
   return get_or_throw(detail::Access::join(
       [directory] { return open_fabric({directory}); }, get_system_runtime(), {.node_id = node_id},
-      {.uses_stamps = scenario.uses_stamps, .absorbs_writes = scenario.absorbs_writes}));
+      {.uses_stamps = scenario.uses_stamps, .supersedes_writes = scenario.supersedes_writes}));
 }
 
 template <template <typename, typename> typename SomeClient>

@@ -55,7 +55,7 @@ struct Scenario {
   std::uint32_t incoherence_bound = 4;
   bool is_adversarial = false;
   bool uses_stamps = true;
-  bool absorbs_writes = true;
+  bool supersedes_writes = true;
   // Whether to count fabric operations and time an index scan after the phases.
   bool measures_costs = false;
   std::vector<Phase> phases;
@@ -63,7 +63,7 @@ struct Scenario {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Scenario, node_count, thread_count, key_bytes,
                                                 value_bytes, uses_c_interface, key_count,
                                                 pool_bytes, latency_ns, incoherence_bound,
-                                                is_adversarial, uses_stamps, absorbs_writes,
+                                                is_adversarial, uses_stamps, supersedes_writes,
                                                 measures_costs, phases)
 
 inline constexpr std::size_t kMaxBatchSize = 256;

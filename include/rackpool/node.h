@@ -57,6 +57,8 @@ struct NodeCounters {
   std::uint64_t evacuated_bytes = 0;
   // Checksum mismatches, including those of pages that were then loaded again.
   std::uint64_t damage_count = 0;
+  // Of each session's lookups of values and pages, the first and then every 256th. A batch is one.
+  DurationCounts lookup_durations;
 };
 
 // A member of the rack. It renews its lease on threads of its own, and rejoins as a new

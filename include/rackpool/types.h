@@ -1,6 +1,7 @@
 // Value types that the other public headers share.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -62,6 +63,18 @@ struct PoolLocation {
   std::string address;
   // The TLS credentials for `address`. Required unless `address` is a loopback address.
   std::filesystem::path credentials_directory;
+};
+
+// Bucket i counts the durations above 2^(i-1) and up to 2^i microseconds. The last has no bound.
+struct DurationCounts {
+  static constexpr std::size_t kBucketCount = 31;
+
+  [[nodiscard]] static Duration get_upper_bound(std::size_t bucket_index) {
+    return std::chrono::microseconds(std::int64_t{1} << bucket_index);
+  }
+
+  std::array<std::uint64_t, kBucketCount> counts{};
+  Duration sum{};
 };
 
 }  // namespace rackpool

@@ -193,6 +193,85 @@ TEST_F(IndexDamageTest, PoolThatExceedsItsFileSystemStaysSparse) {
   EXPECT_LT(file_status.st_blocks * 512, 16 * kMebibyte);
 }
 
+// Two buckets and three fingerprints, so that every operation meets the damaged slot. The parameter
+// selects the stray store.
+class StraySlotTest : public IndexDamageTest, public testing::WithParamInterface<int> {
+ public:
+  static constexpr int kStoreCount = 12;
+
+ protected:
+  static constexpr Key kKey{"t", "victim"};
+
+  // Returns the index of the slot that `insert` fills.
+  std::size_t find_new_slot(const std::function<void()>& insert) const {
+    const std::vector<std::uint64_t> earlier_words = read_index();
+    insert();
+    const std::vector<std::uint64_t> words = read_index();
+    return std::ranges::mismatch(words, earlier_words).in1 - words.begin();
+  }
+
+  void SetUp() override {
+    format_pool(8, {.fingerprint_bits = 2});
+    std::optional<Node> node = join_node(0);
+    Session session = get_or_throw(node->open_session());
+    const std::size_t index =
+        find_new_slot([&] { get_or_throw(session.put(kKey, to_bytes("v"))); });
+    const std::size_t other = find_new_slot([&] { get_or_throw(session.put({"0", "0"}, {})); });
+    const std::size_t page = find_new_slot([&] { CountingSource("s", 1).read_all(session); });
+    node.reset();
+    const std::vector<std::uint64_t> words = read_index();
+    const std::uint64_t word = words[index];
+    const std::uint64_t page_bit = std::uint64_t{1} << Slot::kTagShift;
+    const std::uint64_t other_fingerprint = std::uint64_t{Slot(word).get_fingerprint() % 3U + 1}
+                                            << 48;
+    const std::uint64_t renamed = (word & Slot::kRangeMask) | other_fingerprint;
+    const std::array<std::uint64_t, kStoreCount> stores{word ^ page_bit,
+                                                        word ^ Slot::kTentativeBit,
+                                                        Slot(word).to_tentative().get_word(),
+                                                        renamed,
+                                                        renamed ^ page_bit,
+                                                        renamed | Slot::kMarkerBits,
+                                                        Slot(renamed).to_tentative().get_word(),
+                                                        other_fingerprint | 12345,
+                                                        other_fingerprint | page_bit | 12345,
+                                                        words[other],
+                                                        words[page],
+                                                        words[page] ^ page_bit};
+    overwrite_slot(index, stores.at(GetParam()));
+  }
+};
+
+TEST_P(StraySlotTest, NoLaterOperationMakesTheKeyAbsent) {
+  Node node = join_node(1);
+  Session session = get_or_throw(node.open_session());
+  const auto expect_loss = [&](const char* operation) {
+    EXPECT_EQ(get_answer(session, kKey), "corrupt") << "after " << operation;
+    EXPECT_NE(get_or_throw(open_inspector().check()).problem_count, 0) << "after " << operation;
+  };
+  expect_loss("the store");
+  ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
+  expect_loss("an eviction");
+  CountingSource("other", 4 * kMebibyte).read_all(session);
+  expect_loss("page loads");
+  for (const bool is_atomic : {false, true}) {
+    for (int index = 0; index < 40; ++index) {
+      const std::string name = std::to_string(index);
+      Write write{{name, name}};
+      std::ignore = is_atomic ? session.put_atomic({&write, 1}) : session.put_batch({&write, 1});
+    }
+    expect_loss("inserts");
+    for (int index = 0; index < 80; ++index) {
+      const std::string name = std::to_string(index / 2);
+      std::ignore = session.erase({name, name});
+    }
+    expect_loss("erases");
+  }
+  ASSERT_THAT(session.put(kKey, to_bytes("new")), IsOk());
+  EXPECT_EQ(get_answer(session, kKey), "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, StraySlotTest, testing::Range(0, StraySlotTest::kStoreCount));
+
 // With two buckets and one fingerprint, the index cannot tell any two keys apart.
 class DestroyedHeaderTest : public IndexDamageTest {
  protected:

@@ -48,7 +48,7 @@ def test_node_is_unhealthy_while_its_snapshotter_fails(make_rack):
         record.unlink(missing_ok=True)
 
 
-def test_lookup_histogram_counts_probes(make_rack):
+def test_lookup_histogram_counts_probes_and_requests(make_rack):
     rack = make_rack(nodes=1, round_trip_latency="500us")
     assert [fetch_page(rack, 0, path)[0] for path in ("healthz", "metrics", "other")] == [
         200, 200, 404]
@@ -58,6 +58,10 @@ def test_lookup_histogram_counts_probes(make_rack):
     assert metrics[f"{LOOKUP_HISTOGRAM}_count"] == buckets[float("inf")] == 2
     assert {count for bound, count in buckets.items() if bound < 500e-6} == {0}
     assert metrics[f"{LOOKUP_HISTOGRAM}_sum"] >= 2 * 500e-6
+    rack.put_value("key", b"value")
+    for _ in range(5):
+        rack.get_value("key")
+    assert rack.get_metrics()[f"{LOOKUP_HISTOGRAM}_count"] == 7
 
 
 @pytest.mark.parametrize("index_capacity, tolerance", [(1000, 0), (16384, 0.5)])

@@ -10,18 +10,6 @@
 
 namespace rackpool {
 
-// Bucket i counts the durations above 2^(i-1) and up to 2^i microseconds. The last has no bound.
-struct DurationCounts {
-  static constexpr std::size_t kBucketCount = 31;
-
-  [[nodiscard]] static Duration get_upper_bound(std::size_t bucket_index) {
-    return std::chrono::microseconds(std::int64_t{1} << bucket_index);
-  }
-
-  std::array<std::uint64_t, kBucketCount> counts{};
-  Duration sum{};
-};
-
 // Thread-safe.
 class DurationHistogram {
  public:

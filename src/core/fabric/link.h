@@ -38,7 +38,8 @@ class Link {
   [[nodiscard]] virtual Incarnation get_incarnation() const = 0;
   // Executes `operations` in order. Each one is atomic; the batch is not.
   virtual void execute(std::span<WordOperation> operations) = 0;
-  // Reads from any part of the address space. Each aligned word is read atomically.
+  // Reads from any part of the address space. Each aligned word is read atomically, and the
+  // last of `reads` after all others.
   virtual void read_lines(std::span<const LineRead> reads) = 0;
   // As `read_lines`, but may report parts to `observer` while the rest is in flight. If the link is
   // lost meanwhile, reported parts may become all-ones too.

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "core/base/runtime.h"
+#include "core/base/thread_arena.h"
 #include "core/fabric/link.h"
 
 namespace rackpool {
@@ -96,6 +97,14 @@ class Port {
   // Loads the 8 words of each of the `lines` into `words`, in no particular order.
   virtual void load_word_lines(std::span<const PoolOffset> lines,
                                std::span<std::uint64_t> words) = 0;
+  // The same, and then loads and returns the word at the start of `last_line`. A back end with a
+  // simulated cache takes one round trip for both.
+  [[nodiscard]] virtual std::uint64_t load_word_after_lines(std::span<const PoolOffset> lines,
+                                                            std::span<std::uint64_t> words,
+                                                            PoolOffset last_line) {
+    load_word_lines(lines, words);
+    return load_word(last_line);
+  }
   // Announces uncached accesses to `lines`. It has no effect on what any operation returns.
   virtual void prefetch_lines(std::span<const PoolOffset> /*lines*/) const {}
 
@@ -149,6 +158,9 @@ inline void Port::register_thread() {
 #ifndef RACKPOOL_SIMULATION
   std::uint64_t& registered = registered_serials[serial_ % kRegistrationSlotCount];
   if (registered != serial_) [[unlikely]] {
+    // Both allocate on their first call, which must not happen inside a read section.
+    get_thread_arena();
+    static_cast<void>(get_system_runtime().get_random());
     link_->register_thread();
     registered = serial_;
   }

@@ -1,9 +1,52 @@
 #include "core/index/bucket_check.h"
 
+#include "core/heap/segment_state.h"
 #include "core/index/object_reader.h"
 #include "core/index/transaction_table.h"
 
 namespace rackpool {
+namespace {
+
+// A tentative slot has no size class, so any size is accepted for its object.
+Slot to_reference(Slot slot) {
+  if (!slot.is_tentative()) return slot;
+  return {slot.get_committed_tag(), slot.get_offset(), SizeClass{kSizeClassCount - 1}};
+}
+
+Bytes load_any_prefix(Port& port, const Layout& layout, Slot slot, PrefixBuffer& buffer) {
+  const std::size_t size = std::min(buffer.size(), layout.data_end - slot.get_offset());
+  return load_prefix(port, to_reference(slot), std::span(buffer).first(size));
+}
+
+// Whether the segment of `block` has been closed since its allocation, which ends all its inserts.
+bool was_closed_after(Port& port, const Layout& layout, PoolOffset block) {
+  const SegmentId id = layout.get_segment_id(block);
+  const auto summary = std::bit_cast<SegmentSummary>(
+      port.load_word(layout.segment_words + to_integer(id) * sizeof(SegmentWords) +
+                     offsetof(SegmentWords, summary)));
+  const auto permission =
+      Permission::decode(port.load_word(layout.geometry.get_permission_offset(id)));
+  const std::uint64_t closed_bytes = summary.sealed_count * kSealBytes;
+  return block - layout.get_segment_offset(id) < closed_bytes &&
+         closed_bytes <= permission.sealed_bytes;
+}
+
+// Whether a slot other than that at `offset` references an object of the key of `probe`.
+bool has_other_slot(Port& port, const Layout& layout, const Probe& probe, PoolOffset offset) {
+  std::array<std::uint64_t, kPairSlotCount> words;
+  port.load_word_lines(probe.buckets.lines, words);
+  PrefixBuffer buffer;
+  for (std::uint32_t matches = match_tag(words, probe.tag); matches != 0; matches &= matches - 1) {
+    const int position = std::countr_zero(matches);
+    const Slot other(words[position]);
+    if (probe.buckets.get_slot_offset(position) != offset && other.is_in_bounds(layout) &&
+        match_object(probe, other, load_prefix(port, other, buffer)))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 bool is_bucket_damaged(Port& port, const Layout& layout, PoolOffset bucket, BucketWords words,
                        std::uint32_t suspect_positions) {
@@ -41,21 +84,38 @@ void update_bucket_checksum(Port& port, const Layout& layout, PoolOffset offset,
 }
 
 bool has_invalid_reference(Port& port, const Layout& layout, PoolOffset offset, Slot slot) {
-  // A tentative slot has no size class, so any size is accepted for its object.
-  const Slot reference = slot.is_tentative() ? Slot(slot.get_committed_tag(), slot.get_offset(),
-                                                    SizeClass{kSizeClassCount - 1})
-                                             : slot;
   PrefixBuffer buffer;
-  const std::size_t size = std::min(buffer.size(), layout.data_end - slot.get_offset());
-  const std::optional<IdentifiedObject> object = identify_object(
-      layout, reference, load_prefix(port, reference, std::span(buffer).first(size)));
+  const std::optional<IdentifiedObject> object =
+      identify_object(layout, to_reference(slot), load_any_prefix(port, layout, slot, buffer));
   if (object && object->probe.buckets.contains(offset)) {
-    std::array<std::uint64_t, kPairSlotCount> words;
-    port.load_word_lines(object->probe.buckets.lines, words);
-    return slot.is_committed() && std::ranges::count(words, slot.get_word()) > 1;
+    const bool is_stray = slot.is_tentative() ? was_closed_after(port, layout, slot.get_offset())
+                                              : has_other_slot(port, layout, object->probe, offset);
+    // The slot may have been cleared since it was loaded.
+    return is_stray && port.load_word(offset) == slot.get_word();
   }
   // No read section protects the block of a tentative slot that has been cleared.
   return !slot.is_tentative() || port.load_word(offset) == slot.get_word();
+}
+
+bool is_stray_tentative_slot(Port& port, const Layout& layout, PoolOffset offset, Slot slot) {
+  if (!slot.is_in_bounds(layout)) return true;
+  if (!port.exposes_control_words()) return false;
+  PrefixBuffer buffer;
+  const std::optional<Probe> probe = parse_key(layout, ObjectKind::value, slot.get_offset(),
+                                               load_any_prefix(port, layout, slot, buffer));
+  const bool is_other_key =
+      probe && (probe->tag != slot.get_committed_tag() || !probe->buckets.contains(offset));
+  return (is_other_key || was_closed_after(port, layout, slot.get_offset())) &&
+         port.load_word(offset) == slot.get_word();
+}
+
+bool may_hide_value(Port& port, const Layout& layout, PoolOffset offset, Slot slot) {
+  if (!port.exposes_control_words()) return false;
+  const PoolOffset bucket{to_integer(offset) / kLineBytes * kLineBytes};
+  std::array<std::uint64_t, kWordsPerLine> words;
+  port.load_words(bucket, words);
+  words[(offset - bucket) / kWordBytes] = slot.get_word();
+  return !has_valid_checksum(layout, bucket, words);
 }
 
 bool may_be_lost(Port& port, const Layout& layout, const Probe& probe, PairWords words) {

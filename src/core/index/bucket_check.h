@@ -4,7 +4,8 @@
 // object that it references. To save a miss those loads, the last slot of a bucket holds, while it
 // is empty, a checksum of the fingerprints of the bucket's values. The checksum is advisory: a
 // writer updates it after its commit, and a mismatch only makes a miss verify the objects.
-// See journal/lost-index-memory.md.
+// The damaged word is thus the only evidence of the loss, so no operation removes a word that may
+// have replaced another key's slot. See journal/lost-index-memory.md.
 #pragma once
 
 #include "core/fabric/port.h"
@@ -15,6 +16,9 @@ namespace rackpool {
 
 inline constexpr std::size_t kChecksumPosition = kWordsPerLine - 1;
 inline constexpr std::uint64_t kChecksumMask = std::uint64_t{0xffff} << 1;
+
+// Replaces a damaged word that cannot stay. It is neither empty nor the slot of any key.
+inline constexpr Slot kLostSlot{std::uint64_t{1} << 40};
 
 // Whether `word` is the undamaged empty word of the slot at `offset`. Only such a slot is reused.
 [[nodiscard]] inline bool is_free_slot(const Layout& layout, PoolOffset offset,
@@ -55,9 +59,16 @@ inline constexpr std::uint64_t kChecksumMask = std::uint64_t{0xffff} << 1;
 void update_bucket_checksum(Port& port, const Layout& layout, PoolOffset offset, Slot slot);
 
 // Whether the well-formed, non-empty `slot` at `offset` references no object that belongs there,
-// or is a copy of another slot.
+// or one of the same key as another slot.
 [[nodiscard]] bool has_invalid_reference(Port& port, const Layout& layout, PoolOffset offset,
                                          Slot slot);
+
+// Whether no inserter can have written the tentative `slot` at `offset`, which is no marker.
+[[nodiscard]] bool is_stray_tentative_slot(Port& port, const Layout& layout, PoolOffset offset,
+                                           Slot slot);
+
+// Whether the damaged slot at `offset` may have held a value with another tag than that of `slot`.
+[[nodiscard]] bool may_hide_value(Port& port, const Layout& layout, PoolOffset offset, Slot slot);
 
 // Whether a value's slot in `bucket`, which holds `words`, may have been overwritten. The slots in
 // the bit mask `suspect_positions` are verified even if the checksum is valid.

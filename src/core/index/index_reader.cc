@@ -1,6 +1,7 @@
 #include "core/index/index_reader.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/errors.h"
 #include "core/index/bucket_check.h"
@@ -49,6 +50,44 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, b
       damage_(damage),
       ranges_(port) {}
 
+// Reserved memory costs nothing until it is used.
+void IndexReader::grow_scratch(std::size_t lookup_count) {
+  const std::size_t max_count = port_.is_direct() ? kDirectGroupSize : kMaxBatchSize;
+  const std::size_t count = std::bit_ceil(std::min(lookup_count, max_count));
+  if (count <= reserved_count_) return;
+  hashes_.resize(count);
+  lines_.resize(2 * count);
+  words_.resize(kPairSlotCount * count);
+  candidates_.resize(count);
+  unmatched_.resize(count);
+  loads_.resize(count);
+  const std::size_t whole_bytes = std::min(kMaxWholeBlockBytes, port_.get_round_trip_bytes());
+  objects_.reserve(count * kMaxSmallBlockBytes + whole_bytes);
+  other_object_.reserve(kMaxSmallBlockBytes + whole_bytes);
+  range_requests_.reserve(count);
+  range_lookup_indexes_.reserve(count);
+  ranges_.reserve_scratch(count);
+  reserved_count_ = count;
+}
+
+void IndexReader::record_failure(const Failure& failure, ErrorCode code) {
+  failure.lookup->result = make_error(code);
+  if (failures_.size() < kMaxFailureCount) failures_.push_back(failure);
+}
+
+void IndexReader::describe_failures() {
+  for (const auto& [lookup, kind, slot, bucket] : std::exchange(failures_, {})) {
+    if (bucket) {
+      damage_.report(*bucket, kLineBytes, "index bucket");
+      lookup->result = make_loss_error();
+    } else if (!slot.is_empty()) {
+      lookup->result = damage_.make_error(slot);
+    } else {
+      lookup->result = tl::unexpected(check_key(kind, lookup->key).error());
+    }
+  }
+}
+
 [[gnu::always_inline]] inline std::size_t IndexReader::get_load_bytes(
     const Batch& batch, const Candidate& candidate) const {
   const std::size_t block_bytes = candidate.slot.get_block_bytes();
@@ -72,14 +111,16 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, b
 [[gnu::always_inline]] inline bool IndexReader::plan_invalidation(Candidate& candidate,
                                                                   Epoch epoch) {
   if (!is_small(candidate.slot)) [[unlikely]] {
-    return !RACKPOOL_MUTANT(skip_lookup_invalidate);
+    if (RACKPOOL_MUTANT(skip_lookup_invalidate)) return false;
+    return true;
   }
   const StampTable::Stamp stamp = candidate.stamp = stamps_.make_stamp(candidate.slot, epoch);
   const bool is_trusted = trusts_stamps_ && stamps_.is_trusted(stamp);
   if (is_trusted) RACKPOOL_EVENT(stamp_trusted);
   if (RACKPOOL_MUTANT(stamp_before_invalidate)) StampTable::record(stamp);
-  return !is_trusted && !RACKPOOL_MUTANT(skip_lookup_invalidate) &&
-         !RACKPOOL_MUTANT(invalidate_before_slot_load);
+  if (RACKPOOL_MUTANT(skip_lookup_invalidate)) return false;
+  if (RACKPOOL_MUTANT(invalidate_before_slot_load)) return false;
+  return !is_trusted;
 }
 
 [[gnu::always_inline]] inline bool IndexReader::deliver_object(const Batch& batch,
@@ -113,9 +154,10 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, b
     return true;
   }
   const Bytes value(object.data() + header.get_key_end(), size);
-  if (header.value_checksum != ObjectHeader::compute_checksum(identity, 0, value) &&
-      !RACKPOOL_MUTANT(skip_checksums)) [[unlikely]] {
-    lookup.result = damage_.make_error(slot);
+  std::uint64_t checksum = ObjectHeader::compute_checksum(identity, 0, value);
+  if (RACKPOOL_MUTANT(skip_checksums)) checksum = header.value_checksum;
+  if (checksum != header.value_checksum) [[unlikely]] {
+    record_failure({&lookup, batch.kind, slot}, ErrorCode::corrupt);
   } else {
     copy_short_bytes({value.data() + offset, count}, lookup.output.data());
   }
@@ -128,31 +170,32 @@ void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
     range_requests_.push_back(request);
     range_lookup_indexes_.push_back(lookup_index);
   } else if (!copy_verified_range(request, object)) {
-    batch.lookups[lookup_index].result = damage_.make_error(request.slot);
+    record_failure({&batch.lookups[lookup_index], batch.kind, request.slot}, ErrorCode::corrupt);
   }
 }
 
 void IndexReader::search_buckets(const Batch& batch, PairWords words, const Candidate& loaded,
                                  Bytes loaded_object) {
   Lookup& lookup = batch.lookups[loaded.lookup_index];
-  if (!is_valid_key(batch.kind, lookup.key)) {
-    lookup.result = tl::unexpected(check_key(batch.kind, lookup.key).error());
-    return;
-  }
+  if (!is_valid_key(batch.kind, lookup.key))
+    return record_failure({&lookup, batch.kind}, ErrorCode::invalid_argument);
   const Probe probe(layout_, batch.kind, lookup.key, hashes_[loaded.lookup_index]);
   std::uint32_t matches =
       match_tag(words, probe.tag) | match_tag(words, probe.tag | Slot::kTentativeTag);
   Slot damaged_slot;
-  LineAlignedVector<std::byte> buffer;
+  LineAlignedVector<std::byte>& buffer = other_object_;
   for (; matches != 0; matches &= matches - 1) {
     const auto position = static_cast<std::size_t>(std::countr_zero(matches));
     Slot slot(words[position]);
-    if (slot.is_marker() && !RACKPOOL_MUTANT(skip_marker_in_lookup)) {
-      trace_.has_marker = true;
-      slot = TransactionTable(port_, layout_)
-                 .resolve_slot(probe.buckets.get_slot_offset(position), slot);
-    } else if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative()) {
+    if (RACKPOOL_MUTANT(skip_marker_in_lookup) && slot.is_marker()) continue;
+    if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative() && !slot.is_marker())
       slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
+    if (slot.is_marker()) {
+      const PoolOffset offset = probe.buckets.get_slot_offset(position);
+      bool is_pending = false;
+      slot = TransactionTable(port_, layout_).resolve_slot(offset, slot, &is_pending);
+      if (is_pending) trace_.pending_slot = offset;
+      are_counts_current_ = false;
     }
     if (slot.get_tag() != probe.tag) continue;
     Bytes object = loaded_object;
@@ -170,12 +213,12 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
     if (object.empty() || !identify_object(layout_, slot, object)) damaged_slot = slot;
   }
   if (!damaged_slot.is_empty()) {
-    lookup.result = damage_.make_error(damaged_slot);
+    record_failure({&lookup, batch.kind, damaged_slot}, ErrorCode::corrupt);
   } else if (may_be_lost(port_, layout_, probe, words)) {
     const bool is_in_first = is_bucket_damaged(port_, layout_, probe.buckets.lines[0],
                                                words.first<kWordsPerLine>(), 0xff);
-    damage_.report(probe.buckets.lines[is_in_first ? 0 : 1], kLineBytes, "index bucket");
-    lookup.result = make_loss_error();
+    record_failure({&lookup, batch.kind, {}, probe.buckets.lines[is_in_first ? 0 : 1]},
+                   ErrorCode::corrupt);
   } else {
     lookup.result = make_error(ErrorCode::not_found);
   }
@@ -186,6 +229,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   std::array<std::uint64_t, kPairSlotCount> words;
   port_.load_word_lines(BucketPair::select(layout_.index, hashes_[candidate.lookup_index]).lines,
                         words);
+  are_counts_current_ = false;
   search_buckets(batch, words, candidate, object);
 }
 
@@ -212,7 +256,8 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 // loads the second buckets only for the others.
 [[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
                                                                        std::size_t count) {
-  const bool loads_both = count < kMinDeferringBatchSize || !port_.is_direct();
+  const bool is_direct = count == 1 || port_.is_direct();
+  const bool loads_both = count < kMinDeferringBatchSize || !is_direct;
   const BucketArray buckets = layout_.index;
   std::uint64_t* const hashes = hashes_.data();
   PoolOffset* const lines = lines_.data();
@@ -229,7 +274,14 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   for (std::size_t index = count; index < line_count; ++index) {
     lines[index] = BucketPair::select(buckets, hashes[index - count]).lines[1];
   }
-  port_.load_word_lines({lines, line_count}, {words, line_count * kWordsPerLine});
+  const std::span first_words(words, line_count * kWordsPerLine);
+  are_counts_current_ = batch.needs_counts && !is_direct;
+  if (are_counts_current_) {
+    trace_.counts = std::bit_cast<ChangeCounts>(port_.load_word_after_lines(
+        {lines, line_count}, first_words, TransactionTable(port_, layout_).get_counts_offset()));
+  } else {
+    port_.load_word_lines({lines, line_count}, first_words);
+  }
 
   // It has no branch, which would be unpredictable.
   std::size_t candidate_count = 0;
@@ -282,9 +334,10 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
       search_other_slots(batch, candidate, {});
       candidate = candidates[--candidate_count];
     } else {
-      grow_to(objects_, objects_.size() + size);
-      space = objects_;
-      index = 0;
+      // The reserved capacity keeps the earlier loads' outputs in place.
+      RACKPOOL_ASSERT(objects_.size() + size - space.size() <= objects_.capacity());
+      objects_.resize(objects_.size() + size - space.size());
+      space = MutableBytes(objects_).last(size);
     }
   }
   return candidate_count;
@@ -294,14 +347,6 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 // steps is slower; see journal/lookup-and-publish-speed.md.
 [[gnu::always_inline]] inline void IndexReader::look_up_group(const Batch& batch,
                                                               std::size_t count) {
-  if (hashes_.size() < count) [[unlikely]] {
-    hashes_.resize(count);
-    lines_.resize(2 * count);
-    words_.resize(kPairSlotCount * count);
-    candidates_.resize(count);
-    unmatched_.resize(count);
-    loads_.resize(count);
-  }
   const std::span loads(loads_.data(), plan_loads(batch, find_candidates(batch, count)));
   if (!loads.empty()) port_.load_batch(loads);
   const Candidate* candidate = candidates_.data();
@@ -316,24 +361,32 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   }
 }
 
-TransactionTrace IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
-                                      std::span<FoundObject> found) {
+void IndexReader::look_up_groups(const Batch& batch) {
+  const std::size_t group_size =
+      std::min(reserved_count_, port_.is_direct() ? kDirectGroupSize : kMaxBatchSize);
+  for (std::size_t first = 0; first < batch.lookups.size(); first += group_size) {
+    const std::size_t count = std::min(group_size, batch.lookups.size() - first);
+    Batch group = batch;
+    group.lookups = batch.lookups.subspan(first, count);
+    if (!batch.found.empty()) group.found = batch.found.subspan(first, count);
+    look_up_group(group, count);
+  }
+}
+
+void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
+                          std::span<FoundObject> found) {
   if (RACKPOOL_MUTANT(invalidate_before_slot_load)) {
     port_.invalidate(layout_.data_begin, layout_.data_end - layout_.data_begin);
     port_.barrier();
   }
+  if (lookups.size() == 1) return look_up_group({kind, lookups, epoch, found}, 1);
+  look_up_groups({kind, lookups, epoch, found});
+}
+
+const TransactionTrace& IndexReader::look_up_and_trace(std::span<Lookup> lookups, Epoch epoch) {
   trace_ = {};
-  if (lookups.size() == 1) {
-    look_up_group({kind, lookups, epoch, found}, 1);
-    return trace_;
-  }
-  const std::size_t group_size = port_.is_direct() ? kDirectGroupSize : kMaxBatchSize;
-  for (std::size_t first = 0; first < lookups.size(); first += group_size) {
-    const std::size_t count = std::min(group_size, lookups.size() - first);
-    look_up_group({kind, lookups.subspan(first, count), epoch,
-                   found.empty() ? found : found.subspan(first, count)},
-                  count);
-  }
+  look_up_groups({ObjectKind::value, lookups, epoch, {}, true});
+  if (!are_counts_current_) trace_.counts = TransactionTable(port_, layout_).load_counts();
   return trace_;
 }
 
@@ -341,7 +394,9 @@ void IndexReader::read_large_values(std::span<Lookup> lookups) {
   ranges_.read(range_requests_);
   for (std::size_t index = 0; index < range_requests_.size(); ++index) {
     if (range_requests_[index].is_intact) continue;
-    lookups[range_lookup_indexes_[index]].result = damage_.make_error(range_requests_[index].slot);
+    const Slot slot = range_requests_[index].slot;
+    record_failure({&lookups[range_lookup_indexes_[index]], slot.get_kind(), slot},
+                   ErrorCode::corrupt);
   }
   range_requests_.clear();
   range_lookup_indexes_.clear();

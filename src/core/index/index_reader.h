@@ -1,12 +1,14 @@
 // Lookups. They load slots uncached and objects through the cache, and write nothing to the pool.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <vector>
 
 #include "core/index/damage_reporter.h"
 #include "core/index/object_reader.h"
 #include "core/index/scratch.h"
 #include "core/index/stamp_table.h"
+#include "core/index/transaction_format.h"
 #include "rackpool/session.h"
 
 namespace rackpool {
@@ -31,7 +33,10 @@ struct FoundObject {
 struct TransactionTrace {
   // A hash of the found versions that transactions have published. Zero if there are none.
   std::uint64_t digest = 0;
-  bool has_marker = false;
+  // A slot that held the marker of a pending transaction.
+  std::optional<PoolOffset> pending_slot;
+  // Loaded after the last slot.
+  ChangeCounts counts;
 };
 
 // One thread's reader. Call it inside a read section with `epoch`, and check `is_attached`
@@ -45,10 +50,20 @@ class IndexReader {
   IndexReader(Port& port, const Layout& layout, StampTable& stamps, bool trusts_stamps,
               const DamageReporter& damage);
 
+  // Both are called outside the read section, so that nothing inside it allocates or calls a
+  // handler: the first before up to `lookup_count` lookups, and the second after them.
+  void reserve_scratch(std::size_t lookup_count) {
+    if (lookup_count > reserved_count_) grow_scratch(lookup_count);
+  }
+  void report_failures() {
+    if (!failures_.empty()) describe_failures();
+  }
+
   // Sets the result of each lookup. Unless `found` is empty, also describes each found object in
   // the element of `found` with the same index.
-  TransactionTrace look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
-                           std::span<FoundObject> found = {});
+  void look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
+               std::span<FoundObject> found);
+  [[nodiscard]] const TransactionTrace& look_up_and_trace(std::span<Lookup> lookups, Epoch epoch);
 
   // Fills `output` from `offset` of the object's value. The range lies inside the value.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
@@ -67,8 +82,23 @@ class IndexReader {
     std::span<Lookup> lookups;
     Epoch epoch;
     std::span<FoundObject> found;
+    bool needs_counts = false;
   };
 
+  // A lookup whose error lacks its message. It has a damaged slot or bucket, or an invalid key.
+  struct Failure {
+    Lookup* lookup;
+    ObjectKind kind;
+    Slot slot;
+    std::optional<PoolOffset> bucket;
+  };
+  // Further failures of a call keep only their code.
+  static constexpr std::size_t kMaxFailureCount = 64;
+
+  void grow_scratch(std::size_t lookup_count);
+  void record_failure(const Failure& failure, ErrorCode code);
+  void describe_failures();
+  void look_up_groups(const Batch& batch);
   // `count` is the number of lookups, which is a constant where a single lookup is inlined.
   void look_up_group(const Batch& batch, std::size_t count);
   // Fills `candidates_` with each lookup's first one, and returns their count. Completes each
@@ -104,7 +134,11 @@ class IndexReader {
   RangeReader ranges_;
 
   // Scratch for one batch. The vectors only grow.
+  std::size_t reserved_count_ = 0;
   TransactionTrace trace_;
+  // Whether no slot has been loaded after `trace_.counts`.
+  bool are_counts_current_ = false;
+  boost::container::static_vector<Failure, kMaxFailureCount> failures_;
   std::vector<std::uint64_t> hashes_;
   std::vector<PoolOffset> lines_;
   LineAlignedVector<std::uint64_t> words_;
@@ -113,6 +147,7 @@ class IndexReader {
   std::vector<std::size_t> unmatched_;
   std::vector<CachedLoad> loads_;
   LineAlignedVector<std::byte> objects_;
+  LineAlignedVector<std::byte> other_object_;
   std::vector<RangeReader::Request> range_requests_;
   std::vector<std::size_t> range_lookup_indexes_;
 };

@@ -40,6 +40,23 @@ std::size_t get_prefix_bytes(const Key& key) {
 
 }  // namespace
 
+void IndexWriter::grow_scratch(std::size_t commit_count) {
+  const std::size_t count = std::bit_ceil(commit_count);
+  attempts_.reserve(count);
+  changes_.reserve(count);
+  overwritten_hashes_.reserve(count);
+  lines_.resize(2 * count);
+  words_.resize(kPairSlotCount * count);
+  loads_.resize(count);
+  prefixes_.reserve(kMaxPrefixBytes * count);
+  transaction_.reserve_scratch(count);
+  reserved_count_ = count;
+}
+
+void IndexWriter::record_damage(Slot slot) {
+  if (damaged_slots_.size() < kPairSlotCount) damaged_slots_.push_back(slot);
+}
+
 [[gnu::always_inline]] inline void IndexWriter::load_keys(std::span<Commit* const> commits) {
   attempts_.resize(commits.size());
   std::size_t total_bytes = 0;
@@ -50,7 +67,6 @@ std::size_t get_prefix_bytes(const Key& key) {
   reload_buckets();
 
   grow_to(prefixes_, total_bytes);
-  grow_to(loads_, commits.size());
   std::byte* output = prefixes_.data();
   std::size_t load_count = 0;
   for (Attempt& attempt : attempts_) {
@@ -66,7 +82,8 @@ std::size_t get_prefix_bytes(const Key& key) {
     CachedLoad& load = loads_[load_count++];
     load.offset = slot.get_offset();
     load.output = prefix;
-    load.invalidate_first = !RACKPOOL_MUTANT(skip_prefix_invalidate);
+    load.invalidate_first = true;
+    if (RACKPOOL_MUTANT(skip_prefix_invalidate)) load.invalidate_first = false;
     attempt.first_prefix = prefix;
     output += prefix.size();
   }
@@ -75,8 +92,6 @@ std::size_t get_prefix_bytes(const Key& key) {
 
 void IndexWriter::reload_buckets() {
   const std::size_t count = attempts_.size();
-  grow_to(lines_, 2 * count);
-  grow_to(words_, kPairSlotCount * count);
   for (std::size_t index = 0; index < count; ++index) {
     std::ranges::copy(attempts_[index].commit->probe.buckets.lines, &lines_[2 * index]);
     attempts_[index].pair_words = &words_[kPairSlotCount * index];
@@ -84,15 +99,21 @@ void IndexWriter::reload_buckets() {
   port_.load_word_lines({lines_.data(), 2 * count}, {words_.data(), kPairSlotCount * count});
 }
 
-std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe, Slot slot) {
+std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe,
+                                                               PoolOffset offset, Slot slot) {
+  bool is_slot_damaged = !slot.is_destroyed();
   if (slot.is_in_bounds(layout_)) {
     const Bytes prefix = load_prefix(port_, slot, prefix_);
     if (const auto header = match_object(probe, slot, prefix)) {
-      return Occupant{header->get_version(layout_), header->is_unconditional != 0};
+      return Occupant{header->get_version(layout_), header->is_unconditional != 0,
+                      header->is_atomic != 0};
     }
     if (identify_object(layout_, slot, prefix)) return std::nullopt;
+    is_slot_damaged = parse_key(layout_, ObjectKind::value, slot.get_offset(), prefix) ||
+                      parse_key(layout_, ObjectKind::page, slot.get_offset(), prefix);
   }
-  damage_.report(slot);
+  record_damage(slot);
+  if (is_slot_damaged && may_hide_value(port_, layout_, offset, slot)) return std::nullopt;
   return Occupant{};
 }
 
@@ -105,24 +126,28 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
                          Slot(attempt.pair_words[attempt.position]), attempt.first_prefix))
         [[likely]] {
       attempt.version.emplace(header.get_version(layout_));
+      attempt.replaces_atomic_version = header.is_atomic != 0;
       return;
     }
   }
   attempt.version = kAbsent;
+  attempt.replaces_atomic_version = false;
   for (std::uint32_t matches = attempt.matches; matches != 0; matches &= matches - 1) {
     const auto position = static_cast<std::size_t>(std::countr_zero(matches));
     const std::optional<Occupant> occupant =
-        examine_slot(probe, Slot(attempt.pair_words[position]));
+        examine_slot(probe, attempt.get_slot_offset(position), Slot(attempt.pair_words[position]));
     if (!occupant) continue;
     attempt.position = position;
     attempt.version = occupant->version;
+    attempt.replaces_atomic_version = occupant->is_atomic;
     if (occupant->version) return;
   }
 }
 
 [[gnu::always_inline]] inline Outcome IndexWriter::plan_change(Attempt& attempt, bool may_abort,
                                                                bool is_atomic) {
-  const Commit& commit = *attempt.commit;
+  Commit& commit = *attempt.commit;
+  if (RACKPOOL_MUTANT(skip_version_comparison)) commit.expected.reset();
   const Probe& probe = commit.probe;
   const PairWords words = attempt.get_words();
   find_occupant(attempt);
@@ -143,23 +168,32 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
     if (may_be_lost(port_, layout_, probe, words)) return Outcome::lost;
     if (is_erase) return Outcome::not_found;
   }
-  if (commit.expected && commit.expected != attempt.version &&
-      !RACKPOOL_MUTANT(skip_version_comparison)) {
+  if (commit.expected && commit.expected != attempt.version) {
     return attempt.version || commit.expected == kAbsent ? Outcome::conflict : Outcome::corrupt;
   }
-  return attempt.is_insert() ? plan_insert(attempt, is_atomic) : Outcome::committed;
+  if (attempt.is_insert()) return plan_insert(attempt, is_atomic);
+  // A second slot of the key has replaced that of another, and would also undo the erase.
+  if (is_erase && attempt.version && !std::has_single_bit(attempt.matches) &&
+      has_invalid_reference(port_, layout_, attempt.get_slot_offset(attempt.position),
+                            Slot(words[attempt.position]))) {
+    return Outcome::lost;
+  }
+  return Outcome::planned;
 }
 
 [[gnu::always_inline]] inline void IndexWriter::plan_changes(bool may_abort, bool is_atomic) {
   changes_.clear();
+  overwritten_hashes_.clear();
   for (Attempt& attempt : attempts_) {
     Commit& commit = *attempt.commit;
     commit.unlinked = {};
     commit.outcome = plan_change(attempt, may_abort, is_atomic);
-    if (commit.outcome != Outcome::committed) continue;
+    if (commit.outcome != Outcome::planned) continue;
     commit.outcome = Outcome::retry;
+    if (attempt.replaces_atomic_version) overwritten_hashes_.push_back(commit.probe.hash);
     const PoolOffset offset = commit.probe.buckets.get_slot_offset(attempt.position);
-    Slot word = commit.object.is_empty() ? Slot(layout_.get_empty_word(offset)) : commit.object;
+    Slot word =
+        commit.object.is_empty() ? Slot(layout_.index.get_cleared_word(offset)) : commit.object;
     if (attempt.is_insert() && !is_atomic) word = word.to_tentative();
     if (Attempt& kept = attempts_[changes_.size()]; &kept != &attempt) kept = attempt;
     WordOperation& change = changes_.emplace_back();
@@ -171,9 +205,13 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   attempts_.resize(changes_.size());
 }
 
-void IndexWriter::try_each(std::span<Commit* const> commits, bool may_abort) {
+void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_abort) {
   load_keys(commits);
   plan_changes(may_abort, false);
+  if (RACKPOOL_MUTANT(skip_overwrite_count)) overwritten_hashes_.clear();
+  if (!overwritten_hashes_.empty()) [[unlikely]] {
+    TransactionTable(port_, layout_).count_overwrites(overwritten_hashes_);
+  }
   port_.execute_unordered(changes_);
   std::size_t insert_count = 0;
   for (std::size_t index = 0; index < changes_.size(); ++index) {
@@ -197,7 +235,8 @@ void IndexWriter::try_each(std::span<Commit* const> commits, bool may_abort) {
 }
 
 // The markers of inserts take the place of their tentative slots.
-Outcome IndexWriter::try_all(std::span<Commit* const> commits, bool may_abort, Epoch epoch) {
+Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bool may_abort,
+                                            Epoch epoch) {
   load_keys(commits);
   plan_changes(may_abort, true);
   for (const Commit* commit : commits) {
@@ -208,7 +247,8 @@ Outcome IndexWriter::try_all(std::span<Commit* const> commits, bool may_abort, E
 
   bool should_commit = transaction_.place_markers(changes_);
   std::erase_if(attempts_, [](const Attempt& attempt) { return !attempt.is_insert(); });
-  if (should_commit && !attempts_.empty() && !RACKPOOL_MUTANT(skip_transaction_reread)) {
+  if (RACKPOOL_MUTANT(skip_transaction_reread)) attempts_.clear();
+  if (should_commit && !attempts_.empty()) {
     reload_buckets();
     should_commit = std::ranges::none_of(
         attempts_, [this](const Attempt& attempt) { return has_conflicting_insert(attempt); });
@@ -232,25 +272,39 @@ Outcome IndexWriter::try_all(std::span<Commit* const> commits, bool may_abort, E
 Outcome IndexWriter::get_lost_race_outcome(const Attempt& attempt, Slot winner) {
   if (winner.get_word() == kAllOnes) return Outcome::unknown;
   const Commit& commit = *attempt.commit;
-  if (!absorbs_writes_ || commit.expected || commit.object.is_empty() ||
+  if (!supersedes_writes_ || commit.expected || commit.object.is_empty() ||
       winner.get_tag() != commit.probe.tag || !attempt.version) {
     return Outcome::retry;
   }
-  const std::optional<Occupant> occupant = examine_slot(commit.probe, winner);
-  if (occupant && occupant->version &&
-      (occupant->is_unconditional || RACKPOOL_MUTANT(absorb_into_conditional_write)) &&
-      (occupant->version != attempt.version || RACKPOOL_MUTANT(absorb_into_evacuation))) {
-    RACKPOOL_EVENT(write_absorbed);
-    return Outcome::absorbed;
+  std::optional<Occupant> occupant =
+      examine_slot(commit.probe, attempt.get_slot_offset(attempt.position), winner);
+  if (!occupant || !occupant->version) return Outcome::retry;
+  if (RACKPOOL_MUTANT(supersede_by_conditional_write)) occupant->is_unconditional = true;
+  if (RACKPOOL_MUTANT(supersede_by_evacuation)) occupant->version = kAbsent;
+  if (!occupant->is_unconditional || occupant->version == attempt.version) return Outcome::retry;
+  RACKPOOL_EVENT(write_superseded);
+  return Outcome::superseded;
+}
+
+void IndexWriter::mask_stray_slots(const Attempt& attempt) {
+  const std::uint32_t tag = attempt.commit->probe.tag | Slot::kTentativeTag;
+  for (auto matches = match_tag(attempt.get_words(), tag); matches != 0; matches &= matches - 1) {
+    const int position = std::countr_zero(matches);
+    const Slot slot(attempt.pair_words[position]);
+    if (!slot.is_marker() && slot != attempt.commit->object.to_tentative() &&
+        is_stray_tentative_slot(port_, layout_, attempt.get_slot_offset(position), slot))
+      attempt.pair_words[position] = kLostSlot.get_word();
   }
-  return Outcome::retry;
 }
 
 Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
   const Probe& probe = attempt.commit->probe;
   const PairWords words = attempt.get_words();
-  const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
-  if (yield_to_tentative_rival(port_, layout_.index, probe.buckets, words, is_rival))
+  mask_stray_slots(attempt);
+  const auto is_conflicting_insert = [&](std::uint64_t word) {
+    return Slot(word).get_tag() == probe.tag;
+  };
+  if (yield_to_tentative_insert(port_, layout_.index, probe.buckets, words, is_conflicting_insert))
     return Outcome::retry;
   // Two inserts of a batch that choose one slot cost a retry, but a transaction would never commit.
   const auto reserved_slots = std::span(changes_).first(is_atomic ? changes_.size() : 0);
@@ -270,12 +324,10 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
       (bucket.count_usable() == 1 && is_value && is_majority_tenant(probe, words))) {
     return may_be_lost(port_, layout_, probe, words) ? Outcome::lost : Outcome::index_full;
   }
-  if (bucket.empty == 0) {
-    displace_page(attempt, bucket.pages);
-    return Outcome::retry;
-  }
+  if (bucket.empty == 0)
+    return displace_page(attempt, bucket.pages) ? Outcome::retry : plan_insert(attempt, is_atomic);
   attempt.position = std::countr_zero(bucket.empty);
-  return Outcome::committed;
+  return Outcome::planned;
 }
 
 void IndexWriter::finish_inserts() {
@@ -283,9 +335,10 @@ void IndexWriter::finish_inserts() {
   changes_.clear();
   for (const Attempt& attempt : attempts_) {
     const Slot object = attempt.commit->object;
-    const PoolOffset offset = attempt.commit->probe.buckets.get_slot_offset(attempt.position);
-    const std::uint64_t word =
-        has_conflicting_insert(attempt) ? layout_.get_empty_word(offset) : object.get_word();
+    const PoolOffset offset = attempt.get_slot_offset(attempt.position);
+    const std::uint64_t word = has_conflicting_insert(attempt)
+                                   ? layout_.index.get_cleared_word(offset)
+                                   : object.get_word();
     changes_.push_back(
         {WordOperation::Kind::compare_exchange, offset, word, object.to_tentative().get_word()});
   }
@@ -303,31 +356,42 @@ void IndexWriter::finish_inserts() {
 
 bool IndexWriter::has_conflicting_insert(const Attempt& attempt) {
   const Probe& probe = attempt.commit->probe;
-  const auto is_rival = [&](std::uint64_t word) { return Slot(word).get_tag() == probe.tag; };
-  const auto is_same_key = [&](std::uint64_t word) {
-    return examine_slot(probe, Slot(word)).has_value();
+  const auto is_conflicting_insert = [&](std::uint64_t word) {
+    return Slot(word).get_tag() == probe.tag;
   };
-  const auto clear_rival = [this](PoolOffset offset, std::uint64_t word) -> std::uint64_t {
+  const auto is_same_key = [&](PoolOffset offset, std::uint64_t word) {
+    return examine_slot(probe, offset, Slot(word)).has_value();
+  };
+  const auto clear_insert = [this](PoolOffset offset, std::uint64_t word) -> std::uint64_t {
     if (!Slot(word).is_marker()) return clear_tentative_word(port_, layout_.index, offset, word);
-    if (transaction_.is_own_marker(Slot(word)) || RACKPOOL_MUTANT(insert_beside_marker)) return 0;
+    if (RACKPOOL_MUTANT(insert_beside_marker)) return 0;
+    if (transaction_.is_own_marker(Slot(word))) return 0;
     return TransactionTable(port_, layout_).settle_slot(offset, Slot(word)).get_word();
   };
-  return has_committed_rival(probe.buckets, attempt.get_words(), attempt.position, is_rival,
-                             is_same_key, clear_rival);
+  mask_stray_slots(attempt);
+  return has_committed_insert(probe.buckets, attempt.get_words(), attempt.position,
+                              is_conflicting_insert, is_same_key, clear_insert);
 }
 
-void IndexWriter::displace_page(const Attempt& attempt, std::uint32_t page_positions) {
+bool IndexWriter::displace_page(const Attempt& attempt, std::uint32_t page_positions) {
   for (auto skipped = runtime_.get_random() % std::popcount(page_positions); skipped > 0;
        --skipped) {
     page_positions &= page_positions - 1;
   }
   const auto position = static_cast<std::size_t>(std::countr_zero(page_positions));
   const std::uint64_t page = attempt.pair_words[position];
-  const PoolOffset slot = attempt.commit->probe.buckets.get_slot_offset(position);
-  if (port_.compare_exchange(slot, page, layout_.get_empty_word(slot)) == page) {
+  const PoolOffset slot = attempt.get_slot_offset(position);
+  // A stray store may have given a value's slot the form of a page's.
+  if (may_hide_value(port_, layout_, slot, Slot(page)) &&
+      has_invalid_reference(port_, layout_, slot, Slot(page))) {
+    attempt.pair_words[position] = kLostSlot.get_word();
+    return false;
+  }
+  if (port_.compare_exchange(slot, page, layout_.index.get_cleared_word(slot)) == page) {
     attempt.commit->unlinked = Slot(page);
   }
   RACKPOOL_EVENT(page_displaced);
+  return true;
 }
 
 bool IndexWriter::is_majority_tenant(const Probe& probe, PairWords words) {
@@ -337,7 +401,7 @@ bool IndexWriter::is_majority_tenant(const Probe& probe, PairWords words) {
     const Slot slot(word);
     if (!slot.is_committed() || slot.get_kind() != ObjectKind::value) continue;
     const std::optional<IdentifiedObject> object = load_identity(port_, layout_, slot, prefix_);
-    if (!object) damage_.report(slot);
+    if (!object) record_damage(slot);
     if (object && object->probe.key.tenant == probe.key.tenant) ++count;
   }
   return count > kPairSlotCount / 2;

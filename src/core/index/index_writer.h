@@ -2,6 +2,7 @@
 // that the slot referenced from being reused, and so rules out ABA.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 
 #include "core/base/runtime.h"
@@ -18,7 +19,9 @@ struct Commit {
     committed,
     // A concurrent unconditional publish committed instead. This one is ordered just before it, so
     // it has succeeded without ever being visible.
-    absorbed,
+    superseded,
+    // Within an attempt: the key's slot is to be changed.
+    planned,
     retry,
     conflict,
     // The condition cannot be evaluated, because the current version is damaged.
@@ -45,35 +48,49 @@ struct Commit {
 // succeeds afterwards. One thread uses it at a time.
 class IndexWriter {
  public:
-  IndexWriter(Port& port, const Layout& layout, Runtime& runtime, bool absorbs_writes,
+  IndexWriter(Port& port, const Layout& layout, Runtime& runtime, bool supersedes_writes,
               const DamageReporter& damage)
       : port_(port),
         layout_(layout),
         runtime_(runtime),
-        absorbs_writes_(absorbs_writes),
+        supersedes_writes_(supersedes_writes),
         damage_(damage),
         transaction_(port, layout, runtime) {}
 
+  // Both are called outside the read section: the first before attempts at `commit_count` commits,
+  // and the second after them.
+  void reserve_scratch(std::size_t commit_count) {
+    if (commit_count > reserved_count_) grow_scratch(commit_count);
+  }
+  void report_damage() {
+    for (const Slot slot : damaged_slots_) damage_.report(slot);
+    damaged_slots_.clear();
+  }
+
   // Makes one attempt at each of `commits`, whose keys are distinct, in the round trips of one. A
   // pending transaction on a key is aborted if `may_abort`, and otherwise causes a retry.
-  void try_each(std::span<Commit* const> commits, bool may_abort);
+  void try_commit_batch(std::span<Commit* const> commits, bool may_abort);
   // The same for at most kMaxAtomicWriteCount values, of which it links all or none. Returns the
   // outcome for all of them. `epoch` is that of the read section.
-  [[nodiscard]] Commit::Outcome try_all(std::span<Commit* const> commits, bool may_abort,
-                                        Epoch epoch);
+  [[nodiscard]] Commit::Outcome try_commit_transaction(std::span<Commit* const> commits,
+                                                       bool may_abort, Epoch epoch);
 
  private:
   // What an attempt has loaded for one commit.
   struct Attempt {
     Commit* commit;
-    const std::uint64_t* pair_words;
+    std::uint64_t* pair_words;
     // The positions of the slots with the key's tag, and the first one's header and key, if loaded.
     std::uint32_t matches;
     Bytes first_prefix;
     // Set with its change: the position of the slot, and the version that it replaces, if readable.
     std::size_t position;
     std::optional<Version> version;
+    bool replaces_atomic_version;
 
+    [[nodiscard]] PoolOffset get_slot_offset(std::size_t slot_position) const {
+      return commit->probe.buckets.get_slot_offset(slot_position);
+    }
     [[nodiscard]] PairWords get_words() const { return PairWords(pair_words, kPairSlotCount); }
     [[nodiscard]] bool is_insert() const { return version == kAbsent; }
   };
@@ -83,20 +100,25 @@ class IndexWriter {
   struct Occupant {
     std::optional<Version> version;
     bool is_unconditional = false;
+    bool is_atomic = true;
   };
 
+  void grow_scratch(std::size_t commit_count);
+  void record_damage(Slot slot);
   // Fills `attempts_`, in two round trips.
   void load_keys(std::span<Commit* const> commits);
   // Keeps the attempts that need a change, and fills `changes_` with one for each of them. Sets the
   // outcome of the others.
   void plan_changes(bool may_abort, bool is_atomic);
-  // Each returns the outcome, where `committed` means that the slot at `attempt.position` is to be
-  // changed.
+  // With the outcome `planned`, both set `attempt.position`.
   Commit::Outcome plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
   Commit::Outcome plan_insert(Attempt& attempt, bool is_atomic);
   void find_occupant(Attempt& attempt);
-  std::optional<Occupant> examine_slot(const Probe& probe, Slot slot);
-  void displace_page(const Attempt& attempt, std::uint32_t page_positions);
+  std::optional<Occupant> examine_slot(const Probe& probe, PoolOffset offset, Slot slot);
+  // Replaces the stray tentative slots of the key's fingerprint with kLostSlot in the loaded words.
+  void mask_stray_slots(const Attempt& attempt);
+  // Returns false, and masks the slot, if the one that it chose holds no valid page.
+  bool displace_page(const Attempt& attempt, std::uint32_t page_positions);
   bool is_majority_tenant(const Probe& probe, PairWords words);
 
   Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
@@ -111,11 +133,14 @@ class IndexWriter {
   Port& port_;
   const Layout& layout_;
   Runtime& runtime_;
-  bool absorbs_writes_;
+  bool supersedes_writes_;
   const DamageReporter& damage_;
   Transaction transaction_;
 
   // Scratch for one call.
+  std::size_t reserved_count_ = 0;
+  boost::container::static_vector<Slot, kPairSlotCount> damaged_slots_;
+  std::vector<std::uint64_t> overwritten_hashes_;
   std::vector<Attempt> attempts_;
   std::vector<WordOperation> changes_;
   std::vector<PoolOffset> lines_;

@@ -3,11 +3,17 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/index/scratch.h"
 
 namespace rackpool {
 namespace {
 
 static_assert(kChunkBytes == Port::kHashChunkBytes);
+
+constexpr std::size_t kMaxRequestChunkCount = 2 * kMaxValueBytes / kChunkBytes;
+constexpr std::size_t kMaxScratchBytes = 2 * kChunkBytes + kMaxRequestChunkCount * kWordBytes;
+// A round trip ends with the request that reaches this many chunks.
+constexpr std::size_t kMaxChunkCount = 2048;
 
 std::uint64_t read_checksum(Bytes table, std::size_t index) {
   std::uint64_t checksum = 0;
@@ -25,10 +31,23 @@ std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot,
   return IdentifiedObject{header, probe};
 }
 
+std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind, PoolOffset offset,
+                               Bytes object) {
+  const ObjectHeader header = ObjectHeader::decode(object.data());
+  if (header.incarnation == 0 || header.name_size > kMaxKeyBytes ||
+      header.value_size > kMaxValueBytes || header.get_key_end() > object.size()) {
+    return std::nullopt;
+  }
+  const Probe probe(layout, kind, header.get_key(object.data()));
+  if (header.check != ObjectHeader::compute_check(header.compute_identity(probe.hash), offset))
+    return std::nullopt;
+  return probe;
+}
+
 Bytes load_prefix(Port& port, Slot slot, MutableBytes buffer) {
-  const CachedLoad load{slot.get_offset(),
-                        buffer.first(std::min<std::size_t>(buffer.size(), slot.get_block_bytes())),
-                        !RACKPOOL_MUTANT(skip_prefix_invalidate)};
+  CachedLoad load{slot.get_offset(),
+                  buffer.first(std::min<std::size_t>(buffer.size(), slot.get_block_bytes())), true};
+  if (RACKPOOL_MUTANT(skip_prefix_invalidate)) load.invalidate_first = false;
   RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
   port.load_batch({&load, 1});
   return load.output;
@@ -60,12 +79,19 @@ RangeReader::ChunkPlan::ChunkPlan(const Request& request, std::byte* scratch)
   scratch_bytes = checksums.size() + head.size() + tail.size();
 }
 
+void RangeReader::reserve_scratch(std::size_t request_count) {
+  scratch_.reserve(request_count * kMaxScratchBytes);
+  plans_.reserve(request_count);
+  loads_.reserve(4 * request_count);
+  hashes_.reserve(kMaxChunkCount + 2 * kMaxRequestChunkCount);
+}
+
 void RangeReader::read(std::span<Request> requests) {
-  constexpr std::size_t kMaxScratchBytes =
-      2 * kChunkBytes + (kMaxValueBytes / kChunkBytes * 2) * kWordBytes;
-  if (scratch_.size() < requests.size() * kMaxScratchBytes) {
-    scratch_.resize(requests.size() * kMaxScratchBytes);
-  }
+  grow_to(scratch_, requests.size() * kMaxScratchBytes);
+  while (!requests.empty()) requests = requests.subspan(read_prefix(requests));
+}
+
+std::size_t RangeReader::read_prefix(std::span<Request> requests) {
   plans_.clear();
   loads_.clear();
   hashes_.clear();
@@ -74,13 +100,14 @@ void RangeReader::read(std::span<Request> requests) {
     ChunkPlan& plan = plans_.emplace_back(request, scratch);
     scratch += plan.scratch_bytes;
     add_loads(request, plan);
+    if (hashes_.size() >= kMaxChunkCount) break;
   }
   port_.load_and_hash(loads_, hashes_);
 
-  for (std::size_t index = 0; index < requests.size(); ++index) {
+  for (std::size_t index = 0; index < plans_.size(); ++index) {
     Request& request = requests[index];
     const ChunkPlan& plan = plans_[index];
-    request.is_intact = verify_chunks(request, plan) || RACKPOOL_MUTANT(skip_checksums);
+    request.is_intact = verify_chunks(request, plan);
     if (!request.is_intact) {
       std::ranges::fill(request.output, std::byte{0});
       continue;
@@ -95,13 +122,15 @@ void RangeReader::read(std::span<Request> requests) {
     output = output.subspan(plan.middle.size());
     std::copy_n(plan.tail.begin(), output.size(), output.begin());
   }
+  return plans_.size();
 }
 
 // Large ranges are invalidated on every read. They outsize the cache, so a stamp would save little.
 void RangeReader::add_loads(const Request& request, ChunkPlan& plan) {
   const auto add_load = [this](PoolOffset offset, MutableBytes output) {
     if (output.empty()) return;
-    loads_.push_back({offset, output, !RACKPOOL_MUTANT(skip_range_invalidate)});
+    loads_.push_back({offset, output, true});
+    if (RACKPOOL_MUTANT(skip_range_invalidate)) loads_.back().invalidate_first = false;
     hashes_.resize(hashes_.size() + round_up(output.size(), kChunkBytes) / kChunkBytes);
   };
   const PoolOffset object = request.slot.get_offset();
@@ -116,6 +145,7 @@ void RangeReader::add_loads(const Request& request, ChunkPlan& plan) {
 }
 
 bool RangeReader::verify_chunks(const Request& request, const ChunkPlan& plan) const {
+  if (RACKPOOL_MUTANT(skip_checksums)) return true;
   for (std::size_t index = 0; index < plan.chunk_count; ++index) {
     const std::uint64_t expected = request.header.is_large() ? read_checksum(plan.checksums, index)
                                                              : request.header.value_checksum;
@@ -129,6 +159,7 @@ bool RangeReader::verify_chunks(const Request& request, const ChunkPlan& plan) c
 
 bool is_range_intact(const ObjectHeader& header, std::uint64_t identity, Bytes object,
                      std::size_t offset, std::size_t size) {
+  if (RACKPOOL_MUTANT(skip_checksums)) return true;
   const Bytes value = object.subspan(header.get_value_position(), header.value_size);
   if (!header.is_large()) {
     return header.value_checksum == ObjectHeader::compute_checksum(identity, 0, value);
@@ -146,8 +177,7 @@ bool is_range_intact(const ObjectHeader& header, std::uint64_t identity, Bytes o
 
 bool copy_verified_range(const RangeReader::Request& request, Bytes object) {
   const MutableBytes output = request.output;
-  if (!is_range_intact(request.header, request.identity, object, request.offset, output.size()) &&
-      !RACKPOOL_MUTANT(skip_checksums)) {
+  if (!is_range_intact(request.header, request.identity, object, request.offset, output.size())) {
     std::ranges::fill(output, std::byte{0});
     return false;
   }

@@ -35,11 +35,12 @@ namespace rackpool {
   if (header.get_key_end() > object.size() || header.get_object_bytes() > slot.get_block_bytes()) {
     return false;
   }
-  const Key stored = header.get_key(object.data());
-  return (is_equal_text(key.tenant, stored.tenant) || RACKPOOL_MUTANT(skip_tenant_comparison)) &&
-         is_equal_text(key.name, stored.name) &&
-         (header.check == ObjectHeader::compute_check(identity, slot.get_offset()) ||
-          RACKPOOL_MUTANT(skip_checksums));
+  Key stored = header.get_key(object.data());
+  std::uint32_t check = ObjectHeader::compute_check(identity, slot.get_offset());
+  if (RACKPOOL_MUTANT(skip_tenant_comparison)) stored.tenant = key.tenant;
+  if (RACKPOOL_MUTANT(skip_checksums)) check = header.check;
+  return is_equal_text(key.tenant, stored.tenant) && is_equal_text(key.name, stored.name) &&
+         header.check == check;
 }
 
 // Returns the header if `object` belongs to the key of `probe`.
@@ -61,6 +62,11 @@ struct IdentifiedObject {
 // block, or at least its first kMaxPrefixBytes.
 [[nodiscard]] std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot,
                                                               Bytes object);
+
+// Returns the probe for the key of the object at `offset`, or nullopt if its header or key is
+// damaged. `object` has at least one line, and the key in the probe points into it.
+[[nodiscard]] std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind,
+                                             PoolOffset offset, Bytes object);
 
 // Invalidates and loads as many of the block's first bytes as `buffer` holds, and returns them.
 [[nodiscard]] Bytes load_prefix(Port& port, Slot slot, MutableBytes buffer);
@@ -88,7 +94,8 @@ class RangeReader {
 
   explicit RangeReader(Port& port) : port_(port) {}
 
-  // Performs all `requests` in one round trip, where round trips have a cost.
+  void reserve_scratch(std::size_t request_count);
+  // Performs all `requests` in one round trip for each 8 MiB.
   void read(std::span<Request> requests);
 
  private:
@@ -107,6 +114,9 @@ class RangeReader {
     std::size_t first_hash_index = 0;
   };
 
+  // Performs a non-empty prefix of `requests`, as far as the scratch holds it, and returns its
+  // size.
+  std::size_t read_prefix(std::span<Request> requests);
   void add_loads(const Request& request, ChunkPlan& plan);
   [[nodiscard]] bool verify_chunks(const Request& request, const ChunkPlan& plan) const;
 

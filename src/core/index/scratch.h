@@ -16,7 +16,7 @@ using LineAlignedVector = std::vector<T, boost::alignment::aligned_allocator<T, 
 template <typename Vector>
 void grow_to(Vector& elements, std::size_t size) {
   if (elements.size() < size) [[unlikely]] {
-    elements.resize(std::max(size, 2 * elements.size()));
+    elements.resize(size);
   }
 }
 

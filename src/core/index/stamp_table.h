@@ -43,7 +43,8 @@ class StampTable {
                                      stamp.entry->load(std::memory_order_acquire);
     // If the ranges are equal, this is the entry's age plus kMaxLagEpochs, and otherwise far more.
     const std::uint64_t biased_age = std::rotr(difference, Slot::kTagShift);
-    return biased_age < (RACKPOOL_MUTANT(trust_expired_stamp) ? kEpochModulus : biased_age_limit_);
+    if (RACKPOOL_MUTANT(trust_expired_stamp)) return biased_age < kEpochModulus;
+    return biased_age < biased_age_limit_;
   }
 
   // Call it after a trusted read, or after the invalidation of the whole block is complete. A hot
@@ -59,8 +60,9 @@ class StampTable {
   // each tick. A stamp's age is thus below kClearInterval + 2 * kMaxLagEpochs: the interval, one
   // jump of the node's epoch, and the lag of a section that stores a stamp after the erasure.
   void expire(Epoch epoch) {
+    if (RACKPOOL_MUTANT(keep_wrapped_stamps)) return;
     const std::uint64_t period = to_integer(epoch) / kClearInterval;
-    if (std::exchange(period_, period) == period || RACKPOOL_MUTANT(keep_wrapped_stamps)) return;
+    if (std::exchange(period_, period) == period) return;
     for (std::size_t index = 0; index <= index_mask_; ++index) {
       entries_[index].store(0, std::memory_order_relaxed);
     }

@@ -1,9 +1,9 @@
 // The insert protocol that the index and the lock tables share.
 //
-// An inserter writes a tentative word, rereads both buckets, and commits only if no rival is left.
-// Two inserters of one key each write before they reread, so at least one of them sees the other:
-// it clears a tentative rival, and withdraws before a committed one. No step waits for another
-// node, so an inserter that dies blocks no node.
+// An inserter writes a tentative word, rereads both buckets, and commits only if no conflicting
+// insert is left. Two inserters of one key each write before they reread, so at least one of them
+// sees the other: it clears a tentative insert, and withdraws before a committed one. No step waits
+// for another node, so an inserter that dies blocks no node.
 #pragma once
 
 #include "core/fabric/port.h"
@@ -19,25 +19,24 @@ enum class InsertOutcome {
   unknown,
 };
 
-// Returns whether `words`, which were loaded from `buckets`, hold a tentative rival; the caller
-// then retries instead of inserting. Otherwise hundreds of inserters would keep clearing each other
-// and fill both buckets. The rival gets a few round trips to finish, and is cleared after that.
-template <typename RivalPredicate>
-[[nodiscard]] bool yield_to_tentative_rival(Port& port, const BucketArray& table,
-                                            const BucketPair& buckets, PairWords words,
-                                            RivalPredicate is_rival) {
+// Returns whether `words`, which were loaded from `buckets`, hold a conflicting tentative insert;
+// the caller then retries. Otherwise hundreds of inserters would keep clearing each other and fill
+// both buckets. That insert gets a few round trips to finish, and is cleared after that.
+template <typename ConflictPredicate>
+[[nodiscard]] bool yield_to_tentative_insert(Port& port, const BucketArray& table,
+                                             const BucketPair& buckets, PairWords words,
+                                             ConflictPredicate is_conflicting_insert) {
+  if (RACKPOOL_MUTANT(insert_beside_tentative_insert)) return false;
   constexpr int kMaxPollCount = 8;
   for (std::size_t position = 0; position < words.size(); ++position) {
     const std::uint64_t word = words[position];
-    if (!Slot(word).is_tentative() || !is_rival(word & ~Slot::kTentativeBit) ||
-        RACKPOOL_MUTANT(insert_beside_tentative_rival))
-      continue;
+    if (!Slot(word).is_tentative() || !is_conflicting_insert(word & ~Slot::kTentativeBit)) continue;
     const PoolOffset slot = buckets.get_slot_offset(position);
     for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
       if (port.load_word(slot) != word) return true;
     }
-    RACKPOOL_EVENT(stalled_rival_cleared);
-    static_cast<void>(port.compare_exchange(slot, word, table.get_empty_word(slot)));
+    RACKPOOL_EVENT(stalled_insert_cleared);
+    static_cast<void>(port.compare_exchange(slot, word, table.get_cleared_word(slot)));
     return true;
   }
   return false;
@@ -46,30 +45,33 @@ template <typename RivalPredicate>
 // Returns zero if the slot at `offset` held `word` and is now empty, and otherwise what it holds.
 [[nodiscard]] inline std::uint64_t clear_tentative_word(Port& port, const BucketArray& table,
                                                         PoolOffset offset, std::uint64_t word) {
-  RACKPOOL_EVENT(tentative_rival_cleared);
-  const std::uint64_t seen = port.compare_exchange(offset, word, table.get_empty_word(offset));
-  return seen == word || RACKPOOL_MUTANT(ignore_failed_clear) ? 0 : seen;
+  RACKPOOL_EVENT(tentative_insert_cleared);
+  const std::uint64_t seen = port.compare_exchange(offset, word, table.get_cleared_word(offset));
+  if (RACKPOOL_MUTANT(ignore_failed_clear)) return 0;
+  return seen == word ? 0 : seen;
 }
 
-// Clears the tentative rivals in `words`, which were loaded after the inserter wrote its own word
-// at `position`, and returns whether the inserter must withdraw. `is_rival(word)` says whether a
-// word, taken as committed, has the same fingerprint, and `is_same_key(word)` whether a committed
-// rival is the key itself. `clear_rival(offset, word)` is like `clear_tentative_word`.
-template <typename RivalPredicate, typename KeyPredicate, typename Clear>
-[[nodiscard]] bool has_committed_rival(const BucketPair& buckets, PairWords words,
-                                       std::size_t position, RivalPredicate is_rival,
-                                       KeyPredicate is_same_key, Clear clear_rival) {
+// Clears the conflicting tentative inserts in `words`, which were loaded after the inserter wrote
+// its own word at `position`, and returns whether the inserter must withdraw.
+// `is_conflicting_insert(word)` says whether a word, taken as committed, has the same fingerprint,
+// and `is_same_key(offset, word)` whether a committed one is the key itself. `clear_insert(offset,
+// word)` is like `clear_tentative_word`.
+template <typename ConflictPredicate, typename KeyPredicate, typename Clear>
+[[nodiscard]] bool has_committed_insert(const BucketPair& buckets, PairWords words,
+                                        std::size_t position,
+                                        ConflictPredicate is_conflicting_insert,
+                                        KeyPredicate is_same_key, Clear clear_insert) {
   for (std::size_t index = 0; index < words.size(); ++index) {
     std::uint64_t other = index == position ? 0 : words[index];
-    while (is_rival(other & ~Slot::kTentativeBit) && other != 0 && other != kAllOnes) {
+    while (is_conflicting_insert(other & ~Slot::kTentativeBit) && other != 0 && other != kAllOnes) {
       if ((other & Slot::kTentativeBit) == 0) {
-        if (!is_same_key(other)) break;
+        if (!is_same_key(buckets.get_slot_offset(index), other)) break;
         RACKPOOL_EVENT(insert_withdrawn);
         return true;
       }
-      if (RACKPOOL_MUTANT(ignore_tentative_rival)) break;
-      // A clear fails if the rival has just committed, so the word that it returns is examined.
-      other = clear_rival(buckets.get_slot_offset(index), other);
+      if (RACKPOOL_MUTANT(ignore_tentative_insert)) break;
+      // A clear fails if that insert has just committed, so the word that it returns is examined.
+      other = clear_insert(buckets.get_slot_offset(index), other);
     }
   }
   return false;
@@ -84,10 +86,11 @@ struct InsertWords {
 };
 
 // Inserts `own.committed` at `position` of `buckets`, which was seen to hold `own.empty`.
-template <typename RivalPredicate, typename KeyPredicate>
+template <typename ConflictPredicate, typename KeyPredicate>
 [[nodiscard]] InsertOutcome insert_tentatively(Port& port, const BucketArray& table,
                                                const BucketPair& buckets, std::size_t position,
-                                               const InsertWords& own, RivalPredicate is_rival,
+                                               const InsertWords& own,
+                                               ConflictPredicate is_conflicting_insert,
                                                KeyPredicate is_same_key) {
   const PoolOffset slot = buckets.get_slot_offset(position);
   const auto [empty_word, tentative, word] = own;
@@ -95,10 +98,11 @@ template <typename RivalPredicate, typename KeyPredicate>
 
   std::array<std::uint64_t, kPairSlotCount> words{};
   if (!RACKPOOL_MUTANT(skip_insert_reread)) port.load_word_lines(buckets.lines, words);
-  const auto clear_rival = [&](PoolOffset offset, std::uint64_t rival) {
-    return clear_tentative_word(port, table, offset, rival);
+  const auto clear_insert = [&](PoolOffset offset, std::uint64_t other) {
+    return clear_tentative_word(port, table, offset, other);
   };
-  if (has_committed_rival(buckets, words, position, is_rival, is_same_key, clear_rival)) {
+  if (has_committed_insert(buckets, words, position, is_conflicting_insert, is_same_key,
+                           clear_insert)) {
     static_cast<void>(port.compare_exchange(slot, tentative, empty_word));
     return InsertOutcome::retry;
   }

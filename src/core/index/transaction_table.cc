@@ -1,37 +1,16 @@
 #include "core/index/transaction_table.h"
 
-#include <cstring>
-
 #include "core/base/errors.h"
+#include "core/index/bucket_check.h"
 #include "core/membership/lease_timing.h"
 
 namespace rackpool {
 namespace {
 
+using namespace transaction_format;
 using Kind = WordOperation::Kind;
 
-// A descriptor is a line whose first word is the status, and then the entries. The first
-// descriptor is never used for a transaction, and holds the two words of the whole table.
-constexpr std::uint64_t kCommitCountPosition = 0;
-constexpr std::uint64_t kPausePosition = kLineBytes;
-
-struct EntryWords {
-  PoolOffset slot_offset;
-  std::uint64_t old_word;
-  std::uint64_t new_word;
-};
 constexpr std::size_t kEntryWordCount = sizeof(EntryWords) / kWordBytes;
-static_assert(kLineBytes + kMaxAtomicWriteCount * sizeof(EntryWords) == kTransactionBytes);
-
-enum class State : std::uint64_t { free, pending, committed, aborted };
-
-constexpr int kSerialBits = 25;
-
-struct StatusFields {
-  std::uint64_t owner : kIncarnationBits;
-  std::uint64_t serial : kSerialBits;
-  State state : 3;
-};
 
 // The low 44 bits of a marker. Its tag is that of its key, with the tentative bit.
 struct MarkerFields {
@@ -41,8 +20,6 @@ struct MarkerFields {
   std::uint64_t high_bits : 20;
 };
 static_assert(kMaxNodeCount * kTransactionsPerPort == 1 << 13 && kMaxAtomicWriteCount == 1 << 6);
-
-StatusFields decode_status(std::uint64_t word) { return std::bit_cast<StatusFields>(word); }
 
 MarkerFields decode_marker(Slot marker) { return std::bit_cast<MarkerFields>(marker.get_word()); }
 
@@ -54,16 +31,21 @@ Slot encode_marker(Slot slot, MarkerFields fields) {
 
 std::uint64_t set_state(std::uint64_t word, State state) {
   StatusFields status = decode_status(word);
+  if (state == State::free && status.state != State::committed) status.owner = 0;
   status.state = state;
   return std::bit_cast<std::uint64_t>(status);
 }
 
-std::uint64_t get_descriptor_count(const Layout& layout) {
-  return layout.geometry.port_count * kTransactionsPerPort;
+PoolOffset get_port_offset(const Layout& layout, Incarnation incarnation) {
+  const std::uint32_t node_id = to_integer(get_node_id(incarnation)) % layout.geometry.port_count;
+  return Geometry::get_port_offset(NodeId{node_id});
 }
 
-PoolOffset get_status_offset(const Layout& layout, std::uint64_t descriptor_index) {
-  return layout.transactions + descriptor_index * kTransactionBytes;
+// A damaged word names an incarnation that has never attached, which counts as revoked.
+bool is_revoked(Incarnation incarnation, std::uint64_t port_word) {
+  if (RACKPOOL_MUTANT(recover_live_owner)) return true;
+  const PortWord port = PortWord::decode(port_word);
+  return incarnation != port.incarnation || port.has_revoked(incarnation);
 }
 
 }  // namespace
@@ -91,13 +73,14 @@ TransactionTable::Entry TransactionTable::load_entry(PoolOffset offset, Slot mar
                                       {.offset = status_offset},
                                       {.offset = offset}}};
   port_.execute(loads);
-  const auto& [slot_offset, old_word, new_word, status_word, current] = loads;
+  auto& [slot_offset, old_word, new_word, status_word, current] = loads;
   const StatusFields status = decode_status(status_word.result);
-  Entry entry{RACKPOOL_MUTANT(skip_marker_reload) ? marker : Slot(current.result),
-              Slot(marker.get_word() & ~Slot::kTentativeBit).to_destroyed(), status_offset};
-  const bool is_new = status.state == State::committed ||
-                      (RACKPOOL_MUTANT(read_pending_transaction) && status.state == State::pending);
-  const Slot meaning(is_new ? new_word.result : old_word.result);
+  if (RACKPOOL_MUTANT(skip_marker_reload)) current.result = marker.get_word();
+  if (RACKPOOL_MUTANT(read_pending_transaction) && status.state == State::pending)
+    old_word = new_word;
+  Entry entry{Slot(current.result), Slot(marker.get_word() & ~Slot::kTentativeBit).to_destroyed(),
+              status_offset};
+  const Slot meaning(status.state == State::committed ? new_word.result : old_word.result);
   if (status.serial == fields.serial && slot_offset.result == to_integer(offset) &&
       status.state != State::free && status.state <= State::aborted && !meaning.is_tentative()) {
     entry.meaning = meaning;
@@ -108,29 +91,37 @@ TransactionTable::Entry TransactionTable::load_entry(PoolOffset offset, Slot mar
 }
 
 // Each repetition follows the end of another transaction.
-Slot TransactionTable::resolve_slot(PoolOffset offset, Slot slot) const {
+Slot TransactionTable::resolve_slot(PoolOffset offset, Slot slot, bool* is_pending) const {
   while (slot.is_marker()) {
     RACKPOOL_EVENT(marker_resolved);
     const Entry entry = load_entry(offset, slot);
+    if (is_pending != nullptr && entry.pending_status) *is_pending = true;
     slot = entry.current == slot ? entry.meaning : entry.current;
   }
   return slot;
 }
 
+// A stray store that has the form of a marker may have hit the slot of another fingerprint.
+Slot TransactionTable::replace_marker(PoolOffset offset, Slot marker, const Entry& entry) const {
+  RACKPOOL_EVENT(marker_settled);
+  const bool is_lost = !entry.is_valid && may_hide_value(port_, layout_, offset, entry.meaning);
+  const Slot replacement = is_lost ? kLostSlot : entry.meaning;
+  const Slot seen(port_.compare_exchange(offset, marker.get_word(), replacement.get_word()));
+  return seen == marker ? replacement : seen;
+}
+
 Slot TransactionTable::settle_slot(PoolOffset offset, Slot slot, bool may_abort) const {
   while (slot.is_marker()) {
-    const auto [current, meaning, status_offset, is_valid, pending_status] =
-        load_entry(offset, slot);
-    if (current != slot) {
-      slot = current;
-    } else if (!pending_status || RACKPOOL_MUTANT(remove_marker_without_abort)) {
-      RACKPOOL_EVENT(marker_settled);
-      const Slot seen(port_.compare_exchange(offset, slot.get_word(), meaning.get_word()));
-      slot = seen == slot ? meaning : seen;
+    Entry entry = load_entry(offset, slot);
+    if (RACKPOOL_MUTANT(remove_marker_without_abort)) entry.pending_status.reset();
+    if (entry.current != slot) {
+      slot = entry.current;
+    } else if (!entry.pending_status) {
+      slot = replace_marker(offset, slot, entry);
     } else if (may_abort) {
       RACKPOOL_EVENT(transaction_aborted);
-      static_cast<void>(port_.compare_exchange(status_offset, *pending_status,
-                                               set_state(*pending_status, State::aborted)));
+      static_cast<void>(port_.compare_exchange(entry.status_offset, *entry.pending_status,
+                                               set_state(*entry.pending_status, State::aborted)));
     } else {
       break;
     }
@@ -145,8 +136,9 @@ bool TransactionTable::is_damaged_marker(PoolOffset offset, Slot marker) const {
 
 void TransactionTable::change_slots(std::span<WordOperation> changes) const {
   port_.execute(changes);
+  if (RACKPOOL_MUTANT(take_marker_as_unlinked)) return;
   for (WordOperation& change : changes) {
-    while (Slot(change.result).is_marker() && !RACKPOOL_MUTANT(take_marker_as_unlinked)) {
+    while (Slot(change.result).is_marker()) {
       settle_slot(change.offset, Slot(change.result));
       port_.execute({&change, 1});
     }
@@ -154,14 +146,13 @@ void TransactionTable::change_slots(std::span<WordOperation> changes) const {
 }
 
 void TransactionTable::recover_transactions() const {
-  if (!RACKPOOL_MUTANT(keep_orphaned_transaction))
-    recover_descriptors(1, get_descriptor_count(layout_));
+  if (RACKPOOL_MUTANT(keep_orphaned_transaction)) return;
+  recover_descriptors(1, get_descriptor_count(layout_));
 }
 
-// A damaged status word names an owner that has never attached, and counts as orphaned too.
-std::vector<TransactionTable::Orphan> TransactionTable::find_orphans(std::uint64_t begin,
+ArenaVector<TransactionTable::Orphan> TransactionTable::find_orphans(std::uint64_t begin,
                                                                      std::uint64_t end) const {
-  std::vector<WordOperation> statuses;
+  ArenaVector<WordOperation> statuses;
   for (std::uint64_t index = begin; index < end; ++index) {
     statuses.push_back({.offset = get_status_offset(layout_, index)});
   }
@@ -170,22 +161,20 @@ std::vector<TransactionTable::Orphan> TransactionTable::find_orphans(std::uint64
     return decode_status(load.result).state == State::free;
   });
   // The owner may commit until its revocation, so the status is loaded again after its port word.
-  std::vector<WordOperation> loads;
+  ArenaVector<WordOperation> loads;
   for (const WordOperation& status : statuses) {
-    const std::uint32_t node_id =
-        to_integer(get_node_id(Incarnation{decode_status(status.result).owner})) %
-        layout_.geometry.port_count;
-    loads.push_back({.offset = Geometry::get_port_offset(NodeId{node_id})});
+    loads.push_back(
+        {.offset = get_port_offset(layout_, Incarnation{decode_status(status.result).owner})});
     loads.push_back({.offset = status.offset});
   }
   port_.execute(loads);
-  std::vector<Orphan> orphans;
+  ArenaVector<Orphan> orphans;
   for (std::size_t index = 0; index < statuses.size(); ++index) {
-    const PortWord port = PortWord::decode(loads[2 * index].result);
+    if (RACKPOOL_MUTANT(skip_status_reload)) loads[2 * index + 1] = statuses[index];
     const std::uint64_t status = loads[2 * index + 1].result;
     const Incarnation owner{decode_status(status).owner};
     if (set_state(status, State::pending) == set_state(statuses[index].result, State::pending) &&
-        (owner != port.incarnation || port.has_revoked(owner))) {
+        decode_status(status).state != State::free && is_revoked(owner, loads[2 * index].result)) {
       orphans.push_back(
           {(statuses[index].offset - layout_.transactions) / kTransactionBytes, status});
     }
@@ -193,24 +182,31 @@ std::vector<TransactionTable::Orphan> TransactionTable::find_orphans(std::uint64
   return orphans;
 }
 
+ArenaVector<EntryWords> TransactionTable::load_entries(
+    std::span<const PoolOffset> status_offsets) const {
+  ArenaVector<PoolOffset> lines;
+  for (const PoolOffset offset : status_offsets) {
+    for (std::uint64_t position = kLineBytes; position < kTransactionBytes; position += kLineBytes)
+      lines.push_back(offset + position);
+  }
+  ArenaVector<std::uint64_t> words(lines.size() * kWordsPerLine);
+  port_.load_word_lines(lines, words);
+  ArenaVector<EntryWords> entries(status_offsets.size() * kMaxAtomicWriteCount);
+  std::ranges::copy(std::as_bytes(std::span(words)), reinterpret_cast<std::byte*>(entries.data()));
+  return entries;
+}
+
 void TransactionTable::recover_descriptors(std::uint64_t begin, std::uint64_t end) const {
-  const std::vector<Orphan> orphans = find_orphans(begin, end);
+  const ArenaVector<Orphan> orphans = find_orphans(begin, end);
   if (orphans.empty() || !port_.confirm_round_trips()) return;
   RACKPOOL_EVENT(transaction_recovered);
-  std::vector<PoolOffset> lines;
-  for (const Orphan& orphan : orphans) {
-    for (std::uint64_t position = kLineBytes; position < kTransactionBytes;
-         position += kLineBytes) {
-      lines.push_back(get_status_offset(layout_, orphan.index) + position);
-    }
-  }
-  std::vector<std::uint64_t> words(lines.size() * kWordsPerLine);
-  port_.load_word_lines(lines, words);
-  std::vector<EntryWords> entries(orphans.size() * kMaxAtomicWriteCount);
-  std::memcpy(entries.data(), words.data(), words.size() * kWordBytes);
+  ArenaVector<PoolOffset> status_offsets;
+  for (const Orphan& orphan : orphans)
+    status_offsets.push_back(get_status_offset(layout_, orphan.index));
+  const ArenaVector<EntryWords> entries = load_entries(status_offsets);
 
   // An entry that is unused, or left from an earlier transaction, names no slot with its marker.
-  std::vector<WordOperation> slots;
+  ArenaVector<WordOperation> slots;
   for (const EntryWords& entry : entries) {
     const bool is_slot = entry.slot_offset >= layout_.index.offset &&
                          entry.slot_offset < layout_.index.get_end_offset() &&
@@ -218,7 +214,7 @@ void TransactionTable::recover_descriptors(std::uint64_t begin, std::uint64_t en
     slots.push_back({.offset = is_slot ? entry.slot_offset : layout_.transactions});
   }
   port_.execute(slots);
-  std::vector<WordOperation> changes;
+  ArenaVector<WordOperation> changes;
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const Orphan& orphan = orphans[index / kMaxAtomicWriteCount];
     const StatusFields status = decode_status(orphan.status);
@@ -235,14 +231,38 @@ void TransactionTable::recover_descriptors(std::uint64_t begin, std::uint64_t en
   for (const auto& [index, status] : orphans) {
     for (const std::uint64_t expected : {status, set_state(status, State::aborted)}) {
       changes.push_back({Kind::compare_exchange, get_status_offset(layout_, index),
-                         set_state(status, State::free), expected});
+                         set_state(expected, State::free), expected});
     }
   }
   port_.execute(changes);
 }
 
-std::uint64_t TransactionTable::load_commit_count() const {
-  return port_.load_word(layout_.transactions + kCommitCountPosition);
+void TransactionTable::remove_revoked_followers() const {
+  LineWords words;
+  port_.load_words(get_control_offset(layout_, 0), words);
+  for (std::size_t index = 1; index < words.size(); ++index) {
+    const Incarnation follower{words[index]};
+    if (words[index] != 0 &&
+        is_revoked(follower, port_.load_word(get_port_offset(layout_, follower))))
+      static_cast<void>(
+          port_.compare_exchange(get_control_offset(layout_, index), words[index], 0));
+  }
+}
+
+OverwriteStripes TransactionTable::load_overwrite_stripes() const {
+  OverwriteStripes stripes;
+  port_.load_words(layout_.transactions + kStripesPosition, stripes);
+  return stripes;
+}
+
+void TransactionTable::count_overwrites(std::span<const std::uint64_t> key_hashes) const {
+  ArenaVector<WordOperation> additions;
+  const PoolOffset stripes = layout_.transactions + kStripesPosition;
+  for (const std::uint64_t hash : key_hashes)
+    additions.push_back({Kind::fetch_add, stripes + get_stripe_index(hash) * kWordBytes, 1});
+  additions.push_back({Kind::fetch_add, get_counts_offset(),
+                       std::bit_cast<std::uint64_t>(ChangeCounts{.overwrite_count = 1})});
+  port_.execute(additions);
 }
 
 // The complement keeps the word of a new pool, zero, from pausing the first epochs.
@@ -254,89 +274,110 @@ void TransactionTable::pause_transactions(Epoch epoch) const {
 void TransactionTable::resume_transactions() const { store_pause_word(0); }
 
 void TransactionTable::store_pause_word(std::uint64_t word) const {
-  const PoolOffset offset = layout_.transactions + kPausePosition;
+  const PoolOffset offset = get_control_offset(layout_, 0);
   static_cast<void>(port_.compare_exchange(offset, port_.load_word(offset), word));
 }
 
+bool Transaction::is_paused(std::uint64_t pause_word, Epoch epoch) const {
+  if (pause_word == 0) return false;
+  const std::uint64_t skew =
+      LeaseTiming(layout_.parameters, port_.has_network_latency()).get_max_epoch_skew();
+  return to_integer(epoch) + skew - ~pause_word <= 2 * skew;
+}
+
+bool Transaction::awaits_follower(const LineWords& control_line) const {
+  if (RACKPOOL_MUTANT(ignore_followers)) return false;
+  const StatusFields status = decode_status(status_);
+  for (std::size_t index = 1; index < control_line.size() && status.has_committed(); ++index) {
+    if (control_line[index] == 0) continue;
+    const PoolOffset offset = get_status_offset(layout_, descriptor_index_) + index * kWordBytes;
+    if (port_.load_word(offset) != status.get_acknowledgement()) return true;
+  }
+  return false;
+}
+
+bool Transaction::try_claim(const LineWords& control_line) {
+  StatusFields claimed = decode_status(status_);
+  if (claimed.state != State::free || awaits_follower(control_line)) return false;
+  if (RACKPOOL_MUTANT(reuse_serial)) --claimed.serial;
+  ++claimed.serial;
+  claimed.owner = to_integer(port_.get_incarnation());
+  claimed.state = State::pending;
+  const std::uint64_t expected = std::exchange(status_, std::bit_cast<std::uint64_t>(claimed));
+  const PoolOffset offset = get_status_offset(layout_, descriptor_index_);
+  return port_.compare_exchange(offset, expected, status_) == expected;
+}
+
+// The followers are loaded after the status. One that registers later has no need of that commit.
 bool Transaction::claim_descriptor(Epoch epoch) {
   constexpr int kMaxAttemptCount = 4;
-  const std::uint64_t pause_word = port_.load_word(layout_.transactions + kPausePosition);
-  if (pause_word != 0) {
-    const std::uint64_t skew =
-        LeaseTiming(layout_.parameters, port_.has_network_latency()).get_max_epoch_skew();
-    if (to_integer(epoch) + skew - ~pause_word <= 2 * skew) return false;
-  }
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    if (!descriptor_index_) {
+    if (attempt != 0 || descriptor_index_ == 0) {
       descriptor_index_ = 1 + runtime_.get_random() % (get_descriptor_count(layout_) - 1);
+      status_ = port_.load_word(get_status_offset(layout_, descriptor_index_));
     }
-    StatusFields claimed = decode_status(set_state(status_, State::pending));
-    claimed.owner = to_integer(port_.get_incarnation());
-    ++claimed.serial;
-    const std::uint64_t seen =
-        port_.compare_exchange(get_status_offset(layout_, *descriptor_index_), status_,
-                               std::bit_cast<std::uint64_t>(claimed));
-    if (seen == status_) {
-      status_ = std::bit_cast<std::uint64_t>(claimed);
-      return true;
-    }
-    if (decode_status(seen).state == State::free) {
-      status_ = seen;
-      continue;
-    }
-    // No rollback follows damage to a status word, so a crowded table is repaired here.
-    if (attempt + 1 == kMaxAttemptCount) {
-      TransactionTable(port_, layout_)
-          .recover_descriptors(*descriptor_index_, *descriptor_index_ + 1);
-    }
-    descriptor_index_.reset();
+    LineWords control_line;
+    port_.load_word_lines({{get_control_offset(layout_, 0)}}, control_line);
+    if (is_paused(control_line[0], epoch)) return false;
+    if (try_claim(control_line)) return true;
   }
+  // No rollback follows damage to a status word, so a crowded table is repaired here.
+  const TransactionTable table(port_, layout_);
+  table.recover_descriptors(descriptor_index_, descriptor_index_ + 1);
+  table.remove_revoked_followers();
+  descriptor_index_ = 0;
   return false;
 }
 
 Slot Transaction::make_marker(const WordOperation& change, std::size_t entry_index) const {
   return encode_marker(Slot(change.operand),
-                       {decode_status(status_).serial, *descriptor_index_, entry_index});
+                       {decode_status(status_).serial, descriptor_index_, entry_index});
 }
 
 bool Transaction::is_own_marker(Slot slot) const {
-  return slot.is_marker() && decode_status(status_).state == State::pending &&
+  return has_markers_ && slot.is_marker() &&
          decode_marker(slot).descriptor_index == descriptor_index_;
 }
 
 // Control words accept only atomics, so each entry word is set by adding a difference.
 bool Transaction::place_markers(std::span<const WordOperation> changes) {
   RACKPOOL_ASSERT(changes.size() <= kMaxAtomicWriteCount);
-  const PoolOffset entries = get_status_offset(layout_, *descriptor_index_) + kLineBytes;
+  const PoolOffset entries = get_status_offset(layout_, descriptor_index_) + kLineBytes;
   std::array<std::uint64_t, kMaxAtomicWriteCount * kEntryWordCount> previous_words;
-  port_.load_words(
-      entries, {previous_words.data(), round_up(changes.size() * kEntryWordCount, kWordsPerLine)});
+  const std::size_t end_index = changes.size() * kEntryWordCount;
+  const std::size_t word_count = std::min(end_index + 1, previous_words.size());
+  port_.load_words(entries, {previous_words.data(), round_up(word_count, kWordsPerLine)});
   operations_.clear();
+  const auto set_next_word = [&](std::uint64_t word) {
+    const std::size_t index = operations_.size();
+    operations_.push_back(
+        {Kind::fetch_add, entries + index * kWordBytes, word - previous_words[index]});
+  };
   for (const WordOperation& change : changes) {
-    for (const std::uint64_t word : {to_integer(change.offset), change.expected, change.operand}) {
-      const std::size_t index = operations_.size();
-      operations_.push_back(
-          {Kind::fetch_add, entries + index * kWordBytes, word - previous_words[index]});
-    }
+    for (const std::uint64_t word : {to_integer(change.offset), change.expected, change.operand})
+      set_next_word(word);
   }
+  if (end_index < word_count && previous_words[end_index] != 0) set_next_word(0);
+  has_markers_ = true;
   for (std::size_t index = 0; index < changes.size(); ++index) {
     operations_.push_back({Kind::compare_exchange, changes[index].offset,
                            make_marker(changes[index], index).get_word(), changes[index].expected});
   }
   port_.execute(operations_);
+  if (RACKPOOL_MUTANT(ignore_missing_marker)) return true;
   return std::ranges::all_of(
-      std::span(operations_).last(changes.size()), [](const WordOperation& operation) {
-        return operation.result == operation.expected || RACKPOOL_MUTANT(ignore_missing_marker);
-      });
+      std::span(operations_).last(changes.size()),
+      [](const WordOperation& operation) { return operation.result == operation.expected; });
 }
 
 Transaction::Outcome Transaction::finish(std::span<const WordOperation> changes,
                                          bool should_commit) {
-  const PoolOffset status_offset = get_status_offset(layout_, *descriptor_index_);
+  const PoolOffset status_offset = get_status_offset(layout_, descriptor_index_);
   Outcome outcome = Outcome::aborted;
   if (should_commit) {
     operations_ = {
-        {Kind::fetch_add, layout_.transactions + kCommitCountPosition, 1},
+        {Kind::fetch_add, TransactionTable(port_, layout_).get_counts_offset(),
+         std::bit_cast<std::uint64_t>(ChangeCounts{.commit_count = 1})},
         {Kind::compare_exchange, status_offset, set_state(status_, State::committed), status_}};
     port_.execute(operations_);
     if (operations_[1].result == status_) outcome = Outcome::committed;
@@ -355,7 +396,8 @@ Transaction::Outcome Transaction::finish(std::span<const WordOperation> changes,
                            is_committed ? change.operand : change.expected,
                            make_marker(change, index).get_word()});
   }
-  status_ = set_state(status_, State::free);
+  status_ = set_state(decided, State::free);
+  has_markers_ = false;
   operations_.push_back({Kind::compare_exchange, status_offset, status_, decided});
   if (RACKPOOL_MUTANT(free_descriptor_before_markers)) std::ranges::reverse(operations_);
   if (outcome != Outcome::unknown) port_.execute(operations_);

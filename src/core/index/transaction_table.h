@@ -6,12 +6,11 @@
 //
 // 1. A marker stands for the new word if its transaction has committed, and otherwise for the old.
 // 2. Any node may abort a pending transaction, and may replace a marker once the outcome is
-// decided.
-//    No node therefore depends on the owner.
+//    decided. No node therefore depends on the owner.
 // 3. A descriptor is freed only after its last marker is gone: by its owner, or by any node once
-// the
-//    owner is revoked. Each claim raises its serial number, which the markers repeat.
+//    the owner is revoked. Each claim raises its serial number, which the markers repeat.
 // 4. Descriptors are control words, so no store into the owner's fault box can lose an old word.
+// 5. A descriptor that has committed is claimed again only once every follower has acknowledged it.
 //
 // models/transaction.pml is the model. See journal/atomic-publish.md.
 #pragma once
@@ -20,8 +19,10 @@
 #include <vector>
 
 #include "core/base/runtime.h"
+#include "core/base/thread_arena.h"
 #include "core/fabric/port.h"
 #include "core/index/slot.h"
+#include "core/index/transaction_format.h"
 #include "core/layout/node_record.h"
 
 namespace rackpool {
@@ -32,8 +33,9 @@ class TransactionTable {
   TransactionTable(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
   // Returns what the index slot at `offset`, from which `slot` was loaded, has meant at some time
-  // since. The result is no marker; a damaged marker gives a destroyed slot. Writes nothing.
-  [[nodiscard]] Slot resolve_slot(PoolOffset offset, Slot slot) const;
+  // since. The result is no marker; a damaged marker gives a destroyed slot. Writes nothing. Sets
+  // `*is_pending` if the result is the old word of a transaction that may still commit.
+  [[nodiscard]] Slot resolve_slot(PoolOffset offset, Slot slot, bool* is_pending = nullptr) const;
   // The same, but also replaces the marker, for which it aborts a pending transaction. Unless
   // `may_abort`, it returns the marker of such a transaction instead.
   Slot settle_slot(PoolOffset offset, Slot slot,
@@ -46,8 +48,18 @@ class TransactionTable {
   // round trip, or five if there are any.
   void recover_transactions() const;
 
-  // Rises after a transaction has placed its markers, and before it commits.
-  [[nodiscard]] std::uint64_t load_commit_count() const;
+  // Returns kMaxAtomicWriteCount entries for each of the descriptors at `status_offsets`.
+  [[nodiscard]] ArenaVector<transaction_format::EntryWords> load_entries(
+      std::span<const PoolOffset> status_offsets) const;
+  void remove_revoked_followers() const;
+
+  [[nodiscard]] PoolOffset get_counts_offset() const { return layout_.transactions; }
+  [[nodiscard]] ChangeCounts load_counts() const {
+    return std::bit_cast<ChangeCounts>(port_.load_word(get_counts_offset()));
+  }
+  [[nodiscard]] OverwriteStripes load_overwrite_stripes() const;
+  // Call it before a put or an erase replaces the atomic versions of the keys with `key_hashes`.
+  void count_overwrites(std::span<const std::uint64_t> key_hashes) const;
   // Keeps new transactions from starting while their epoch is near `epoch`, or until the
   // resumption. It affects only progress.
   void pause_transactions(Epoch epoch) const;
@@ -63,8 +75,9 @@ class TransactionTable {
   };
 
   [[nodiscard]] Entry load_entry(PoolOffset offset, Slot marker) const;
+  [[nodiscard]] Slot replace_marker(PoolOffset offset, Slot marker, const Entry& entry) const;
   // Both take a range of descriptor indexes.
-  [[nodiscard]] std::vector<Orphan> find_orphans(std::uint64_t begin, std::uint64_t end) const;
+  [[nodiscard]] ArenaVector<Orphan> find_orphans(std::uint64_t begin, std::uint64_t end) const;
   void recover_descriptors(std::uint64_t begin, std::uint64_t end) const;
   void store_pause_word(std::uint64_t word) const;
 
@@ -81,6 +94,7 @@ class Transaction {
   Transaction(Port& port, const Layout& layout, Runtime& runtime)
       : port_(port), layout_(layout), runtime_(runtime) {}
 
+  void reserve_scratch(std::size_t change_count) { operations_.reserve(4 * change_count + 1); }
   // Fails if transactions are paused at `epoch`, or the descriptors that it tried are in use.
   [[nodiscard]] bool claim_descriptor(Epoch epoch);
   // `changes` are compare-exchanges that link values in distinct slots. Returns whether each slot
@@ -93,14 +107,19 @@ class Transaction {
   [[nodiscard]] bool is_own_marker(Slot slot) const;
 
  private:
+  [[nodiscard]] bool is_paused(std::uint64_t pause_word, Epoch epoch) const;
+  // Whether one of the followers in `control_line` has yet to read the descriptor.
+  [[nodiscard]] bool awaits_follower(const transaction_format::LineWords& control_line) const;
+  [[nodiscard]] bool try_claim(const transaction_format::LineWords& control_line);
   [[nodiscard]] Slot make_marker(const WordOperation& change, std::size_t entry_index) const;
 
   Port& port_;
   const Layout& layout_;
   Runtime& runtime_;
-  // The current or last descriptor, and the status word that it is expected to have.
-  std::optional<std::uint64_t> descriptor_index_;
+  // The current or last descriptor or zero, and the status word that it is expected to have.
+  std::uint64_t descriptor_index_ = 0;
   std::uint64_t status_ = 0;
+  bool has_markers_ = false;
   std::vector<WordOperation> operations_;
 };
 

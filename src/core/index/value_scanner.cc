@@ -15,6 +15,10 @@ constexpr std::size_t kMaxStepBytes = std::size_t{256} << 10;
 // The first load of an object, which covers the header and most keys.
 constexpr std::size_t kFirstLoadBytes = 2 * kLineBytes;
 
+std::size_t get_max_buffer_bytes(const ScanOptions& options) {
+  return kMaxPrefixBytes + (options.reads_values ? kChunkBytes + kMaxValueBytes : 0);
+}
+
 std::uint64_t get_first_bucket(const Layout& layout, std::uint64_t part_index,
                                std::uint64_t part_count) {
   return static_cast<std::uint64_t>(__uint128_t{layout.index.bucket_count} * part_index /
@@ -28,7 +32,15 @@ ValueScanner::ValueScanner(Port& port, const Layout& layout, const ScanOptions& 
       layout_(layout),
       options_(options),
       next_bucket_(get_first_bucket(layout, options.part_index, options.part_count)),
-      end_bucket_(get_first_bucket(layout, options.part_index + 1, options.part_count)) {}
+      end_bucket_(get_first_bucket(layout, options.part_index + 1, options.part_count)) {
+  // No step allocates inside its read section. Reserved memory costs nothing until it is used.
+  constexpr std::size_t kMaxCount = kMaxStepObjectCount + kWordsPerLine;
+  words_.reserve(kMaxStepBucketCount * kWordsPerLine);
+  candidates_.reserve(kMaxCount);
+  loads_.reserve(kMaxCount);
+  entries_.reserve(kMaxCount);
+  objects_.reserve(kMaxStepBytes + kWordsPerLine * get_max_buffer_bytes(options));
+}
 
 Status ValueScanner::check_options(const ScanOptions& options) {
   if (options.part_index >= options.part_count) {
@@ -54,8 +66,7 @@ std::span<const ScanEntry> ValueScanner::read_entries() {
 
 void ValueScanner::find_candidates() {
   const auto get_buffer_bytes = [this](Slot slot) {
-    return std::min<std::size_t>(slot.get_block_bytes(),
-                                 options_.reads_values ? SIZE_MAX : kMaxPrefixBytes);
+    return std::min<std::size_t>(slot.get_block_bytes(), get_max_buffer_bytes(options_));
   };
   const PoolOffset first_slot = layout_.index.get_bucket_offset(next_bucket_);
   words_.resize(std::min(step_bucket_count_, end_bucket_ - next_bucket_) * kWordsPerLine);
@@ -133,7 +144,8 @@ void ValueScanner::add_entry(const Candidate& candidate) {
   if (!is_selected(probe.key)) return;
   Bytes value;
   if (options_.reads_values) {
-    if (!is_range_intact(header, header.compute_identity(probe.hash), bytes, 0,
+    if (header.get_object_bytes() > bytes.size() ||
+        !is_range_intact(header, header.compute_identity(probe.hash), bytes, 0,
                          header.value_size)) {
       ++damaged_count_;
       return;

@@ -76,6 +76,13 @@ struct BucketArray {
   [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
     return empty_word ^ (empty_word > 1 ? get_position_bits(slot) : 0);
   }
+  // Returns the word that empties an occupied `slot`. A bucket's last slot has then lost the
+  // checksum of core/index/bucket_check.h. It gets an arbitrary one, since zero would deny all
+  // values.
+  [[nodiscard]] std::uint64_t get_cleared_word(PoolOffset slot) const {
+    const bool has_checksum = empty_word > 1 && (to_integer(slot) + kWordBytes) % kLineBytes == 0;
+    return get_empty_word(slot) ^ (has_checksum ? 0x1a5c6 : 0);
+  }
   [[nodiscard]] PoolOffset get_bucket_offset(std::uint64_t bucket) const {
     return offset + bucket * kLineBytes;
   }
@@ -93,7 +100,6 @@ struct Layout {
     return {index.offset, index.empty_word == 0 ? 0 : index.bucket_count * kLineBytes,
             [buckets = index](PoolOffset slot) { return buckets.get_empty_word(slot); }};
   }
-  // Returns the word that empties the index slot at `slot`.
   [[nodiscard]] std::uint64_t get_empty_word(PoolOffset slot) const {
     return index.get_empty_word(slot);
   }

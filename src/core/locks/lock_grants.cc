@@ -54,7 +54,8 @@ LockGrant::Outcome LockGrant::try_grant(std::uint64_t name_hash,
       const LockEntry other{buckets.get_slot_offset(position), operations[1 + position].result};
       if (other.slot != entry_.slot && is_same_lock(entry_.word, other.word)) conflict = other;
     }
-    if (conflict.word == 0 || RACKPOOL_MUTANT(skip_lock_attempt_mutex)) {
+    if (RACKPOOL_MUTANT(skip_lock_attempt_mutex)) conflict.word = 0;
+    if (conflict.word == 0) {
       std::ranges::copy(other_loads, loads.begin());
       return Outcome::granted;
     }

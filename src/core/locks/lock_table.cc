@@ -26,10 +26,9 @@ HolderState get_holder_state(std::uint64_t word, std::uint64_t port_word) {
       get_node_id(holder) != get_node_id(port.incarnation)) {
     return HolderState::invalid;
   }
-  const bool is_revoked =
-      port.has_revoked(holder) ||
-      (RACKPOOL_MUTANT(free_lock_of_revoking_holder) && port.state == PortState::revoking);
-  return is_revoked ? HolderState::gone : HolderState::unrevoked;
+  if (RACKPOOL_MUTANT(free_lock_of_revoking_holder) && port.state == PortState::revoking)
+    return HolderState::gone;
+  return port.has_revoked(holder) ? HolderState::gone : HolderState::unrevoked;
 }
 
 }  // namespace
@@ -73,8 +72,10 @@ LockTable::Attempt LockTable::try_acquire(std::uint64_t name_hash) {
 
 LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
                                      std::uint64_t word) {
-  const auto is_rival_word = [word](std::uint64_t other) { return is_same_lock(word, other); };
-  if (yield_to_tentative_rival(port_, buckets_, buckets, words, is_rival_word))
+  const auto is_conflicting_insert = [word](std::uint64_t other) {
+    return is_same_lock(word, other);
+  };
+  if (yield_to_tentative_insert(port_, buckets_, buckets, words, is_conflicting_insert))
     return {Outcome::contended};
   const auto count_empty = [words](std::size_t bucket) {
     return std::ranges::count(words.subspan(bucket * kWordsPerLine, kWordsPerLine), kFreeWord);
@@ -90,7 +91,7 @@ LockTable::Attempt LockTable::insert(const BucketPair& buckets, PairWords words,
 
   const InsertOutcome outcome = insert_tentatively(
       port_, buckets_, buckets, position, {kFreeWord, word | Slot::kTentativeBit, word},
-      is_rival_word, [](std::uint64_t) { return true; });
+      is_conflicting_insert, [](PoolOffset, std::uint64_t) { return true; });
   if (outcome == InsertOutcome::committed) {
     return {Outcome::acquired, {buckets.get_slot_offset(position), word}};
   }

@@ -116,6 +116,13 @@ class SectionStack {
     }
   }
 
+  // As if the only open section had been opened later, when the node's epoch was `epoch`.
+  void advance_epoch(Epoch epoch) {
+    RACKPOOL_EVENT(section_closed);
+    slot_.epoch.store(epoch_ = epoch);
+    RACKPOOL_EVENT(section_opened, to_integer(epoch_));
+  }
+
   // A call that takes round trips outside a section, or many sections. It pauses once, at its
   // start.
   class PacedCall {

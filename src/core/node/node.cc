@@ -71,9 +71,10 @@ NodeId Node::get_id() const { return state_->get_id(); }
 
 NodeCounters Node::get_counters() const {
   const SharedCounters& counters = state_->get_counters();
-  return {counters.fence_count,     counters.freed_block_count, counters.refused_count,
-          counters.page_hit_count,  counters.page_miss_count,   counters.evicted_bytes,
-          counters.evacuated_bytes, counters.damage_count};
+  return {
+      counters.fence_count,     counters.freed_block_count, counters.refused_count,
+      counters.page_hit_count,  counters.page_miss_count,   counters.evicted_bytes,
+      counters.evacuated_bytes, counters.damage_count,      counters.lookup_durations.get_counts()};
 }
 
 }  // namespace rackpool

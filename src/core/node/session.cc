@@ -54,7 +54,7 @@ Status ObjectView::load(std::size_t offset, MutableBytes output) const {
 }
 
 ReadSection::ReadSection(detail::SessionState& session) : session_(session) {
-  session_.get_sections().enter();
+  session_.begin_read();
 }
 
 ReadSection::~ReadSection() { session_.get_sections().leave(); }
@@ -74,9 +74,7 @@ Result<ValueInfo> ReadSection::get(Key key, MutableBytes output, std::size_t off
   return get_value(session_, key, output, offset);
 }
 
-Status ReadSection::get_batch(std::span<Lookup> lookups) {
-  return session_.look_up(ObjectKind::value, lookups);
-}
+Status ReadSection::get_batch(std::span<Lookup> lookups) { return session_.get_batch(lookups); }
 
 Draft::Draft(std::unique_ptr<detail::DraftState> state) : state_(std::move(state)) {}
 Draft::Draft(Draft&&) noexcept = default;
@@ -108,26 +106,22 @@ Result<std::string> Session::get_string(Key key) {
   return std::move(versioned.value);
 }
 
+// The string is allocated between two read sections, so the second may find a larger value.
 Result<VersionedValue> Session::get_versioned(Key key) {
-  const SectionGuard section(state_->get_sections());
   std::string value(kChunkBytes, '\0');
-  const auto get_bytes = [&value] { return std::as_writable_bytes(std::span(value)); };
-  Lookup lookup{key, get_bytes()};
-  FoundObject found{};
-  RACKPOOL_TRY(state_->look_up(ObjectKind::value, {&lookup, 1}, {&found, 1}));
-  RACKPOOL_TRY(lookup.result);
-  value.resize(lookup.result->size);
-  if (value.size() > kChunkBytes) {
-    RACKPOOL_TRY(state_->load(found, kChunkBytes, get_bytes().subspan(kChunkBytes)));
-  } else {
+  while (true) {
+    RACKPOOL_ASSIGN(info, get(key, std::as_writable_bytes(std::span(value))));
+    if (info.size > value.size()) {
+      value.assign(std::max(info.size, 2 * value.size()), '\0');
+      continue;
+    }
+    value.resize(info.size);
     value.shrink_to_fit();
+    return VersionedValue{std::move(value), info.version};
   }
-  return VersionedValue{std::move(value), lookup.result->version};
 }
 
-Status Session::get_batch(std::span<Lookup> lookups) {
-  return state_->look_up(ObjectKind::value, lookups);
-}
+Status Session::get_batch(std::span<Lookup> lookups) { return state_->get_batch(lookups); }
 
 Status Session::scan(const ScanOptions& options,
                      const std::function<bool(const ScanEntry&)>& visit) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/index/batch_validator.h"
 
 namespace rackpool::detail {
 
@@ -15,23 +16,30 @@ SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& s
 
 SessionState::~SessionState() { RACKPOOL_ASSERT(!sections_.is_open()); }
 
-Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
-                             std::span<FoundObject> found) {
+void SessionState::begin_read() {
+  member_->port.register_thread();
+  reader_.reserve_scratch(IndexReader::kMaxBatchSize);
+  sections_.enter();
+}
+
+[[gnu::always_inline]] inline void SessionState::begin_lookups(std::size_t lookup_count) {
+  member_->port.register_thread();
+  reader_.reserve_scratch(lookup_count);
+  if (++call_count_ == 0) [[unlikely]] {
+    call_start_time_ = member_->runtime.get_time();
+  }
+}
+
+// A revoked node's section protects nothing, so only a check after the last load validates it.
+[[gnu::always_inline]] inline Status SessionState::end_lookups(std::span<Lookup> lookups) {
+  if (RACKPOOL_MUTANT(skip_lookup_attachment_check)) return {};
   Port& port = member_->port;
-  port.register_thread();
-  const bool was_attached = RACKPOOL_MUTANT(check_attachment_before_loads) && port.is_attached();
-  TransactionTrace trace;
-  {
-    const SectionGuard section(sections_);
-    trace = reader_.look_up(kind, lookups, sections_.get_epoch(), found);
+  const bool is_attached = lookups.empty() ? port.is_attached() : port.confirm_round_trips();
+  if (call_count_ == 0) [[unlikely]] {
+    member_->counters->lookup_durations.record_duration(member_->runtime.get_time() -
+                                                        call_start_time_);
   }
-  if (trace.digest != 0 && lookups.size() > 1 && !RACKPOOL_MUTANT(skip_batch_confirmation))
-      [[unlikely]] {
-    confirm_batch(lookups, found, trace);
-  }
-  // A revoked node's section protects nothing, so only a check after the last load validates it.
-  if (was_attached || RACKPOOL_MUTANT(skip_lookup_attachment_check) ||
-      (lookups.empty() ? port.is_attached() : port.confirm_round_trips())) [[likely]] {
+  if (is_attached) [[likely]] {
     return {};
   }
   for (Lookup& lookup : lookups) {
@@ -41,31 +49,58 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
   return member_->make_fenced_error();
 }
 
+Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
+                             std::span<FoundObject> found) {
+  begin_lookups(lookups.size());
+  const bool is_checked_early =
+      RACKPOOL_MUTANT(check_attachment_before_loads) && member_->port.is_attached();
+  {
+    const SectionGuard section(sections_);
+    reader_.look_up(kind, lookups, sections_.get_epoch(), found);
+  }
+  reader_.report_failures();
+  if (is_checked_early) return {};
+  return end_lookups(lookups);
+}
+
+Status SessionState::get_batch(std::span<Lookup> lookups) {
+  if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
+  Port& port = member_->port;
+  begin_lookups(lookups.size());
+  ChangeCounts earlier_counts = known_counts_;
+  TransactionTrace pass;
+  {
+    const SectionGuard section(sections_);
+    if (are_counts_changing_ && !port.has_network_latency())
+      earlier_counts = TransactionTable(port, member_->layout).load_counts();
+    pass = reader_.look_up_and_trace(lookups, sections_.get_epoch());
+  }
+  reader_.report_failures();
+  are_counts_changing_ = std::exchange(known_counts_, pass.counts) != pass.counts;
+  if (!is_pass_valid(pass, earlier_counts)) [[unlikely]] {
+    repeat_batch(lookups, pass);
+  }
+  return end_lookups(lookups);
+}
+
 Status SessionState::load(const FoundObject& object, std::size_t offset, MutableBytes output) {
   member_->port.register_thread();
   Status status = reader_.load(object, offset, output);
-  if (RACKPOOL_MUTANT(skip_load_attachment_check) ||
-      (output.empty() ? member_->port.is_attached() : member_->port.confirm_round_trips())) {
+  if (RACKPOOL_MUTANT(skip_load_attachment_check)) return status;
+  if (output.empty() ? member_->port.is_attached() : member_->port.confirm_round_trips()) {
     return status;
   }
   std::ranges::fill(output, std::byte{0});
   return member_->make_fenced_error();
 }
 
-// A pass sees all of each transaction that committed before it began. So does a pass that finds no
-// other transactions than the one before.
-void SessionState::confirm_batch(std::span<Lookup> lookups, std::span<FoundObject> found,
-                                 TransactionTrace trace) {
+void SessionState::repeat_batch(std::span<Lookup> lookups, const TransactionTrace& first_pass) {
   // Passes over a network must not keep the caller's section open until the node is fenced.
   const int first_paused_pass = sections_.is_open() && member_->port.has_network_latency() ? 1 : 3;
   const TransactionTable transactions(member_->port, member_->layout);
-  // With an unchanged count, a transaction can have committed only if its markers were in place.
-  const std::uint64_t commit_count = transactions.load_commit_count();
-  if (std::exchange(known_commit_count_, commit_count) == commit_count && !trace.has_marker) {
-    return;
-  }
   // A pause between two passes would make them differ, again and again.
   const SectionStack::PacedCall call(sections_, /*max_pause=*/{});
+  BatchValidator validator(member_->port, member_->layout, lookups, first_pass);
   for (int pass_count = 1;; ++pass_count) {
     RACKPOOL_EVENT(batch_repeated);
     // The next pass may find a shorter value or none, and no byte of this one may remain.
@@ -75,15 +110,22 @@ void SessionState::confirm_batch(std::span<Lookup> lookups, std::span<FoundObjec
                   std::min(lookup.output.size(), lookup.result->size - lookup.offset),
                   std::byte{0});
     }
-    const SectionGuard section(sections_);
-    if (pass_count >= first_paused_pass) {
-      transactions.pause_transactions(member_->membership.get_sections().get_node_epoch());
+    const bool is_paused = pass_count >= first_paused_pass;
+    TransactionTrace pass;
+    {
+      const SectionGuard section(sections_);
+      if (is_paused)
+        transactions.pause_transactions(member_->membership.get_sections().get_node_epoch());
+      pass = reader_.look_up_and_trace(lookups, sections_.get_epoch());
+      // A pause does not end the transaction of a dead writer.
+      if (is_paused && pass.pending_slot)
+        transactions.settle_slot(*pass.pending_slot,
+                                 Slot(member_->port.load_word(*pass.pending_slot)));
     }
-    const std::uint64_t digest =
-        reader_.look_up(ObjectKind::value, lookups, sections_.get_epoch(), found).digest;
-    if (std::exchange(trace.digest, digest) != digest && member_->port.confirm_round_trips())
-      continue;
-    if (pass_count >= first_paused_pass) transactions.resume_transactions();
+    reader_.report_failures();
+    known_counts_ = pass.counts;
+    if (!validator.validate_pass(pass) && member_->port.confirm_round_trips()) continue;
+    if (is_paused) transactions.resume_transactions();
     return;
   }
 }

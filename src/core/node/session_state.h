@@ -21,24 +21,33 @@ class SessionState {
   [[nodiscard]] SectionStack& get_sections() { return sections_; }
   [[nodiscard]] SessionWriter& get_writer() { return writer_; }
 
-  // As Session::get_batch. The objects in `found` stay readable while an outer section is open.
+  [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
+  // The same, but the lookups may see a part of a transaction. The objects in `found` stay readable
+  // while an outer section is open.
   [[nodiscard]] Status look_up(ObjectKind kind, std::span<Lookup> lookups,
                                std::span<FoundObject> found = {});
+  // Opens a section for the application, in which no lookup will allocate.
+  void begin_read();
   // Reads a range of an object that the open section has found.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
  private:
-  // Repeats `lookups`, whose first pass gave `trace`, until they show all or none of each
-  // transaction.
-  void confirm_batch(std::span<Lookup> lookups, std::span<FoundObject> found,
-                     TransactionTrace trace);
+  // Repeats `lookups` until they show all or none of each transaction.
+  void repeat_batch(std::span<Lookup> lookups, const TransactionTrace& first_pass);
+  void begin_lookups(std::size_t lookup_count);
+  // Fails `lookups` if the port was detached during them.
+  Status end_lookups(std::span<Lookup> lookups);
 
   std::shared_ptr<Member> member_;
   SectionStack sections_;
   IndexReader reader_;
   SessionWriter writer_;
-  // TransactionTable::load_commit_count at some time before the current call.
-  std::uint64_t known_commit_count_ = 0;
+  // As loaded before the current call, and whether they had changed then.
+  ChangeCounts known_counts_;
+  bool are_counts_changing_ = true;
+  // A call is timed whenever this count wraps.
+  std::uint8_t call_count_ = UINT8_MAX;
+  TimePoint call_start_time_;
 };
 
 }  // namespace rackpool::detail

@@ -51,7 +51,7 @@ bool is_same_key(const Probe& first, const Probe& second) {
 SessionWriter::SessionWriter(Member& member, SectionStack& sections)
     : member_(member),
       sections_(sections),
-      index_(member.port, member.layout, member.runtime, member.tuning.absorbs_writes,
+      index_(member.port, member.layout, member.runtime, member.tuning.supersedes_writes,
              member.damage),
       objects_(member.port),
       appender_(member.heap),
@@ -228,10 +228,12 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
     seen_hashes[probe.hash % seen_hashes.size()] = true;
     commits_.push_back(&publish.commit);
   }
+  index_.reserve_scratch(commits_.size());
   {
     const SectionGuard section(sections_);
-    index_.try_each(commits_, false);
+    index_.try_commit_batch(commits_, false);
   }
+  index_.report_damage();
   for (const Commit* commit : commits_) discard_block(commit->unlinked);
 
   for (Publish& publish : publishes) {
@@ -303,7 +305,7 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
     time = member_.runtime.get_time();
   }
   const auto attempt = [this](bool may_abort) {
-    return index_.try_all(commits_, may_abort, sections_.get_epoch());
+    return index_.try_commit_transaction(commits_, may_abort, sections_.get_epoch());
   };
   const Outcome outcome =
       status ? retry_commits(commits_, attempt, time + timeout) : Outcome::retry;
@@ -339,6 +341,7 @@ template <typename Attempt>
   constexpr Duration kMaxRetryPause = 200ms;
   const SectionStack::PacedCall call(sections_);
   Backoff backoff(member_.runtime, 4us, 500us);
+  index_.reserve_scratch(commits.size());
   for (int retry_count = 0;; ++retry_count) {
     Outcome outcome{};
     if (RACKPOOL_MUTANT(commit_outside_section)) {
@@ -347,6 +350,7 @@ template <typename Attempt>
       const SectionGuard section(sections_);
       outcome = attempt(retry_count >= kAbortRetryCount);
     }
+    index_.report_damage();
     for (const Commit* commit : commits) discard_block(commit->unlinked);
     if (outcome != Outcome::retry || !member_.port.is_attached()) return outcome;
     // Two inserters of one key, or two transactions, can otherwise undo each other for ever.
@@ -361,7 +365,7 @@ template <typename Attempt>
 void SessionWriter::commit_one(Commit& commit) {
   const std::array commits{&commit};
   retry_commits(commits, [&](bool may_abort) {
-    index_.try_each(commits, may_abort);
+    index_.try_commit_batch(commits, may_abort);
     return commit.outcome;
   });
 }
@@ -394,7 +398,7 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
   }
   if (!RACKPOOL_MUTANT(skip_write_attachment_check)) RACKPOOL_TRY(member_.check_attached());
   switch (outcome) {
-    case Outcome::absorbed:
+    case Outcome::superseded:
       return {};
     case Outcome::conflict:
       return make_error(ErrorCode::conflict);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include "core/base/duration_histogram.h"
 
 namespace rackpool {
 
@@ -15,6 +16,7 @@ struct SharedCounters {
   std::atomic<std::uint64_t> evicted_bytes{0};
   std::atomic<std::uint64_t> evacuated_bytes{0};
   std::atomic<std::uint64_t> damage_count{0};
+  DurationHistogram lookup_durations;
 };
 
 }  // namespace rackpool

@@ -9,7 +9,7 @@ struct Tuning {
   // Off: every read invalidates its object. See journal/bounded-incoherence.md.
   bool uses_stamps = true;
   // Off: an unconditional publish that loses a race retries. See journal/hot-keys.md.
-  bool absorbs_writes = true;
+  bool supersedes_writes = true;
 
   // How a PageSource is cut into pages, and how many of them one load fetches, at most 16. Every
   // node of a rack needs the same values. See journal/page-size-and-read-ahead.md.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/heap/pin_table.h"
+#include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
 #include "core/index/transaction_table.h"
 
@@ -58,13 +59,14 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
   }
 
   if (can_continue && remove_pending()) {
-    const SectionGuard section(sections_);
+    std::optional<SectionGuard> section(sections_);
     const bool is_claimed = check_claim();
     if (is_claimed && walked_bytes < length) {
       RACKPOOL_EVENT(damaged_segment_found, to_integer(victim.id));
+      table_.request_audit({&victim_, 1});
+      section.reset();
       damage_.report(layout_.get_segment_offset(victim.id) + walked_bytes,
                      std::min(kMaxPrefixBytes, length - walked_bytes), "object header");
-      table_.request_audit({&victim_, 1});
     } else if (is_claimed && table_.retire_segment(victim_)) {
       outcome_.retired = victim_;
       return outcome_;
@@ -110,8 +112,14 @@ bool SegmentCleaner::remove_pending() {
     RACKPOOL_EVENT(eviction_started, to_integer(victim_.id));
     changes_.clear();
     for (const LinkedObject& page : std::exchange(objects, {})) {
-      changes_.push_back(
-          make_slot_clear(page.offset, page.slot.get_word(), layout_.get_empty_word(page.offset)));
+      // A second slot of a page, or one of the wrong kind, may have replaced the slot of a value.
+      const bool is_duplicate = !changes_.empty() && Slot(changes_.back().expected).get_offset() ==
+                                                         page.slot.get_offset();
+      if (is_duplicate) changes_.back().operand = kLostSlot.get_word();
+      const bool is_stray = is_duplicate || page.slot.get_kind() != ObjectKind::page;
+      changes_.push_back(make_slot_clear(
+          page.offset, page.slot.get_word(),
+          is_stray ? kLostSlot.get_word() : layout_.index.get_cleared_word(page.offset)));
     }
     if (!change_slots()) return false;
   }

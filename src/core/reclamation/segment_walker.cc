@@ -19,22 +19,6 @@ constexpr std::size_t kMaxHeaderCount = 64;
 
 }  // namespace
 
-std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind, PoolOffset offset,
-                               Bytes object) {
-  const ObjectHeader header = ObjectHeader::decode(object.data());
-  if (header.incarnation == 0 || header.name_size > kMaxKeyBytes ||
-      header.value_size > kMaxValueBytes || header.get_key_end() > object.size()) {
-    return std::nullopt;
-  }
-  const auto* tenant = reinterpret_cast<const char*>(object.data()) + sizeof header;
-  const Probe probe(
-      layout, kind,
-      {{tenant, header.tenant_size}, {tenant + header.tenant_size, header.name_size}});
-  if (header.check != ObjectHeader::compute_check(header.compute_identity(probe.hash), offset))
-    return std::nullopt;
-  return probe;
-}
-
 std::uint64_t SegmentWalker::walk_range(SegmentRange range, const Visitor& visit) {
   const PoolOffset begin = range.offset;
   Walk walk{begin, begin + range.size, range.kind, true};

@@ -8,6 +8,7 @@
 
 #include "core/heap/segment_state.h"
 #include "core/index/object_format.h"
+#include "core/index/object_reader.h"
 
 namespace rackpool {
 
@@ -27,11 +28,6 @@ struct SegmentRange {
   std::uint64_t size;
   ObjectKind kind;
 };
-
-// Returns the probe for the key of the object at `offset`, or nullopt if its header or key is
-// damaged. `object` has at least one line, and the key in the probe points into it.
-[[nodiscard]] std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind,
-                                             PoolOffset offset, Bytes object);
 
 // One thread uses it at a time. It needs no read section, and so its results are valid only if the
 // caller then confirms that the segment was not reused.

@@ -1,5 +1,6 @@
 #include "core/recovery/index_audit.h"
 
+#include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
 #include "core/index/transaction_table.h"
 
@@ -84,7 +85,9 @@ void IndexAudit::count_slot(PoolOffset offset, Slot slot) {
   Tally& tally = tallies_[to_integer(id)];
   if (slot.is_tentative() && tally.is_unscanned) {
     if (RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) return;
-    repairs_.push_back(make_slot_clear(offset, slot.get_word(), layout_.get_empty_word(offset)));
+    if (is_stray_tentative_slot(port_, layout_, offset, slot)) return;
+    repairs_.push_back(
+        make_slot_clear(offset, slot.get_word(), layout_.index.get_cleared_word(offset)));
   }
   if (slot.is_tentative()) return;
   if (slot.get_offset() - layout_.get_segment_offset(id) < tally.sealed_bytes)
@@ -122,10 +125,12 @@ void IndexAudit::verify_headers() {
     RACKPOOL_EVENT(destroyed_header_found, to_integer(slot.get_offset()));
     damage_.report(slot);
     tally.linked_bytes -= slot.get_block_bytes();
-    repairs_.push_back(make_slot_clear(offset, slot.get_word(),
-                                       slot.get_kind() == ObjectKind::page
-                                           ? layout_.get_empty_word(offset)
-                                           : slot.to_destroyed().get_word()));
+    Slot repaired = slot.to_destroyed();
+    if (slot.get_kind() == ObjectKind::page)
+      repaired = Slot(layout_.index.get_cleared_word(offset));
+    if ((probe || slot.get_kind() != tally.kind) && may_hide_value(port_, layout_, offset, slot))
+      repaired = kLostSlot;
+    repairs_.push_back(make_slot_clear(offset, slot.get_word(), repaired.get_word()));
   }
   unverified_.clear();
 }

@@ -168,9 +168,7 @@ class Daemon {
   // Fails at once while the node is fenced. A lookup in progress ends when the lease does.
   Status probe_lookup() {
     RACKPOOL_ASSIGN(session, node_.open_session(Duration()));
-    const auto start_time = std::chrono::steady_clock::now();
     const Result<std::string> value = session.get_string({"rackpool", "health"});
-    lookup_latency_.record_duration(std::chrono::steady_clock::now() - start_time);
     // A damaged bucket is the same for every node, and must not take them all out of service.
     if (value || has_error(value, ErrorCode::not_found) || has_error(value, ErrorCode::corrupt))
       return {};
@@ -187,7 +185,6 @@ class Daemon {
   Status start_metrics() {
     metrics_.emplace(std::vector<Metrics::Source>{
         std::bind_front(write_core_metrics, std::cref(node_), location_),
-        std::bind_front(write_lookup_metrics, std::cref(lookup_latency_)),
         std::bind_front(write_image_metrics, std::cref(image_services_)),
         std::bind_front(write_snapshotter_metrics, std::cref(snapshotter_->get_counters()))});
     handlers_["metrics"] = [this](const Message&, Connection&) {
@@ -215,7 +212,6 @@ class Daemon {
   Settings settings_;
   LazyImageServices image_services_;
   std::optional<snapshotter::Server> snapshotter_;
-  DurationHistogram lookup_latency_;
   std::optional<Metrics> metrics_;
   std::unique_ptr<HttpServer> http_server_;
   HandlerTable handlers_;

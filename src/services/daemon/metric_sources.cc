@@ -8,6 +8,9 @@ namespace rackpool::daemon {
 namespace {
 
 void write_node_counters(const NodeCounters& counters, MetricWriter& writer) {
+  writer.add_histogram("node_lookup_duration_seconds",
+                       "A sample of this node's lookups of values and pages. A batch counts once.",
+                       counters.lookup_durations);
   writer.add_counter("node_fences_total", "Times that this node was fenced.", counters.fence_count);
   writer.add_counter("node_refusals_total", "Writes refused by a full pool, index or quota.",
                      counters.refused_count);
@@ -130,13 +133,6 @@ void write_core_metrics(const Node& node, const PoolLocation& location, MetricWr
   if (const Result<IndexUsage> usage = inspector->estimate_index_usage()) {
     write_index_usage(*usage, status->options.index_capacity, writer);
   }
-}
-
-void write_lookup_metrics(const DurationHistogram& lookup_latency, MetricWriter& writer) {
-  writer.add_histogram(
-      "node_lookup_duration_seconds",
-      "Probe lookups, of which the daemon makes one for each scrape and health check.",
-      lookup_latency.get_counts());
 }
 
 void write_image_metrics(const LazyImageServices& lazy_services, MetricWriter& writer) {

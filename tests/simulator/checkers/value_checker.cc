@@ -96,9 +96,16 @@ void ValueChecker::finish_publish(const Call& call, const PendingWrite& write,
 }
 
 void ValueChecker::finish_erase(const Call& call, const PendingWrite& write, const Status& result) {
-  fences_.check_result(call, result, {ErrorCode::outcome_unknown, ErrorCode::not_found});
   Operation& operation = keys_[write.key].operations[write.operation_index];
-  if (result) operation.effect.precondition = {Kind::differs, kNoValue};
+  if (operation.version) {
+    fences_.check_result(call, result,
+                         {ErrorCode::outcome_unknown, ErrorCode::not_found, ErrorCode::conflict,
+                          ErrorCode::corrupt});
+    if (has_error(result, ErrorCode::not_found)) operation.version.reset();
+  } else {
+    fences_.check_result(call, result, {ErrorCode::outcome_unknown, ErrorCode::not_found});
+    if (result) operation.effect.precondition = {Kind::differs, kNoValue};
+  }
   finish_write(operation, result ? nullptr : &result.error());
 }
 

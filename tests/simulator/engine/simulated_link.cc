@@ -87,7 +87,8 @@ void SimulatedLink::read_lines(std::span<const LineRead> reads) {
   begin_round_trip(site);
   const bool is_reversed = pool_.random_.draw_percent(50);
   for (std::size_t index = 0; index < reads.size(); ++index) {
-    const LineRead& read = reads[is_reversed ? reads.size() - 1 - index : index];
+    const LineRead& read =
+        reads[is_reversed && index + 1 < reads.size() ? reads.size() - 2 - index : index];
     if (index > 0 && pool_.random_.draw_below(reads.size()) < 2) take_step(site | kInsideBatchSite);
     if (is_attached() && !pool_.device_.is_line_range(read.offset, read.bytes.size())) {
       pool_.device_.read_lines(incarnation_, read);

@@ -145,10 +145,10 @@ bool Client::publish_draft(KeyIndex key, std::size_t size) {
   return note_result(result);
 }
 
-bool Client::erase_value(KeyIndex key) {
+bool Client::erase_value(KeyIndex key, std::optional<Version> expected) {
   const Call call = begin_call("erase");
-  const auto write = world_.values.begin_write(call, key, kNoValue, std::nullopt);
-  const Status status = session_->erase(world_.values.get_key(key));
+  const auto write = world_.values.begin_write(call, key, kNoValue, expected);
+  const Status status = session_->erase(world_.values.get_key(key), expected);
   world_.values.finish_erase(call, write, status);
   return note_result(status);
 }

@@ -7,7 +7,8 @@
 
 namespace rackpool::simulation {
 
-// After the workload's keys come this many, which are only ever published together.
+// After the workload's keys come this many, which are only ever published together, or else pass
+// a token among them.
 inline constexpr std::size_t kGroupKeyCount = 3;
 
 class Client {
@@ -28,14 +29,22 @@ class Client {
   bool put_conditionally(KeyIndex key, std::size_t size);
   // Stores the value in pieces, leaves a gap, and sometimes abandons the draft.
   bool publish_draft(KeyIndex key, std::size_t size);
-  bool erase_value(KeyIndex key);
+  bool erase_value(KeyIndex key, std::optional<Version> expected = {});
   void get_batch(std::span<const KeyIndex> keys);
   void put_batch(std::span<const KeyIndex> keys, std::size_t size);
-  // `keys` are distinct. That percentage of them has a condition.
-  void put_atomic(std::span<const KeyIndex> keys, std::size_t size, int condition_percent);
+  // `keys` are distinct. That percentage of them has a condition. The first value may have a size
+  // of its own.
+  bool put_atomic(std::span<const KeyIndex> keys, std::size_t size, int condition_percent,
+                  std::optional<std::size_t> first_size = {});
   void publish_group();
-  // Requires one batch to find the values of one `publish_group`.
-  void read_group();
+  // Moves the token to another key of the group atomically, and then erases or overwrites the
+  // source.
+  void move_token();
+  // Requires one batch to find the values of one `publish_group`, or one token. Returns its key.
+  std::optional<KeyIndex> read_group();
+  // A scan counts as a read of each key. An amended one, as in an export, is also like
+  // `read_group`.
+  void scan_values(bool is_amended);
   // Finds `keys` in nested sections and loads the views `hold_duration` later.
   void read_views(std::span<const KeyIndex> keys, Duration hold_duration);
   // Calls `critical_section` while it holds the lock.
@@ -53,7 +62,12 @@ class Client {
  private:
   static constexpr std::byte kUnwrittenByte{0x5c};
   static constexpr std::size_t kGroupValueBytes = 16;
+  static constexpr std::size_t kTokenBytes = 24;
   struct WriteSet;
+  struct ReadValue {
+    Result<ValueInfo> result = make_error(ErrorCode::not_found);
+    std::vector<std::byte> bytes;
+  };
 
   [[nodiscard]] Call begin_call(const char* name);
   template <typename T>
@@ -65,8 +79,10 @@ class Client {
   std::pair<std::vector<std::byte>, std::size_t> draw_read_range();
   void run_lookups(std::span<const KeyIndex> keys, std::span<Lookup> lookups);
   WriteSet begin_writes(const char* name, std::span<const KeyIndex> keys, std::size_t size,
-                        int condition_percent);
+                        int condition_percent, std::optional<std::size_t> first_size = {});
   [[nodiscard]] std::array<KeyIndex, kGroupKeyCount> get_group_keys() const;
+  // `had_token` says whether any client had seen the token before `values` were read.
+  std::optional<KeyIndex> check_group(std::span<const ReadValue> values, bool had_token);
   void find_view(ReadSection& section, std::span<const KeyIndex> keys, Duration hold_duration);
   // `has_failed`, if not null, lets loads fail and records that one has.
   PageSource make_page_source(std::uint32_t source_index, bool* has_failed);

@@ -1,7 +1,4 @@
 // The client's calls that write several keys.
-#include <numeric>
-
-#include "simulator/checkers/value_pattern.h"
 #include "simulator/rack/client.h"
 
 namespace rackpool::simulation {
@@ -14,11 +11,13 @@ struct Client::WriteSet {
 };
 
 Client::WriteSet Client::begin_writes(const char* name, std::span<const KeyIndex> keys,
-                                      std::size_t size, int condition_percent) {
+                                      std::size_t size, int condition_percent,
+                                      std::optional<std::size_t> first_size) {
   WriteSet set{begin_call(name)};
   for (const KeyIndex key : keys) {
-    const ValueId value = world_.values.create_value(key, {size});
-    world_.values.fill_value(value, 0, set.values.emplace_back(size));
+    const std::size_t value_size = std::exchange(first_size, std::nullopt).value_or(size);
+    const ValueId value = world_.values.create_value(key, {value_size});
+    world_.values.fill_value(value, 0, set.values.emplace_back(value_size));
     std::optional<Version> expected;
     if (random_.draw_percent(condition_percent)) expected = seen_versions_[key];
     set.writes.push_back({world_.values.get_key(key), set.values.back(), expected});
@@ -37,8 +36,9 @@ void Client::put_batch(std::span<const KeyIndex> keys, std::size_t size) {
   }
 }
 
-void Client::put_atomic(std::span<const KeyIndex> keys, std::size_t size, int condition_percent) {
-  WriteSet set = begin_writes("put_atomic", keys, size, condition_percent);
+bool Client::put_atomic(std::span<const KeyIndex> keys, std::size_t size, int condition_percent,
+                        std::optional<std::size_t> first_size) {
+  WriteSet set = begin_writes("put_atomic", keys, size, condition_percent, first_size);
   const Status status = session_->put_atomic(set.writes);
   world_.fences.check_result(set.call, status,
                              {ErrorCode::outcome_unknown, ErrorCode::conflict, ErrorCode::full,
@@ -55,38 +55,7 @@ void Client::put_atomic(std::span<const KeyIndex> keys, std::size_t size, int co
     }
     if (status) seen_versions_[keys[index]] = *set.writes[index].result;
   }
-}
-
-std::array<KeyIndex, kGroupKeyCount> Client::get_group_keys() const {
-  std::array<KeyIndex, kGroupKeyCount> keys;
-  std::iota(keys.begin(), keys.end(), world_.configuration.workload.key_count);
-  return keys;
-}
-
-void Client::publish_group() { put_atomic(get_group_keys(), kGroupValueBytes, 0); }
-
-void Client::read_group() {
-  const auto keys = get_group_keys();
-  std::array<std::array<std::byte, kGroupValueBytes>, kGroupKeyCount> outputs{};
-  std::vector<Lookup> lookups;
-  lookups.reserve(keys.size());
-  for (const KeyIndex key : keys)
-    lookups.push_back({world_.values.get_key(key), outputs[key - keys[0]]});
-  run_lookups(keys, lookups);
-
-  // The values of one publish have consecutive ids, so the first one's id names it.
-  std::optional<ValueId> seen_publish;
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    const Result<ValueInfo>& result = lookups[index].result;
-    if (!result && !has_error(result, ErrorCode::not_found)) continue;
-    ValueId publish = kNoValue;
-    if (result)
-      visit_pattern_words(outputs[index], [&](ValueId value) { publish = value - index; });
-    RACKPOOL_COUNT_CASE("atomicity.checked_read");
-    if (std::exchange(seen_publish, publish).value_or(publish) == publish) continue;
-    world_.recorder.report_violation("atomicity", "a batch saw a part of an atomic publish: key ",
-                                     keys[index], " differs from the key before it");
-  }
+  return status.has_value();
 }
 
 }  // namespace rackpool::simulation

@@ -33,9 +33,9 @@ void draw_pool(Random& random, Configuration& configuration) {
   configuration.rare_path_mask = random.draw_below(1 << kRarePathNames.size());
   configuration.format.fingerprint_bits = random.draw_from({1, 2, 4, 16});
   if (configuration.seed % 8 == 7) configuration.format.empty_slot_word = 0;  // A sparse pool.
-  configuration.yields_to_tentative_rivals = is_large || random.draw_percent(40);
+  configuration.yields_to_tentative_inserts = is_large || random.draw_percent(40);
   configuration.tuning.uses_stamps = random.draw_percent(90);
-  configuration.tuning.absorbs_writes = random.draw_percent(85);
+  configuration.tuning.supersedes_writes = random.draw_percent(85);
   configuration.tuning.page_bytes = pool.segment_bytes / random.draw_from({2, 4, 16});
   configuration.tuning.extent_page_count = random.draw_from({1, 2, 8});
   configuration.tuning.read_ahead_extent_count = random.draw_from({1, 3, 11});
@@ -125,6 +125,7 @@ void draw_workload(Random& random, Configuration& configuration) {
         configuration.seed % 16 == 3 ? OperationKind::put_atomic : OperationKind::atomic_group;
     workload.operations[dominant] += 3 * workload.operations.get_total();
   }
+  workload.has_token_group = configuration.seed / 16 % 2 == 1;
   workload.max_lock_hold =
       random.draw_from({4 * configuration.schedule.round_trip, 4 * pool.tick_interval});
   workload.clients_per_node =
@@ -179,6 +180,7 @@ std::vector<std::string_view> list_features(const Configuration& configuration) 
   if (configuration.links.is_remote) features.emplace_back("remote");
   if (configuration.links.is_native) features.emplace_back("native");
   if (configuration.format.has_pins) features.emplace_back("pins");
+  if (configuration.workload.has_token_group) features.emplace_back("token_group");
   if (configuration.pool.node_count == 1) features.emplace_back("one_node");
   append_frequent_kinds(configuration.workload.operations, kOperationNames, features);
   if (configuration.fault_count != 0)

@@ -96,6 +96,8 @@ struct WorkloadOptions {
   Duration burst_period{};
   std::uint32_t burst_size = 1;
   bool are_bursts_aligned = false;
+  // Whether the group's keys pass a token, and so also get plain puts and erases.
+  bool has_token_group = false;
 };
 
 struct Configuration {
@@ -109,7 +111,7 @@ struct Configuration {
   LinkOptions links;
   // Both mechanisms can hide a defect and are not needed for safety, so many seeds turn them off.
   bool has_checksums = true;
-  bool yields_to_tentative_rivals = true;
+  bool yields_to_tentative_inserts = true;
   // Bit i enables the path kRarePathNames[i].
   std::uint64_t rare_path_mask = 0;
   ScheduleOptions schedule;

@@ -203,7 +203,10 @@ class HealthyPhase {
     for (const BucketArray& table : {layout.index, layout.locks, layout.load_locks}) {
       for (PoolOffset slot = table.offset; slot < table.get_end_offset();
            slot = slot + kWordBytes) {
-        const auto is_free = [&] { return load_word(slot) == table.get_empty_word(slot); };
+        const auto is_free = [&] {
+          const std::uint64_t word = load_word(slot);
+          return word == table.get_empty_word(slot) || word == table.get_cleared_word(slot);
+        };
         if (is_free()) continue;
         const Incarnation holder{load_word(slot) & kIncarnationMask};
         if (table.offset != layout.index.offset && world_.fences.is_revoked(holder)) {

@@ -67,6 +67,17 @@ class Workload {
     });
   }
 
+  void run_group_operation() {
+    // The linearizability search is exponential in the number of concurrent writers of one key.
+    if (random_.draw_below(3 + pool_.node_count / 4) == 0) {
+      options_.has_token_group ? client_.move_token() : client_.publish_group();
+    } else if (random_.draw_percent(25)) {
+      client_.scan_values(/*is_amended=*/random_.draw_percent(75));
+    } else {
+      client_.read_group();
+    }
+  }
+
   void run_atomic_put() {
     std::vector<KeyIndex> keys;
     for (const KeyIndex key : draw_keys(4)) {
@@ -132,9 +143,7 @@ class Workload {
         run_atomic_put();
         break;
       case OperationKind::atomic_group:
-        // The linearizability search is exponential in the number of concurrent writers of one key.
-        random_.draw_below(3 + pool_.node_count / 4) == 0 ? client_.publish_group()
-                                                          : client_.read_group();
+        run_group_operation();
         break;
       case OperationKind::reopen_session:
       case OperationKind::count:

@@ -40,7 +40,7 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
                 get_sealing_deadline(configuration), configuration.has_deadlines()),
       blocks(scheduler, pool, recorder, layout, fences, values, deadlines) {
   set_mutant_enabled("skip_checksums", !configuration.has_checksums);
-  set_mutant_enabled("insert_beside_tentative_rival", !configuration.yields_to_tentative_rivals);
+  set_mutant_enabled("insert_beside_tentative_insert", !configuration.yields_to_tentative_inserts);
   for (std::size_t index = 0; index < kRarePathNames.size(); ++index)
     set_mutant_enabled(kRarePathNames[index], (configuration.rare_path_mask >> index & 1) != 0);
   set_event_handler([this](std::string_view name, const EventArguments& arguments) {

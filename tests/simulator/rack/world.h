@@ -42,6 +42,8 @@ struct World {
   DeadlineChecker deadlines;
   BlockChecker blocks;
   PinChecker pins{pool, recorder, layout};
+  // Whether a client has seen the group's token, which then exists for ever.
+  bool has_token = false;
 };
 
 }  // namespace rackpool::simulation

@@ -30,7 +30,7 @@ RunResult run_contenders(std::uint64_t seed, Attempt attempt, bool yields) {
                .renew_deadline = 10s,
                .tick_interval = 1s},
       .cache_bytes = 1024,
-      .yields_to_tentative_rivals = yields,
+      .yields_to_tentative_inserts = yields,
       .schedule = {.round_trip = kRoundTrip, .slow_step_percent = 10}};
   return run_script(configuration, nullptr, [&](World& world) {
     std::uint32_t finished_count = 0;

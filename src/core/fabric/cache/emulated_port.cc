@@ -205,15 +205,25 @@ void EmulatedPort::load_word_lines(std::span<const PoolOffset> lines,
   load_word_lines_through_link(lines, words);
 }
 
+std::uint64_t EmulatedPort::load_word_after_lines(std::span<const PoolOffset> lines,
+                                                  std::span<std::uint64_t> words,
+                                                  PoolOffset last_line) {
+  std::array<std::uint64_t, kWordsPerLine> last_words;
+  const LineRead last_read{last_line, std::as_writable_bytes(std::span(last_words))};
+  load_word_lines_through_link(lines, words, &last_read);
+  return last_words[0];
+}
+
 void EmulatedPort::load_word_lines_through_link(std::span<const PoolOffset> lines,
-                                                std::span<std::uint64_t> words) {
-  if (lines.empty()) return;
+                                                std::span<std::uint64_t> words,
+                                                const LineRead* last_read) {
   const MutableBytes output = std::as_writable_bytes(words);
-  std::vector<LineRead> reads(lines.size());
+  ArenaVector<LineRead> reads(lines.size() + (last_read != nullptr ? 1 : 0));
   for (std::size_t index = 0; index < lines.size(); ++index) {
     reads[index] = {lines[index], output.subspan(index * kLineBytes, kLineBytes)};
   }
-  metered_link_.read_lines(reads);
+  if (last_read != nullptr) reads.back() = *last_read;
+  if (!reads.empty()) metered_link_.read_lines(reads);
 }
 
 void EmulatedPort::prefetch_lines(std::span<const PoolOffset> lines) const {

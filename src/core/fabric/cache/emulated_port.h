@@ -42,6 +42,9 @@ class EmulatedPort final : public Port {
                                                std::uint64_t desired) override;
   std::uint64_t fetch_add(PoolOffset offset, std::uint64_t addend) override;
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
+  std::uint64_t load_word_after_lines(std::span<const PoolOffset> lines,
+                                      std::span<std::uint64_t> words,
+                                      PoolOffset last_line) override;
   void prefetch_lines(std::span<const PoolOffset> lines) const override;
 
   [[nodiscard]] bool is_attached() override { return is_direct() || Port::is_attached(); }
@@ -64,7 +67,8 @@ class EmulatedPort final : public Port {
   void load_batch_through_link(std::span<const CachedLoad> loads,
                                const LoadObserver& observer = {});
   void load_word_lines_through_link(std::span<const PoolOffset> lines,
-                                    std::span<std::uint64_t> words);
+                                    std::span<std::uint64_t> words,
+                                    const LineRead* last_read = nullptr);
   // Executes the leading loads and atomics on control words, and returns their count.
   std::size_t execute_directly(std::span<WordOperation> operations);
   void flush_range(PoolRange range, bool should_invalidate);

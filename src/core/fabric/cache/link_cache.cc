@@ -10,7 +10,7 @@ namespace {
 
 // Appends `next` to `transfers`, or extends the last one if both of its ranges are adjacent.
 template <typename Transfer>
-void append_transfer(std::vector<Transfer>& transfers, const Transfer& next) {
+void append_transfer(ArenaVector<Transfer>& transfers, const Transfer& next) {
   if (!transfers.empty()) {
     Transfer& last = transfers.back();
     if (last.offset + last.bytes.size() == next.offset &&
@@ -49,7 +49,7 @@ LinkCache::LinkCache(CacheStorage& storage, MeteredLink& link, Runtime& runtime,
       write_completions_(runtime) {}
 
 void LinkCache::load_batch(std::span<const CachedLoad> loads, const LoadObserver& observer) {
-  std::vector<Fill> fills;
+  ArenaVector<Fill> fills;
   fills.reserve(2 * loads.size());
   for (const CachedLoad& load : loads)
     prefetch_chunk(storage_.get_chunk(load.offset, load.output.size()));
@@ -64,7 +64,7 @@ void LinkCache::load_batch(std::span<const CachedLoad> loads, const LoadObserver
 }
 
 void LinkCache::plan_load(const CachedLoad& load, std::uint32_t load_index,
-                          std::vector<Fill>& fills) {
+                          ArenaVector<Fill>& fills) {
   const auto plan_chunk = [&](const CacheChunk& chunk, std::size_t position) {
     CacheGroup& group = *chunk.group;
     std::byte* const output = load.output.data() + position;
@@ -90,7 +90,7 @@ void LinkCache::plan_load(const CachedLoad& load, std::uint32_t load_index,
   storage_.for_each_chunk(load.offset, load.output.size(), plan_chunk);
 }
 
-void LinkCache::plan_speculative_fill(PoolRange range, std::vector<Fill>& fills) {
+void LinkCache::plan_speculative_fill(PoolRange range, ArenaVector<Fill>& fills) {
   storage_.for_each_chunk(range.offset, range.size, [&](const CacheChunk& chunk, std::size_t) {
     const std::uint64_t chosen = adversary_.choose_lines();
     const std::scoped_lock lock(chunk.group->lock);
@@ -103,11 +103,11 @@ void LinkCache::execute_fills(std::span<Fill> fills, const LoadObserver& observe
   if (fills.empty()) return;
   std::size_t staging_bytes = 0;
   for (const Fill& fill : fills) staging_bytes += fill.is_in_place() ? 0 : fill.get_size();
-  const auto staging = std::make_unique_for_overwrite<std::byte[]>(staging_bytes);
+  ArenaVector<std::array<std::byte, kLineBytes>> staging(staging_bytes / kLineBytes);
 
-  std::vector<LineRead> reads;
+  ArenaVector<LineRead> reads;
   reads.reserve(fills.size());
-  std::byte* staged = staging.get();
+  std::byte* staged = reinterpret_cast<std::byte*>(staging.data());
   for (Fill& fill : fills) {
     fill.lines = fill.is_in_place() ? fill.output : std::exchange(staged, staged + fill.get_size());
     std::byte* destination = fill.lines;
@@ -170,8 +170,8 @@ void LinkCache::complete_fill(const Fill& fill) {
 
 template <typename Selector>
 void LinkCache::write_back(std::span<const Flush> flushes, Selector select) {
-  std::vector<LineWrite> writes;
-  std::vector<std::pair<CacheGroup*, std::uint64_t>> claims;
+  ArenaVector<LineWrite> writes;
+  ArenaVector<std::pair<CacheGroup*, std::uint64_t>> claims;
   for (bool must_wait = true; must_wait; writes.clear(), claims.clear()) {
     must_wait = false;
     const std::uint32_t ticket = write_completions_.get_ticket();
@@ -244,7 +244,7 @@ void LinkCache::store(PoolOffset offset, Bytes bytes) {
 
 void LinkCache::complete_flushes(std::span<const Flush> flushes) {
   write_back_resident(flushes);
-  std::vector<Fill> refills;
+  ArenaVector<Fill> refills;
   for (const Flush& flush : flushes) {
     if (!flush.should_invalidate) continue;
     storage_.for_each_chunk(flush.range.offset, flush.range.size,
@@ -270,7 +270,7 @@ void LinkCache::barrier() {
   const auto is_own = [thread_id = get_thread_id()](const Flush& flush) {
     return flush.thread_id == thread_id;
   };
-  std::vector<Flush> flushes;
+  ArenaVector<Flush> flushes;
   {
     const std::scoped_lock lock(pending_mutex_);
     std::ranges::copy_if(pending_flushes_, std::back_inserter(flushes), is_own);

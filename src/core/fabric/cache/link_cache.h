@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/runtime.h"
+#include "core/base/thread_arena.h"
 #include "core/fabric/cache/cache_adversary.h"
 #include "core/fabric/cache/cache_storage.h"
 #include "core/fabric/cache/metered_link.h"
@@ -58,8 +59,8 @@ class LinkCache {
     [[nodiscard]] std::size_t get_size() const { return std::popcount(mask) * kLineBytes; }
   };
 
-  void plan_load(const CachedLoad& load, std::uint32_t load_index, std::vector<Fill>& fills);
-  void plan_speculative_fill(PoolRange range, std::vector<Fill>& fills);
+  void plan_load(const CachedLoad& load, std::uint32_t load_index, ArenaVector<Fill>& fills);
+  void plan_speculative_fill(PoolRange range, ArenaVector<Fill>& fills);
   void execute_fills(std::span<Fill> fills, const LoadObserver& observer = {});
   // Copies the received lines to the output and the cache.
   void complete_fill(const Fill& fill);

@@ -1,0 +1,41 @@
+#include "core/base/thread_arena.h"
+
+#include <memory>
+
+namespace rackpool {
+namespace {
+
+class Arena final : public std::pmr::memory_resource {
+  // Enough for the largest batch of small values. Only the pages in use take memory.
+  static constexpr std::size_t kBytes = std::size_t{1} << 20;
+
+  void* do_allocate(std::size_t size, std::size_t alignment) override {
+    void* const block = resource_.allocate(size, alignment);
+    ++block_count_;
+    return block;
+  }
+  void do_deallocate(void*, std::size_t, std::size_t) override {
+    if (--block_count_ == 0) resource_.release();
+  }
+  [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override {
+    return this == &other;
+  }
+
+  std::unique_ptr<std::byte[]> memory_ = std::make_unique_for_overwrite<std::byte[]>(kBytes);
+  std::pmr::monotonic_buffer_resource resource_{memory_.get(), kBytes};
+  std::size_t block_count_ = 0;
+};
+
+}  // namespace
+
+std::pmr::memory_resource* get_thread_arena() {
+#ifdef RACKPOOL_SIMULATION
+  // Simulated threads share one system thread, whose arena would never be empty.
+  return std::pmr::new_delete_resource();
+#else
+  thread_local Arena arena;
+  return &arena;
+#endif
+}
+
+}  // namespace rackpool

@@ -1,0 +1,21 @@
+// Memory for the local variables of code that runs inside read sections. malloc and free can wait
+// for the process's mmap lock, which another thread may hold until the node is fenced.
+#pragma once
+
+#include <memory_resource>
+#include <vector>
+
+namespace rackpool {
+
+// Returns the calling thread's arena, and allocates it on the first call. The arena is reused once
+// everything in it is freed, and passes what exceeds it on to the heap.
+std::pmr::memory_resource* get_thread_arena();
+
+// For local variables only.
+template <typename T>
+class ArenaVector : public std::pmr::vector<T> {
+ public:
+  explicit ArenaVector(std::size_t size = 0) : std::pmr::vector<T>(size, get_thread_arena()) {}
+};
+
+}  // namespace rackpool

@@ -1,0 +1,70 @@
+#include "core/index/transaction_follower.h"
+
+#include <utility>
+
+#include "core/index/transaction_table.h"
+
+namespace rackpool {
+
+using namespace transaction_format;
+
+TransactionFollower::TransactionFollower(Port& port, const Layout& layout)
+    : port_(port), layout_(layout) {
+  for (std::uint64_t index = 1; index < get_descriptor_count(layout); ++index)
+    status_lines_.push_back(get_status_offset(layout, index));
+  status_words_.resize(status_lines_.size() * kWordsPerLine);
+  acknowledgements_.resize(status_lines_.size());
+}
+
+bool TransactionFollower::try_register() {
+  for (word_index_ = kMaxFollowerCount; word_index_ != 0; --word_index_) {
+    const PoolOffset offset = get_control_offset(layout_, word_index_);
+    if (port_.compare_exchange(offset, 0, to_integer(port_.get_incarnation())) != 0) continue;
+    load_published_objects();
+    acknowledge_commits();
+    return true;
+  }
+  TransactionTable(port_, layout_).remove_revoked_followers();
+  return false;
+}
+
+bool TransactionFollower::unregister() {
+  if (word_index_ == 0) return false;
+  const PoolOffset offset = get_control_offset(layout_, std::exchange(word_index_, 0));
+  const std::uint64_t word = to_integer(port_.get_incarnation());
+  return port_.compare_exchange(offset, word, 0) == word;
+}
+
+std::span<const Slot> TransactionFollower::load_published_objects() {
+  port_.load_word_lines(status_lines_, status_words_);
+  std::vector<PoolOffset> descriptors;
+  for (std::size_t index = 0; index < status_lines_.size(); ++index) {
+    const StatusFields status = decode_status(status_words_[index * kWordsPerLine]);
+    const std::uint64_t due = status.has_committed() ? status.get_acknowledgement() : 0;
+    if (std::exchange(acknowledgements_[index], due) != due && due != 0)
+      descriptors.push_back(status_lines_[index]);
+  }
+  const auto entries = TransactionTable(port_, layout_).load_entries(descriptors);
+  objects_.clear();
+  for (std::size_t first = 0; first < entries.size(); first += kMaxAtomicWriteCount) {
+    for (const EntryWords& entry : std::span(entries).subspan(first, kMaxAtomicWriteCount)) {
+      if (entry.slot_offset == PoolOffset{}) break;
+      objects_.emplace_back(entry.new_word);
+    }
+  }
+  return objects_;
+}
+
+void TransactionFollower::acknowledge_commits() {
+  std::vector<WordOperation> changes;
+  for (std::size_t index = 0; index < status_lines_.size(); ++index) {
+    const std::uint64_t stored = status_words_[index * kWordsPerLine + word_index_];
+    if (stored == acknowledgements_[index]) continue;
+    changes.push_back({WordOperation::Kind::compare_exchange,
+                       status_lines_[index] + word_index_ * kWordBytes, acknowledgements_[index],
+                       stored});
+  }
+  port_.execute(changes);
+}
+
+}  // namespace rackpool

@@ -1,0 +1,44 @@
+// Reads every transaction that commits in the rack. While a follower is registered, no descriptor
+// is reused before the follower has acknowledged its commit, or has been revoked.
+#pragma once
+
+#include <vector>
+
+#include "core/fabric/port.h"
+#include "core/index/slot.h"
+#include "core/index/transaction_format.h"
+
+namespace rackpool {
+
+// One thread uses it at a time. On a detached port, its results are arbitrary.
+class TransactionFollower {
+ public:
+  static constexpr std::size_t kMaxFollowerCount = kWordsPerLine - 1;
+
+  TransactionFollower(Port& port, const Layout& layout);
+  TransactionFollower(const TransactionFollower&) = delete;
+  ~TransactionFollower() { unregister(); }
+
+  // Fails if the rack has kMaxFollowerCount followers.
+  [[nodiscard]] bool try_register();
+  // Returns whether the follower was registered until this call.
+  bool unregister();
+  // Returns the objects of the transactions that have committed since the previous call or the
+  // registration. They are valid until the next call.
+  std::span<const Slot> load_published_objects();
+  // Lets other transactions reuse the descriptors that have been read.
+  void acknowledge_commits();
+
+ private:
+  Port& port_;
+  const Layout& layout_;
+  // This follower's word in a transaction_format::LineWords, or zero.
+  std::size_t word_index_ = 0;
+  // For each descriptor but the first: its status line, and the acknowledgement that it is due.
+  std::vector<PoolOffset> status_lines_;
+  std::vector<std::uint64_t> status_words_;
+  std::vector<std::uint64_t> acknowledgements_;
+  std::vector<Slot> objects_;
+};
+
+}  // namespace rackpool

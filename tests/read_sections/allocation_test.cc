@@ -1,0 +1,185 @@
+// malloc can wait for the process's mmap lock until the node is fenced, so no call of the library
+// allocates inside a read section.
+#include <fcntl.h>
+
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
+#include "core/rack_fixture.h"
+#include "rackpool/rackpool.h"
+
+namespace {
+
+constinit thread_local const rackpool::SectionStack* watched_sections = nullptr;
+constinit thread_local int allocation_count = 0;
+
+void* count_allocation(void* block) {
+  if (watched_sections != nullptr && watched_sections->is_open()) ++allocation_count;
+  return block;
+}
+
+}  // namespace
+
+// NOLINTBEGIN: the C library names them.
+extern "C" {
+void* __libc_malloc(std::size_t size);
+void* __libc_memalign(std::size_t alignment, std::size_t size);
+
+void* malloc(std::size_t size) noexcept { return count_allocation(__libc_malloc(size)); }
+void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
+  return count_allocation(__libc_memalign(alignment, size));
+}
+int posix_memalign(void** block, std::size_t alignment, std::size_t size) noexcept {
+  return (*block = count_allocation(__libc_memalign(alignment, size))) == nullptr ? ENOMEM : 0;
+}
+}
+// NOLINTEND
+
+namespace rackpool::test {
+namespace {
+
+constexpr std::array<std::size_t, 6> kValueSizes{0, 64, 4096, 4097, 100'000, kMaxValueBytes};
+constexpr std::size_t kKeyCount = 600;
+
+// The parameter is the round-trip latency. Any but zero sends every access through the link.
+class AllocationTest : public RackFixture, public testing::WithParamInterface<Duration> {
+ protected:
+  void SetUp() override {
+    ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 256 * kMebibyte,
+                                                  .node_count = 4,
+                                                  .index_capacity = 4096,
+                                                  .round_trip_latency = GetParam()}),
+                IsOk());
+    Session session = get_or_throw(node_.emplace(join_node(0)).open_session());
+    for (std::size_t index = 0; index < kKeyCount; ++index) {
+      names_.push_back(std::to_string(index) + std::string(index, 'n'));
+      outputs_.emplace_back(kValueSizes[index < kValueSizes.size() ? index : index % 4], 'v');
+      ASSERT_THAT(session.put(get_key(index), to_bytes(outputs_[index])), IsOk());
+    }
+    for (std::size_t index = 0; index < kKeyCount; ++index)
+      lookups_.push_back({get_key(index), to_mutable_bytes(outputs_[index])});
+    lookups_.push_back({{"tenant", "absent"}});
+  }
+
+  [[nodiscard]] Key get_key(std::size_t index) const { return {"tenant", names_[index]}; }
+
+  static int count_allocations(Session& session, const std::function<void(Session&)>& call) {
+    allocation_count = 0;
+    watched_sections = &detail::Access::get_state(session).get_sections();
+    call(session);
+    watched_sections = nullptr;
+    return allocation_count;
+  }
+  // On a new thread and a new session, whose scratch has yet to grow.
+  int count_allocations(const std::function<void(Session&)>& call) {
+    Session session = get_or_throw(node_->open_session());
+    int count = 0;
+    std::jthread([&] { count = count_allocations(session, call); }).join();
+    return count;
+  }
+
+  std::optional<Node> node_;
+  std::vector<std::string> names_;
+  std::vector<std::string> outputs_;
+  std::vector<Lookup> lookups_;
+};
+
+TEST_P(AllocationTest, ApplicationsOwnAllocationIsCounted) {
+  EXPECT_GT(count_allocations([&](Session& session) {
+              const ReadSection section = session.begin_read();
+              names_.emplace_back(1000, 'x');
+            }),
+            0);
+}
+
+TEST_P(AllocationTest, SingleLookups) {
+  for (std::size_t index = 0; index < kValueSizes.size(); ++index) {
+    EXPECT_EQ(count_allocations([&](Session& session) {
+                EXPECT_EQ(get_or_throw(session.get_string(get_key(index))), outputs_[index]);
+              }),
+              0);
+  }
+}
+
+TEST_P(AllocationTest, BatchWithAnInvalidKey) {
+  lookups_.push_back({{"", "no tenant"}});
+  EXPECT_EQ(count_allocations([&](Session& session) { EXPECT_TRUE(session.get_batch(lookups_)); }),
+            0);
+  EXPECT_THAT(lookups_.back().result, FailsWith(ErrorCode::invalid_argument, "tenant name"));
+}
+
+TEST_P(AllocationTest, LookupsInTheApplicationsSection) {
+  EXPECT_EQ(count_allocations([&](Session& session) {
+              ReadSection section = session.begin_read();
+              const Result<ObjectView> view = section.find(get_key(5));
+              EXPECT_TRUE(view && view->load(1, to_mutable_bytes(outputs_[4])));
+              EXPECT_TRUE(section.get_batch(lookups_));
+            }),
+            0);
+}
+
+TEST_P(AllocationTest, Scan) {
+  EXPECT_EQ(count_allocations([](Session& session) {
+              EXPECT_TRUE(session.scan({.reads_values = true}, [](const auto&) { return true; }));
+            }),
+            0);
+}
+
+TEST_P(AllocationTest, Writes) {
+  std::vector<Write> writes(kKeyCount);
+  for (std::size_t index = 0; index < kKeyCount; ++index) writes[index].key = get_key(index);
+  EXPECT_EQ(count_allocations([&](Session& session) {
+              EXPECT_TRUE(session.erase(get_key(0)));
+              EXPECT_TRUE(session.put(get_key(0), {}));
+              EXPECT_TRUE(session.put_atomic(std::span(writes).first(kMaxAtomicWriteCount)));
+              EXPECT_TRUE(session.put_batch(writes));
+            }),
+            0);
+}
+
+TEST_P(AllocationTest, DamageIsReportedAfterTheSection) {
+  Session reader = get_or_throw(node_->open_session());
+  detail::SessionState& state = detail::Access::get_state(reader);
+  FoundObject found{};
+  ASSERT_THAT(state.look_up(ObjectKind::value, {&lookups_[4], 1}, {&found, 1}), IsOk());
+  const FileDescriptor file(::open((directory_ / "pool").c_str(), O_RDWR | O_CLOEXEC));
+  const off_t offset = PoolFileLayout(state.get_member().layout.geometry).address_space +
+                       to_integer(found.slot.get_offset());
+  ASSERT_EQ(::pwrite(file.get(), outputs_[1].data(), 64, offset), 64);
+  EXPECT_EQ(count_allocations([&](Session& session) {
+              EXPECT_THAT(session.get_string(get_key(4)), FailsWith(ErrorCode::corrupt, "damaged"));
+              EXPECT_TRUE(session.put(get_key(4), {}));
+            }),
+            0);
+  EXPECT_GE(node_->get_counters().damage_count, 2);
+}
+
+TEST_P(AllocationTest, CInterface) {
+  rackpool_node* node = nullptr;
+  rackpool_session* session = nullptr;
+  ASSERT_EQ(rackpool_join(directory_.c_str(), &node), RACKPOOL_OK);
+  ASSERT_EQ(rackpool_open_session(node, -1, &session), RACKPOOL_OK);
+  std::vector<rackpool_lookup> lookups(kKeyCount);
+  for (std::size_t index = 0; index < kKeyCount; ++index) {
+    lookups[index] = {{"tenant", names_[index].data(), names_[index].size()},
+                      outputs_[index].data(),
+                      outputs_[index].size()};
+  }
+  // A rackpool_session starts with its Session.
+  EXPECT_EQ(count_allocations(*reinterpret_cast<Session*>(session),
+                              [&](Session&) {
+                                EXPECT_EQ(rackpool_get(session, &lookups[5]), RACKPOOL_OK);
+                                EXPECT_EQ(rackpool_get_batch(session, lookups.data(), kKeyCount),
+                                          RACKPOOL_OK);
+                                EXPECT_EQ(rackpool_erase(session, &lookups[5].key), RACKPOOL_OK);
+                              }),
+            0);
+  rackpool_close_session(session);
+  rackpool_leave(node);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ports, AllocationTest, testing::Values(0ns, 1ns),
+                         [](const auto& info) { return info.param == 0ns ? "direct" : "linked"; });
+
+}  // namespace
+}  // namespace rackpool::test
