@@ -19,6 +19,9 @@ VALUES = {
             "é".encode(): b"accent", b"k" * 1024: random.Random(1).randbytes(MIB)},
     "blue": {b"user/1": b"another", b"large": random.Random(2).randbytes(300_000)},
 }
+FORMAT_1_EXPORT = (
+    "5261636b506f6f6c206578706f72740a04000000000000004ac31a3a209ac3fe016f6c641200000000000000"
+    "54d64acc76f117e4030300050000006f6c646b657976616c75650000000000000000fbb91b12599ef36c")
 
 
 @pytest.fixture(name="source")
@@ -182,3 +185,29 @@ def test_an_export_that_a_signal_ends_leaves_no_file(source, tmp_path):
     result = subprocess.run(["prlimit", "--fsize=100000", "--core=0", *command])
     assert result.returncode == -signal.SIGXFSZ
     assert list(tmp_path.glob("backup*")) == []
+
+
+def test_an_export_of_nothing_keeps_the_earlier_backup(source, make_rack, tmp_path):
+    path = tmp_path / "backup"
+    source.run_command("export", path, tenant="blue")
+    backup = path.read_bytes()
+    source.expect_error(EXIT_NOT_FOUND, "'bleu' has no values", "export", path, tenant="bleu")
+    source.expect_error(EXIT_NOT_FOUND, "'default' has no values", "export", tmp_path / "new")
+    make_rack(nodes=1).expect_error(EXIT_NOT_FOUND, "no values", "export", "--all-tenants", path)
+    source.put_value("key", b"of the default tenant")
+    source.expect_error(EXIT_USAGE, "export of tenant 'blue'", "export", path)
+    assert [file.read_bytes() for file in tmp_path.iterdir()] == [backup]
+    source.run_command("export", path, tenant="red")
+
+
+def test_an_import_of_nothing_fails(source, tmp_path):
+    source.run_command("export", "--all-tenants", tmp_path / "backup")
+    source.expect_error(EXIT_NOT_FOUND, "no values of tenant 'bleu'", "import", tmp_path / "backup",
+                        tenant="bleu")
+
+
+def test_an_export_of_format_1_is_imported(rack):
+    stream = bytes.fromhex(FORMAT_1_EXPORT)
+    rack.expect_error(EXIT_CORRUPT, "more bytes follow", "import", "-", input=stream + bytes(16))
+    rack.run_command("import", "-", input=stream)
+    assert read_all_values(rack) == {"old": {b"key": b"value"}}

@@ -7,16 +7,15 @@
 #include <iostream>
 
 #include "core/base/file_descriptor.h"
-#include "tools/cli/backup_format.h"
+#include "tools/cli/backup_export.h"
 #include "tools/cli/parallel_sessions.h"
 #include "tools/cli/settings_options.h"
+#include "tools/cli/table.h"
 
 namespace rackpool::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 // A signal that ends the process from now on deletes `path` first. Ignored signals stay ignored.
 void delete_on_signal(const std::string& path) {
@@ -76,7 +75,6 @@ class BackupCommand : public Command {
 
   std::string path_;
   bool has_all_tenants_ = false;
-  std::atomic<std::uint64_t> value_count_ = 0;
 
  private:
   SettingsOptions settings_;
@@ -85,39 +83,38 @@ class BackupCommand : public Command {
 class ExportCommand : public BackupCommand {
   Status transfer_values(Node& node, const GlobalOptions& options) override {
     const std::string tenant = has_all_tenants_ ? "" : options.tenant;
-    Status scan_status;
+    const bool replaces_file = path_ != "-" && fs::is_regular_file(path_);
+    if (replaces_file && !has_all_tenants_ && !options.has_explicit_tenant)
+      RACKPOOL_TRY(check_earlier_tenant(tenant));
+    const bool is_file = replaces_file || (path_ != "-" && !fs::exists(path_));
+    std::error_code ignored;
+    const fs::path spool_directory = is_file
+                                         ? fs::weakly_canonical(fs::absolute(path_)).parent_path()
+                                         : fs::temp_directory_path(ignored);
+    Result<ExportSummary> summary;
     const auto write_export = [&](std::FILE* file) -> Status {
       BackupWriter writer(file, file == stdout ? "standard output" : path_);
-      RACKPOOL_TRY(writer.write_header(tenant));
-      scan_status = run_parallel_sessions(
-          node, [&](SessionThread& thread) { return export_part(thread, tenant, writer); });
+      summary = export_values(node, tenant, writer, spool_directory);
+      if (!summary) return tl::unexpected(summary.error());
       // The intact values of a damaged pool are exported, but never over an earlier backup.
-      const bool keeps_intact_values = has_error(scan_status, ErrorCode::corrupt) &&
-                                       (file == stdout || !fs::is_regular_file(path_));
-      if (!scan_status && !keeps_intact_values) return scan_status;
-      return writer.write_block("");
+      return replaces_file ? summary->completeness : Status();
     };
     RACKPOOL_TRY(path_ == "-" ? write_export(stdout) : write_file_atomically(path_, write_export));
-    std::cerr << "Exported values: " << value_count_ << '\n';
-    return scan_status;
+    std::cerr << "Exported values: " << summary->value_count << '\n';
+    return summary->completeness;
   }
 
-  Status export_part(SessionThread& thread, std::string_view tenant, BackupWriter& writer) {
-    std::string payload;
-    std::uint64_t value_count = 0;
-    const auto export_value = [&](const ScanEntry& entry) -> Status {
-      if (payload.size() >= kBackupBlockBytes) {
-        RACKPOOL_TRY(writer.write_block(payload));
-        payload.clear();
-      }
-      append_record({entry.key, entry.value}, payload);
-      ++value_count;
-      return {};
-    };
-    Status status = thread.scan_part({.tenant = tenant, .reads_values = true}, export_value);
-    value_count_ += value_count;
-    if (!payload.empty()) RACKPOOL_TRY(writer.write_block(payload));
-    return status;
+  // A forgotten option must not replace the backup of other tenants with that of the default one.
+  [[nodiscard]] Status check_earlier_tenant(const std::string& tenant) const {
+    const File file(std::fopen(path_.c_str(), "re"), std::fclose);
+    if (!file) return {};
+    const std::string earlier = BackupReader(file.get(), path_).read_header().value_or(tenant);
+    if (earlier == tenant) return {};
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate(path_, " is an export of ",
+                    earlier.empty() ? "all tenants" : "tenant '" + escape_text(earlier) + "'",
+                    "; give --tenant or --all-tenants to replace it"));
   }
 };
 
@@ -139,27 +136,36 @@ class ImportCommand : public BackupCommand {
       return make_error(ErrorCode::invalid_argument,
                         name + " is an export of all tenants; give --all-tenants or --tenant");
     }
-    const Status status = run_parallel_sessions(
-        node, [&](SessionThread& thread) { return import_blocks(thread, reader); });
-    std::cerr << "Imported values: " << value_count_ << '\n';
+    Status status = run_parallel_sessions(node, [&](SessionThread& thread) {
+      return import_section(thread.session, reader, thread.stop_token);
+    });
+    const std::uint64_t scanned_count = value_count_;
+    if (status) {
+      reader.begin_amendments();
+      status = node.open_session().and_then(
+          [&](Session session) { return import_section(session, reader, {}); });
+    }
+    if (status && value_count_ == 0) {
+      const std::string selection =
+          selected_tenant_ ? " of tenant '" + escape_text(*selected_tenant_) + "'" : "";
+      return make_error(ErrorCode::not_found,
+                        concatenate("nothing was imported: ", name, " has no values", selection));
+    }
+    std::cerr << "Imported values: " << scanned_count << '\n';
     return status;
   }
 
   static Status verify_export(BackupReader reader) {
+    const auto skip_block = [](std::string_view) { return Status(); };
     RACKPOOL_TRY(reader.read_header());
-    for (std::string payload;;) {
-      RACKPOOL_ASSIGN(has_block, reader.read_block(payload));
-      if (!has_block) return {};
-    }
+    RACKPOOL_TRY(reader.read_section(skip_block));
+    reader.begin_amendments();
+    return reader.read_section(skip_block);
   }
 
-  Status import_blocks(SessionThread& thread, BackupReader& reader) {
-    for (std::string payload; !thread.stop_token.stop_requested();) {
-      RACKPOOL_ASSIGN(has_block, reader.read_block(payload));
-      if (!has_block) break;
-      RACKPOOL_TRY(import_block(thread.session, payload));
-    }
-    return {};
+  Status import_section(Session& session, BackupReader& reader, const std::stop_token& stop_token) {
+    return reader.read_section(
+        [&](std::string_view payload) { return import_block(session, payload); }, stop_token);
   }
 
   Status import_block(Session& session, std::string_view payload) {
@@ -168,14 +174,25 @@ class ImportCommand : public BackupCommand {
       RACKPOOL_ASSIGN(record, take_record(payload));
       if (selected_tenant_ && record.key.tenant != *selected_tenant_) continue;
       if (new_tenant_) record.key.tenant = *new_tenant_;
-      writes.push_back({record.key, record.value});
+      if (record.value) {
+        writes.push_back({record.key, *record.value});
+        continue;
+      }
+      RACKPOOL_TRY(save_values(session, std::exchange(writes, {})));
+      const Status status = session.erase(record.key);
+      if (!has_error(status, ErrorCode::not_found)) RACKPOOL_TRY(status);
     }
+    return save_values(session, std::move(writes));
+  }
+
+  Status save_values(Session& session, std::vector<Write> writes) {
     Status status = session.put_batch(writes);
     value_count_ +=
         std::ranges::count_if(writes, [](const Write& write) { return write.result.has_value(); });
     return status;
   }
 
+  std::atomic<std::uint64_t> value_count_ = 0;
   std::optional<std::string> selected_tenant_;
   std::optional<std::string> new_tenant_;
 };

@@ -10,7 +10,8 @@ namespace rackpool::cli {
 namespace {
 
 constexpr std::string_view kMagic = "RackPool export\n";
-constexpr char kFormatVersion = 1;
+constexpr char kFormatVersion = 2;
+constexpr std::uint32_t kErasedValueBytes = UINT32_MAX;
 
 struct BlockHeader {
   std::uint64_t payload_bytes;
@@ -33,18 +34,22 @@ std::uint64_t compute_checksum(std::string_view payload, std::uint64_t previous_
 }  // namespace
 
 void append_record(const BackupRecord& record, std::string& payload) {
-  const RecordHeader header{static_cast<std::uint8_t>(record.key.tenant.size()),
-                            static_cast<std::uint16_t>(record.key.name.size()),
-                            static_cast<std::uint32_t>(record.value.size())};
+  const Bytes value = record.value.value_or(Bytes());
+  const RecordHeader header{
+      static_cast<std::uint8_t>(record.key.tenant.size()),
+      static_cast<std::uint16_t>(record.key.name.size()),
+      record.value ? static_cast<std::uint32_t>(value.size()) : kErasedValueBytes};
   payload.append(reinterpret_cast<const char*>(&header), sizeof header)
       .append(record.key.tenant)
       .append(record.key.name)
-      .append(reinterpret_cast<const char*>(record.value.data()), record.value.size());
+      .append(reinterpret_cast<const char*>(value.data()), value.size());
 }
 
 Result<BackupRecord> take_record(std::string_view& payload) {
   RecordHeader header{};
   std::memcpy(&header, payload.data(), std::min(sizeof header, payload.size()));
+  const bool is_erased = header.value_bytes == kErasedValueBytes;
+  if (is_erased) header.value_bytes = 0;
   if (payload.size() <
       sizeof header + header.tenant_bytes + header.key_bytes + header.value_bytes) {
     return make_error(ErrorCode::corrupt, "a record of the export extends beyond its block");
@@ -53,8 +58,9 @@ Result<BackupRecord> take_record(std::string_view& payload) {
     return std::exchange(payload, payload.substr(size)).substr(0, size);
   };
   take_bytes(sizeof header);
-  return BackupRecord{{take_bytes(header.tenant_bytes), take_bytes(header.key_bytes)},
-                      to_bytes(take_bytes(header.value_bytes))};
+  const Key key{take_bytes(header.tenant_bytes), take_bytes(header.key_bytes)};
+  if (is_erased) return BackupRecord{key};
+  return BackupRecord{key, to_bytes(take_bytes(header.value_bytes))};
 }
 
 Status BackupWriter::write_header(std::string_view tenant) {
@@ -91,12 +97,23 @@ Result<std::string> BackupReader::read_header() {
   }
   if (!status) return tl::unexpected(status.error());
   RACKPOOL_TRY(read_block(text));
-  if (text[0] != kFormatVersion) {
+  if (text[0] < 1 || text[0] > kFormatVersion) {
     return make_error(ErrorCode::corrupt,
                       concatenate(name_, " has export format version ", +text[0],
-                                  "; this release reads ", +kFormatVersion));
+                                  "; this release reads 1 to ", +kFormatVersion));
   }
+  has_next_section_ = text[0] > 1;
   return text.substr(1);
+}
+
+Status BackupReader::read_section(const std::function<Status(std::string_view)>& visit,
+                                  const std::stop_token& stop_token) {
+  for (std::string payload; !stop_token.stop_requested();) {
+    RACKPOOL_ASSIGN(has_block, read_block(payload));
+    if (!has_block) break;
+    RACKPOOL_TRY(visit(payload));
+  }
+  return {};
 }
 
 Result<bool> BackupReader::read_block(std::string& payload) {
@@ -119,7 +136,7 @@ Result<bool> BackupReader::read_next_block(std::string& payload) {
   RACKPOOL_TRY(read_bytes(payload.data(), payload.size()));
   checksum_ = compute_checksum(payload, checksum_);
   if (checksum_ != header.checksum) return make_damage_error(" has a wrong checksum");
-  if (payload.empty() && std::fgetc(file_) != EOF) {
+  if (payload.empty() && !has_next_section_ && std::fgetc(file_) != EOF) {
     return make_damage_error(" ends the export, but more bytes follow");
   }
   return !payload.empty();

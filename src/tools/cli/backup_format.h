@@ -1,28 +1,40 @@
 // The file of `rackpool export`. Integers are little-endian.
 //
-//   file:    "RackPool export\n" | first block | block of records ... | empty block
+//   file:    "RackPool export\n" | first block | scanned section | amendment section
+//   section: block of records ... | empty block
 //   block:   u64 payload size | u64 checksum | payload
 //   first:   u8 format version | the tenant, or nothing in an export of all tenants
 //   record:  u8 tenant size | u16 key size | u32 value size | tenant | key | value
+//
+// The amendments override the scanned records, in order; see core/node/scan_amender.h. One with a
+// value size of 2^32 - 1 erases its key. Version 1 has no amendment section.
 //
 // A checksum covers the payload and the previous checksum, so a lost or moved block is detected.
 #pragma once
 
 #include <cstdio>
+#include <functional>
+#include <memory>
 #include <mutex>
+#include <optional>
+#include <stop_token>
 #include <string>
+#include <utility>
 
 #include "rackpool/result.h"
 #include "rackpool/types.h"
 
 namespace rackpool::cli {
 
+using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
 // A payload is complete once it has this size.
 inline constexpr std::size_t kBackupBlockBytes = 256 << 10;
 
 struct BackupRecord {
   Key key;
-  Bytes value;
+  // Without one, the record erases the key.
+  std::optional<Bytes> value;
 };
 
 void append_record(const BackupRecord& record, std::string& payload);
@@ -35,7 +47,7 @@ class BackupWriter {
   BackupWriter(std::FILE* file, std::string name) : file_(file), name_(std::move(name)) {}
 
   [[nodiscard]] Status write_header(std::string_view tenant);
-  // An empty `payload` ends the file.
+  // An empty `payload` ends a section.
   [[nodiscard]] Status write_block(std::string_view payload);
 
  private:
@@ -52,11 +64,17 @@ class BackupReader {
 
   // Returns the tenant, or an empty string for an export of all tenants.
   [[nodiscard]] Result<std::string> read_header();
-  // Returns false at the end of the file. Repeats that result or an error in all later calls.
-  [[nodiscard]] Result<bool> read_block(std::string& payload);
+  // Visits the remaining payloads of the current section, until `visit` fails or `stop_token` is
+  // requested. Concurrent calls share them.
+  [[nodiscard]] Status read_section(const std::function<Status(std::string_view)>& visit,
+                                    const std::stop_token& stop_token = {});
+  // Call it at the end of the scanned section, while no other thread reads.
+  void begin_amendments() { last_result_ = std::exchange(has_next_section_, false); }
 
  private:
   [[nodiscard]] Status read_bytes(void* output, std::size_t size);
+  // Returns false at the end of a section. Repeats that result or an error in all later calls.
+  [[nodiscard]] Result<bool> read_block(std::string& payload);
   [[nodiscard]] Result<bool> read_next_block(std::string& payload);
 
   std::FILE* file_;
@@ -64,6 +82,7 @@ class BackupReader {
   std::mutex mutex_;
   std::uint64_t offset_ = 0;
   std::uint64_t checksum_ = 0;
+  bool has_next_section_ = false;
   Result<bool> last_result_ = true;
 };
 

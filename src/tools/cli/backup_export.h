@@ -1,0 +1,24 @@
+// Writes the values of a running rack in the format of backup_format.h.
+#pragma once
+
+#include <filesystem>
+
+#include "rackpool/node.h"
+#include "tools/cli/backup_format.h"
+
+namespace rackpool::cli {
+
+struct ExportSummary {
+  std::uint64_t value_count = 0;
+  // Fails with `corrupt` if damaged values were left out.
+  Status completeness;
+};
+
+// The export holds all or none of each atomic publish. An empty `tenant` selects every tenant.
+// Amendments wait in a temporary file in `spool_directory` until the scan has ended. Fails with
+// `not_found`, and leaves the export unfinished, if there is no value.
+[[nodiscard]] Result<ExportSummary> export_values(Node& node, const std::string& tenant,
+                                                  BackupWriter& writer,
+                                                  const std::filesystem::path& spool_directory);
+
+}  // namespace rackpool::cli
