@@ -15,6 +15,7 @@ namespace rackpool {
 
 namespace detail {
 struct LoadLockState;
+struct LoadWaiterState;
 struct PageReaderState;
 }  // namespace detail
 
@@ -60,14 +61,15 @@ class PageReader {
 };
 
 // The right to load one thing, held by one thread in the rack. It only prevents duplicate work:
-// a waiter takes it over when its holder is fenced or stalls. Destroying it releases it.
+// a waiter takes it over when its holder is fenced, stalls, or has a much slower link or processor
+// than the waiter. Destroying it releases it.
 class LoadLock {
  public:
   LoadLock(LoadLock&&) noexcept;
   LoadLock& operator=(LoadLock&&) noexcept;
   ~LoadLock();
 
-  // Restarts the waiters' stall timeout. Thread-safe.
+  // Restarts the waiters' stall timeout within one tick, without blocking. Thread-safe.
   void report_progress();
 
  private:
@@ -90,21 +92,16 @@ struct LoadLockOptions {
 class LoadLockWaiter {
  public:
   // The bytes of `key` must outlive the waiter.
-  LoadLockWaiter(Key key, Duration stall_timeout) : key_(key), stall_timeout_(stall_timeout) {}
+  LoadLockWaiter(Key key, Duration stall_timeout);
 
   // Returns nullopt if another thread holds the lock, or if the lock table has no free word for it.
-  // Takes over from a holder that has reported no progress for `stall_timeout`.
+  // Takes over from a holder that is slow, or that has reported no progress for `stall_timeout`.
   [[nodiscard]] Result<std::optional<LoadLock>> try_acquire(Session& session);
   // For how long the holder had reported no progress at the latest poll.
-  [[nodiscard]] Duration get_stall_duration() const { return stall_duration_; }
+  [[nodiscard]] Duration get_stall_duration() const;
 
  private:
-  Key key_;
-  Duration stall_timeout_;
-  // The holder's slot, word and progress counter, and when any of them was last seen to change.
-  std::array<std::uint64_t, 3> progress_{};
-  std::chrono::steady_clock::time_point progress_time_;
-  Duration stall_duration_{};
+  std::shared_ptr<detail::LoadWaiterState> state_;
 };
 
 struct AttachedNode {

@@ -56,9 +56,10 @@ def test_subdirectories_have_no_include_cycle():
 
 
 def test_only_the_core_can_reach_pool_memory():
-    # Wild stores for fault injection, the pool process's address and credentials, DAX mounts, and
-    # the state of a stopped pool's file.
-    permitted = {"core/node/access.h", "core/fabric/tcp/endpoint.h",
+    # Wild stores for fault injection, the pool process's address and credentials, DAX mounts,
+    # the state of a stopped pool's file, and the page cache's internal calls.
+    permitted = {"core/page_cache/pool_properties.h", "core/page_cache/single_flight.h",
+                 "core/node/access.h", "core/fabric/tcp/endpoint.h",
                  "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/pool/stored_pool.h"}
     layers = read_layers()

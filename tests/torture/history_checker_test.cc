@@ -163,6 +163,23 @@ TEST_F(HistoryTest, RejectsOverlappingLoadsOfOnePage) {
   expect_violation(Check::single_flight);
 }
 
+TEST_F(HistoryTest, AcceptsOverlappingLoadsOnlySoonAfterALoaderWasSlowed) {
+  const auto add_loads = [&](Timestamp start, std::initializer_list<std::uint16_t> nodes) {
+    for (const std::uint16_t node : nodes) {
+      add_record(RecordKind::page_load, start, start + 2, node, Outcome::ok, 0).expected = 4096;
+    }
+  };
+  add_fault(FaultKind::delay, 0, 10, 20);
+  add_loads(15, {0, 1});
+  expect_no_violation();
+  const auto accepted_records = records_;
+  add_loads(18, {1, 2});
+  expect_violation(Check::single_flight);
+  records_ = accepted_records;
+  add_loads(4000, {0, 1});
+  expect_violation(Check::single_flight);
+}
+
 TEST_F(HistoryTest, ReportsEachWrongOutcomeUnderItsCheck) {
   const std::vector<std::tuple<RecordKind, Outcome, Check>> cases{
       {RecordKind::read, Outcome::wrong_bytes, Check::value_bytes},

@@ -47,6 +47,8 @@ class Runtime {
 
   // A monotonic clock, never negative. Clocks of different nodes are unrelated.
   [[nodiscard]] virtual TimePoint get_time() = 0;
+  // The processor time of all threads of the process.
+  [[nodiscard]] virtual Duration get_processor_time() { return {}; }
   [[nodiscard]] virtual std::uint64_t get_random() = 0;
   [[nodiscard]] virtual std::unique_ptr<Thread> start_thread(const char* name,
                                                              ThreadPriority priority,

@@ -51,6 +51,10 @@ class SystemRuntime final : public Runtime {
  public:
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
 
+  Duration get_processor_time() override {
+    return std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>(std::clock());
+  }
+
   std::uint64_t get_random() override { return get_generator()(); }
 
   std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,

@@ -130,6 +130,7 @@ void Member::stop() {
   audit.stop();
   sealing.stop();
   cleaning.stop();
+  load_monitor.stop();
 }
 
 void Member::report_event(NodeEvent::Kind kind, Incarnation incarnation, std::string reason) const {

@@ -6,6 +6,7 @@
 
 #include "core/index/damage_reporter.h"
 #include "core/index/stamp_table.h"
+#include "core/locks/load_monitor.h"
 #include "core/locks/lock_queue.h"
 #include "core/locks/lock_table.h"
 #include "core/membership/membership.h"
@@ -68,6 +69,7 @@ struct Member {
   StampTable stamps;
   LockTable locks;
   LockTable load_locks;
+  LoadMonitor load_monitor{port, layout, runtime};
   LockQueue lock_queue;
   Allocator allocator;
   CleaningJob cleaning;

@@ -16,6 +16,7 @@ Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess acc
   RACKPOOL_ASSERT(lookups.size() <= kMaxPageBatchSize);
   detail::SessionState& state = Access::get_state(session);
   Member& member = state.get_member();
+  const LoadMonitor::Transfer transfer(member.load_monitor);
   std::array<FoundObject, kMaxPageBatchSize> found;
   RACKPOOL_TRY(state.look_up(ObjectKind::page, lookups, found));
   std::size_t hit_count = 0;
@@ -54,6 +55,8 @@ Result<bool> insert_page(Session& session, Key key, Bytes page) {
 
 Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
   detail::SessionState& state = Access::get_state(session);
+  const LoadMonitor::Transfer transfer(state.get_member().load_monitor);
+  state.get_member().load_monitor.wait_for_probe();
   const SectionStack::PacedCall call(state.get_sections());
   // Page space returns only with its whole segment, so a duplicate is not even allocated.
   RACKPOOL_ASSIGN(is_present, contains_page(session, key));

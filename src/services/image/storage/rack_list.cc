@@ -5,6 +5,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
+#include "core/page_cache/single_flight.h"
 
 namespace rackpool::image {
 namespace {
@@ -65,9 +66,9 @@ Result<std::optional<LoadLock>> RackList::try_acquire_marker(Incarnation incarna
   const std::string name = make_page_name(incarnation, "marker");
   std::optional<LoadLock> marker;
   RACKPOOL_TRY(pool_.run_once([&](Session& session) {
-    return LoadLockWaiter(make_shared_key(name), Duration::max())
-        .try_acquire(session)
-        .map([&](auto acquired) { marker = std::move(acquired); });
+    return page_cache::try_acquire_marker(session, make_shared_key(name)).map([&](auto acquired) {
+      marker = std::move(acquired);
+    });
   }));
   return marker;
 }

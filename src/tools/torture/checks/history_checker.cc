@@ -194,6 +194,7 @@ void HistoryChecker::dispatch_call(const Record& call) {
 
 // Neither loader was fenced while it ran.
 void HistoryChecker::check_load(const Record& load) {
+  if (timeline_.is_takeover_possible(load)) return;
   report_.count_cases(Check::single_flight);
   std::vector<Record>& loads = running_loads_[load.subject];
   // A waiter may take over a load that has stalled.

@@ -43,6 +43,17 @@ Timestamp Timeline::get_revocation_time(Incarnation incarnation) const {
   return found == incarnations_.end() ? kMaxTimestamp : found->second.revoked_by;
 }
 
+bool Timeline::is_takeover_possible(const Record& load) const {
+  // For how long a node remembers that another was slow.
+  constexpr Duration kSlowLoaderMemory = std::chrono::seconds(3);
+  return std::ranges::any_of(faults_, [&](const Fault& fault) {
+    const bool slows_node = fault.kind == FaultKind::pause || fault.kind == FaultKind::stall ||
+                            fault.kind == FaultKind::delay || fault.kind >= FaultKind::external;
+    return slows_node && fault.node == load.node && fault.injection_start <= load.end &&
+           fault.heal_end >= load.start - kSlowLoaderMemory.count();
+  });
+}
+
 bool Timeline::is_damage_possible(const Record& write, Timestamp time) const {
   const auto found = incarnations_.find(write.incarnation);
   if (found == incarnations_.end()) return false;

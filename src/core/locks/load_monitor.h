@@ -1,0 +1,122 @@
+// Watches the load locks that this node holds or waits for, all in one round trip. It wakes a
+// waiter when its lock is released, or when this node would load much faster than the holder.
+//
+// Speed is compared through credit: the part of each interval in which a node could have loaded. A
+// node loses credit while it waits for a processor, and in proportion to its round-trip time. A
+// holder adds its credit to the progress word of each of its locks, and a waiter's node compares
+// that with its own. Neither a slow source nor a slow rack thus causes a second load. See
+// journal/slow-loaders.md.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "core/base/worker.h"
+#include "core/locks/lock_table.h"
+
+namespace rackpool {
+
+// Bits 0-31 of a progress word count the holders' reports, and bits 32-63 their credit in
+// microseconds. Both wrap around.
+[[nodiscard]] inline PoolOffset get_progress_offset(const Layout& layout, const LockEntry& entry) {
+  return layout.load_progress + (entry.slot - layout.load_locks.offset);
+}
+
+// Thread-safe.
+class LoadMonitor {
+ public:
+  enum class Role { holder, waiter };
+
+  struct Watch {
+    Watch(LockEntry entry, Role role) : entry(entry), role(role) {}
+
+    const LockEntry entry;
+    const Role role;
+    // Set by the holder, and cleared by the monitor when it reports that.
+    std::atomic<bool> has_progress{true};
+    // Written by the monitor before `has_ended`, and read by the waiter.
+    std::atomic<bool> is_holder_slow{false};
+    // The monitor sets it to 1 and wakes it when the lock word changes or the holder is slow.
+    std::atomic<std::uint32_t> has_ended{0};
+    // Monitor only: the credit in the progress word at the previous step.
+    std::optional<std::uint32_t> credit_us;
+  };
+
+  // Exists while a thread transfers pages. A holder's round trips cost it credit only then.
+  class Transfer {
+   public:
+    explicit Transfer(LoadMonitor& monitor)
+        : count_(monitor.get_watch_count() != 0 ? &monitor.transfer_count_ : nullptr) {
+      if (count_ != nullptr) ++*count_;
+    }
+    Transfer(const Transfer&) = delete;
+    ~Transfer() {
+      if (count_ != nullptr) --*count_;
+    }
+
+   private:
+    std::atomic<std::uint32_t>* const count_;
+  };
+
+  LoadMonitor(Port& port, const Layout& layout, Runtime& runtime);
+
+  void stop();
+
+  // The lock is watched until the result is destroyed or has ended.
+  [[nodiscard]] std::shared_ptr<Watch> watch_lock(LockEntry entry, Role role);
+  [[nodiscard]] std::size_t get_watch_count() const { return watch_count_.load(); }
+  // Called before a page is stored, so that a probe does not measure the node's own queue.
+  void wait_for_probe();
+
+ private:
+  // The credits of one holder and of this node, over the steps in which this node waited for it.
+  struct Window {
+    std::int64_t step_count = 0;
+    Duration own_credit{};
+    Duration holder_credit{};
+  };
+  struct Holder {
+    Window window;
+    TimePoint step_time;
+    std::optional<TimePoint> slow_time;
+  };
+  using Watches = std::vector<std::shared_ptr<Watch>>;
+
+  // Requires `mutex_`.
+  [[nodiscard]] bool start_thread();
+  Duration run_step();
+  [[nodiscard]] Watches list_watches();
+  [[nodiscard]] Duration measure_processor_credit();
+  [[nodiscard]] Duration apply_round_trip(Duration credit) const;
+  void update_round_trip(Duration sample);
+  // Adds one step to the window of `incarnation`, and returns whether that proves it slow.
+  [[nodiscard]] bool compare_credits(Incarnation incarnation, Duration own_credit,
+                                     Duration holder_credit);
+  void end_watch(Watch& watch);
+
+  Port& port_;
+  const Layout& layout_;
+  Runtime& runtime_;
+  const Duration interval_;
+
+  Mutex mutex_;
+  std::vector<std::weak_ptr<Watch>> watches_;
+  // False once the thread has been started, or has been stopped.
+  bool may_start_ = true;
+  // The size of `watches_`.
+  std::atomic<std::size_t> watch_count_{0};
+  std::atomic<std::uint32_t> transfer_count_{0};
+  std::atomic<std::uint32_t> is_probing_{0};
+
+  // Monitor thread only. The first three describe the previous step.
+  std::optional<TimePoint> step_time_;
+  Duration step_duration_{};
+  Duration processor_time_{};
+  Duration round_trip_{};
+  TimePoint next_probe_time_;
+  std::map<Incarnation, Holder> holders_;
+  Worker worker_;
+};
+
+}  // namespace rackpool
