@@ -4,11 +4,19 @@ groups:
   - name: rackpool
     rules:
       - alert: RackPoolNodeDown
-        expr: up{job=~"rackpool.*"} == 0 or rackpool_node_live == 0
+        expr: up{job=~"rackpool.*"} == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Node {{ $labels.instance }} is not running or cannot rejoin"
+          summary: "Node {{ $labels.instance }} is not running"
+      - alert: RackPoolNodeDegraded
+        expr: rackpool_node_degraded == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Node {{ $labels.instance }} cannot join the pool. Its value calls fail, and its
+            containers read from their registries
       - alert: RackPoolRepeatedFences
         expr: increase(rackpool_node_fences_total[15m]) > 2
         labels: {severity: warning}

@@ -1,5 +1,7 @@
 #!/usr/bin/env bash
-# Keeps a NoSchedule taint on this Kubernetes node while its RackPool node is unhealthy.
+# Keeps a NoSchedule taint on this Kubernetes node while its RackPool node is unhealthy. A node
+# that only lacks the pool still starts pods, so it reports "degraded" with status 200 and gets no
+# taint. An outage of the pool would otherwise taint every node.
 #
 # It runs on the host, because a pod's own image would be served by the node that it watches.
 # KUBECONFIG must name a user of node-taint-rbac.yml. kubernetes.md has the setup.

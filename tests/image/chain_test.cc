@@ -149,16 +149,18 @@ TEST_F(ChainTest, ImageLargerThanThePoolReadsCorrectlyWithBoundedRefetches) {
   }
 }
 
-TEST_F(ChainTest, ReadWaitsForTheRejoinAndFailsAfterTheTimeout) {
+TEST_F(ChainTest, ReadWithoutThePoolAndTheRegistryWaitsForEitherUntilTheTimeout) {
   options_.retry_timeout = 1h;
   start_rack(2);
   const Image image = get_store().pull({"a", reference_}).value();
+  registry_.set_available(false);
   inject_fault(0, LinkFault::cut);
   {
     const Chain chain = get_store().open_chain("a", image.chain_id).value();
     EXPECT_FALSE(is_cached(chain, file_.path));
     auto result = std::async(std::launch::async, verify_files, chain, layer_);
-    EXPECT_EQ(result.wait_for(300ms), std::future_status::timeout);
+    EXPECT_EQ(result.wait_for(2s), std::future_status::timeout);
+    EXPECT_THAT(chain.prefetch(), FailsWith(ErrorCode::unavailable, "has not rejoined"));
     inject_fault(0, LinkFault::heal);
     EXPECT_THAT(result.get(), IsOk());
   }
@@ -166,7 +168,7 @@ TEST_F(ChainTest, ReadWaitsForTheRejoinAndFailsAfterTheTimeout) {
   restart_store(0);
   inject_fault(0, LinkFault::cut);
   EXPECT_THAT(verify_files(get_store().open_chain("a", image.chain_id).value(), layer_),
-              FailsWith(ErrorCode::unavailable, "100 ms"));
+              FailsWith(ErrorCode::io_error, "503"));
 }
 
 TEST_F(ChainTest, TimeoutCountsFromTheArrivalOfARead) {
@@ -191,7 +193,7 @@ TEST_F(ChainTest, TimeoutCountsFromTheArrivalOfARead) {
   registry_.set_available(true);
   EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
   inject_fault(0, LinkFault::cut);
-  EXPECT_THAT(read_expired(), FailsWith(ErrorCode::unavailable, "has not rejoined"));
+  EXPECT_THAT(read_expired(), IsOk());
 }
 
 TEST_F(ChainTest, ReopensAfterARestartWithTheRegistryDown) {

@@ -105,12 +105,12 @@ TEST_F(PullTest, LoadThatMakesProgressKeepsItsLockBeyondTheStallTimeout) {
     return {};
   };
   const auto run_load = [&](Node& node) {
-    EXPECT_THAT(PoolAccess(node, 60s, {})
-                    .run_single_flight({.name = "layer",
-                                        .is_loaded = [&] { return is_loaded.load(); },
-                                        .load = load,
-                                        .stall_timeout = kStallTimeout}),
-                IsOk());
+    EXPECT_THAT(
+        PoolAccess(node, {}).run_single_flight({.name = "layer",
+                                                .is_loaded = [&] { return is_loaded.load(); },
+                                                .load = load,
+                                                .stall_timeout = kStallTimeout}),
+        IsOk());
   };
   std::jthread other_node([&] { run_load(nodes_[1]); });
   run_load(nodes_[0]);

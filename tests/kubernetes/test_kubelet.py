@@ -1,6 +1,8 @@
 """Pods under a real kubelet, with the setup of docs/kubernetes.md."""
 
+import itertools
 import json
+import os
 import time
 
 import pytest
@@ -10,11 +12,15 @@ from containerd_driver import VERSIONS
 from containerd_fixtures import BASE_LAYER, SLEEP, USERS, Cluster, build_data_image
 from image_builder import Entry, build_image, build_layer
 from kubernetes_driver import NODE_NAME, TAINT_USER, Kubernetes, install_cni_plugin
+from outage_faults import inject_outage
 from rack_driver import wait_until
 
 HASH_DATA = ["sha256sum", "/data"]
 HEALTH_ADDRESS = "127.0.0.1:9470"
 TAINT_DEADLINE_S = 30
+MAX_READ_WAIT_S = 5
+# The shortest length of an outage. Set it to 600 for a long trial.
+OUTAGE_DURATION_S = float(os.environ.get("RACKPOOL_OUTAGE_DURATION_S", 0))
 
 
 class KubernetesCluster(Cluster):
@@ -82,8 +88,7 @@ def test_pods_get_only_images_of_their_own_tenant(cluster, version):
 
 def test_failed_node_receives_no_pods_until_it_recovers(cluster):
     kubernetes, rack = cluster.start_cluster("2"), cluster.rack
-    for seed, (fault, recovery) in enumerate([("kill", "restart"), ("cut", "heal"),
-                                              ("pause", "resume"), ("stall", "heal")]):
+    for seed, (fault, recovery) in enumerate([("kill", "restart"), ("pause", "resume")]):
         image, expected = build_data_image(seed)
         reference = cluster.registry.push_image(f"app:{seed}", image)
         running_pod = kubernetes.create_pod(reference, SLEEP)
@@ -106,6 +111,43 @@ def test_failed_node_receives_no_pods_until_it_recovers(cluster):
                       ["label", "node", NODE_NAME, "a=b"]):
         result = kubernetes.run_kubectl(*arguments, user=TAINT_USER, check=False)
         assert "may change only" in result.stderr
+
+
+@pytest.mark.parametrize("transport, outage", [("tcp", "pool_paused"), ("file", "cut")])
+def test_pods_run_and_start_during_an_outage_of_the_pool(cluster, transport, outage):
+    kubernetes, rack = cluster.start_cluster("2", transport=transport), cluster.rack
+    seeds = itertools.count()
+
+    def push_new_image():
+        image, expected = build_data_image(seed := next(seeds))
+        return cluster.registry.push_image(f"app:{seed}", image), expected, image
+
+    def run_new_image():
+        reference, expected, image = push_new_image()
+        assert cluster.run_pod(reference) == expected
+        return image
+
+    reference, expected, _ = push_new_image()
+    running_pod = kubernetes.create_pod(reference, SLEEP)
+    kubernetes.wait_for_phase(running_pod, ["Running"])
+    with inject_outage(rack, outage):
+        start_time = time.monotonic()
+        assert kubernetes.run_kubectl("exec", running_pod, "--", *HASH_DATA).stdout == expected
+        assert time.monotonic() - start_time < MAX_READ_WAIT_S
+        run_new_image()
+        assert rack.get_metrics()["rackpool_mount_read_failures_total"] == 0
+        kubernetes.stop_process("kubelet")
+        rack.inject_fault("restart", 0)
+        cluster.start_kubelet()
+        assert cluster.run_pod(reference) == expected
+        run_new_image()
+        while time.monotonic() - start_time < OUTAGE_DURATION_S:
+            time.sleep(10)
+            run_new_image()
+    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 0)
+    assert cluster.count_layer_bytes(run_new_image(), "containerd") == 0
+    assert rack.get_metrics()["rackpool_mount_read_failures_total"] == 0
+    assert "tainted" not in (kubernetes.directory / "env.log").read_text()
 
 
 @pytest.mark.parametrize("version", VERSIONS)

@@ -1,13 +1,17 @@
 """The /healthz endpoint and the metrics that the daemon measures itself."""
 
 import socket
+import time
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from outage_faults import inject_outage
 from rack_driver import wait_until
 
+TAINT_CHECK_TIMEOUT_S = 2
 LOOKUP_HISTOGRAM = "rackpool_node_lookup_duration_seconds"
 
 
@@ -26,14 +30,27 @@ def fetch_page(rack, node, path="healthz"):
 
 @pytest.mark.parametrize("transport", ["file", "tcp"])
 @pytest.mark.parametrize("fault", ["cut", "stall"])
-def test_node_is_unhealthy_while_its_link_fails(make_rack, transport, fault):
+def test_node_is_degraded_while_its_link_fails(make_rack, transport, fault):
     rack = make_rack(transport=transport)
     assert fetch_page(rack, 1) == (200, "ok\n")
     rack.inject_fault(fault, 1)
-    wait_until(lambda: fetch_page(rack, 1)[0] == 503)
-    assert (fetch_page(rack, 0)[0], fetch_page(rack, 1, "metrics")[0]) == (200, 200)
+    wait_until(lambda: fetch_page(rack, 1)[1].startswith("degraded: "))
+    assert (fetch_page(rack, 0), fetch_page(rack, 1)[0]) == ((200, "ok\n"), 200)
+    assert "\nrackpool_node_degraded 1" in fetch_page(rack, 1, "metrics")[1]
     rack.inject_fault("heal", 1)
-    wait_until(lambda: fetch_page(rack, 1)[0] == 200)
+    wait_until(lambda: fetch_page(rack, 1) == (200, "ok\n"))
+
+
+def test_scrape_of_a_silent_pool_fails_no_health_check(make_rack):
+    rack = make_rack(nodes=1, transport="tcp")
+    with ThreadPoolExecutor(2) as executor, inject_outage(rack, "pool_paused"):
+        wait_until(lambda: fetch_page(rack, 0)[1].startswith("degraded: "))
+        scrapes = [executor.submit(fetch_page, rack, 0, "metrics") for _ in range(2)]
+        while not all(scrape.done() for scrape in scrapes):
+            start_time = time.monotonic()
+            assert fetch_page(rack, 0)[0] == 200
+            assert time.monotonic() - start_time < TAINT_CHECK_TIMEOUT_S
+        assert all("\nrackpool_pool_reachable 0" in scrape.result()[1] for scrape in scrapes)
 
 
 def test_node_is_unhealthy_while_its_snapshotter_fails(make_rack):

@@ -42,6 +42,13 @@ def read_uncached(path, offset, size):
         os.close(descriptor)
 
 
+def disconnect_pool_and_registry(rack, registry):
+    """Makes every read of node 0 wait."""
+    registry.stop_server()
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+
+
 def find_keeper(rack, node=0):
     return next(iter(list_processes(f"keeper\0{rack.directory}/nodes/{node}/mount\0")), None)
 
@@ -195,8 +202,7 @@ def test_requests_in_flight_survive_restarts(rack, registry, number):
 
 def test_deferred_reads_block_no_other_request_and_survive_a_restart(rack, registry):
     root = rack.mount_image(push_data_image(registry, data=DATA, other=b"x"))
-    rack.inject_fault("cut", 0)
-    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+    disconnect_pool_and_registry(rack, registry)
     offsets = range(0, len(DATA), len(DATA) // 64)
     with ThreadPoolExecutor(len(offsets)) as executor:
         try:
@@ -238,8 +244,7 @@ def test_waiting_read_ahead_of_one_tenant_blocks_no_other_tenant(make_rack, regi
 def test_no_read_fails_early_behind_any_amount_of_read_ahead(rack, registry):
     page_count, reader_count = len(DATA) // 4096, 1200
     path = rack.mount_image(push_data_image(registry)) / "data"
-    rack.inject_fault("cut", 0)
-    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+    disconnect_pool_and_registry(rack, registry)
 
     def wait_for_deferred_reads(count):
         wait_until(lambda: rack.get_metrics()["rackpool_mount_deferred_reads_total"] >= count)
@@ -273,8 +278,7 @@ def test_no_read_fails_early_behind_any_amount_of_read_ahead(rack, registry):
 def test_queued_reads_fail_one_timeout_after_their_arrival(make_rack, registry):
     rack = make_rack(nodes=2, pool_size="128MiB", retry_timeout="2s")
     path = rack.mount_image(push_data_image(registry)) / "data"
-    rack.inject_fault("cut", 0)
-    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+    disconnect_pool_and_registry(rack, registry)
     start_time = time.monotonic()
     # With a timeout from the dequeue, 16 threads would take 68 s. The kernel makes the readers of
     # page 0 send their requests one after another.
@@ -336,8 +340,7 @@ def test_read_fails_with_eio_only_after_the_timeout(make_rack, registry, tmp_pat
     (tmp_path / "settings.toml").write_text('[images]\nretry_timeout = "2s"\n')
     rack = make_rack(config=tmp_path / "settings.toml")
     path = rack.mount_image(push_data_image(registry)) / "data"
-    rack.inject_fault("cut", 0)
-    wait_until(lambda: rack.get_node_status(0)["is_revoked"])
+    disconnect_pool_and_registry(rack, registry)
     start_time = time.monotonic()
     with pytest.raises(OSError) as error:
         read_uncached(path, 0, 4096)

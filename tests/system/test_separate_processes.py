@@ -95,7 +95,7 @@ def test_node_waits_for_the_pool_and_joins_its_replacement(create_rack, tmp_path
     pool.run_command("down")
     second_node = machine.spawn_command("node", node=1, pool_address=address,
                                         credentials=credentials)
-    assert b"cannot join yet" in second_node.stderr.readline()
+    assert any(b"cannot join yet" in line for line in second_node.stderr)
     start_pool_process(pool, listen=address, credentials=credentials)
     for node in range(2):
         wait_until(lambda: machine.run_command("get", "key", node=node, check=False).returncode

@@ -28,6 +28,10 @@ struct detail::Access {
   // `runtime` must outlive the node and all its sessions and locks.
   [[nodiscard]] static Result<Node> join(FabricFactory open_pool, Runtime& runtime,
                                          const JoinOptions& options, const Tuning& tuning = {});
+  // The two steps of Node::join. The node behaves as a fenced one until `start_node` has succeeded,
+  // which may be repeated after a failure. `leave` must not run concurrently with it.
+  [[nodiscard]] static Result<Node> create_node(const JoinOptions& options);
+  [[nodiscard]] static Status start_node(Node& node);
   [[nodiscard]] static Result<Inspector> open_inspector(std::shared_ptr<Fabric> fabric,
                                                         Runtime& runtime = get_system_runtime());
   // Does nothing while the node has no incarnation.

@@ -44,13 +44,22 @@ Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes) {
                   kMinCacheBytes, " to ", kMaxCacheBytes));
 }
 
-Result<Node> Node::join(const JoinOptions& options) {
+Result<Node> detail::Access::create_node(const JoinOptions& options) {
   RACKPOOL_TRY(validate_cache_bytes("cache_bytes", options.cache_bytes));
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
   PoolLocation location = options.location;
   location.rack_directory = resolve_rack_directory(location.rack_directory);
-  return detail::Access::join([location] { return open_migrated_fabric(location); },
-                              get_system_runtime(), options);
+  return Node(std::make_unique<NodeCore>(
+      [location] { return open_migrated_fabric(location); }, get_system_runtime(),
+      MemberSettings{options, {}, std::make_shared<SharedCounters>()}));
+}
+
+Status detail::Access::start_node(Node& node) { return node.state_->start(); }
+
+Result<Node> Node::join(const JoinOptions& options) {
+  RACKPOOL_ASSIGN(node, detail::Access::create_node(options));
+  RACKPOOL_TRY(detail::Access::start_node(node));
+  return std::move(node);
 }
 
 Node::Node(std::unique_ptr<detail::NodeCore> state) : state_(std::move(state)) {}

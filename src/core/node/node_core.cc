@@ -34,11 +34,12 @@ NodeCore::NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings set
     : open_pool_(std::move(open_pool)),
       runtime_(runtime),
       settings_(std::move(settings)),
+      node_id_(settings_.options.node_id.value_or(NodeId{})),
       member_changed_(runtime),
       supervisor_(runtime) {}
 
 Status NodeCore::start() {
-  RACKPOOL_TRY(join());
+  RACKPOOL_TRY(join_and_notify());
   supervisor_.start("pool-supervisor", ThreadPriority::normal, [this] { return run_supervisor(); });
   return {};
 }
@@ -84,6 +85,16 @@ Result<std::shared_ptr<Member>> NodeCore::wait_for_member(Duration timeout) {
     }
     member_changed_.wait(ticket, remaining);
   }
+}
+
+Status NodeCore::join_and_notify() {
+  Status status = join();
+  if (!status) {
+    const std::lock_guard lock(mutex_);
+    join_error_ = status.error();
+  }
+  member_changed_.notify_all();
+  return status;
 }
 
 Status NodeCore::join() {
@@ -169,13 +180,7 @@ Duration NodeCore::run_supervisor() {
     seen_epoch_ = std::max(seen_epoch_, member->membership.get_sections().get_node_epoch());
   }
   if (get_member()) return Worker::kUntilWoken;
-  const Status status = join();
-  if (!status) {
-    const std::lock_guard lock(mutex_);
-    join_error_ = status.error();
-  }
-  member_changed_.notify_all();
-  return status ? Worker::kUntilWoken : rejoin_backoff_->get_next_delay();
+  return join_and_notify() ? Worker::kUntilWoken : rejoin_backoff_->get_next_delay();
 }
 
 }  // namespace rackpool::detail

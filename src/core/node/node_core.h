@@ -27,6 +27,7 @@ class NodeCore {
   [[nodiscard]] const SharedCounters& get_counters() const { return *settings_.counters; }
 
  private:
+  Status join_and_notify();
   Status join();
   Result<Attachment> attach(Fabric& fabric, const Layout& layout);
   Result<Attachment> attach_application(Fabric& fabric, const Layout& layout);

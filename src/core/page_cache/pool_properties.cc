@@ -1,4 +1,5 @@
-// What a user of the page cache needs to know about its pool.
+#include "core/page_cache/pool_properties.h"
+
 #include "core/base/errors.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
@@ -8,6 +9,13 @@ namespace rackpool::page_cache {
 std::uint64_t get_capacity_bytes(Session& session) {
   const Layout& layout = detail::Access::get_state(session).get_member().layout;
   return layout.data_end - layout.data_begin;
+}
+
+PoolProperties get_pool_properties(Session& session) {
+  const Member& member = detail::Access::get_state(session).get_member();
+  const std::uint64_t capacity_bytes = get_capacity_bytes(session);
+  return {capacity_bytes, capacity_bytes / 100 * member.layout.get_options().tenant_quota_percent,
+          member.port.has_network_latency()};
 }
 
 Result<std::vector<AttachedNode>> list_attached_nodes(Session& session) {

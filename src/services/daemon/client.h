@@ -14,6 +14,9 @@
 
 namespace rackpool::daemon {
 
+// The reply to `get_join_state`. It describes the daemon's first join, and so stays `joined`.
+enum class JoinState { joining, pool_unreachable, joined };
+
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 inline constexpr Duration kSilenceTimeout = std::chrono::seconds(5);
 

@@ -5,7 +5,6 @@
 #include "core/base/errors.h"
 #include "core/base/rack_directory.h"
 #include "services/container/container.h"
-#include "services/daemon/pool_status.h"
 #include "services/mount/containerd_containers.h"
 
 namespace rackpool::daemon {
@@ -28,13 +27,9 @@ std::shared_ptr<mount::PoolLossMonitor> start_pool_loss_monitor(const RackLayout
 Result<ImageServices*> LazyImageServices::open_services() {
   const std::lock_guard lock(mutex_);
   if (services_) return services_.get();
-  RACKPOOL_ASSIGN(status, load_pool_status(location_));
   auto services = std::make_unique<ImageServices>(settings_.registry);
-  const image::StoreOptions store_options{
-      .directory = layout_.get_images_directory(),
-      .retry_timeout = settings_.image_retry_timeout,
-      .protected_quota_bytes = status.capacity_bytes / 100 * status.options.tenant_quota_percent,
-      .is_pool_remote = status.is_remote};
+  const image::StoreOptions store_options{.directory = layout_.get_images_directory(),
+                                          .retry_timeout = settings_.image_retry_timeout};
   RACKPOOL_ASSIGN(store, image::Store::open(node_, services->client, store_options));
   services->store = std::move(store);
   const auto kill_containers = [directory = layout_.get_snapshots_directory()] {

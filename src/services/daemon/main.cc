@@ -1,10 +1,12 @@
 // rackpool-node RACK_DIRECTORY NODE_ID: one node's daemon. `rackpool up` and `rackpool node` start
 // it, with its settings file written and its lock file held.
 //
+// It serves from its start, and joins on another thread: containers and containerd do not wait for
+// a pool that is out of reach.
+//
 // The daemon runs no destructor. It must survive SIGKILL at any instruction anyway, so SIGTERM only
 // adds the leave, so that the other nodes need not wait for its lease to expire.
 
-#include <poll.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
@@ -15,6 +17,8 @@
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/node/access.h"
+#include "services/daemon/client.h"
 #include "services/daemon/http_server.h"
 #include "services/daemon/image_handlers.h"
 #include "services/daemon/metric_sources.h"
@@ -27,6 +31,8 @@ namespace rackpool::daemon {
 namespace {
 
 constexpr Duration kJoinRetryDelay = std::chrono::milliseconds(100);
+// Longer than the default lease, for which the port of a killed predecessor can be unavailable.
+constexpr Duration kFirstJoinTimeout = std::chrono::seconds(3);
 
 void configure_logging(LogLevel level) {
   constexpr std::array kLevels{spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
@@ -97,29 +103,39 @@ bool is_port_holder_alive(const JoinOptions& options) {
 }
 
 // Waits for an unreachable pool, and for the fence of an incarnation that still holds the port.
-Result<Node> join_rack(const JoinOptions& options, const FileDescriptor& stop_signal) {
+Status join_rack(Node& node, const JoinOptions& options, std::atomic<JoinState>& state) {
+  const auto start_time = std::chrono::steady_clock::now();
   std::string logged_reason;
   while (true) {
-    Result<Node> node = Node::join(options);
-    if (!has_error(node, ErrorCode::unavailable) && !has_error(node, ErrorCode::conflict)) {
-      return node;
-    }
-    if (has_error(node, ErrorCode::conflict) && is_port_holder_alive(options)) {
+    Status status = detail::Access::start_node(node);
+    if (status) state = JoinState::joined;
+    const bool is_unavailable = has_error(status, ErrorCode::unavailable);
+    if (!is_unavailable && !has_error(status, ErrorCode::conflict)) return status;
+    if (!is_unavailable && is_port_holder_alive(options)) {
       return make_error(ErrorCode::conflict,
                         concatenate("node id ", fmt::underlying(*options.node_id),
                                     " is in use by a live node; each node needs its own --node"));
     }
-    if (const std::string reason = node.error().describe(); reason != logged_reason) {
+    if (const std::string reason = status.error().describe(); reason != logged_reason) {
       spdlog::warn("cannot join yet: {}", reason);
       logged_reason = reason;
     }
-    if (wait_for_events(stop_signal.get(), POLLIN, kJoinRetryDelay)) ::_exit(EXIT_SUCCESS);
+    if (is_unavailable && std::chrono::steady_clock::now() - start_time >= kFirstJoinTimeout) {
+      state = JoinState::pool_unreachable;
+    }
+    std::this_thread::sleep_for(kJoinRetryDelay);
   }
 }
 
-Result<std::uint64_t> get_page_capacity(const PoolLocation& location) {
+Result<std::uint64_t> get_page_capacity(Node& node, const PoolLocation& location) {
+  RACKPOOL_TRY(node.open_session(Duration()));
   RACKPOOL_ASSIGN(status, load_pool_status(location));
   return status.capacity_bytes - std::min(PoolTotals(status).value_bytes, status.capacity_bytes);
+}
+
+[[noreturn]] void exit_with_status(const Status& status) {
+  if (!status) spdlog::error(status.error().describe());
+  ::_exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 class Daemon {
@@ -130,6 +146,15 @@ class Daemon {
         layout_(std::move(layout)),
         settings_(std::move(settings)),
         image_services_(node_, location_, layout_, settings_) {}
+
+  // Ends the process if the node can never join.
+  void start_joining(const JoinOptions& options) {
+    std::thread([this, options] {
+      if (const Status status = join_rack(node_, options, join_state_); !status) {
+        exit_with_status(status);
+      }
+    }).detach();
+  }
 
   // Returns when `stop_signal` is readable, or if a service cannot start.
   Status serve_requests(const FileDescriptor& stop_signal) {
@@ -142,13 +167,18 @@ class Daemon {
     RACKPOOL_TRY(start_metrics());
     add_value_handlers(handlers_, node_);
     add_image_handlers(handlers_, image_services_);
+    handlers_["get_join_state"] = [this](const Message&, Connection&) {
+      return Message{{"state", join_state_.load()}};
+    };
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_control_socket()));
     serve_control_socket(listener.get(), stop_signal.get(), handlers_);
     spdlog::info("leaving the rack");
     return {};
   }
 
-  void leave_rack() { node_.leave(); }
+  void leave_rack() {
+    if (join_state_ == JoinState::joined) node_.leave();
+  }
 
  private:
   Status start_snapshotter() {
@@ -159,7 +189,7 @@ class Daemon {
       return image_services_.open_services().map([this](ImageServices* services) {
         return snapshotter::Backend{&services->client, services->store.get(),
                                     services->mounts.get(),
-                                    std::bind_front(get_page_capacity, location_)};
+                                    std::bind_front(get_page_capacity, std::ref(node_), location_)};
       });
     });
     return {};
@@ -175,16 +205,16 @@ class Daemon {
     return tl::unexpected(value.error());
   }
 
-  // Succeeds if the node can start containers.
+  // Succeeds if the node can start containers, which it also does without the pool.
   Result<std::string> check_health() {
-    RACKPOOL_TRY(probe_lookup());
     RACKPOOL_TRY(snapshotter_->check_health());
-    return "ok\n";
+    const Status status = probe_lookup();
+    return status ? "ok\n" : "degraded: " + status.error().describe() + "\n";
   }
 
   Status start_metrics() {
     metrics_.emplace(std::vector<Metrics::Source>{
-        std::bind_front(write_core_metrics, std::cref(node_), location_),
+        std::bind_front(write_core_metrics, std::ref(node_), location_),
         std::bind_front(write_image_metrics, std::cref(image_services_)),
         std::bind_front(write_snapshotter_metrics, std::cref(snapshotter_->get_counters()))});
     handlers_["metrics"] = [this](const Message&, Connection&) {
@@ -207,6 +237,7 @@ class Daemon {
   }
 
   Node node_;
+  std::atomic<JoinState> join_state_{JoinState::joining};
   PoolLocation location_;
   ProcessLayout layout_;
   Settings settings_;
@@ -216,11 +247,6 @@ class Daemon {
   std::unique_ptr<HttpServer> http_server_;
   HandlerTable handlers_;
 };
-
-[[noreturn]] void exit_with_status(const Status& status) {
-  if (!status) spdlog::error(status.error().describe());
-  ::_exit(status ? EXIT_SUCCESS : EXIT_FAILURE);
-}
 
 Status run_daemon(const RackLayout& rack, NodeId node_id) {
   const FileDescriptor stop_signal = block_stop_signals();
@@ -235,13 +261,14 @@ Status run_daemon(const RackLayout& rack, NodeId node_id) {
     log_node_event(event);
     if (loss_monitor && event.kind == NodeEvent::Kind::joined) loss_monitor->check_device();
   };
-  RACKPOOL_ASSIGN(node, join_rack({.location = location,
-                                   .node_id = node_id,
-                                   .cache_bytes = settings.cache_bytes,
-                                   .accept_new_pool = true,
-                                   .on_event = handle_event},
-                                  stop_signal));
+  const JoinOptions join_options{.location = location,
+                                 .node_id = node_id,
+                                 .cache_bytes = settings.cache_bytes,
+                                 .accept_new_pool = true,
+                                 .on_event = handle_event};
+  RACKPOOL_ASSIGN(node, detail::Access::create_node(join_options));
   Daemon daemon(std::move(node), location, layout, settings);
+  daemon.start_joining(join_options);
   const Status status = daemon.serve_requests(stop_signal);
   daemon.leave_rack();
   exit_with_status(status);

@@ -81,7 +81,7 @@ void write_store_counters(const image::StoreCounters& counters, MetricWriter& wr
                      counters.layer_load_count);
   writer.add_counter("image_refetches_total", "Fetches of evicted or damaged pages.",
                      counters.refetch_count);
-  writer.add_counter("image_uncached_pages_total", "Loaded pages that did not fit in the pool.",
+  writer.add_counter("image_uncached_pages_total", "Loaded pages that the pool did not store.",
                      counters.uncached_page_count);
   writer.add_counter("image_damaged_tables_total", "Image tables that failed their checksum.",
                      counters.damaged_table_count);
@@ -117,8 +117,12 @@ void write_mount_counters(const mount::MountCounters& counters, MetricWriter& wr
 
 }  // namespace
 
-void write_core_metrics(const Node& node, const PoolLocation& location, MetricWriter& writer) {
-  Result<Inspector> inspector = Inspector::open(location);
+void write_core_metrics(Node& node, const PoolLocation& location, MetricWriter& writer) {
+  // Health checks queue behind a scrape, which thus must not wait long for a silent pool.
+  const bool is_degraded = !node.open_session(Duration());
+  Result<Inspector> inspector = is_degraded
+                                    ? open_inspector(location, std::chrono::milliseconds(250))
+                                    : Inspector::open(location);
   const Result<PoolStatus> status = inspector.and_then(&Inspector::get_verified_status);
   write_node_counters(node.get_counters(), writer);
   NodeStatus node_status{.id = node.get_id(), .state = NodeState::absent};
@@ -127,6 +131,8 @@ void write_core_metrics(const Node& node, const PoolLocation& location, MetricWr
     if (entry != status->nodes.end()) node_status = *entry;
   }
   write_node_status(node_status, status ? status->options.tick_interval : Duration(), writer);
+  writer.add_gauge("node_degraded", "1 while this node serves images without the pool.",
+                   is_degraded);
   writer.add_gauge("pool_reachable", "1 if this node could read the pool's status.", !!status);
   if (!status) return;
   write_pool_status(*status, writer);

@@ -9,7 +9,7 @@
 namespace rackpool::daemon {
 
 // The node's own metrics, and those of the whole pool, which every node reports.
-void write_core_metrics(const Node& node, const PoolLocation& location, MetricWriter& writer);
+void write_core_metrics(Node& node, const PoolLocation& location, MetricWriter& writer);
 // All zero until the services are open.
 void write_image_metrics(const LazyImageServices& services, MetricWriter& writer);
 void write_snapshotter_metrics(const snapshotter::Counters& counters, MetricWriter& writer);

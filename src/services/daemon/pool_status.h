@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <future>
 #include <optional>
 
+#include "core/base/errors.h"
 #include "rackpool/pool.h"
 
 namespace rackpool::daemon {
@@ -17,6 +19,18 @@ inline constexpr std::array kNodeStates{NodeState::live, NodeState::fenced, Node
 [[nodiscard]] inline Result<PoolStatus> load_pool_status(const PoolLocation& location) {
   return Inspector::open(location).and_then(
       [](Inspector inspector) { return inspector.get_status(); });
+}
+
+// As Inspector::open. After `timeout`, the attempt continues in the background.
+[[nodiscard]] inline Result<Inspector> open_inspector(const PoolLocation& location,
+                                                      Duration timeout) try {
+  std::packaged_task<Result<Inspector>()> task([location] { return Inspector::open(location); });
+  auto inspector = task.get_future();
+  std::thread(std::move(task)).detach();
+  if (inspector.wait_for(timeout) == std::future_status::ready) return inspector.get();
+  return make_error(ErrorCode::timeout, "the pool does not respond");
+} catch (const std::system_error& error) {
+  return make_error(ErrorCode::unavailable, error.what());
 }
 
 // Sums over the nodes of a PoolStatus.

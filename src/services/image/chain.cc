@@ -50,8 +50,7 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
                    std::span<const std::string> tenants) const {
   Context& context = state_->get_context();
   RACKPOOL_ASSIGN(plan, plan_read(get_tree(), range));
-  RACKPOOL_TRY(
-      context.pool.look_up_pages(plan.lookups, page_cache::PageAccess::read, arrival_time));
+  RACKPOOL_TRY(context.pool.look_up_pages(plan.lookups, page_cache::PageAccess::read));
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {
     if (is_page_hit(plan.lookups[index])) continue;
     const PageSlice& slice = plan.slices[index];

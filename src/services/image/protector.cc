@@ -109,7 +109,7 @@ Status Protector::assign_layers() {
   std::map<std::uint64_t, std::uint64_t> used_bytes_by_tenant;
   std::set<std::pair<std::uint64_t, std::uint64_t>> assigned_blobs;
   std::set<std::uint64_t> assigned_ids;
-  const std::uint64_t quota_bytes = context_.options.protected_quota_bytes;
+  const std::uint64_t quota_bytes = context_.get_protected_quota_bytes();
   for (const auto& [use, node_id] : uses) {
     std::uint64_t size_bytes =
         assigned_blobs.emplace(use.tenant, use.blob).second ? use.size_bytes : 0;

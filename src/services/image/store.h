@@ -1,7 +1,7 @@
 // One node's images: pulling them into the pool and reading their files.
 //
-// Every call survives a fence of the node: it opens a new session and retries, and fails with
-// `unavailable` only after StoreOptions::retry_timeout.
+// Every call survives a fence of the node: it waits briefly for the rejoin. Pulls and reads then
+// continue without the pool, and prefetches and listings fail with `unavailable`.
 #pragma once
 
 #include <map>

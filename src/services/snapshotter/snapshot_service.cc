@@ -73,7 +73,9 @@ RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
         "the labelled image " + pull->reference.to_string() + " has no such layer");
   }
   if (!pull->capacity_status) {
-    return record_fallback(request, FallbackReason::pool_full,
+    const bool is_full = has_error(pull->capacity_status, ErrorCode::full);
+    return record_fallback(request,
+                           is_full ? FallbackReason::pool_full : FallbackReason::pool_unavailable,
                            pull->capacity_status.error().describe());
   }
   RACKPOOL_TRY(snapshots_.create_pool_snapshot(request, *chain));

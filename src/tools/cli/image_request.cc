@@ -103,7 +103,8 @@ Result<PulledImage> ImageRequest::send_request(const GlobalOptions& options,
   RACKPOOL_ASSIGN(result, std::move(reply));
   if (!is_mount && result.at("uncached_page_count") != 0) {
     std::cerr << "rackpool: " << result.at("uncached_page_count")
-              << " pages did not fit in the pool; they will be fetched when they are read\n";
+              << " pages were not stored, because the pool is full or out of reach; they will be "
+                 "fetched when they are read\n";
   }
   return PulledImage{.reference = result.at("image"),
                      .digest = result.at("digest"),

@@ -69,8 +69,14 @@ std::vector<std::string> make_node_arguments(const RackLayout& rack, NodeId node
           std::to_string(static_cast<std::uint32_t>(node_id))};
 }
 
-// A daemon opens its control socket once it has joined.
-Status spawn_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
+daemon::JoinState query_join_state(const RackLayout& rack, NodeId node_id) {
+  const auto reply = daemon::call_node(rack, node_id, {{"operation", "get_join_state"}});
+  return reply ? reply->at("state").get<daemon::JoinState>() : daemon::JoinState::joining;
+}
+
+// Waits until each node has reached `ready_state` or a later one.
+Status spawn_nodes(const RackLayout& rack, std::span<const NodeId> node_ids,
+                   daemon::JoinState ready_state = daemon::JoinState::pool_unreachable) {
   raise_descriptor_limit();
   std::vector<Process> processes;
   for (const NodeId node_id : node_ids) {
@@ -80,9 +86,13 @@ Status spawn_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
   }
   for (std::size_t index = 0; index < node_ids.size(); ++index) {
     const NodeId node_id = node_ids[index];
-    RACKPOOL_TRY(wait_until_ready(
-        processes[index], rack.get_node(node_id), describe_node(node_id),
-        [&] { return daemon::Client::connect_to_node(rack, node_id).has_value(); }));
+    daemon::JoinState state{};
+    RACKPOOL_TRY(
+        wait_until_ready(processes[index], rack.get_node(node_id), describe_node(node_id),
+                         [&] { return (state = query_join_state(rack, node_id)) >= ready_state; }));
+    if (state == daemon::JoinState::joined) continue;
+    std::cerr << "rackpool: warning: " << describe_node(node_id)
+              << " cannot reach the pool, and reads images from their registries until it can\n";
   }
   return {};
 }
@@ -215,7 +225,7 @@ Status start_all_processes(const RackLayout& rack, Settings settings, bool is_re
     settings.node_id = id;
     RACKPOOL_TRY(create_process_files(rack.get_node(node_ids.emplace_back(NodeId{id})), settings));
   }
-  return spawn_nodes(rack, node_ids);
+  return spawn_nodes(rack, node_ids, daemon::JoinState::joined);
 }
 
 Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode mode) {
@@ -242,8 +252,15 @@ Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode 
   return replace_this_process(layout, make_pool_arguments(rack, settings));
 }
 
-// Succeeds while a pool process is unreachable, because the node then waits for it.
+// Succeeds while a pool process is unreachable, because the node then serves without it. The
+// settings of a restart are not checked again, since a silent pool would delay it by seconds.
 Status check_node_settings(const RackLayout& rack, const Settings& settings) {
+  const Result<Settings> previous =
+      daemon::load_settings(rack.get_node(NodeId{settings.node_id}).get_settings_file());
+  if (previous && previous->pool_address == settings.pool_address &&
+      previous->credentials_directory == settings.credentials_directory) {
+    return {};
+  }
   const Result<PoolStatus> status = daemon::load_pool_status(
       {rack.directory, settings.pool_address, settings.credentials_directory});
   if (has_error(status, ErrorCode::unavailable) && !settings.pool_address.empty()) return {};

@@ -20,9 +20,14 @@ struct Context {
   Context(Node& node, registry::Client& registry_client, StoreOptions store_options)
       : options(std::move(store_options)),
         client(registry_client),
-        pool(node, options.retry_timeout, stop_source.get_token()),
+        pool(node, stop_source.get_token()),
         tables(pool, options.directory / "tables", options.table_budget_bytes),
         catalog(options.directory / "records", client) {}
+
+  [[nodiscard]] std::uint64_t get_protected_quota_bytes() {
+    return options.protected_quota_bytes != 0 ? options.protected_quota_bytes
+                                              : pool.get_properties().tenant_quota_bytes;
+  }
 
   const StoreOptions options;
   registry::Client& client;

@@ -22,23 +22,21 @@ struct StoreOptions {
   // Holds the tables of pulled images and each tenant's latest credentials for them. The store
   // creates it, accessible to its owner only.
   std::filesystem::path directory;
+  // How long a read waits for a failing registry.
   Duration retry_timeout = std::chrono::seconds(120);
   // How long another node's load may make no progress before this node takes it over.
   Duration stall_timeout = std::chrono::seconds(10);
   // How often the pages of open chains are protected from eviction. The store's background work
   // runs ten times as often.
   Duration protection_interval = std::chrono::seconds(10);
-  // How many bytes of one tenant's pages may be protected in the whole rack. Zero: no limit. Pass
-  // the same value on every node.
+  // How many bytes of one tenant's pages may be protected in the whole rack. Zero: the pool's
+  // tenant quota. Pass the same value on every node.
   std::uint64_t protected_quota_bytes = 0;
   // Uncompressed bytes between checkpoints, which is the unit of a refetch.
   std::uint64_t checkpoint_interval_bytes = 8 << 20;
   // Whether idle cores inflate a gzip layer ahead of its stream. With fewer than 8 cores the
   // doubled work gains nothing. See journal/parallel-inflate.md.
   bool inflate_in_parallel = std::thread::hardware_concurrency() >= 8;
-  // Whether storing a page waits for network round trips. A pull then stores many pages at a time,
-  // whatever the core count. See journal/tcp-separate-machines.md.
-  bool is_pool_remote = false;
   ImageLimits limits;
   // How many bytes of tables `directory` may hold. Zero: half of its file system.
   std::uint64_t table_budget_bytes = 0;

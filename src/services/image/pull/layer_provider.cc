@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProgressInterval = 100ms;
 constexpr unsigned kMaxWorkerCount = 16;
+// Their stores wait for the network, whatever the core count. See journal/tcp-separate-machines.md.
 constexpr unsigned kRemotePoolWorkerCount = 48;
 constexpr unsigned kMaxConcurrentLayerCount = 4;
 // How long a load from another repository may make no progress before a waiter uses its own.
@@ -59,7 +60,7 @@ LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
       record_(record),
       is_for_start_(is_for_start),
       stop_source_(context.stop_source.get_token(), stop_token),
-      workers_(context.options.is_pool_remote
+      workers_(context.pool.get_properties().has_network_latency
                    ? kRemotePoolWorkerCount
                    : std::clamp(std::thread::hardware_concurrency(), 1U, kMaxWorkerCount)) {}
 
@@ -356,7 +357,7 @@ Status LayerProvider::store_page(const Digest& digest, Bytes page) {
 }
 
 void LayerProvider::sample_pages(std::span<const PageRecord> pages) {
-  const std::uint64_t quota_bytes = context_.options.protected_quota_bytes;
+  const std::uint64_t quota_bytes = context_.get_protected_quota_bytes();
   std::vector<Digest> digests;
   for (const PageRecord& page : pages) {
     if (!is_for_start_ || DigestHash()(page.digest) % kSamplePeriod != 0) continue;

@@ -67,8 +67,7 @@ Status Refetcher::read_page(const Request& request) {
 
 Result<bool> Refetcher::advance_read(const Request& request) {
   Lookup lookup{make_content_key(request.expected.digest), request.output, request.offset};
-  RACKPOOL_TRY(context_.pool.look_up_pages({&lookup, 1}, page_cache::PageAccess::probe,
-                                           request.arrival_time));
+  RACKPOOL_TRY(context_.pool.look_up_pages({&lookup, 1}, page_cache::PageAccess::probe));
   if (is_page_hit(lookup)) return true;
 
   FetchState best_state = FetchState::refused;
@@ -135,7 +134,7 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
 }
 
 std::shared_ptr<SpanFetcher> Refetcher::add_fetcher(const ImageLayer& layer, OpenLayer table) {
-  const auto fetcher = std::make_shared<SpanFetcher>(context_, std::move(table));
+  const auto fetcher = std::make_shared<SpanFetcher>(context_, page_buffer_, std::move(table));
   const std::lock_guard lock(mutex_);
   auto& entry = fetchers_[make_layer_table_name(layer)];
   if (!entry.value) entry = {fetcher, Clock::now()};
@@ -296,6 +295,7 @@ void Refetcher::close_idle_sources() {
   join_ended_threads();
   std::erase_if(sources_, is_idle);
   std::erase_if(fetchers_, is_idle);
+  if (fetchers_.empty()) page_buffer_.erase_pages();
 }
 
 void Refetcher::join_ended_threads() {

@@ -1,4 +1,4 @@
-// Serving the pages that the pool has evicted or that are damaged.
+// Serving the pages that the pool has evicted, that are damaged, or that a degraded node needs.
 //
 // A read does no I/O to a registry itself. It starts a fetch, which has a thread of its own, and
 // waits until any fetch delivers its page. It can thus keep its timeout whatever a registry does,
@@ -11,6 +11,7 @@
 #include "services/image/refetch/layer_source.h"
 #include "services/image/refetch/span_fetcher.h"
 #include "services/support/request_admission.h"
+#include "services/support/retry_timeout.h"
 
 namespace rackpool::image {
 
@@ -120,6 +121,7 @@ class Refetcher {
   void finish_fetch(const Candidate& candidate, const Status& status);
 
   Context& context_;
+  PageBuffer page_buffer_;
   // By registry, blob and tenant, so that one that stalls leaves fetches for the others.
   RequestAdmission admission_{kMaxFetchCount};
   std::mutex mutex_;

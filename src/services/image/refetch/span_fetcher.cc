@@ -36,8 +36,9 @@ std::string make_request_name(const std::string& span_name, std::uint32_t page_i
 
 }  // namespace
 
-SpanFetcher::SpanFetcher(Context& context, OpenLayer layer)
+SpanFetcher::SpanFetcher(Context& context, PageBuffer& page_buffer, OpenLayer layer)
     : context_(context),
+      page_buffer_(page_buffer),
       layer_(std::move(layer)),
       reader_(layer_.table),
       fetch_times_(reader_.get_span_count()),
@@ -54,7 +55,7 @@ Status SpanFetcher::fetch_page(const Request& request) {
   const std::uint64_t span_bytes = reader_.get_span_bytes(span_index);
   const bool is_large =
       span_bytes > kLargeSpanIntervalCount * context_.options.checkpoint_interval_bytes;
-  RACKPOOL_ASSIGN(capacity_bytes, context_.pool.get_capacity_bytes());
+  const std::uint64_t capacity_bytes = context_.pool.get_properties().capacity_bytes;
   const bool should_insert = !is_large || span_bytes <= capacity_bytes / kPoolShareDivisor;
 
   std::vector<std::byte> page(record.size);
@@ -106,13 +107,19 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
     return request.fetch_range(
         range, [&](Bytes bytes) { return on_progress().and_then([&] { return sink(bytes); }); });
   };
+  const auto keep_refused_page = [this](std::uint32_t page_index, Bytes page) {
+    if (!spill_page(page_index, page)) page_buffer_.add_page(get_pages()[page_index].digest, page);
+    const std::lock_guard pending_lock(mutex_);
+    is_insert_pending_[page_index] = context_.pool.is_degraded();
+  };
   PageInserter inserter(context_.pool);
   const auto store_page = [&](std::uint32_t page_index, Bytes page) -> Status {
     const Digest& digest = get_pages()[page_index].digest;
     is_spilling = is_spilling && spill_page(page_index, page);
     request.on_page(digest, page);
     if (should_insert || !is_spilling || page_index == request.page_index) {
-      return inserter.add_page(make_content_key(digest).name, page);
+      return inserter.add_page(make_content_key(digest).name, page,
+                               std::bind_front(keep_refused_page, page_index));
     }
     const std::lock_guard pending_lock(mutex_);
     is_insert_pending_[page_index] = true;
@@ -209,12 +216,13 @@ bool SpanFetcher::read_local_page(std::uint32_t page_index, std::uint32_t offset
                                   MutableBytes output) {
   const PageRecord& record = get_pages()[page_index];
   const bool is_hole = !reader_.find_span(page_index);
-  const auto page = is_hole ? std::vector<std::byte>(record.size) : load_spilled_page(page_index);
+  auto page = is_hole ? std::vector<std::byte>(record.size) : load_spilled_page(page_index);
+  if (page.empty()) page = page_buffer_.find_page(record.digest);
   if (page.empty() || (is_hole && registry::compute_digest(page) != record.digest)) return false;
   std::copy_n(page.begin() + offset, output.size(), output.begin());
   std::unique_lock lock(mutex_);
   if (!is_hole && !is_insert_pending_[page_index]) return true;
-  is_insert_pending_[page_index] = false;
+  is_insert_pending_[page_index] = context_.pool.is_degraded();
   lock.unlock();
   std::ignore = context_.pool.insert_page(make_content_key(record.digest), page);
   return true;

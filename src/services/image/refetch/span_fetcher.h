@@ -1,8 +1,9 @@
 // Fetching the spans of one blob again, once in the rack.
 //
 // A span normally goes into the pool. If the pool cannot keep it, every read would fetch it again,
-// so the node also writes it to a spill file: when it fetches the span twice in a short time, and
-// at once for a span that is too large for the pool, such as a whole zstd frame.
+// so the node also writes pages to a spill file: those that the pool refuses, those of a span that
+// it fetches twice in a short time, and those of a span that is too large for the pool, such as a
+// whole zstd frame. Refused pages for which the disk has no space go to the node's PageBuffer.
 //
 // The node that has spilled a large span keeps its load lock, and serves it to the rack. A waiter
 // stores the index of the page that it needs in a request page, and the holder copies that page
@@ -13,6 +14,7 @@
 #include <mutex>
 
 #include "services/image/pull/layer_provider.h"
+#include "services/image/refetch/page_buffer.h"
 #include "services/image/unpack/span_reader.h"
 
 namespace rackpool::image {
@@ -23,7 +25,7 @@ inline constexpr Duration kSpillTimeout = std::chrono::seconds(60);
 // Thread-safe.
 class SpanFetcher {
  public:
-  SpanFetcher(Context& context, OpenLayer layer);
+  SpanFetcher(Context& context, PageBuffer& page_buffer, OpenLayer layer);
 
   [[nodiscard]] std::span<const PageRecord> get_pages() const { return layer_.table.shared.pages; }
   [[nodiscard]] const SpanReader& get_reader() const { return reader_; }
@@ -46,7 +48,7 @@ class SpanFetcher {
   // kSpillTimeout.
   [[nodiscard]] Status fetch_page(const Request& request);
 
-  // Fills `output` from `offset` of the page, and returns true, if the spill file holds it or if it
+  // Fills `output` from `offset` of the page, and returns true, if it is spilled, is buffered or
   // lies in a hole of a sparse file.
   [[nodiscard]] bool read_local_page(std::uint32_t page_index, std::uint32_t offset,
                                      MutableBytes output);
@@ -61,11 +63,13 @@ class SpanFetcher {
   [[nodiscard]] Result<bool> answer_requests(const std::string& span_name);
   [[nodiscard]] Status serve_span(const std::string& span_name, const std::stop_token& stop_token,
                                   const std::function<void()>& report_progress);
+  // Returns whether the spill file holds the page.
   [[nodiscard]] bool spill_page(std::uint32_t page_index, Bytes page);
   // Returns no bytes unless the spill file holds the page.
   [[nodiscard]] std::vector<std::byte> load_spilled_page(std::uint64_t page_index);
 
   Context& context_;
+  PageBuffer& page_buffer_;
   const OpenLayer layer_;
   const SpanReader reader_;
 
@@ -74,7 +78,7 @@ class SpanFetcher {
   // A sparse file with page i at offset i * kPageBytes. Set at most once.
   FileDescriptor spill_file_;
   std::vector<bool> is_spilled_;
-  // Spilled pages that bypassed the pool. Their first read inserts them.
+  // Spilled pages that bypassed the pool. Their first read with the pool inserts them.
   std::vector<bool> is_insert_pending_;
   // Of spilled pages that could not be read back.
   std::atomic<std::uint64_t> lost_page_count_{0};

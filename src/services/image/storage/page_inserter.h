@@ -12,12 +12,17 @@ class PageInserter {
  public:
   explicit PageInserter(PoolAccess& pool) : pool_(pool) {}
 
-  // Copies `name` and `page`. The page is in the shared namespace.
-  [[nodiscard]] Status add_page(std::string_view name, Bytes page) {
-    pending_.push_back(workers_.submit_task(
-        [this, name = std::string(name), bytes = std::vector(page.begin(), page.end())] {
-          return pool_.insert_page(make_shared_key(name), bytes);
-        }));
+  // Copies `name` and `page`. The page is in the shared namespace. If the pool refuses it, another
+  // thread passes it to `on_refusal`, which is optional.
+  [[nodiscard]] Status add_page(std::string_view name, Bytes page,
+                                std::function<void(Bytes)> on_refusal = {}) {
+    pending_.push_back(workers_.submit_task([this, name = std::string(name),
+                                             bytes = std::vector(page.begin(), page.end()),
+                                             on_refusal = std::move(on_refusal)] {
+      Result<bool> is_stored = pool_.insert_page(make_shared_key(name), bytes);
+      if (is_stored == false && on_refusal) on_refusal(bytes);
+      return is_stored;
+    }));
     return wait_for_pages(2 * kThreadCount);
   }
 

@@ -5,6 +5,7 @@
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/base/waiting.h"
+#include "core/page_cache/single_flight.h"
 
 namespace rackpool::image {
 namespace {
@@ -12,12 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxIdleSessionCount = 64;
-constexpr int kReportsPerStallTimeout = 32;
-// Bounds how late a wait for a rejoin notices a stop request.
-constexpr Duration kOpenSessionTimeout = 200ms;
-constexpr Duration kMaxPollInterval = 10ms;
-// Bounds a node to 5,000 polls a second, however many loads it waits for.
-constexpr Duration kPollIntervalPerWaiter = 200us;
+// Bounds how late a wait for a rejoin notices a stop request or its timeout.
+constexpr Duration kOpenSessionTimeout = 100ms;
 
 bool is_fence_error(const Status& status) {
   return has_error(status, ErrorCode::fenced) || has_error(status, ErrorCode::outcome_unknown) ||
@@ -47,50 +44,66 @@ Status PoolAccess::run_in_session(const Operation& operation, Duration open_time
   }
   if (!session) {
     auto opened = node_.open_session(open_timeout);
-    // Other callers hold every session of the node.
-    if (has_error(opened, ErrorCode::full)) opened.error().code = ErrorCode::unavailable;
-    RACKPOOL_TRY(opened);
+    const std::lock_guard lock(mutex_);
+    if (!opened) {
+      if (!fence_time_) fence_time_ = std::chrono::steady_clock::now();
+      return make_error(ErrorCode::unavailable, opened.error().describe());
+    }
     session = std::move(*opened);
+    properties_ = page_cache::get_pool_properties(*session);
   }
   Status status = operation(*session);
   const std::lock_guard lock(mutex_);
   if (is_fence_error(status)) {
+    if (!fence_time_) fence_time_ = std::chrono::steady_clock::now();
     const Incarnation fenced = session->get_incarnation();
     std::erase_if(idle_sessions_, [&](Session& idle) { return idle.get_incarnation() == fenced; });
-  } else if (idle_sessions_.size() < kMaxIdleSessionCount) {
-    idle_sessions_.push_back(std::move(*session));
+    return status;
   }
+  fence_time_.reset();
+  if (idle_sessions_.size() < kMaxIdleSessionCount) idle_sessions_.push_back(std::move(*session));
   return status;
 }
 
 Status PoolAccess::run_once(const Operation& operation) { return run_in_session(operation, {}); }
 
-Status PoolAccess::run_with_retry(const Operation& operation, std::optional<TimePoint> start_time) {
-  RACKPOOL_TRY(check_not_stopped(stop_token_));
-  Status status = run_once(operation);
-  while (is_fence_error(status)) {
-    if (!start_time) start_time = std::chrono::steady_clock::now();
-    if (retry_timeout_.has_expired(*start_time)) {
-      retry_timeout_.record_expiry();
-      return make_error(
-          ErrorCode::unavailable,
-          concatenate("the node has not rejoined the pool within ",
-                      retry_timeout_.get_duration() / 1ms, " ms: ", status.error().describe()));
-    }
-    sleep_unless_stopped(1ms, stop_token_);
-    RACKPOOL_TRY(check_not_stopped(stop_token_));
-    status = run_in_session(operation, kOpenSessionTimeout);
-  }
-  return status;
+bool PoolAccess::is_degraded() const {
+  const std::lock_guard lock(mutex_);
+  return fence_time_ && std::chrono::steady_clock::now() - *fence_time_ >= kRejoinTimeout;
 }
 
-Status PoolAccess::look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access,
-                                 std::optional<TimePoint> start_time) {
+page_cache::PoolProperties PoolAccess::get_properties() {
+  if (const std::lock_guard lock(mutex_); properties_.capacity_bytes != 0) return properties_;
+  std::ignore = run_once(&Session::check_attached);
+  const std::lock_guard lock(mutex_);
+  return properties_;
+}
+
+Result<bool> PoolAccess::run_unless_degraded(const Operation& operation) {
+  for (Duration open_timeout{};; open_timeout = kOpenSessionTimeout) {
+    RACKPOOL_TRY(check_not_stopped(stop_token_));
+    const Status status = run_in_session(operation, open_timeout);
+    if (!is_fence_error(status)) return status.map([] { return true; });
+    if (is_degraded()) return false;
+    sleep_unless_stopped(1ms, stop_token_);
+  }
+}
+
+Status PoolAccess::run_with_retry(const Operation& operation) {
+  RACKPOOL_ASSIGN(has_run, run_unless_degraded(operation));
+  // The error of one more attempt names the cause.
+  return has_run ? Status{} : run_once(operation);
+}
+
+Status PoolAccess::look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access) {
   while (!lookups.empty()) {
     const auto batch = lookups.first(std::min(lookups.size(), page_cache::kMaxPageBatchSize));
-    RACKPOOL_TRY(run_with_retry(
-        [&](Session& session) { return page_cache::look_up_pages(session, batch, access); },
-        start_time));
+    RACKPOOL_ASSIGN(has_run, run_unless_degraded([&](Session& session) {
+                      return page_cache::look_up_pages(session, batch, access);
+                    }));
+    if (!has_run) {
+      for (Lookup& lookup : batch) lookup.result = make_error(ErrorCode::not_found);
+    }
     lookups = lookups.subspan(batch.size());
   }
   return {};
@@ -108,7 +121,9 @@ Result<std::vector<bool>> PoolAccess::find_resident_pages(std::span<const PageRe
   for (const PageRecord& page : pages) {
     lookups.push_back({make_content_key(page.digest)});
     if (lookups.size() < page_cache::kMaxPageBatchSize && &page != &pages.back()) continue;
-    RACKPOOL_TRY(look_up_pages(lookups, page_cache::PageAccess::probe));
+    RACKPOOL_TRY(run_with_retry([&](Session& session) {
+      return page_cache::look_up_pages(session, lookups, page_cache::PageAccess::probe);
+    }));
     std::ranges::transform(lookups, std::back_inserter(is_resident), is_page_hit);
     lookups.clear();
   }
@@ -116,12 +131,10 @@ Result<std::vector<bool>> PoolAccess::find_resident_pages(std::span<const PageRe
 }
 
 Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
-  Status status = run_with_retry([&](Session& session) {
+  const Result<bool> is_stored = run_unless_degraded([&](Session& session) {
     return page_cache::insert_page(session, key, page).map([](bool) {});
   });
-  if (has_error(status, ErrorCode::full)) return false;
-  RACKPOOL_TRY(status);
-  return true;
+  return has_error(is_stored, ErrorCode::full) ? false : is_stored;
 }
 
 Result<bool> PoolAccess::replace_page(Key key, Bytes page) {
@@ -133,9 +146,9 @@ Result<bool> PoolAccess::replace_page(Key key, Bytes page) {
 }
 
 Status PoolAccess::erase_page(Key key) {
-  Status status =
-      run_with_retry([&](Session& session) { return page_cache::erase_page(session, key); });
-  return has_error(status, ErrorCode::not_found) ? Status{} : status;
+  const Result<bool> is_erased =
+      run_unless_degraded([&](Session& session) { return page_cache::erase_page(session, key); });
+  return has_error(is_erased, ErrorCode::not_found) ? Status{} : is_erased.map([](bool) {});
 }
 
 Result<std::size_t> PoolAccess::protect_pages(std::span<const Key> keys, Duration duration,
@@ -166,48 +179,25 @@ Result<std::vector<AttachedNode>> PoolAccess::list_attached_nodes() {
   return nodes;
 }
 
-Result<std::uint64_t> PoolAccess::get_capacity_bytes() {
-  std::uint64_t capacity_bytes = 0;
-  RACKPOOL_TRY(run_with_retry([&](Session& session) {
-    capacity_bytes = page_cache::get_capacity_bytes(session);
-    return Status{};
-  }));
-  return capacity_bytes;
-}
-
-Result<std::optional<LoadLock>> PoolAccess::wait_for_load_lock(const SingleFlight& flight) {
-  LoadLockWaiter waiter(make_shared_key(flight.name), flight.stall_timeout);
-  const TimePoint start_time = std::chrono::steady_clock::now();
-  while (true) {
-    RACKPOOL_TRY(check_not_stopped(flight.stop_token));
-    std::optional<LoadLock> lock;
-    RACKPOOL_TRY(run_with_retry([&](Session& session) {
-      return waiter.try_acquire(session).map([&](auto acquired) { lock = std::move(acquired); });
-    }));
-    RACKPOOL_ASSIGN(is_loaded, flight.is_loaded());
-    if (is_loaded) return std::nullopt;
-    if (lock) return lock;
-    if (flight.on_wait) RACKPOOL_TRY(flight.on_wait(waiter.get_stall_duration()));
-    const Duration wait_duration = std::chrono::steady_clock::now() - start_time;
-    if (wait_duration >= flight.timeout) return make_error(ErrorCode::timeout);
-    sleep_unless_stopped(std::max(std::min(wait_duration / 8, kMaxPollInterval),
-                                  ++sleeping_waiter_count_ * kPollIntervalPerWaiter),
-                         flight.stop_token);
-    --sleeping_waiter_count_;
-  }
-}
-
 Status PoolAccess::run_single_flight(const SingleFlight& flight) {
-  RACKPOOL_ASSIGN(lock, wait_for_load_lock(flight));
-  if (!lock) return {};
-  // A report is a round trip, and the download makes one call for each piece that it receives.
-  std::atomic<TimePoint> report_time{};
-  return flight.load([&] {
-    const TimePoint now = get_system_runtime().get_time();
-    if (now - report_time.load() < flight.stall_timeout / kReportsPerStallTimeout) return;
-    report_time.store(now);
-    lock->report_progress();
-  });
+  bool has_pool = true;
+  const auto poll_lock = [&](const Operation& operation) -> Status {
+    RACKPOOL_TRY(check_not_stopped(flight.stop_token));
+    RACKPOOL_ASSIGN(has_run, run_unless_degraded(operation));
+    has_pool = has_run;
+    return has_pool ? Status{} : make_error(ErrorCode::unavailable);
+  };
+  Status status = page_cache::run_single_flight(
+      poll_lock,
+      {.key = make_shared_key(flight.name),
+       .is_loaded = flight.is_loaded,
+       .load = [&](LoadLock lock) { return flight.load([&] { lock.report_progress(); }); },
+       .timeout = flight.timeout,
+       .stall_timeout = flight.stall_timeout,
+       .on_wait = flight.on_wait});
+  if (has_pool) return status;
+  RACKPOOL_ASSIGN(is_loaded, flight.is_loaded());
+  return is_loaded ? Status{} : flight.load([] {});
 }
 
 }  // namespace rackpool::image

@@ -1,4 +1,8 @@
 // The image layer's use of the page cache, which survives a fence of the node.
+//
+// A fenced node waits kRejoinTimeout for its rejoin, and is degraded from then until it has
+// rejoined. To a degraded node the pool is empty and full at once: lookups miss, inserts are
+// refused, and loads wait for nobody. Callers handle both already, and need no further case.
 #pragma once
 
 #include <bit>
@@ -10,12 +14,15 @@
 #include <vector>
 
 #include "core/base/runtime.h"
+#include "core/page_cache/pool_properties.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
 #include "services/image/format/table_format.h"
-#include "services/support/retry_timeout.h"
 
 namespace rackpool::image {
+
+// A silent link takes one lease to fail, by default 2 s, so a read waits at most 3.5 s.
+inline constexpr Duration kRejoinTimeout = std::chrono::milliseconds(1500);
 
 struct DigestHash {
   [[nodiscard]] std::size_t operator()(const Digest& digest) const noexcept {
@@ -68,24 +75,21 @@ class PoolAccess {
  public:
   using Operation = std::function<Status(Session&)>;
 
-  PoolAccess(Node& node, Duration retry_timeout, std::stop_token stop_token)
-      : node_(node), retry_timeout_(retry_timeout), stop_token_(std::move(stop_token)) {}
+  PoolAccess(Node& node, std::stop_token stop_token)
+      : node_(node), stop_token_(std::move(stop_token)) {}
 
   // Runs `operation` without waiting for a rejoin.
   [[nodiscard]] Status run_once(const Operation& operation);
-  // Repeats `operation` on a new session while it fails because the node is fenced, until the
-  // retry timeout after `start_time`, which by default is the first failure.
-  [[nodiscard]] Status run_with_retry(const Operation& operation,
-                                      std::optional<TimePoint> start_time = {});
+  // As of the latest operation.
+  [[nodiscard]] bool is_degraded() const;
+  // Those of the pool that the node joined last, and all zero until it has joined.
+  [[nodiscard]] page_cache::PoolProperties get_properties();
 
   // Performs any number of `lookups` in batches. is_page_hit returns the outcome of each.
-  [[nodiscard]] Status look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access,
-                                     std::optional<TimePoint> start_time = {});
+  [[nodiscard]] Status look_up_pages(std::span<Lookup> lookups, page_cache::PageAccess access);
   // Fills `output` from `offset` and returns true, unless the page is absent. For polling: it
   // counts as neither a hit nor a miss.
   [[nodiscard]] Result<bool> probe_page(Key key, std::size_t offset, MutableBytes output);
-  // Returns, for each page, whether the pool holds it.
-  [[nodiscard]] Result<std::vector<bool>> find_resident_pages(std::span<const PageRecord> pages);
   // Returns false if the pool is full.
   [[nodiscard]] Result<bool> insert_page(Key key, Bytes page);
   // Returns false if the pool is full. For a key whose page may be obsolete.
@@ -98,38 +102,40 @@ class PoolAccess {
                                                   std::optional<Duration> use_age);
 
   [[nodiscard]] NodeId get_node_id() const { return node_.get_id(); }
+  // These three fail with `unavailable` on a degraded node.
   [[nodiscard]] Result<Incarnation> get_incarnation();
   [[nodiscard]] Result<std::vector<AttachedNode>> list_attached_nodes();
-  [[nodiscard]] Result<std::uint64_t> get_capacity_bytes();
+  // Returns, for each page, whether the pool holds it.
+  [[nodiscard]] Result<std::vector<bool>> find_resident_pages(std::span<const PageRecord> pages);
 
-  // Runs `load` unless `is_loaded` returns true, while no other thread of the rack runs a load of
-  // the same name. `load` receives a thread-safe function with which to report its progress. A
-  // waiter holds no session, and all waiters of the node together poll at a bounded rate.
+  // As page_cache::SingleFlight, in the shared namespace. `load` receives a thread-safe function
+  // with which to report its progress.
   struct SingleFlight {
     std::string name;
     std::function<Result<bool>()> is_loaded;
     std::function<Status(const std::function<void()>& report_progress)> load;
     Duration stall_timeout{};
-    // Fails with `timeout` after waiting this long for another load.
     Duration timeout = Duration::max();
     std::stop_token stop_token;
-    // Called after each poll with the time since the other load's last progress. An error ends the
-    // wait. Optional.
     std::function<Status(Duration stall_duration)> on_wait;
   };
   [[nodiscard]] Status run_single_flight(const SingleFlight& flight);
 
  private:
   [[nodiscard]] Status run_in_session(const Operation& operation, Duration open_timeout);
-  // Returns nullopt once `flight.is_loaded` returns true.
-  [[nodiscard]] Result<std::optional<LoadLock>> wait_for_load_lock(const SingleFlight& flight);
+  // Repeats `operation` on a new session while it fails because the node is fenced. Returns false
+  // if the node is degraded.
+  [[nodiscard]] Result<bool> run_unless_degraded(const Operation& operation);
+  // As run_unless_degraded, but fails with `unavailable` instead of returning false.
+  [[nodiscard]] Status run_with_retry(const Operation& operation);
 
   Node& node_;
-  RetryTimeout retry_timeout_;
   const std::stop_token stop_token_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::vector<Session> idle_sessions_;
-  std::atomic<std::int64_t> sleeping_waiter_count_{0};
+  page_cache::PoolProperties properties_;
+  // Since when every operation has failed because the node is fenced.
+  std::optional<TimePoint> fence_time_;
 };
 
 }  // namespace rackpool::image
