@@ -12,12 +12,13 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 from containerd_driver import Containerd
 from harness import Harness
 from idle_rack import SETTLE_S
 from image_builder import Layer, build_image, build_layer, list_program_entries
-from runners import Start, check_outputs, parse_start
+from runners import Rack, Start, check_outputs, parse_start
 
 IMAGE_COUNT = 2000
 LAYER_COUNT = 8
@@ -104,36 +105,42 @@ def measure_run_command(harness: Harness) -> None:
     report_ratios(harness, "`rackpool run`", crowded_s, empty_s)
 
 
-def measure_containerd(harness: Harness) -> None:
-    factory, start_count = ImageFactory(harness, "cri"), STARTS_PER_RUN * harness.run_count
-    directory, config = (harness.state_directory / name for name in ("crowded", "crowded.toml"))
-    config.write_text(f'snapshotter.containerd_socket = "{directory}/containerd.sock"\n')
-    with (harness.start_rack([], f"--config={config}") as rack,
-          closing(Containerd(directory, factory.push_image(),
-                             f"{rack.directory}/nodes/1/snapshotter.sock")) as containerd):
+def measure_containerd(harness: Harness, name: str, directory: Path, rack: Rack | None) -> None:
+    """Without `rack`, containerd uses overlayfs, which shows its own share of the slowdown."""
+    factory, start_count = ImageFactory(harness, name), STARTS_PER_RUN * harness.run_count
+    socket_path = f"{rack.directory}/nodes/1/snapshotter.sock" if rack else None
+    with closing(Containerd(directory, factory.push_image(), socket_path)) as containerd:
         pod = containerd.run_pod()
+
+        def pull_image(reference: str) -> None:
+            containerd.pull_image(reference, uses_proxy=True, namespace="default")
 
         def run_container(reference: str, is_first: bool) -> str:
             if is_first:
-                containerd.pull_image(reference, uses_proxy=True)
+                pull_image(reference)
             return containerd.run_container(pod, reference, COMMAND)
 
-        def create_container(reference: str) -> None:
+        def mount_image(reference: str) -> None:
             """The container's snapshot keeps the image mounted."""
-            containerd.pull_image(reference, uses_proxy=True)
+            pull_image(reference)
             containerd.create_container(pod, reference, COMMAND)
 
         references = [factory.push_image(DATA) for _ in range(2 * start_count)]
         for reference in references:
-            rack.run_command("pull", "--node", 0, reference)
+            if rack:
+                rack.run_command("pull", "--node", 0, reference)
         empty_s = time_starts(references[:start_count], run_container)
-        for reference in factory.add_other_images(create_container)[:CONTAINER_COUNT]:
+        for reference in factory.add_other_images(mount_image)[:CONTAINER_COUNT]:
             containerd.start_container(pod, reference, ["sleep", "infinity"])
         time.sleep(QUIET_S)
         crowded_s = time_starts(references[start_count:], run_container)
-    report_ratios(harness, "containerd", crowded_s, empty_s)
+        report_ratios(harness, f"containerd on {name}", crowded_s, empty_s)
 
 
 def measure_crowded_starts(harness: Harness) -> None:
     measure_run_command(harness)
-    measure_containerd(harness)
+    directory, config = (harness.state_directory / name for name in ("crowded", "crowded.toml"))
+    config.write_text(f'snapshotter.containerd_socket = "{directory}/containerd.sock"\n')
+    with harness.start_rack([], f"--config={config}") as rack:
+        measure_containerd(harness, "rackpool", directory, rack)
+    measure_containerd(harness, "overlayfs", directory.with_name("crowded-overlayfs"), None)
