@@ -12,7 +12,6 @@
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
 #include "tools/rack/process.h"
-#include "tools/torture/control/child_process.h"
 
 namespace rackpool::torture {
 namespace {
@@ -74,9 +73,8 @@ class PauseTest : public testing::Test {
 };
 
 TEST_F(PauseTest, TortureNodeStopsAlthoughItsMainThreadCannotRun) {
-  const ChildProcess process =
-      get_or_throw(ChildProcess::spawn(make_arguments(), directory_.get_path() / "log"));
-  expect_pause_and_resume([&](int signal) { process.send_signal(signal); });
+  const ChildProcess process = get_or_throw(ChildProcess::spawn(make_arguments(), {}));
+  expect_pause_and_resume([&](int signal) { rack::signal_child(process, signal); });
 }
 
 TEST_F(PauseTest, RackProcessStopsAlthoughItsMainThreadCannotRun) {

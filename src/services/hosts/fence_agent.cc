@@ -73,11 +73,10 @@ Status FenceAgent::power_off(const std::string& host_name,
   if (::pwrite(input_file.get(), input.data(), input.size(), 0) != std::ssize(input))
     return make_system_error("cannot write the fence agent's input");
   const auto start_time = std::chrono::steady_clock::now();
-  RACKPOOL_ASSIGN(pid,
-                  mount::spawn_process(
-                      {"setpriv", "--pdeathsig=ALRM", "timeout", "--signal=KILL",
-                       std::to_string(std::chrono::duration<double>(timeout).count()), command},
-                      {.input_descriptor = input_file.get()}));
+  RACKPOOL_ASSIGN(
+      pid, spawn_process({"setpriv", "--pdeathsig=ALRM", "timeout", "--signal=KILL",
+                          std::to_string(std::chrono::duration<double>(timeout).count()), command},
+                         {.input_descriptor = input_file.get()}));
   {
     // `timeout` handles this signal as the end of its duration.
     const std::stop_callback stop(stop_token, [child = pid] { ::kill(child, SIGALRM); });

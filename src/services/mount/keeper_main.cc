@@ -66,7 +66,7 @@ int main(int argument_count, char** arguments) {
   if (::chdir("/") != 0) return 1;
   const auto status = rackpool::mount::run_mode({arguments + 1, arguments + argument_count});
   if (!status) {
-    ::dprintf(rackpool::mount::kFirstInheritedDescriptor + 1, "%s", status.error().message.c_str());
+    ::dprintf(rackpool::kFirstInheritedDescriptor + 1, "%s", status.error().message.c_str());
   }
   return status ? 0 : 1;
 }

@@ -7,7 +7,7 @@ pkg_check_modules(curl REQUIRED IMPORTED_TARGET GLOBAL libcurl)
 add_library(rackpool_registry_names STATIC base64.cc credential_helper.cc digest.cc json_document.cc
                                            keychain.cc reference.cc text.cc)
 target_link_libraries(rackpool_registry_names PUBLIC rackpool_core
-                      PRIVATE Boost::headers nlohmann_json::nlohmann_json)
+                      PRIVATE rackpool_support Boost::headers nlohmann_json::nlohmann_json)
 
 add_library(rackpool_registry STATIC authorization.cc client.cc download.cc endpoint_client.cc
                                      hasher.cc host_policy.cc http_transport.cc manifest.cc url.cc)

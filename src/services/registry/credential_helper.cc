@@ -1,18 +1,16 @@
 #include "services/registry/credential_helper.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/mman.h>
-#include <sys/wait.h>
 
 #include <array>
-#include <csignal>
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "services/registry/json_document.h"
 #include "services/registry/reference.h"
 #include "services/registry/text.h"
+#include "services/support/process.h"
 
 namespace rackpool::registry {
 namespace {
@@ -40,24 +38,6 @@ std::optional<std::string> read_until_end(const FileDescriptor& descriptor,
   return std::nullopt;
 }
 
-Result<pid_t> spawn_helper(const std::string& program, int input, int output) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO);
-  std::array<const char*, 3> arguments{program.c_str(), "get", nullptr};
-  pid_t pid = 0;
-  const int error = ::posix_spawnp(&pid, program.c_str(), &actions, nullptr,
-                                   const_cast<char**>(arguments.data()), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    return make_error(ErrorCode::io_error,
-                      concatenate("cannot run the credential helper ", quote_text(program), ": ",
-                                  std::generic_category().message(error)));
-  }
-  return pid;
-}
-
 Result<ProgramResult> run_helper_program(const std::string& program, std::string_view input,
                                          Duration timeout) {
   const FileDescriptor input_file(::memfd_create("credential-helper-input", MFD_CLOEXEC));
@@ -68,18 +48,18 @@ Result<ProgramResult> run_helper_program(const std::string& program, std::string
   }
   const FileDescriptor reader(pipe_ends[0]);
   FileDescriptor writer(pipe_ends[1]);
-  RACKPOOL_ASSIGN(pid, spawn_helper(program, input_file.get(), writer.get()));
+  auto process = ChildProcess::spawn(
+      {program, "get"}, {.input_descriptor = input_file.get(), .output_descriptor = writer.get()});
+  if (!process) {
+    return make_error(ErrorCode::io_error,
+                      "cannot run the credential helper: " + quote_text(process.error().message));
+  }
   writer = {};
 
   const auto deadline = Clock::now() + timeout;
-  const FileDescriptor process = open_process(pid);
   auto output = read_until_end(reader, deadline);
-  const bool has_finished =
-      output && (!process || wait_until_readable(process, deadline - Clock::now()));
-  if (!has_finished) ::kill(pid, SIGKILL);
-  int wait_status = 0;
-  TEMP_FAILURE_RETRY(::waitpid(pid, &wait_status, 0));
-  if (!has_finished) {
+  const auto wait_status = output ? process->try_reap(deadline - Clock::now()) : std::nullopt;
+  if (!output || !wait_status) {
     return make_error(ErrorCode::io_error,
                       concatenate("the credential helper ", quote_text(program),
                                   " exceeded its timeout or its output limit of 1 MiB"));

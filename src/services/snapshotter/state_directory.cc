@@ -102,7 +102,7 @@ Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_file
 Result<std::vector<std::uint64_t>> StateDirectory::list_data_ids() const { return list_ids(data_); }
 
 Status StateDirectory::remove_data(std::uint64_t id) const {
-  return mount::remove_container_files(get_data_path(id));
+  return remove_container_files(get_data_path(id));
 }
 
 api::DiskUsage StateDirectory::measure_data(std::uint64_t id) const {

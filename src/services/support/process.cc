@@ -2,22 +2,27 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "core/base/errors.h"
-#include "core/base/file_descriptor.h"
+#include "core/base/waiting.h"
 
-namespace rackpool::mount {
+namespace rackpool {
 
 Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                             const SpawnOptions& options) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  if (options.input_descriptor >= 0)
-    ::posix_spawn_file_actions_adddup2(&actions, options.input_descriptor, STDIN_FILENO);
+  for (int stream = STDIN_FILENO;
+       const int source :
+       {options.input_descriptor, options.output_descriptor, options.error_descriptor}) {
+    if (source >= 0) ::posix_spawn_file_actions_adddup2(&actions, source, stream);
+    ++stream;
+  }
   // The copies lie above every target number, so that no dup2 overwrites a later source.
   const int descriptor_end = kFirstInheritedDescriptor + options.descriptors.size();
   std::vector<FileDescriptor> copies;
@@ -36,11 +41,14 @@ Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
   ::posix_spawnattr_init(&attributes);
   sigset_t signals;
   ::sigemptyset(&signals);
+  if (options.blocked_signal != 0) ::sigaddset(&signals, options.blocked_signal);
   ::posix_spawnattr_setsigmask(&attributes, &signals);
   ::sigfillset(&signals);
   ::posix_spawnattr_setsigdefault(&attributes, &signals);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF |
-                                              (options.is_detached ? POSIX_SPAWN_SETSID : 0));
+  ::posix_spawnattr_setflags(&attributes,
+                             POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF |
+                                 (options.is_detached ? POSIX_SPAWN_SETSID : 0) |
+                                 (options.has_own_process_group ? POSIX_SPAWN_SETPGROUP : 0));
 
   std::vector<char*> pointers(arguments.size() + 1);
   for (std::size_t index = 0; index < arguments.size(); ++index) {
@@ -54,6 +62,42 @@ Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
   if (error == 0) return pid;
   return make_error(ErrorCode::io_error, concatenate("start ", arguments[0], ": ",
                                                      std::generic_category().message(error)));
+}
+
+Result<ChildProcess> ChildProcess::spawn(const std::vector<std::string>& arguments,
+                                         const SpawnOptions& options) {
+  return spawn_process(arguments, options).map([](pid_t pid) { return ChildProcess(pid); });
+}
+
+Result<ChildProcess> ChildProcess::fork(const std::function<void()>& run_child) {
+  const pid_t parent_pid = ::getpid();
+  const pid_t pid = ::fork();
+  if (pid < 0) return make_system_error("cannot start a process");
+  if (pid > 0) return ChildProcess(pid);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  // The child must never unwind into the parent's destructors.
+  if (::getppid() == parent_pid) [&]() noexcept { run_child(); }();
+  ::_exit(1);
+}
+
+ChildProcess::~ChildProcess() {
+  if (pid_ == 0) return;
+  ::kill(pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(::waitpid(pid_, nullptr, 0));
+}
+
+void ChildProcess::send_signal(int signal_number, int value) const {
+  RACKPOOL_ASSERT(pid_ != 0);
+  ::sigqueue(pid_, signal_number, sigval{.sival_int = value});
+}
+
+std::optional<int> ChildProcess::try_reap(Duration timeout) {
+  RACKPOOL_ASSERT(pid_ != 0);
+  if (timeout > Duration()) std::ignore = wait_until_readable(open_process(pid_), timeout);
+  int status = 0;
+  if (::waitpid(pid_, &status, WNOHANG) != pid_) return std::nullopt;
+  pid_ = 0;
+  return status;
 }
 
 Status run_process(const std::vector<std::string>& arguments, std::vector<int> descriptors) {
@@ -84,4 +128,4 @@ void close_descriptors_except(std::vector<int> kept) {
   ::closefrom(first);
 }
 
-}  // namespace rackpool::mount
+}  // namespace rackpool

@@ -4,12 +4,16 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "rackpool/result.h"
+#include "rackpool/types.h"
 
-namespace rackpool::mount {
+namespace rackpool {
 
 inline constexpr int kFirstInheritedDescriptor = 3;
 
@@ -18,13 +22,49 @@ struct SpawnOptions {
   bool is_detached = false;
   // The child has these from kFirstInheritedDescriptor on, and no others but its standard streams.
   std::vector<int> descriptors;
-  // Unless it is negative, the child's standard input.
+  // Each that is not negative replaces a standard stream of the child.
   int input_descriptor = -1;
+  int output_descriptor = -1;
+  int error_descriptor = -1;
+  // Whether the terminal's signals miss a child that is not detached.
+  bool has_own_process_group = false;
+  // Unless it is 0, the only signal that starts blocked.
+  int blocked_signal = 0;
 };
 
-// Searches $PATH for `arguments[0]`. The child starts with no signal blocked or ignored.
+// Searches $PATH for `arguments[0]`. The child starts with no signal ignored, and may outlive this
+// process.
 [[nodiscard]] Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                                           const SpawnOptions& options);
+
+// Owns a child. The destructor kills and reaps it.
+class ChildProcess {
+ public:
+  [[nodiscard]] static Result<ChildProcess> spawn(const std::vector<std::string>& arguments,
+                                                  const SpawnOptions& options);
+  // Calls `run_child` in a copy of this process, which dies with the calling thread. If the call
+  // returns, the exit code is 1.
+  [[nodiscard]] static Result<ChildProcess> fork(const std::function<void()>& run_child);
+
+  ChildProcess() = default;
+  ChildProcess(ChildProcess&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
+  ChildProcess& operator=(ChildProcess other) noexcept {
+    std::swap(pid_, other.pid_);
+    return *this;
+  }
+  ~ChildProcess();
+
+  // Whether there is a child that has not been reaped. The other methods require one.
+  explicit operator bool() const { return pid_ != 0; }
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  void send_signal(int signal_number, int value = 0) const;
+  // Reaps the child and returns its wait status, if it ends within `timeout`.
+  [[nodiscard]] std::optional<int> try_reap(Duration timeout = {});
+
+ private:
+  explicit ChildProcess(pid_t pid) : pid_(pid) {}
+  pid_t pid_ = 0;
+};
 
 // Runs a detached child to its end, and fails unless its exit code is 0.
 [[nodiscard]] Status run_process(const std::vector<std::string>& arguments,
@@ -37,4 +77,4 @@ struct SpawnOptions {
 // Redirects the standard streams to /dev/null, and closes every other descriptor but `kept`.
 void close_descriptors_except(std::vector<int> kept);
 
-}  // namespace rackpool::mount
+}  // namespace rackpool

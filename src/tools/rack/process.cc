@@ -72,6 +72,12 @@ std::vector<std::filesystem::path> list_thread_directories(pid_t pid) {
 
 }  // namespace
 
+void signal_child(const ChildProcess& child, int signal_number) {
+  if (!child) return;
+  if (signal_number == SIGSTOP) return stop_all_threads(child.get_pid());
+  child.send_signal(signal_number);
+}
+
 void stop_all_threads(pid_t pid) {
   // Stops the process even if its threads cannot be listed.
   ::kill(pid, SIGSTOP);

@@ -11,6 +11,7 @@
 #include "core/base/runtime.h"
 #include "rackpool/result.h"
 #include "services/daemon/layout.h"
+#include "services/support/process.h"
 
 namespace rackpool::rack {
 
@@ -44,6 +45,8 @@ class Process {
 // Sends SIGSTOP to each thread of process `pid`. A signal to the process wakes only one thread, and
 // until that one gets a processor, the real-time threads keep renewing the node's lease.
 void stop_all_threads(pid_t pid);
+// Sends SIGSTOP in that way, and any other signal to the process. Does nothing without a child.
+void signal_child(const ChildProcess& child, int signal_number);
 
 // Returns the holder of the lock of `layout`, for display only.
 [[nodiscard]] std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout);

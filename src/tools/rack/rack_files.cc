@@ -68,7 +68,7 @@ void detach_mount(const std::string& mount_point) {
   if (::geteuid() == 0) {
     ::umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
   } else {
-    std::ignore = mount::run_process({"fusermount3", "-uz", mount_point});
+    std::ignore = run_process({"fusermount3", "-uz", mount_point});
   }
 }
 
@@ -100,7 +100,7 @@ Status remove_process_files(const daemon::ProcessLayout& process, bool keeps_sna
     }
     std::error_code error;
     if (path == process.get_snapshots_directory() && fs::exists(path, error)) {
-      RACKPOOL_TRY(mount::remove_container_files(path));
+      RACKPOOL_TRY(remove_container_files(path));
     }
     fs::remove_all(path, error);
     if (error && error != std::errc::not_a_directory) {

@@ -1,9 +1,7 @@
 #include "tools/replay/private_rack.h"
 
 #include <fcntl.h>
-#include <sys/prctl.h>
 
-#include <csignal>
 #include <cstdlib>
 
 #include "core/base/errors.h"
@@ -12,10 +10,7 @@
 namespace rackpool::replay {
 
 PrivateRack::~PrivateRack() {
-  if (pool_process_ && pool_process_->send_signal(SIGKILL)) {
-    std::ignore =
-        pool_process_->wait_for_exit(get_system_runtime().get_time() + std::chrono::minutes(1));
-  }
+  pool_process_ = {};
   std::error_code error;
   if (!directory_.empty()) std::filesystem::remove_all(directory_, error);
 }
@@ -37,24 +32,19 @@ Status PrivateRack::create_rack(const std::filesystem::path& parent_directory,
 }
 
 Status PrivateRack::start_pool_process() {
-  const pid_t parent_pid = ::getpid();
   const std::vector<std::string> arguments{
       rack::get_sibling_program("rackpool-pool"), "--pool-file",
-      concatenate("/proc/", parent_pid, "/fd/", pool_file_.get())};
+      concatenate("/proc/", ::getpid(), "/fd/", pool_file_.get())};
   std::array<int, 2> pipe_ends{};
   if (::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error("cannot create a pipe");
   const FileDescriptor output(pipe_ends[0]);
-  const pid_t pid = ::fork();
-  if (pid == 0) {
-    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  auto process = ChildProcess::fork([&] {
     ::dup2(pipe_ends[1], STDOUT_FILENO);
-    if (::getppid() == parent_pid)
-      ::execv(arguments[0].c_str(), rack::make_argument_vector(arguments).data());
-    ::_exit(1);
-  }
+    ::execv(arguments[0].c_str(), rack::make_argument_vector(arguments).data());
+  });
   ::close(pipe_ends[1]);
-  if (pid < 0) return make_system_error("cannot start the pool process");
-  pool_process_.emplace(pid);
+  RACKPOOL_TRY(process);
+  pool_process_ = std::move(*process);
   // It prints a line once it serves.
   char first_byte = 0;
   if (::read(output.get(), &first_byte, 1) == 1) return {};

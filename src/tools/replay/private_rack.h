@@ -33,7 +33,7 @@ class PrivateRack {
   std::filesystem::path directory_;
   FileDescriptor pool_file_;
   // That of a native pool. It dies with this process.
-  std::optional<rack::Process> pool_process_;
+  ChildProcess pool_process_;
 };
 
 }  // namespace rackpool::replay

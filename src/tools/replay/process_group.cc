@@ -1,6 +1,5 @@
 #include "tools/replay/process_group.h"
 
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -45,22 +44,14 @@ ProcessGroup::~ProcessGroup() { stop_all_nodes(); }
 
 Status ProcessGroup::start_node(std::uint32_t node_index, std::size_t first_start_index) {
   reap_node(node_index);
-  const pid_t parent_pid = ::getpid();
-  const pid_t pid = ::fork();
-  if (pid < 0) return make_system_error(concatenate("cannot start node ", node_index));
-  if (pid > 0) {
-    processes_[node_index] = {pid};
-    return {};
-  }
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (::getppid() != parent_pid) ::_exit(1);
-  signal_guard_.restore_mask();
-  // The child must never unwind into the coordinator's destructors.
-  [&]() noexcept {
+  auto child = ChildProcess::fork([&] {
+    signal_guard_.restore_mask();
     const Status status = run_node_process(context_, node_index, first_start_index);
     std::cerr << concatenate("rackpool: node ", node_index, ": ", status.error().describe(), '\n');
-  }();
-  ::_exit(1);
+  });
+  RACKPOOL_TRY(child);
+  processes_[node_index] = {std::move(*child)};
+  return {};
 }
 
 void ProcessGroup::kill_node(std::uint32_t node_index) {
@@ -69,20 +60,15 @@ void ProcessGroup::kill_node(std::uint32_t node_index) {
 }
 
 void ProcessGroup::signal_node(std::uint32_t node_index, int signal_number) {
-  if (!has_process(node_index)) return;
-  if (signal_number == SIGSTOP) return rack::stop_all_threads(processes_[node_index].pid);
-  ::kill(processes_[node_index].pid, signal_number);
+  rack::signal_child(processes_[node_index].child, signal_number);
 }
 
 bool ProcessGroup::has_process(std::uint32_t node_index) const {
-  return processes_[node_index].pid != 0 && !processes_[node_index].is_killed;
+  return processes_[node_index].child && !processes_[node_index].is_killed;
 }
 
 void ProcessGroup::reap_node(std::uint32_t node_index) {
-  Process& process = processes_[node_index];
-  if (process.pid == 0 || !process.is_killed) return;
-  TEMP_FAILURE_RETRY(::waitpid(process.pid, nullptr, 0));
-  process = {};
+  if (processes_[node_index].is_killed) processes_[node_index] = {};
 }
 
 void ProcessGroup::stop_all_nodes() {
@@ -100,7 +86,7 @@ Duration ProcessGroup::get_cpu_time() const {
   for (const Process& process : processes_) {
     clockid_t clock{};
     timespec time{};
-    if (process.pid != 0 && ::clock_getcpuclockid(process.pid, &clock) == 0) {
+    if (process.child && ::clock_getcpuclockid(process.child.get_pid(), &clock) == 0) {
       ::clock_gettime(clock, &time);
     }
     total += seconds(time.tv_sec) + Duration(time.tv_nsec);
@@ -109,14 +95,18 @@ Duration ProcessGroup::get_cpu_time() const {
 }
 
 Status ProcessGroup::check_processes() {
-  int status = 0;
-  for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
-    const auto process = std::ranges::find(processes_, pid, &Process::pid);
-    if (process == processes_.end() || std::exchange(*process, {}).is_killed) continue;
+  siginfo_t any_exit{};
+  ::waitid(P_ALL, 0, &any_exit, WEXITED | WNOHANG | WNOWAIT);
+  if (any_exit.si_pid == 0) return {};
+  for (std::uint32_t index = 0; index < processes_.size(); ++index) {
+    Process& process = processes_[index];
+    const auto wait_status = process.child ? process.child.try_reap() : std::nullopt;
+    if (!wait_status || process.is_killed) continue;
+    const int status = *wait_status;
     const std::string cause = WIFSIGNALED(status) ? ::strsignal(WTERMSIG(status))
                                                   : concatenate("exit code ", WEXITSTATUS(status));
-    return make_error(ErrorCode::io_error, concatenate("node ", process - processes_.begin(),
-                                                       " ended unexpectedly: ", cause));
+    return make_error(ErrorCode::io_error,
+                      concatenate("node ", index, " ended unexpectedly: ", cause));
   }
   return {};
 }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <csignal>
 #include <vector>
 
+#include "services/support/process.h"
 #include "tools/replay/context.h"
 
 namespace rackpool::replay {
@@ -51,7 +50,7 @@ class ProcessGroup {
 
  private:
   struct Process {
-    pid_t pid = 0;
+    ChildProcess child;
     bool is_killed = false;
   };
 

@@ -1,10 +1,12 @@
 #include "tools/torture/control/supervisor.h"
 
+#include <fcntl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "tools/rack/process.h"
 
 namespace rackpool::torture {
 
@@ -31,25 +33,26 @@ std::vector<std::uint32_t> Supervisor::list_nodes() const {
   return nodes;
 }
 
-bool Supervisor::is_running(std::uint32_t node) const {
-  return slots_.at(node).process.has_value();
-}
+bool Supervisor::is_running(std::uint32_t node) const { return !!slots_.at(node).process; }
 
 bool Supervisor::has_running_node() const {
-  return std::ranges::any_of(slots_,
-                             [](const auto& entry) { return entry.second.process.has_value(); });
+  return std::ranges::any_of(slots_, [](const auto& entry) { return !!entry.second.process; });
 }
 
 Status Supervisor::start_node(std::uint32_t node) {
+  const auto log_path = get_node_history_path(history_directory_, node).replace_extension("log");
+  const FileDescriptor log(
+      ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!log) return make_system_error(concatenate("open ", log_path));
   // Unlike the program's path, this one stays valid if the program is replaced during the run.
-  RACKPOOL_ASSIGN(
-      process,
-      ChildProcess::spawn({"/proc/self/exe", "torture", "node", "--history", history_directory_,
-                           "--id", std::to_string(node)},
-                          get_node_history_path(history_directory_, node).replace_extension("log"),
-                          get_command_signal()));
+  RACKPOOL_ASSIGN(process, ChildProcess::spawn({"/proc/self/exe", "torture", "node", "--history",
+                                                history_directory_, "--id", std::to_string(node)},
+                                               {.output_descriptor = log.get(),
+                                                .error_descriptor = log.get(),
+                                                .has_own_process_group = true,
+                                                .blocked_signal = get_command_signal()}));
   Slot& slot = slots_.at(node);
-  slot.process.emplace(std::move(process));
+  slot.process = std::move(process);
   slot.is_kill_requested = slot.is_leave_requested = false;
   return {};
 }
@@ -57,20 +60,19 @@ Status Supervisor::start_node(std::uint32_t node) {
 void Supervisor::send_signal(std::uint32_t node, int signal) {
   Slot& slot = slots_.at(node);
   if (signal == SIGKILL) slot.is_kill_requested = true;
-  if (slot.process) slot.process->send_signal(signal);
+  rack::signal_child(slot.process, signal);
 }
 
 void Supervisor::send_command(std::uint32_t node, NodeCommand command) {
   Slot& slot = slots_.at(node);
   if (command == NodeCommand::leave) slot.is_leave_requested = true;
-  if (slot.process) slot.process->send_signal(get_command_signal(), static_cast<int>(command));
+  if (slot.process) slot.process.send_signal(get_command_signal(), static_cast<int>(command));
 }
 
 void Supervisor::reap_node(std::uint32_t node) {
   Slot& slot = slots_.at(node);
-  const std::optional<int> status = slot.process ? slot.process->try_reap() : std::nullopt;
+  const std::optional<int> status = slot.process ? slot.process.try_reap() : std::nullopt;
   if (!status) return;
-  slot.process.reset();
   const bool is_requested = WIFSIGNALED(*status)
                                 ? slot.is_kill_requested && WTERMSIG(*status) == SIGKILL
                                 : slot.is_leave_requested && WEXITSTATUS(*status) == 0;

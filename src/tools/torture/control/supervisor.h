@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "tools/torture/control/child_process.h"
+#include "services/support/process.h"
 #include "tools/torture/history/history_file.h"
 #include "tools/torture/load/node_process.h"
 
@@ -39,7 +39,7 @@ class Supervisor {
 
   struct Slot {
     HistoryWriter history;
-    std::optional<ChildProcess> process;
+    ChildProcess process;
     bool is_kill_requested = false;
     bool is_leave_requested = false;
   };
