@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "core/base/errors.h"
-#include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/pool_file/progress_witness.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
 #include "rackpool/pool.h"
@@ -41,7 +41,11 @@ struct Template {
                                                      .tick_interval = 200us}));
     write_objects();
     bytes = concatenate(std::ifstream(directory / "pool").rdbuf());
-    const PoolFileLayout layout(PoolFile::open(directory / "pool")->get_geometry());
+    const Geometry geometry = PoolFile::open(directory / "pool")->get_geometry();
+    const PoolFileLayout layout(geometry);
+    progress_offset = layout.get_position(PoolProgress::get_offset(geometry));
+    // The checksum in the use mark would refuse all damage to the control words.
+    std::memset(&bytes[kBootIdOffset], 0, kLineBytes);
     const auto add_words = [&](std::size_t first, std::size_t end) {
       for (std::size_t offset = first; offset < end; offset += kWordBytes) {
         all_words.push_back(offset);
@@ -67,10 +71,10 @@ struct Template {
     }
   }
 
-  const std::filesystem::path directory =
-      std::filesystem::temp_directory_path() / concatenate("pool-fuzzer-", getpid());
+  const std::filesystem::path directory = concatenate("/dev/shm/pool-fuzzer-", getpid());
   std::string bytes;
   // Offsets in `bytes`.
+  std::size_t progress_offset = 0;
   std::vector<std::size_t> all_words;
   std::vector<std::size_t> control_words;
 };
@@ -101,6 +105,11 @@ std::string damage_bytes(const Template& pool, Bytes input) {
     if (kind == Damage::overwrite) word = damage.operand;
     std::memcpy(get_word(damage.word_index), &word, sizeof word);
   }
+  // A file whose change count is below that of the previous input would be refused as stale.
+  static std::uint64_t change_count = 0;
+  change_count += std::uint64_t{1} << 32;
+  std::memcpy(&bytes[pool.progress_offset + offsetof(PoolProgress, change_count)], &change_count,
+              sizeof change_count);
   return bytes;
 }
 
