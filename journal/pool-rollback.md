@@ -37,7 +37,8 @@ block every join.
 
 The mark holds a checksum of all words before the segments, in the header and in the trailer. A copy that begins on a
 stopped file and ends on a running one is thus refused. The segments are left out, because they are 250 times larger and
-their objects have checksums of their own.
+their objects have checksums of their own. At first every open verified it, and `StrayStoreTest` showed that one stray store
+after the last leave then took the whole pool out of service. It is now verified only after a reboot, a copy or a move.
 
 ## A new /dev/shm in the same boot
 

@@ -119,7 +119,7 @@ class PoolFile {
   // The checks of `open` that `open_unverified` omits. Their cost is constant.
   [[nodiscard]] Status verify_state() const;
   // Fails with `corrupt` if the words before the segments differ from those that
-  // `mark_synchronised` saw. It reads all of them, unless the file is in use.
+  // `mark_synchronised` saw. It reads them only after a restart of the machine, a copy or a move.
   [[nodiscard]] Status verify_checksum() const;
   // Whether `verify_state` fails only because version 0.1.0 did not mark the file when its last
   // node left. The machine may have lost power before it wrote the file, which may thus be torn.

@@ -80,6 +80,12 @@ Status create_volatile_directory() {
                     concatenate(directory, " belongs to user ", status.st_uid));
 }
 
+fs::path read_pool_path(const fs::path& volatile_witness) {
+  std::string pool_path;
+  std::getline(std::ifstream(volatile_witness).seekg(sizeof(WitnessRecord)), pool_path, '\0');
+  return pool_path;
+}
+
 // Removes the witnesses that are unused and whose pool file has been deleted. The delay covers a
 // file that is being replaced.
 void remove_obsolete_witnesses(const fs::path& directory) {
@@ -87,10 +93,8 @@ void remove_obsolete_witnesses(const fs::path& directory) {
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
     if (entry.last_write_time(error) > fs::file_time_type::clock::now() - kMinAge) continue;
-    std::string pool_path;
-    std::getline(std::ifstream(entry.path()).seekg(sizeof(WitnessRecord)), pool_path, '\0');
     const FileDescriptor witness(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
-    if (!fs::exists(pool_path, error) && flock(witness.get(), LOCK_EX | LOCK_NB) == 0)
+    if (!fs::exists(read_pool_path(entry), error) && flock(witness.get(), LOCK_EX | LOCK_NB) == 0)
       fs::remove(entry, error);
   }
 }
@@ -138,6 +142,10 @@ Result<bool> ProgressWitness::is_volatile_witness_lost(const PoolFile& file) {
   const std::uint64_t name = read_progress(file).name;
   RACKPOOL_ASSIGN(count, read_witnessed_count(get_volatile_path(name), name));
   return name != 0 && !count;
+}
+
+bool ProgressWitness::is_witnessed_path(const PoolFile& file) {
+  return read_pool_path(get_volatile_path(read_progress(file).name)) == get_real_path(file);
 }
 
 bool ProgressWitness::is_unchanged_since_persisted(const PoolFile& file) {

@@ -32,6 +32,8 @@ class ProgressWitness {
   [[nodiscard]] static Status verify_progress(const PoolFile& file);
   // Whether `file` has been used, but not with this /dev/shm.
   [[nodiscard]] static Result<bool> is_volatile_witness_lost(const PoolFile& file);
+  // Whether the volatile witness exists, and its latest writer used the path of `file`.
+  [[nodiscard]] static bool is_witnessed_path(const PoolFile& file);
   // Whether the counter equals the durable witness.
   [[nodiscard]] static bool is_unchanged_since_persisted(const PoolFile& file);
   // Makes `is_volatile_witness_lost` false.
