@@ -8,7 +8,7 @@ import grpc
 import pytest
 
 from container_fixtures import (  # noqa: F401
-    LIBC, create_registry, push_shell_image, requires_containers, run_in_layer_namespace)
+    LIBC, create_registry, push_shell_image, requires_containers, run_in_layer_namespace, run_shell)
 from rack_driver import EXIT_CORRUPT
 from test_layer_mounts import mount_snapshot, unpack_image
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
@@ -22,8 +22,8 @@ MISMATCH = "do not match the image's manifest"
 @pytest.fixture(name="images")
 def push_tenant_images(registry):
     """The tenants a and b have one common layer, and one private layer each."""
-    return {tenant: push_shell_image(registry, {f"secret-of-{tenant}": b"x"}, name=tenant)
-            for tenant in "ab"}
+    return {tenant: push_shell_image(registry, {f"secret-of-{tenant}": tenant.encode()},
+                                     name=tenant) for tenant in "ab"}
 
 
 def replace_tree_table(rack):
@@ -66,14 +66,17 @@ def test_mount_of_another_layer_is_refused(make_rack, images):
     assert_only_tenant_a_is_refused(rack, images)
 
 
-def test_record_with_the_number_of_another_layer_is_refused(make_rack, images):
+def test_record_with_the_number_of_another_layer_is_not_trusted(make_rack, images):
     rack = make_rack(nodes=1)
     roots = [rack.mount_image(images[tenant], tenant=tenant) for tenant in "ab"]
     own, other = (rack.directory / "nodes/0/mount/trees" / root.name / "layers" for root in roots)
     rack.inject_fault("kill", 0)
     own.write_text(other.read_text().split()[0] + " " + own.read_text().split(maxsplit=1)[1])
     rack.inject_fault("restart", 0)
-    assert_only_tenant_a_is_refused(rack, images)
+    for tenant, root in zip("ab", roots):
+        assert rack.mount_image(images[tenant], tenant=tenant) == root
+        assert [path.read_text() for path in root.glob("secret-*")] == [tenant]
+        assert run_shell(rack, images[tenant], "cat /secret-*", tenant=tenant) == tenant
 
 
 @pytest.mark.parametrize("defect", ["table", "layer mount", "host mount"])

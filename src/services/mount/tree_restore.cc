@@ -47,6 +47,23 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
   return {};
 }
 
+// If records give one number to different layers, none of them can be trusted to be the mounted
+// one.
+void discard_ambiguous_numbers(RestoredTrees& restored) {
+  std::map<std::uint64_t, std::set<image::Digest>> identities;
+  for (const Tree& tree : restored.numbered_trees) {
+    for (const std::uint32_t index : tree.chain.get_tree().list_mounted_layers()) {
+      identities[tree.layer_numbers[index]].insert(
+          tree.chain.get_tree().layers[index].get_identity());
+    }
+  }
+  for (Tree& tree : std::exchange(restored.numbered_trees, {})) {
+    const bool is_ambiguous = std::ranges::any_of(
+        tree.layer_numbers, [&](std::uint64_t number) { return identities[number].size() > 1; });
+    (is_ambiguous ? restored.unnumbered_trees : restored.numbered_trees).push_back(std::move(tree));
+  }
+}
+
 }  // namespace
 
 RestoredTrees restore_trees(image::Store& store,
@@ -58,6 +75,7 @@ RestoredTrees restore_trees(image::Store& store,
       TreeRecord(path).remove();
     }
   }
+  discard_ambiguous_numbers(restored);
   return restored;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/errors.h"
+
 namespace rackpool::mount {
 
 const LayerUser* ServedLayer::find_user(std::uint64_t tree_number) const {
@@ -22,6 +24,8 @@ void ServedLayers::add_tree(const std::shared_ptr<const Tree>& tree) {
           std::make_shared<std::vector<std::atomic<bool>>>(files.layers[index].get_files().size());
     }
     layer.users.push_back({tree, index});
+    // Any user may answer another's reads.
+    RACKPOOL_ASSERT(layer.get_tree().get_identity() == files.layers[index].get_identity());
     current = std::make_shared<const ServedLayer>(std::move(layer));
     numbers_[files.layers[index].get_identity()] = number;
   }
