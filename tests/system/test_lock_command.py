@@ -2,8 +2,10 @@
 
 import os
 import signal
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -155,3 +157,25 @@ def test_nested_locks_run_threads_and_subprocesses(rack, monkeypatch):
               "print(sum(futures.ThreadPoolExecutor(8).map(subprocess.call, ['false'] * 200)))")
     inner = rack.build_command("lock", "inner", "--", "/usr/bin/python3", "-c", script)
     assert rack.run_command("lock", "outer", "--", *inner).stdout == b"200\n"
+
+
+def encode_request(**fields):
+    """Returns a frame with a CBOR map of short strings and small integers."""
+    def encode_item(item):
+        return bytes([item]) if isinstance(item, int) else bytes([0x60 + len(item)]) + item.encode()
+
+    body = bytes([0xa0 + len(fields)]) + b"".join(
+        encode_item(name) + encode_item(value) for name, value in fields.items())
+    return len(body).to_bytes(4, "little") + body
+
+
+def test_a_client_that_reads_no_reply_loses_its_lock(rack):
+    with socket.socket(socket.AF_UNIX) as client:
+        client.connect(str(rack.directory / "nodes/0/control.sock"))
+        client.sendall(encode_request(operation="lock", tenant="default", key="name", timeout_ns=0))
+        while b"fencing_token" not in (client.recv(4096) or pytest.fail("the node sent no grant")):
+            pass
+        client.settimeout(1)
+        with suppress(TimeoutError):
+            client.sendall(encode_request(operation="extend") * 100_000)
+        rack.run_command("lock", "name", "--", "true", node=1, timeout="30s")

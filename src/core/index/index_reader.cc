@@ -10,9 +10,6 @@
 namespace rackpool {
 namespace {
 
-// Where round trips cost nothing, a batch is split into groups whose scratch fits the processor's
-// first-level cache.
-constexpr std::size_t kDirectGroupSize = 64;
 // In a smaller batch, one more dependent miss costs more than loading every second bucket.
 constexpr std::size_t kMinDeferringBatchSize = 16;
 
@@ -52,8 +49,7 @@ IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, b
 
 // Reserved memory costs nothing until it is used.
 void IndexReader::grow_scratch(std::size_t lookup_count) {
-  const std::size_t max_count = port_.is_direct() ? kDirectGroupSize : kMaxBatchSize;
-  const std::size_t count = std::bit_ceil(std::min(lookup_count, max_count));
+  const std::size_t count = std::bit_ceil(std::min(lookup_count, kMaxBatchSize));
   if (count <= reserved_count_) return;
   hashes_.resize(count);
   lines_.resize(2 * count);
@@ -362,8 +358,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 }
 
 void IndexReader::look_up_groups(const Batch& batch) {
-  const std::size_t group_size =
-      std::min(reserved_count_, port_.is_direct() ? kDirectGroupSize : kMaxBatchSize);
+  const std::size_t group_size = std::min(reserved_count_, get_group_size());
   for (std::size_t first = 0; first < batch.lookups.size(); first += group_size) {
     const std::size_t count = std::min(group_size, batch.lookups.size() - first);
     Batch group = batch;

@@ -45,11 +45,16 @@ class IndexReader {
  public:
   // A batch of up to this many lookups takes two round trips, or three with large values.
   static constexpr std::size_t kMaxBatchSize = 1024;
+  // On a direct port, a batch is split into groups whose scratch fits the first-level cache.
+  static constexpr std::size_t kDirectGroupSize = 64;
 
   // Unless `trusts_stamps`, every read invalidates.
   IndexReader(Port& port, const Layout& layout, StampTable& stamps, bool trusts_stamps,
               const DamageReporter& damage);
 
+  [[nodiscard]] std::size_t get_group_size() const {
+    return port_.is_direct() ? kDirectGroupSize : kMaxBatchSize;
+  }
   // Both are called outside the read section, so that nothing inside it allocates or calls a
   // handler: the first before up to `lookup_count` lookups, and the second after them.
   void reserve_scratch(std::size_t lookup_count) {

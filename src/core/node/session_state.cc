@@ -18,7 +18,7 @@ SessionState::~SessionState() { RACKPOOL_ASSERT(!sections_.is_open()); }
 
 void SessionState::begin_read() {
   member_->port.register_thread();
-  reader_.reserve_scratch(IndexReader::kMaxBatchSize);
+  reader_.reserve_scratch(reader_.get_group_size());
   sections_.enter();
 }
 
