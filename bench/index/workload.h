@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "core/base/hash.h"
+#include "tools/load/zipf.h"
 #include "tools/replay/shared_array.h"
-#include "tools/replay/zipf.h"
 
 namespace rackpool::bench {
 
@@ -73,7 +73,7 @@ template <std::size_t kSize>
 struct SizedName {
   std::array<std::uint64_t, kSize / 8> words{};
 
-  void set_rank(std::uint64_t rank) { words.back() = (rank + 1) * replay::kGoldenRatio; }
+  void set_rank(std::uint64_t rank) { words.back() = (rank + 1) * rackpool::kGoldenRatio; }
   [[nodiscard]] std::uint64_t get_id() const { return words.back(); }
   friend bool operator==(const SizedName&, const SizedName&) = default;
 };
@@ -139,22 +139,22 @@ template <typename Name, typename Value, typename Client>
 void run_phase(Client& client, const Scenario& scenario, const Phase& phase, PhaseState& state,
                std::uint64_t seed, Clock::time_point start_time) {
   const std::uint64_t key_count = phase.key_count != 0 ? phase.key_count : scenario.key_count;
-  const replay::ZipfSampler sampler(key_count, phase.zipf);
-  replay::Random random(seed);
+  const rackpool::ZipfSampler sampler(key_count, phase.zipf);
+  rackpool::Random random(seed);
   if constexpr (requires { client.is_atomic; }) client.is_atomic = phase.is_atomic;
   std::vector<Name> names(phase.batch_size);
   std::vector<Value> values(phase.batch_size);
   std::uint64_t wrong_count = 0;
   const auto choose_keys = [&](std::size_t count, std::uint64_t first_rank) {
     for (Name& name : std::span(names).first(count)) {
-      name.set_rank(first_rank + (phase.zipf == 0 ? (random.get_bits() >> 32) * key_count >> 32
+      name.set_rank(first_rank + (phase.zipf == 0 ? (random.draw_bits() >> 32) * key_count >> 32
                                                   : sampler.sample_rank(random)));
     }
     return std::span<const Name>(names).first(count);
   };
   const auto update_keys = [&](std::size_t count) {
     const std::span batch = choose_keys(count, 0);
-    const std::uint64_t write_id = random.get_bits();
+    const std::uint64_t write_id = random.draw_bits();
     for (std::size_t index = 0; index < count; ++index) {
       values[index].fill_words(batch[index].get_id(), write_id + index);
     }

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "benchmark.h"
-#include "tools/replay/zipf.h"
+#include "tools/load/zipf.h"
 
 namespace rackpool::bench {
 namespace {
@@ -34,8 +34,8 @@ class EvictionRun {
 
   double measure_skewed_popularity() {
     constexpr int kReadCount = 150;
-    const replay::ZipfSampler sampler(64, 0.99);
-    replay::Random random(1);
+    const rackpool::ZipfSampler sampler(64, 0.99);
+    rackpool::Random random(1);
     double total_percent = 0;
     for (int index = 0; index < 2 * kReadCount; ++index) {
       const double percent = read_layer(sampler.sample_rank(random), 1.0 / 16);

@@ -11,7 +11,7 @@
 namespace rackpool::bench {
 
 void check_layer_bytes(std::uint64_t seed, std::uint64_t offset, Bytes bytes) {
-  if (replay::matches_layer_bytes(seed, offset, bytes)) return;
+  if (rackpool::matches_pattern(seed, offset, bytes)) return;
   throw std::runtime_error(concatenate("layer ", seed, " has wrong bytes at offset ", offset));
 }
 
@@ -25,7 +25,7 @@ SingleNodeRack::SingleNodeRack(const PoolOptions& options, const Tuning& tuning)
 PageReader SingleNodeRack::open_layer(std::uint64_t seed, bool is_modelled) {
   const auto load_range = [this, seed, is_modelled](std::uint64_t offset, MutableBytes output) {
     const TimePoint end_time = registry_.request_registry_bytes(output.size());
-    replay::generate_layer_bytes(seed, offset, output);
+    rackpool::generate_pattern(seed, offset, output);
     if (is_modelled) std::this_thread::sleep_until(end_time);
     return Status();
   };

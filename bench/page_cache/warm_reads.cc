@@ -7,8 +7,8 @@
 #include "core/base/cores.h"
 #include "core/base/errors.h"
 #include "core/base/hash.h"
+#include "tools/load/zipf.h"
 #include "tools/replay/memcpy_peer.h"
-#include "tools/replay/zipf.h"
 
 namespace rackpool::bench {
 namespace {
@@ -43,10 +43,10 @@ double measure_sequential_reads(std::uint64_t layer_bytes, const ReadFunction& r
 // Returns the microseconds for one small read at a random, unaligned offset.
 double measure_random_reads(std::uint64_t layer_bytes, const ReadFunction& read) {
   constexpr int kReadCount = 10000;
-  replay::Random random(1);
+  rackpool::Random random(1);
   return 1e6 / kReadCount * measure_seconds([&] {
            for (int index = 0; index < kReadCount; ++index) {
-             read(random.get_integer(0, layer_bytes - kSmallReadBytes), kSmallReadBytes);
+             read(random.draw_between(0, layer_bytes - kSmallReadBytes), kSmallReadBytes);
            }
          });
 }

@@ -9,7 +9,7 @@
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
 #include "support/get_or_throw.h"
-#include "tools/replay/zipf.h"
+#include "tools/load/zipf.h"
 
 namespace rackpool::bench {
 namespace {
@@ -24,7 +24,7 @@ Key make_key(const std::uint64_t& rank) {
 
 // Every word depends on the key and on the write, so a torn or foreign value is detected.
 std::uint64_t get_value_word(std::uint64_t rank, std::uint64_t write_id, std::size_t index) {
-  return (write_id + index) ^ (index % 2 * (rank + 1) * replay::kGoldenRatio);
+  return (write_id + index) ^ (index % 2 * (rank + 1) * rackpool::kGoldenRatio);
 }
 
 class LoadNode {
@@ -78,7 +78,7 @@ class LoadNode {
   }
 
   std::uint64_t sample_rank() {
-    return keys_.zipf == 0 ? (random_.get_bits() >> 32) * keys_.key_count >> 32
+    return keys_.zipf == 0 ? (random_.draw_bits() >> 32) * keys_.key_count >> 32
                            : sampler_.sample_rank(random_);
   }
 
@@ -89,7 +89,7 @@ class LoadNode {
 
   bool put_value(std::uint64_t rank) {
     const std::span value = get_buffer(0);
-    const std::uint64_t write_id = random_.get_bits();
+    const std::uint64_t write_id = random_.draw_bits();
     for (std::size_t index = 0; index < value.size(); ++index) {
       value[index] = get_value_word(rank, write_id, index);
     }
@@ -140,8 +140,8 @@ class LoadNode {
   const KeySet keys_;
   NodeChannel& channel_;
   Session session_;
-  const replay::ZipfSampler sampler_;
-  replay::Random random_;
+  const rackpool::ZipfSampler sampler_;
+  rackpool::Random random_;
   std::vector<std::uint64_t> words_;
   std::array<Lookup, kBatchSize> lookups_;
 };

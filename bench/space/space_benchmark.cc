@@ -41,7 +41,7 @@ class SpaceBenchmark {
   Status fill_pool(Session& session, const Step& step) {
     for (std::uint64_t rank = next_rank_;; rank = ++next_rank_) {
       const MutableBytes value(buffer_.data(),
-                               random_.get_integer(step.min_value_bytes, step.max_value_bytes));
+                               random_.draw_between(step.min_value_bytes, step.max_value_bytes));
       generate_value(rank, {}, value);
       const Result<Version> version = session.put(make_key(tenant_, rank), value);
       if (has_error(version, ErrorCode::full)) return {};
@@ -66,7 +66,7 @@ class SpaceBenchmark {
   Status erase_half(Session& session) {
     std::vector<std::uint64_t> kept_ranks;
     for (const std::uint64_t& rank : ranks_) {
-      if (random_.get_integer(0, 1) == 0) {
+      if (random_.draw_between(0, 1) == 0) {
         kept_ranks.push_back(rank);
       } else {
         RACKPOOL_TRY(session.erase(make_key(tenant_, rank)));

@@ -9,8 +9,8 @@
 
 #include "core/base/errors.h"
 #include "rackpool/node.h"
-#include "tools/replay/content.h"
-#include "tools/replay/zipf.h"
+#include "tools/load/content.h"
+#include "tools/load/zipf.h"
 
 namespace rackpool::replay {
 namespace {
@@ -40,8 +40,8 @@ Key make_key(const std::uint64_t& rank) {
 
 Status update_key(Session& session, std::uint64_t rank, Random& random) {
   ValueBuffer buffer;
-  const auto value = std::span(buffer).first(random.get_integer(kMinValueBytes, kMaxValueBytes));
-  generate_value(mix_bits(rank), {.sequence = static_cast<std::uint32_t>(random.get_bits())},
+  const auto value = std::span(buffer).first(random.draw_between(kMinValueBytes, kMaxValueBytes));
+  generate_value(mix_bits(rank), {.sequence = static_cast<std::uint32_t>(random.draw_bits())},
                  value);
   RACKPOOL_TRY(session.put(make_key(rank), value));
   return {};

@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "promises/rack_test.h"
-#include "tools/torture/load/random.h"
+#include "tools/load/random.h"
 
 namespace rackpool::promises {
 namespace {
@@ -170,7 +170,7 @@ TEST_P(ReclamationTest, RaceOfReplaceAndEraseFreesEachBlockOnce) {
   start_small_rack(3);
   for (std::uint32_t i = 0; i < 3; ++i) {
     get_node(i).start_function([](NodeContext& context) {
-      torture::Random random;
+      rackpool::Random random;
       for (const auto end = Clock::now() + 1s; Clock::now() < end;) {
         std::ignore = random.draw_one_in(2) ? put_value(*context.session, 0, 1, 4000).has_value()
                                             : erase_value(*context.session, 0).has_value();

@@ -1,4 +1,4 @@
-#include "tools/replay/content.h"
+#include "tools/load/content.h"
 
 #include <gtest/gtest.h>
 #include <zstd.h>
@@ -6,8 +6,8 @@
 #include <cmath>
 #include <vector>
 
+#include "tools/load/zipf.h"
 #include "tools/replay/latency_histogram.h"
-#include "tools/replay/zipf.h"
 
 namespace rackpool::replay {
 namespace {
@@ -15,32 +15,32 @@ namespace {
 TEST(LayerContentTest, UnalignedRangesAgreeWithTheWholeLayer) {
   constexpr std::uint64_t kBase = std::uint64_t{1} << 32;
   std::vector<std::byte> whole(20000);
-  generate_layer_bytes(7, kBase, whole);
+  generate_pattern(7, kBase, whole);
   Random random(1);
   for (int trial = 0; trial < 500; ++trial) {
-    const std::uint32_t offset = random.get_integer(0, 10000);
-    std::vector<std::byte> part(random.get_integer(8, 9000));
-    generate_layer_bytes(7, kBase + offset, part);
+    const std::uint32_t offset = random.draw_between(0, 10000);
+    std::vector<std::byte> part(random.draw_between(8, 9000));
+    generate_pattern(7, kBase + offset, part);
     EXPECT_TRUE(std::ranges::equal(part, std::span(whole).subspan(offset, part.size())));
-    EXPECT_TRUE(matches_layer_bytes(7, kBase + offset, part));
-    EXPECT_FALSE(matches_layer_bytes(8, kBase + offset, part));
-    EXPECT_FALSE(matches_layer_bytes(7, offset, part));
+    EXPECT_TRUE(matches_pattern(7, kBase + offset, part));
+    EXPECT_FALSE(matches_pattern(8, kBase + offset, part));
+    EXPECT_FALSE(matches_pattern(7, offset, part));
   }
 }
 
 TEST(LayerContentTest, EveryChangedByteIsDetected) {
   std::vector<std::byte> bytes(4500);
-  generate_layer_bytes(7, 37, bytes);
+  generate_pattern(7, 37, bytes);
   for (std::byte& byte : bytes) {
     byte ^= std::byte{0x80};
-    EXPECT_FALSE(matches_layer_bytes(7, 37, bytes));
+    EXPECT_FALSE(matches_pattern(7, 37, bytes));
     byte ^= std::byte{0x80};
   }
 }
 
 TEST(LayerContentTest, IsIncompressible) {
   std::vector<std::byte> bytes(4 << 20);
-  generate_layer_bytes(0, 0, bytes);
+  generate_pattern(0, 0, bytes);
   std::vector<std::byte> compressed(ZSTD_compressBound(bytes.size()));
   EXPECT_GE(ZSTD_compress(compressed.data(), compressed.size(), bytes.data(), bytes.size(), 15),
             bytes.size());

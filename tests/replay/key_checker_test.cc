@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "tools/replay/zipf.h"
+#include "tools/load/zipf.h"
 
 namespace rackpool::replay {
 namespace {
@@ -90,7 +90,7 @@ TEST_F(KeyCheckerTest, AcceptsEveryHistoryOfALinearizableRegister) {
   const auto run_operations = [&](std::uint16_t writer) {
     Random random(writer);
     for (int index = 0; index < 50000; ++index) {
-      const std::uint32_t choice = random.get_integer(0, 9);
+      const std::uint32_t choice = random.draw_between(0, 9);
       const std::uint32_t number = choice < 3    ? checker_.begin_update(0)
                                    : choice == 3 ? checker_.begin_erase(0)
                                                  : checker_.begin_lookup(0);

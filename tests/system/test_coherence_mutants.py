@@ -1,4 +1,4 @@
-"""A build that omits an invalidation or the barrier fails `torture` and `replay`."""
+"""A build that omits an invalidation, the barrier or a count fails `torture` and `replay`."""
 
 import json
 import os
@@ -29,6 +29,15 @@ def test_torture_reports_checksum_mismatches(tmp_path, mutant, transport):
         "--segment-size=256KiB", "--history=history")
     assert exit_code == EXIT_OTHER
     assert report["checks"]["checksum_mismatch"]["violation_count"] > 0
+
+
+def test_torture_reports_a_batch_that_sees_half_of_a_move(tmp_path):
+    exit_code, report = run_mutant(
+        tmp_path, "skip_overwrite_count", "torture", "--nodes=4", "--faults=none", "--duration=8s",
+        "--operations-per-s=100000", "--keys=64", "--pool-size=16MiB", "--segment-size=256KiB",
+        "--history=history")
+    assert exit_code == EXIT_OTHER
+    assert report["checks"]["atomicity"]["violation_count"] > 0
 
 
 @pytest.mark.parametrize("mutant", ["none", *MUTANTS])

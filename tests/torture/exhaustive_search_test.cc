@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "tools/load/random.h"
 #include "tools/torture/checks/register_checker.h"
-#include "tools/torture/load/random.h"
 
 namespace rackpool::torture {
 namespace {

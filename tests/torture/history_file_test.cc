@@ -4,8 +4,8 @@
 #include <fstream>
 
 #include "support/temporary_directory.h"
+#include "tools/load/random.h"
 #include "tools/torture/history/history_merger.h"
-#include "tools/torture/load/random.h"
 
 namespace rackpool::torture {
 namespace {

@@ -5,10 +5,10 @@
 
 #include "core/base/checked_optional.h"
 #include "rackpool/node.h"
+#include "tools/load/zipf.h"
 #include "tools/replay/memcpy_peer.h"
 #include "tools/replay/replay.h"
 #include "tools/replay/shared_state.h"
-#include "tools/replay/zipf.h"
 
 namespace rackpool::replay {
 

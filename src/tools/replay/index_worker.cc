@@ -13,8 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A step issues about this many operations, in the proportions of their rates, so that overload
-// reduces all three kinds alike.
 constexpr double kStepOperationCount = 512;
 constexpr std::size_t kMaxBatchBytes = std::size_t{512} << 10;
 // A busy thread yields this often, outside any read section. The scheduler then seldom preempts
@@ -27,13 +25,6 @@ void lower_thread_priority() {
   const sched_param parameters{};
   ::sched_setscheduler(0, SCHED_BATCH, &parameters);
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + 5);
-}
-
-// Returns the integer part of `due_count` and leaves the fraction.
-std::size_t take_due_count(double& due_count) {
-  const auto count = static_cast<std::size_t>(due_count);
-  due_count -= count;
-  return count;
 }
 
 std::size_t get_buffer_stride(const Tenant& tenant) {
@@ -64,11 +55,14 @@ IndexWorker::IndexWorker(Context& context, Node& node, std::uint32_t thread_inde
     if (!load.includes_node(node_index_)) continue;
     const Tenant& tenant = workload.tenants[load.tenant_index];
     Random random(mix_bits(load.seed) + mix_bits(load_index << 16 | writer_) + record_.sequence);
-    const auto get_fraction = [&] { return random.get_bits() * 0x1p-64; };
+    const auto get_fraction = [&] { return random.draw_bits() * 0x1p-64; };
+    const double count = load.get_node_count() * context.get_writer_count(node_index_);
+    const RateSchedule schedule{
+        {load.lookups_per_s / count, load.updates_per_s / count, load.erases_per_s / count},
+        to_seconds(load.time),
+        {get_fraction(), get_fraction(), get_fraction()}};
     shares_.push_back({load, context.samplers[load_index], tenant,
-                       state_.key_checkers[load.tenant_index], Random(random.get_bits()),
-                       1.0 / (load.get_node_count() * context.get_writer_count(node_index_)),
-                       to_seconds(load.time), get_fraction(), get_fraction(), get_fraction()});
+                       state_.key_checkers[load.tenant_index], random, schedule});
     const std::size_t stride = get_buffer_stride(tenant);
     buffer_bytes =
         std::max({buffer_bytes, stride, std::min(stride * kMaxBatchSize, kMaxBatchBytes)});
@@ -138,29 +132,17 @@ void IndexWorker::run_loads() {
 bool IndexWorker::run_step(LoadShare& share, double due_seconds) {
   const IndexLoad& load = share.load;
   const TimePoint available_since = state_.nodes[node_index_].available_since;
-  share.cursor_seconds =
-      std::max(share.cursor_seconds, to_seconds(available_since - state_.get_origin()));
-  const double backlog_seconds =
-      std::min(due_seconds, to_seconds(load.end_time)) - share.cursor_seconds;
-  const double rate =
-      (load.lookups_per_s + load.updates_per_s + load.erases_per_s) * share.fraction;
-  if (backlog_seconds <= 0 || rate == 0) return false;
+  share.schedule.drop_until(to_seconds(available_since - state_.get_origin()));
   // Large values make short steps, so that a step takes about the same time.
   const double operation_count =
       std::max(1.0, kStepOperationCount / (1 + load.max_value_bytes / 2048.0));
-  const double step_seconds = std::min(backlog_seconds, operation_count / rate);
-  share.cursor_seconds += step_seconds;
-  share.due_lookups += load.lookups_per_s * share.fraction * step_seconds;
-  share.due_updates += load.updates_per_s * share.fraction * step_seconds;
-  share.due_erases += load.erases_per_s * share.fraction * step_seconds;
-  const std::size_t lookup_count = take_due_count(share.due_lookups);
-  const std::size_t update_count = take_due_count(share.due_updates);
-  const std::size_t erase_count = take_due_count(share.due_erases);
+  const auto [lookup_count, update_count, erase_count, has_backlog] =
+      share.schedule.take_step(std::min(due_seconds, to_seconds(load.end_time)), operation_count);
 
   const std::size_t batch_size =
       std::clamp<std::size_t>(kMaxBatchBytes / get_buffer_stride(share.tenant), 1, kMaxBatchSize);
   // One operation of each kind is timed, at a random position.
-  const std::uint64_t timed_position = share.random.get_bits() >> 32;
+  const std::uint64_t timed_position = share.random.draw_bits() >> 32;
   for (std::size_t index = 0; index < lookup_count; index += batch_size) {
     const bool is_timed = (timed_position * lookup_count >> 32) - index < batch_size;
     if (!run_lookup_batch(share, std::min(batch_size, lookup_count - index), is_timed)) return true;
@@ -182,7 +164,7 @@ bool IndexWorker::run_step(LoadShare& share, double due_seconds) {
   for (std::size_t index = 0; index < erase_count; ++index) {
     if (!erase_key(share, share.sampler.sample_rank(share.random))) return true;
   }
-  return step_seconds < backlog_seconds;
+  return has_backlog;
 }
 
 // Returns false if the node is fenced.
@@ -235,8 +217,8 @@ Status IndexWorker::update_key(LoadShare& share, std::uint64_t rank, bool is_tim
   if (session == nullptr) return make_error(ErrorCode::fenced);
   const std::uint32_t ticket = share.checker.begin_update(rank);
   const WriteId write_id{writer_, ticket != 0 ? ticket : ++record_.sequence};
-  const MutableBytes value(buffer_.data(), share.random.get_integer(share.load.min_value_bytes,
-                                                                    share.load.max_value_bytes));
+  const MutableBytes value(buffer_.data(), share.random.draw_between(share.load.min_value_bytes,
+                                                                     share.load.max_value_bytes));
   generate_value(share.checker.get_key_hash(rank), write_id, value);
   const TimePoint begin_time = is_timed ? Clock::now() : TimePoint();
   const Result<Version> version = session->put(make_key(share.tenant, rank), value);

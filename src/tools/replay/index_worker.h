@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "tools/load/rate_schedule.h"
 #include "tools/replay/context.h"
 
 namespace rackpool::replay {
@@ -27,13 +28,7 @@ class IndexWorker {
     const Tenant& tenant;
     KeyChecker& checker;
     Random random;
-    double fraction;
-    // Operations that are due before this time of the workload have been issued or dropped.
-    double cursor_seconds;
-    // Operations that are due and not issued. The random initial fractions spread low rates evenly.
-    double due_lookups;
-    double due_updates;
-    double due_erases;
+    RateSchedule schedule;
   };
 
   [[nodiscard]] bool run_step(LoadShare& share, double due_seconds);

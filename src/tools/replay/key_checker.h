@@ -16,7 +16,7 @@
 #include <optional>
 #include <string_view>
 
-#include "tools/replay/content.h"
+#include "tools/load/content.h"
 #include "tools/replay/shared_array.h"
 #include "tools/replay/workload.h"
 

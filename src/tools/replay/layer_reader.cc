@@ -5,7 +5,7 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/hash.h"
-#include "tools/replay/content.h"
+#include "tools/load/content.h"
 
 namespace rackpool::replay {
 namespace {
@@ -125,7 +125,7 @@ Status LayerReader::finish_download(Session& session) {
     RACKPOOL_TRY(begin_download(session, next_offset, Duration::zero(), download.end_time));
   }
   buffer_.resize(get_extent_size(download.offset));
-  generate_layer_bytes(layer_->seed, download.offset, buffer_);
+  generate_pattern(layer_->seed, download.offset, buffer_);
   buffered_offset_ = download.offset;
   std::this_thread::sleep_until(download.end_time);
   for (std::uint64_t position = 0; position < buffer_.size(); position += kPageBytes) {

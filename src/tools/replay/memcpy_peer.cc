@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "tools/replay/content.h"
+#include "tools/load/content.h"
 
 namespace rackpool::replay {
 namespace {
@@ -40,8 +40,8 @@ MemcpyPeer::MemcpyPeer(const Workload& workload, const FileDescriptor& file)
   std::byte* address = mapping_.data();
   for (const Extent& extent : extents_) {
     addresses_.push_back(address);
-    generate_layer_bytes(workload.layers[extent.layer_index].seed, extent.begin,
-                         {address, extent.end - extent.begin});
+    generate_pattern(workload.layers[extent.layer_index].seed, extent.begin,
+                     {address, extent.end - extent.begin});
     address += get_padded_bytes(extent);
   }
 }

@@ -135,7 +135,7 @@ Result<bool> StartRunner::run_peer_start(const Start& start, StartRecord& record
 void StartRunner::check_bytes(const LayerRead& read, std::uint64_t offset, Bytes bytes,
                               StartRecord& record) {
   const Layer& layer = context_.workload.layers[read.layer_index];
-  if (!matches_layer_bytes(layer.seed, offset, bytes)) {
+  if (!matches_pattern(layer.seed, offset, bytes)) {
     state_.report_violation(concatenate("node ", node_index_, ", layer ", layer.id,
                                         ": the read of ", bytes.size(), " bytes at ", offset,
                                         " returned wrong bytes"));

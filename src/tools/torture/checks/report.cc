@@ -36,7 +36,7 @@ constexpr std::array<CheckDescription, kCheckCount> kDescriptions{{
     {"single_flight", "P8", "No two nodes load one page at the same time"},
     {"single_load", "P8", "A source that all nodes read is loaded once"},
     {"checksum_mismatch", "P1 P2", "Only wild stores cause checksum mismatches"},
-    {"atomicity", "P1 P4", "A batch sees all or none of an atomic publish"},
+    {"atomicity", "P1 P4", "Batches and exports see atomic publishes whole"},
 }};
 
 std::string_view get_verdict(const CheckResult& result) {

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "rackpool/pool.h"
+#include "tools/load/random.h"
 #include "tools/torture/control/supervisor.h"
-#include "tools/torture/load/random.h"
 
 namespace rackpool::torture {
 

@@ -91,7 +91,7 @@ Status FaultSchedule::inject_single_fault() {
   context_.supervisor.send_command(victims[0], NodeCommand::burst);
   std::this_thread::sleep_for(random_.draw_between(1ms, 5ms));
   const Duration delay =
-      std::min<Duration>(10us * (random_.draw_skewed(1 << 15) + 1), pool_.renew_deadline / 3);
+      std::min<Duration>(10us * (random_.draw_log_uniform(1 << 15) + 1), pool_.renew_deadline / 3);
   return context_.injector.begin_fault(victims[0], kind, draw_duration(kind), delay);
 }
 

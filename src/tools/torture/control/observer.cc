@@ -3,7 +3,7 @@
 #include <pthread.h>
 
 #include "core/base/errors.h"
-#include "tools/torture/load/random.h"
+#include "tools/load/random.h"
 
 namespace rackpool::torture {
 

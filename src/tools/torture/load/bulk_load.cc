@@ -21,35 +21,23 @@ BulkLoad::BulkLoad(RecordingSession& session, const Workload& workload, std::uin
     : session_(session),
       workload_(workload),
       next_initial_rank_(node),
-      last_time_(get_timestamp()),
+      sampler_(workload.load.bulk_key_count, 1),
+      schedule_{{workload.load.bulk_lookups_per_s / workload.node_count,
+                 workload.load.bulk_updates_per_s / workload.node_count}},
       outputs_(kBatchSize * kMaxBulkValueBytes) {}
 
 Duration BulkLoad::run_due_calls() {
   const Timestamp start = get_timestamp();
-  const double elapsed_s = static_cast<double>(start - std::exchange(last_time_, start)) / 1e9;
-  const auto add_due = [&](double& due, double rack_rate) {
-    const double rate = rack_rate / workload_.node_count;
-    due = std::min(due + (rate * elapsed_s), (rate * kMaxBacklogSeconds) + kBatchSize);
-  };
-  add_due(due_lookups_, workload_.load.bulk_lookups_per_s);
-  add_due(due_updates_, workload_.load.bulk_updates_per_s);
-
-  // Lookups and updates advance in proportion to their rates.
-  constexpr int kMaxStepCount = 4096;
+  const double elapsed_s = static_cast<double>(start - start_time_) / 1e9;
+  schedule_.drop_until(elapsed_s - kMaxBacklogSeconds);
   bool has_due_call = true;
-  for (int step = 0; step < kMaxStepCount && has_due_call && session_.is_usable(); ++step) {
-    const bool is_batch_due = due_lookups_ >= kBatchSize;
-    const bool is_update_due = due_updates_ >= 1;
-    has_due_call = is_batch_due || is_update_due;
-    if (is_batch_due && (!is_update_due || due_lookups_ * workload_.load.bulk_updates_per_s >
-                                               due_updates_ * workload_.load.bulk_lookups_per_s)) {
-      due_lookups_ -= kBatchSize;
+  while (has_due_call && session_.is_usable() && Duration(get_timestamp() - start) < 10ms) {
+    const RateSchedule::Step step = schedule_.take_step(elapsed_s, kBatchSize);
+    for (due_lookup_count_ += step.lookup_count; due_lookup_count_ >= kBatchSize;
+         due_lookup_count_ -= kBatchSize)
       run_batch();
-    } else if (is_update_due) {
-      --due_updates_;
-      run_update();
-    }
-    if (step % 16 == 0 && Duration(get_timestamp() - start) > 50ms) break;
+    for (std::size_t index = 0; index < step.update_count; ++index) run_update();
+    has_due_call = step.has_backlog;
   }
   session_.record_progress(std::exchange(lookup_count_, 0), std::exchange(hit_count_, 0),
                            std::exchange(update_count_, 0));
@@ -61,7 +49,7 @@ void BulkLoad::run_batch() {
   Random& random = session_.get_random();
   std::array<std::uint32_t, kBatchSize> keys{};
   for (std::size_t i = 0; i < kBatchSize; ++i) {
-    keys[i] = kFirstBulkKey + random.draw_skewed(workload_.load.bulk_key_count);
+    keys[i] = kFirstBulkKey + sampler_.sample_rank(random);
     names_[i] = KeyName(keys[i]);
     lookups_[i].key = names_[i].get_key();
     lookups_[i].output = MutableBytes(outputs_).subspan(i * kMaxBulkValueBytes, kMaxBulkValueBytes);
@@ -100,7 +88,7 @@ void BulkLoad::run_batch() {
 
 void BulkLoad::run_update() {
   Random& random = session_.get_random();
-  std::uint32_t rank = random.draw_skewed(workload_.load.bulk_key_count);
+  std::uint32_t rank = sampler_.sample_rank(random);
   if (next_initial_rank_ < workload_.load.bulk_key_count && random.draw_one_in(2)) {
     rank = std::exchange(next_initial_rank_, next_initial_rank_ + workload_.node_count);
   }

@@ -4,6 +4,8 @@
 // their writes and some of their reads. Leaving out a read cannot make a history wrong.
 #pragma once
 
+#include "tools/load/rate_schedule.h"
+#include "tools/load/zipf.h"
 #include "tools/torture/load/recording_session.h"
 #include "tools/torture/load/workload.h"
 
@@ -29,9 +31,11 @@ class BulkLoad {
   const Workload& workload_;
   // The next key of this node's share that has had no first value.
   std::uint32_t next_initial_rank_;
-  Timestamp last_time_;
-  double due_lookups_ = 0;
-  double due_updates_ = 0;
+  ZipfSampler sampler_;
+  Timestamp start_time_ = get_timestamp();
+  RateSchedule schedule_;
+  // Lookups that are due, and wait for a full batch.
+  std::size_t due_lookup_count_ = 0;
   // Since the last progress record.
   std::uint64_t lookup_count_ = 0;
   std::uint64_t hit_count_ = 0;

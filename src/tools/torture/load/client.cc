@@ -191,7 +191,7 @@ void Client::issue_wild_stores() {
   Random& random = session_.get_random();
   Record fault = make_fault_record(session_, FaultKind::scribble, random());
   history_.append_event(fault);
-  detail::Access::inject_wild_stores(node_, random(), 1 + random.draw_skewed(1024),
+  detail::Access::inject_wild_stores(node_, random(), 1 + random.draw_log_uniform(1024),
                                      [this](PoolOffset offset) {
                                        Record store = session_.begin_call(RecordKind::wild_store);
                                        store.value = to_integer(offset);

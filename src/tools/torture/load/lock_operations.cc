@@ -12,7 +12,7 @@ void LockOperations::run_contended_lock(const std::function<void()>& critical_se
   Duration timeout = random.draw_one_in(2) ? 0ms : random.draw_between(0ms, 10ms);
   // Long enough to outlast a holder that has failed.
   if (random.draw_one_in(1000)) timeout = 2500ms;
-  auto held = acquire_lock(LockKind::contended, random.draw_skewed(kLockCount), timeout);
+  auto held = acquire_lock(LockKind::contended, random.draw_log_uniform(kLockCount), timeout);
   if (!held) return;
   critical_section();
   if (random.draw_one_in(8)) std::this_thread::sleep_for(random.draw_between(0ms, 2ms));

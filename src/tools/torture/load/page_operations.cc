@@ -144,12 +144,13 @@ void run_page_read(RecordingSession& session, const Workload& workload) {
   constexpr std::uint64_t kSinglePageCount = 256;
   Random& random = session.get_random();
   if (random.draw_one_in(4)) {
-    use_single_page(session, workload.source_count + random.draw_skewed(kSinglePageCount));
+    use_single_page(session, workload.source_count + random.draw_log_uniform(kSinglePageCount));
     return;
   }
   const std::uint64_t period = std::chrono::system_clock::now().time_since_epoch() / 50ms;
-  const std::uint64_t index = random.draw_one_in(2) ? mix_bits(period) % workload.source_count
-                                                    : random.draw_skewed(workload.source_count);
+  const std::uint64_t index = random.draw_one_in(2)
+                                  ? mix_bits(period) % workload.source_count
+                                  : random.draw_log_uniform(workload.source_count);
   const std::uint64_t source_bytes = SourceContent(index).get_size();
   const std::uint64_t offset = random.draw_below(source_bytes);
   if (random.draw_one_in(16)) {

@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "rackpool/page_cache.h"
-#include "tools/torture/load/random.h"
+#include "tools/load/content.h"
 
 namespace rackpool::torture {
 namespace {
@@ -12,45 +12,11 @@ namespace {
 constexpr std::array<std::string_view, kTenantCount> kTenants{"torture", "torture1", "torture11",
                                                               "torture111"};
 constexpr std::uint64_t kNamespaceCount = kTenantCount + 1;
-constexpr std::uint64_t kPatternStep = 0x9e3779b97f4a7c15;
-
-// Calls `visit(position, word, byte_count)` for the pattern `seed` at [offset, offset + size). Its
-// word at index i is `seed + i * kPatternStep`, so a line from another offset or seed differs.
-template <typename Visitor>
-void visit_pattern(std::uint64_t seed, std::uint64_t offset, std::size_t size, Visitor visit) {
-  std::uint64_t word = seed + (offset / 8 * kPatternStep);
-  std::size_t position = 0;
-  if (offset % 8 != 0) {
-    position = std::min<std::size_t>(8 - (offset % 8), size);
-    visit(0, word >> (offset % 8 * 8), position);
-    word += kPatternStep;
-  }
-  for (; position + 8 <= size; position += 8, word += kPatternStep) visit(position, word, 8);
-  if (position < size) visit(position, word, size - position);
-}
-
-void fill_pattern(std::uint64_t seed, std::uint64_t offset, MutableBytes output) {
-  visit_pattern(seed, offset, output.size(),
-                [&](std::size_t position, std::uint64_t word, std::size_t byte_count) {
-                  std::memcpy(output.data() + position, &word, byte_count);
-                });
-}
-
-bool is_pattern(std::uint64_t seed, std::uint64_t offset, Bytes bytes) {
-  std::uint64_t difference = 0;
-  visit_pattern(seed, offset, bytes.size(),
-                [&](std::size_t position, std::uint64_t word, std::size_t byte_count) {
-                  std::uint64_t actual = word;
-                  std::memcpy(&actual, bytes.data() + position, byte_count);
-                  difference |= actual ^ word;
-                });
-  return difference == 0;
-}
 
 std::uint64_t get_value_seed(const ValueHeader& header) {
   const std::uint64_t sizes = std::uint64_t{header.size} << 32 | header.stored_bytes;
   return mix_bits(mix_bits(header.id + static_cast<std::uint64_t>(header.writer)) +
-                  (sizes * kPatternStep) + header.key);
+                  (sizes * kGoldenRatio) + header.key);
 }
 
 }  // namespace
@@ -71,7 +37,7 @@ void fill_value(ValueHeader header, MutableBytes output) {
   const std::uint64_t seed = get_value_seed(header);
   header.checksum = static_cast<std::uint32_t>(seed);
   std::memcpy(output.data(), &header, sizeof(header));
-  fill_pattern(seed, sizeof(header), output.first(header.stored_bytes).subspan(sizeof(header)));
+  generate_pattern(seed, sizeof(header), output.first(header.stored_bytes).subspan(sizeof(header)));
 }
 
 Outcome verify_value(std::uint32_t key, std::size_t size, Bytes prefix, ValueHeader& header) {
@@ -89,7 +55,7 @@ Outcome verify_value(std::uint32_t key, std::size_t size, Bytes prefix, ValueHea
 bool is_value_range(const ValueHeader& header, std::size_t offset, Bytes bytes) {
   const std::size_t stored_bytes =
       std::min(bytes.size(), std::max<std::size_t>(header.stored_bytes, offset) - offset);
-  return is_pattern(get_value_seed(header), offset, bytes.first(stored_bytes)) &&
+  return matches_pattern(get_value_seed(header), offset, bytes.first(stored_bytes)) &&
          is_filled_with(bytes.subspan(stored_bytes), std::byte{0});
 }
 
@@ -105,14 +71,14 @@ std::uint64_t SourceContent::get_size() const {
 }
 
 void SourceContent::fill_range(std::uint64_t offset, MutableBytes output) const {
-  fill_pattern(mix_bits(~index_), offset, output);
+  generate_pattern(mix_bits(~index_), offset, output);
 }
 
 Outcome SourceContent::verify_range(std::uint64_t offset, Bytes bytes) const {
-  if (is_pattern(mix_bits(~index_), offset, bytes)) return Outcome::ok;
+  if (matches_pattern(mix_bits(~index_), offset, bytes)) return Outcome::ok;
   const std::uint64_t first = index_ - (index_ % kNamespaceCount);
   for (std::uint64_t other = first; other < first + kNamespaceCount; ++other) {
-    if (is_pattern(mix_bits(~other), offset, bytes)) return Outcome::wrong_tenant;
+    if (matches_pattern(mix_bits(~other), offset, bytes)) return Outcome::wrong_tenant;
   }
   return Outcome::wrong_bytes;
 }

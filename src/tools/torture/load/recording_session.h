@@ -6,9 +6,9 @@
 
 #include "core/base/checked_optional.h"
 #include "rackpool/node.h"
+#include "tools/load/random.h"
 #include "tools/torture/history/history_file.h"
 #include "tools/torture/load/payload.h"
-#include "tools/torture/load/random.h"
 
 namespace rackpool::torture {
 

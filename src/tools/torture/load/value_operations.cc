@@ -1,12 +1,8 @@
 #include "tools/torture/load/value_operations.h"
 
-#include <fmt/format.h>
-
-#include <numeric>
 #include <thread>
 
 #include "core/base/errors.h"
-#include "tools/torture/checks/report.h"
 
 namespace rackpool::torture {
 namespace {
@@ -34,31 +30,35 @@ void ValueOperations::run_batch() {
   read_batch(keys);
 }
 
-std::vector<Record> ValueOperations::read_batch(std::span<const std::uint32_t> keys) {
+ValueOperations::SeenValues ValueOperations::read_batch(std::span<const std::uint32_t> keys,
+                                                        std::size_t stride) {
   const std::size_t count = keys.size();
   const std::size_t output_bytes = random_.draw_between(kMinValueBytes, 2048);
   const MutableBytes outputs = session_.prepare_output(count * output_bytes);
   std::vector<KeyName> names(count);
-  std::vector<Lookup> lookups(count);
+  std::vector<Lookup> lookups(count * stride, {{"torture", "absent"}});
   std::vector<Record> calls(count, session_.begin_call(RecordKind::read));
   for (std::size_t i = 0; i < count; ++i) {
     calls[i].subject = keys[i];
     names[i] = KeyName(calls[i].subject);
-    lookups[i] = {names[i].get_key(), outputs.subspan(i * output_bytes, output_bytes)};
+    lookups[i * stride] = {names[i].get_key(), outputs.subspan(i * output_bytes, output_bytes)};
   }
   const Timestamp start = get_timestamp();
-  const Status status = random_.draw_one_in(2)
+  const Status status = stride > 1 || random_.draw_one_in(2)
                             ? session_.get_session().get_batch(lookups)
                             : session_.get_session().begin_read().get_batch(lookups);
   const Timestamp end = get_timestamp();
+  SeenValues values;
   for (std::size_t i = 0; i < count; ++i) {
+    Lookup& lookup = lookups[i * stride];
     calls[i].start = start;
     calls[i].end = end;
-    if (!status) lookups[i].result = tl::unexpected(status.error());
-    session_.complete_read(calls[i], lookups[i].result, lookups[i].output);
+    if (!status) lookup.result = tl::unexpected(status.error());
+    const auto seen = session_.complete_read(calls[i], lookup.result, lookup.output);
+    if (calls[i].outcome <= Outcome::not_found) values.push_back(seen);
   }
   session_.append_records(calls);
-  return calls;
+  return values;
 }
 
 void ValueOperations::run_section() {
@@ -184,78 +184,68 @@ void ValueOperations::run_multiple_writes() {
     if (const std::uint32_t key = draw_key(); std::ranges::count(keys, key) == 0)
       keys.push_back(key);
   }
-  std::optional<SeenValue> seen;
-  if (random_.draw_one_in(2)) session_.read_value(keys[0], kMaxSmallValueBytes, seen);
-  write_batch(keys, /*is_atomic=*/random_.draw_one_in(2), seen);
+  std::vector<PlannedWrite> writes = plan_writes(keys);
+  if (random_.draw_one_in(2)) session_.read_value(keys[0], kMaxSmallValueBytes, writes[0].expected);
+  writes[0].is_conditional = writes[0].expected.has_value();
+  write_batch(writes, /*is_atomic=*/random_.draw_one_in(2));
 }
 
-void ValueOperations::run_group_write() { write_batch(draw_group(), /*is_atomic=*/true, {}); }
-
-void ValueOperations::run_group_read() {
-  std::vector<Record> reads = read_batch(draw_group());
-  std::erase_if(reads, [](const Record& read) { return read.outcome > Outcome::not_found; });
-  if (reads.empty()) return;
-  Record audit = session_.begin_call(RecordKind::audit);
-  audit.end = audit.start;
-  audit.value = 1;
-  audit.variant = static_cast<std::uint8_t>(Check::atomicity);
-  if (std::ranges::count(reads, reads[0].value, &Record::value) != std::ssize(reads)) {
-    audit.outcome = Outcome::wrong_bytes;
-    for (const Record& read : reads) fmt::print(stderr, "torn group: {}\n", describe_record(read));
-  }
-  session_.append_records({&audit, 1});
+std::vector<ValueOperations::PlannedWrite> ValueOperations::plan_writes(
+    std::span<const std::uint32_t> keys) {
+  std::vector<PlannedWrite> writes;
+  for (const std::uint32_t key : keys) writes.push_back({key, draw_size(key)});
+  return writes;
 }
 
-void ValueOperations::write_batch(std::span<const std::uint32_t> keys, bool is_atomic,
-                                  const std::optional<SeenValue>& first_expected) {
-  const std::vector<KeyName> names(keys.begin(), keys.end());
-  std::vector<std::vector<std::byte>> values(keys.size());
-  std::vector<Write> writes(keys.size());
-  std::vector<Record> calls(keys.size(), session_.begin_call(RecordKind::put));
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    ValueHeader header = session_.make_header(keys[i], draw_size(keys[i]));
-    if (i != 0) header.id = calls[0].value;
-    values[i].resize(header.size);
-    fill_value(header, values[i]);
+bool ValueOperations::write_batch(std::span<PlannedWrite> plans, bool is_atomic) {
+  std::vector<KeyName> names(plans.size());
+  std::vector<ValueHeader> headers(plans.size());
+  std::vector<std::vector<std::byte>> values(plans.size());
+  std::vector<Write> writes(plans.size());
+  std::vector<Record> calls(plans.size(), session_.begin_call(RecordKind::put));
+  for (std::size_t i = 0; i < plans.size(); ++i) {
+    const auto& [key, size, is_conditional, expected] = plans[i];
+    names[i] = KeyName(key);
+    headers[i] = session_.make_header(key, size);
+    headers[i].id = headers[0].id;
+    values[i].resize(size);
+    fill_value(headers[i], values[i]);
     writes[i] = {names[i].get_key(), values[i]};
-    calls[i].subject = keys[i];
-    calls[i].value = header.id;
-  }
-  if (first_expected) {
-    writes[0].expected = first_expected->version;
-    calls[0].kind = RecordKind::replace;
-    calls[0].expected = first_expected->header.id;
+    calls[i].subject = key;
+    calls[i].value = headers[i].id;
+    if (!is_conditional) continue;
+    writes[i].expected = expected ? expected->version : kAbsent;
+    calls[i].kind = expected ? RecordKind::replace : RecordKind::insert;
+    calls[i].expected = expected ? expected->header.id : 0;
   }
   for (const Record& call : calls) session_.record_invocation(call);
   Session& session = session_.get_session();
   const Status status = is_atomic ? session.put_atomic(writes) : session.put_batch(writes);
-  for (std::size_t i = 0; i < keys.size(); ++i) {
+  // Of several conditions, any may be the one that fails.
+  const bool has_one_condition = std::ranges::count_if(plans, &PlannedWrite::is_conditional) == 1;
+  for (std::size_t i = 0; i < plans.size(); ++i) {
     Record& call = calls[i];
     if (is_atomic && !status) writes[i].result = tl::unexpected(status.error());
     session_.complete_call(call, writes[i].result);
-    if (writes[i].result) call.version = digest_version(*writes[i].result);
+    if (writes[i].result) {
+      call.version = digest_version(*writes[i].result);
+      plans[i].expected = {headers[i], *writes[i].result};
+    }
     const bool has_failed_condition =
         call.outcome == Outcome::conflict || call.outcome == Outcome::corrupt;
-    if (is_atomic && (call.outcome == Outcome::timeout || (has_failed_condition && i != 0))) {
+    if (is_atomic && (call.outcome == Outcome::timeout ||
+                      (has_failed_condition && !(has_one_condition && plans[i].is_conditional)))) {
       call.outcome = Outcome::aborted;
     }
   }
   session_.append_records(calls);
-}
-
-// In a random order, so that two publishes of a group meet in the middle.
-std::vector<std::uint32_t> ValueOperations::draw_group() {
-  std::vector<std::uint32_t> keys(kGroupSize);
-  std::iota(keys.begin(), keys.end(),
-            workload_.load.key_count + random_.draw_skewed(kGroupCount) * kGroupSize);
-  std::rotate(keys.begin(), keys.begin() + random_.draw_below(kGroupSize), keys.end());
-  return keys;
+  return status.has_value();
 }
 
 // Half of the calls race on a few keys; the others leave values in place across several faults.
 std::uint32_t ValueOperations::draw_key() {
   const std::uint32_t key_count = workload_.load.key_count;
-  return random_.draw_one_in(2) ? random_.draw_skewed(std::min(kHotKeyCount, key_count))
+  return random_.draw_one_in(2) ? random_.draw_log_uniform(std::min(kHotKeyCount, key_count))
                                 : random_.draw_below(key_count);
 }
 

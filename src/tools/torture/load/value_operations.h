@@ -26,19 +26,33 @@ class ValueOperations {
   void run_erase();
   // Writes several keys with put_batch or put_atomic. The first write may have a condition.
   void run_multiple_writes();
-  // Publishes every key of a group with the same id, or checks that a batch sees one id.
+  // Publishes every key of a group with the same id. In a token group, moves the token atomically,
+  // and then erases or overwrites both keys.
   void run_group_write();
+  // Checks that a batch, or a scan with its amendments, sees one id or one token.
   void run_group_read();
 
  private:
+  // Nullopt for an absent key. A key whose read has failed is left out.
+  using SeenValues = std::vector<std::optional<SeenValue>>;
+  struct PlannedWrite {
+    std::uint32_t key;
+    std::size_t size;
+    bool is_conditional = false;
+    // A successful write sets it to the new value.
+    std::optional<SeenValue> expected;
+  };
+
   [[nodiscard]] std::uint32_t draw_key();
   [[nodiscard]] std::size_t draw_size(std::uint32_t key);
-  [[nodiscard]] std::vector<std::uint32_t> draw_group();
-  // Returns the records of the calls.
-  std::vector<Record> read_batch(std::span<const std::uint32_t> keys);
-  // `keys` are distinct. All their values get the same id.
-  void write_batch(std::span<const std::uint32_t> keys, bool is_atomic,
-                   const std::optional<SeenValue>& first_expected);
+  [[nodiscard]] std::vector<std::uint32_t> draw_group_keys(std::uint32_t group);
+  // Between two of `keys`, the batch has `stride` - 1 lookups of an absent key.
+  SeenValues read_batch(std::span<const std::uint32_t> keys, std::size_t stride = 1);
+  SeenValues export_keys(std::span<const std::uint32_t> keys);
+  void check_group(std::uint32_t group, const SeenValues& values);
+  [[nodiscard]] std::vector<PlannedWrite> plan_writes(std::span<const std::uint32_t> keys);
+  // The keys are distinct, and all their values get the same id. Returns whether all succeeded.
+  bool write_batch(std::span<PlannedWrite> plans, bool is_atomic);
   void write_conditionally(std::uint32_t key, const std::optional<SeenValue>& expected);
   void verify_view(const ObjectView& view, const ValueHeader& header, Record& call);
 
@@ -46,6 +60,7 @@ class ValueOperations {
   Random& random_;
   const Workload& workload_;
   std::optional<SeenValue> earlier_value_;
+  std::array<bool, kGroupCount> has_seen_token_{};
 };
 
 }  // namespace rackpool::torture

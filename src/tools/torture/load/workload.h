@@ -7,7 +7,8 @@
 
 namespace rackpool::torture {
 
-// After the `key_count` ordinary keys come groups whose keys are only ever published together.
+// After the `key_count` ordinary keys come groups, whose keys are either only ever published
+// together, or pass one token among them.
 inline constexpr std::uint32_t kGroupCount = 8;
 inline constexpr std::uint32_t kGroupSize = 4;
 

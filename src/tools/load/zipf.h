@@ -3,24 +3,9 @@
 #include <array>
 #include <cstdint>
 
-#include "tools/replay/content.h"
+#include "tools/load/random.h"
 
-namespace rackpool::replay {
-
-// A Weyl sequence through mix_bits, as in SplitMix64.
-class Random {
- public:
-  explicit Random(std::uint64_t seed) : state_(mix_bits(seed)) {}
-
-  [[nodiscard]] std::uint64_t get_bits() { return mix_bits(state_ += kGoldenRatio); }
-  // Uniform in [minimum, maximum].
-  [[nodiscard]] std::uint32_t get_integer(std::uint32_t minimum, std::uint32_t maximum) {
-    return minimum + ((get_bits() >> 32) * (std::uint64_t{maximum} - minimum + 1) >> 32);
-  }
-
- private:
-  std::uint64_t state_;
-};
+namespace rackpool {
 
 // Samples ranks with a probability proportional to (rank + 1)^-exponent, in constant time from a
 // 16 KiB alias table. The first 64 ranks are exact. Later ranks form buckets that are at most 1/32
@@ -31,7 +16,7 @@ class ZipfSampler {
   ZipfSampler(std::uint64_t rank_count, double exponent);
 
   [[nodiscard]] std::uint64_t sample_rank(Random& random) const {
-    const std::uint64_t bits = random.get_bits();
+    const std::uint64_t bits = random.draw_bits();
     const std::uint32_t column = bits % kBucketCount;
     const bool is_alias = static_cast<std::uint32_t>(bits) > buckets_[column].threshold;
     // Arithmetic instead of a branch, which would be unpredictable.
@@ -52,4 +37,4 @@ class ZipfSampler {
   std::array<Bucket, kBucketCount> buckets_;
 };
 
-}  // namespace rackpool::replay
+}  // namespace rackpool

@@ -1,16 +1,13 @@
-// The bytes that a replay writes and expects. Each function uses the widest vectors of the CPU.
+// The bytes that a load writes and expects. Each function uses the widest vectors of the CPU.
 #pragma once
 
-#include "core/base/hash.h"
-#include "rackpool/types.h"
+#include "tools/load/random.h"
 
-namespace rackpool::replay {
+namespace rackpool {
 
-inline constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-
-// A layer is an incompressible function of `seed` and the offset. Ranges may be unaligned.
-void generate_layer_bytes(std::uint64_t seed, std::uint64_t offset, MutableBytes output);
-[[nodiscard]] bool matches_layer_bytes(std::uint64_t seed, std::uint64_t offset, Bytes bytes);
+// A pattern is an incompressible function of `seed` and the offset. Ranges may be unaligned.
+void generate_pattern(std::uint64_t seed, std::uint64_t offset, MutableBytes output);
+[[nodiscard]] bool matches_pattern(std::uint64_t seed, std::uint64_t offset, Bytes bytes);
 
 // Identifies one write of a key.
 struct WriteId {
@@ -30,4 +27,4 @@ void generate_value(std::uint64_t key_hash, WriteId write_id, MutableBytes value
 // `value` has at least kMinIdentifiedValueBytes.
 [[nodiscard]] WriteId get_write_id(Bytes value);
 
-}  // namespace rackpool::replay
+}  // namespace rackpool

@@ -1,4 +1,4 @@
-#include "tools/replay/zipf.h"
+#include "tools/load/zipf.h"
 
 #include <algorithm>
 #include <bit>
@@ -6,7 +6,7 @@
 #include <numeric>
 #include <vector>
 
-namespace rackpool::replay {
+namespace rackpool {
 
 ZipfSampler::ZipfSampler(std::uint64_t rank_count, double exponent) {
   std::vector<double> weights(kBucketCount);
@@ -41,4 +41,4 @@ ZipfSampler::ZipfSampler(std::uint64_t rank_count, double exponent) {
   }
 }
 
-}  // namespace rackpool::replay
+}  // namespace rackpool

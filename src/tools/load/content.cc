@@ -1,14 +1,14 @@
-#include "tools/replay/content.h"
+#include "tools/load/content.h"
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 
-namespace rackpool::replay {
+namespace rackpool {
 namespace {
 
 constexpr std::size_t kLineBytes = 64;
-// Each block of a layer has a 64-bit key of its own, so no sequence of words repeats.
+// Each block of a pattern has a 64-bit key of its own, so no sequence of words repeats.
 constexpr std::size_t kBlockBytes = 4096;
 constexpr std::uint64_t kWriteIdMask = (std::uint64_t{1} << 48) - 1;
 
@@ -68,8 +68,8 @@ template <typename Byte, typename Vector>
   }
 }
 
-// Writes or compares a range of a layer. `offset` and `size` are multiples of kLineBytes.
-struct LayerKernel {
+// Writes or compares a range of a pattern. `offset` and `size` are multiples of kLineBytes.
+struct PatternKernel {
   template <std::size_t kBytes, typename Byte>
   [[gnu::always_inline]] static bool process_bytes(std::uint64_t seed, std::uint64_t offset,
                                                    Byte* data, std::size_t size) {
@@ -78,10 +78,10 @@ struct LayerKernel {
     constexpr std::uint32_t kLaneCount = kBytes / 4;
     Vector lanes{};
     for (std::uint32_t lane = 0; lane < kLaneCount; ++lane) lanes[lane] = lane * kStep;
-    const std::uint64_t layer_key = mix_bits(seed + kGoldenRatio);
+    const std::uint64_t pattern_key = mix_bits(seed + kGoldenRatio);
     Vector difference{};
     for (const std::uint64_t end = offset + size; offset < end;) {
-      const std::uint64_t key = mix_bits(layer_key + offset / kBlockBytes * kGoldenRatio);
+      const std::uint64_t key = mix_bits(pattern_key + offset / kBlockBytes * kGoldenRatio);
       Vector counter = lanes + static_cast<std::uint32_t>(offset % kBlockBytes / 4 * kStep + key);
       const std::uint64_t block_end = std::min(end, (offset | (kBlockBytes - 1)) + 1);
 #pragma GCC unroll 2
@@ -96,16 +96,16 @@ struct LayerKernel {
 };
 
 template <typename Byte>
-bool process_layer_bytes(std::uint64_t seed, std::uint64_t offset, std::span<Byte> bytes) {
+bool process_pattern(std::uint64_t seed, std::uint64_t offset, std::span<Byte> bytes) {
   bool is_equal = true;
   while (!bytes.empty()) {
     const std::size_t misalignment = offset % kLineBytes;
     std::size_t size = bytes.size() / kLineBytes * kLineBytes;
     if (misalignment == 0 && size != 0) {
-      is_equal &= run_kernel<LayerKernel>(seed, offset, bytes.data(), size);
+      is_equal &= run_kernel<PatternKernel>(seed, offset, bytes.data(), size);
     } else {
       std::array<std::byte, kLineBytes> vector;
-      run_kernel<LayerKernel>(seed, offset - misalignment, vector.data(), kLineBytes);
+      run_kernel<PatternKernel>(seed, offset - misalignment, vector.data(), kLineBytes);
       size = std::min(bytes.size(), kLineBytes - misalignment);
       if constexpr (std::is_const_v<Byte>) {
         is_equal &= std::memcmp(bytes.data(), &vector[misalignment], size) == 0;
@@ -161,12 +161,12 @@ std::uint64_t load_write_id(Bytes value) {
 
 }  // namespace
 
-void generate_layer_bytes(std::uint64_t seed, std::uint64_t offset, MutableBytes output) {
-  process_layer_bytes(seed, offset, output);
+void generate_pattern(std::uint64_t seed, std::uint64_t offset, MutableBytes output) {
+  process_pattern(seed, offset, output);
 }
 
-bool matches_layer_bytes(std::uint64_t seed, std::uint64_t offset, Bytes bytes) {
-  return process_layer_bytes(seed, offset, bytes);
+bool matches_pattern(std::uint64_t seed, std::uint64_t offset, Bytes bytes) {
+  return process_pattern(seed, offset, bytes);
 }
 
 void generate_value(std::uint64_t key_hash, WriteId write_id, MutableBytes value) {
@@ -185,4 +185,4 @@ WriteId get_write_id(Bytes value) {
   return {static_cast<std::uint16_t>(word >> 32), static_cast<std::uint32_t>(word)};
 }
 
-}  // namespace rackpool::replay
+}  // namespace rackpool

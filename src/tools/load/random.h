@@ -8,9 +8,11 @@
 #include "core/base/hash.h"
 #include "rackpool/types.h"
 
-namespace rackpool::torture {
+namespace rackpool {
 
-// A generator that is cheap enough for 20M draws a second.
+inline constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+
+// SplitMix64, which is cheap enough for 20M draws a second.
 class Random {
  public:
   using result_type = std::uint64_t;
@@ -20,10 +22,11 @@ class Random {
 
   static constexpr result_type min() { return 0; }
   static constexpr result_type max() { return UINT64_MAX; }
-  result_type operator()() { return mix_bits(state_ += 0x9e3779b97f4a7c15); }
+  result_type operator()() { return draw_bits(); }
 
+  [[nodiscard]] std::uint64_t draw_bits() { return mix_bits(state_ += kGoldenRatio); }
   [[nodiscard]] std::uint64_t draw_below(std::uint64_t limit) {
-    return reduce_to_range((*this)(), limit);
+    return reduce_to_range(draw_bits(), limit);
   }
   [[nodiscard]] bool draw_one_in(std::uint64_t count) { return draw_below(count) == 0; }
   [[nodiscard]] std::uint64_t draw_between(std::uint64_t low, std::uint64_t high) {
@@ -32,9 +35,8 @@ class Random {
   [[nodiscard]] Duration draw_between(Duration low, Duration high) {
     return low + Duration(draw_below((high - low).count() + 1));
   }
-  // Returns a rank below `limit`. Each power of two is equally likely, as under Zipf's law with
-  // exponent 1.
-  [[nodiscard]] std::uint64_t draw_skewed(std::uint64_t limit) {
+  // Returns a number below `limit`. Each power of two is equally likely.
+  [[nodiscard]] std::uint64_t draw_log_uniform(std::uint64_t limit) {
     const std::uint64_t first = std::uint64_t{1} << draw_below(std::bit_width(limit));
     return first - 1 + draw_below(std::min(first, limit - first + 1));
   }
@@ -43,4 +45,4 @@ class Random {
   std::uint64_t state_;
 };
 
-}  // namespace rackpool::torture
+}  // namespace rackpool
