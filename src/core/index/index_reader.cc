@@ -357,14 +357,14 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   }
 }
 
-void IndexReader::look_up_groups(const Batch& batch) {
+[[gnu::always_inline]] inline void IndexReader::look_up_groups(const Batch& batch) {
   const std::size_t group_size = std::min(reserved_count_, get_group_size());
   for (std::size_t first = 0; first < batch.lookups.size(); first += group_size) {
     const std::size_t count = std::min(group_size, batch.lookups.size() - first);
-    Batch group = batch;
-    group.lookups = batch.lookups.subspan(first, count);
-    if (!batch.found.empty()) group.found = batch.found.subspan(first, count);
-    look_up_group(group, count);
+    const auto found = batch.found.empty() ? batch.found : batch.found.subspan(first, count);
+    look_up_group(
+        {batch.kind, batch.lookups.subspan(first, count), batch.epoch, found, batch.needs_counts},
+        count);
   }
 }
 
@@ -378,11 +378,10 @@ void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoc
   look_up_groups({kind, lookups, epoch, found});
 }
 
-const TransactionTrace& IndexReader::look_up_and_trace(std::span<Lookup> lookups, Epoch epoch) {
+void IndexReader::look_up_and_trace(std::span<Lookup> lookups, Epoch epoch) {
   trace_ = {};
   look_up_groups({ObjectKind::value, lookups, epoch, {}, true});
   if (!are_counts_current_) trace_.counts = TransactionTable(port_, layout_).load_counts();
-  return trace_;
 }
 
 void IndexReader::read_large_values(std::span<Lookup> lookups) {

@@ -68,7 +68,9 @@ class IndexReader {
   // the element of `found` with the same index.
   void look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
                std::span<FoundObject> found);
-  [[nodiscard]] const TransactionTrace& look_up_and_trace(std::span<Lookup> lookups, Epoch epoch);
+  // The same for values, and then `get_trace` describes the lookups.
+  void look_up_and_trace(std::span<Lookup> lookups, Epoch epoch);
+  [[nodiscard]] const TransactionTrace& get_trace() const { return trace_; }
 
   // Fills `output` from `offset` of the object's value. The range lies inside the value.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);

@@ -68,17 +68,17 @@ Status SessionState::get_batch(std::span<Lookup> lookups) {
   Port& port = member_->port;
   begin_lookups(lookups.size());
   ChangeCounts earlier_counts = known_counts_;
-  TransactionTrace pass;
+  const TransactionTrace& pass = reader_.get_trace();
   {
     const SectionGuard section(sections_);
     if (are_counts_changing_ && !port.has_network_latency())
       earlier_counts = TransactionTable(port, member_->layout).load_counts();
-    pass = reader_.look_up_and_trace(lookups, sections_.get_epoch());
+    reader_.look_up_and_trace(lookups, sections_.get_epoch());
   }
   reader_.report_failures();
   are_counts_changing_ = std::exchange(known_counts_, pass.counts) != pass.counts;
   if (!is_pass_valid(pass, earlier_counts)) [[unlikely]] {
-    repeat_batch(lookups, pass);
+    repeat_batch(lookups);
   }
   return end_lookups(lookups);
 }
@@ -94,13 +94,13 @@ Status SessionState::load(const FoundObject& object, std::size_t offset, Mutable
   return member_->make_fenced_error();
 }
 
-void SessionState::repeat_batch(std::span<Lookup> lookups, const TransactionTrace& first_pass) {
+void SessionState::repeat_batch(std::span<Lookup> lookups) {
   // Passes over a network must not keep the caller's section open until the node is fenced.
   const int first_paused_pass = sections_.is_open() && member_->port.has_network_latency() ? 1 : 3;
   const TransactionTable transactions(member_->port, member_->layout);
   // A pause between two passes would make them differ, again and again.
   const SectionStack::PacedCall call(sections_, /*max_pause=*/{});
-  BatchValidator validator(member_->port, member_->layout, lookups, first_pass);
+  BatchValidator validator(member_->port, member_->layout, lookups, reader_.get_trace());
   for (int pass_count = 1;; ++pass_count) {
     RACKPOOL_EVENT(batch_repeated);
     // The next pass may find a shorter value or none, and no byte of this one may remain.
@@ -111,12 +111,12 @@ void SessionState::repeat_batch(std::span<Lookup> lookups, const TransactionTrac
                   std::byte{0});
     }
     const bool is_paused = pass_count >= first_paused_pass;
-    TransactionTrace pass;
+    const TransactionTrace& pass = reader_.get_trace();
     {
       const SectionGuard section(sections_);
       if (is_paused)
         transactions.pause_transactions(member_->membership.get_sections().get_node_epoch());
-      pass = reader_.look_up_and_trace(lookups, sections_.get_epoch());
+      reader_.look_up_and_trace(lookups, sections_.get_epoch());
       // A pause does not end the transaction of a dead writer.
       if (is_paused && pass.pending_slot)
         transactions.settle_slot(*pass.pending_slot,

@@ -33,7 +33,7 @@ class SessionState {
 
  private:
   // Repeats `lookups` until they show all or none of each transaction.
-  void repeat_batch(std::span<Lookup> lookups, const TransactionTrace& first_pass);
+  void repeat_batch(std::span<Lookup> lookups);
   void begin_lookups(std::size_t lookup_count);
   // Fails `lookups` if the port was detached during them.
   Status end_lookups(std::span<Lookup> lookups);
