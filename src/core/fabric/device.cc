@@ -102,9 +102,9 @@ bool Device::is_allowed(Incarnation issuer, const WordOperation& operation) cons
   if (issuer == Incarnation::none) return false;
   switch (operation.kind) {
     case WordOperation::Kind::store: {
+      if (RACKPOOL_MUTANT(device_allows_any_word_store)) return true;
       const PoolOffset record = geometry_.get_record_offset(get_node_id(issuer));
-      return (operation.offset >= record && operation.offset - record < kRecordBytes) ||
-             RACKPOOL_MUTANT(device_allows_any_word_store);
+      return operation.offset >= record && operation.offset - record < kRecordBytes;
     }
     case WordOperation::Kind::fetch_add:
       return is_control_word(operation.offset);
@@ -136,14 +136,14 @@ void Device::read_lines(Incarnation issuer, const LineRead& read) const {
 
 bool Device::can_write_segment(Incarnation issuer, PoolOffset offset) const {
   if (issuer == Incarnation::none || offset < segments_begin_) return false;
+  if (RACKPOOL_MUTANT(device_allows_any_segment_write)) return true;
   const SegmentId segment{
       static_cast<std::uint32_t>((offset - segments_begin_) >> geometry_.segment_shift)};
   const auto permission =
       Permission::decode(get_word(geometry_.get_permission_offset(segment)).load());
   const std::uint64_t segment_bytes = geometry_.get_segment_bytes();
   return (to_integer(offset) & (segment_bytes - 1)) >=
-             permission.get_read_only_bytes(issuer, segment_bytes) ||
-         RACKPOOL_MUTANT(device_allows_any_segment_write);
+             permission.get_read_only_bytes(issuer, segment_bytes);
 }
 
 bool Device::can_write_lines(Incarnation issuer, const LineWrite& write) const {

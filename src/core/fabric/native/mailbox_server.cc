@@ -216,10 +216,9 @@ void MailboxServer::receive_requests() {
 
 std::uint64_t MailboxServer::execute_operation(Incarnation issuer,
                                                const Request::Operation& encoded) {
-  if (clients_[to_integer(get_node_id(issuer))].port.state != PortState::attached &&
-      !RACKPOOL_MUTANT(serve_revoked_port)) {
-    return kAllOnes;
-  }
+  PortState state = clients_[to_integer(get_node_id(issuer))].port.state;
+  if (RACKPOOL_MUTANT(serve_revoked_port)) state = PortState::attached;
+  if (state != PortState::attached) return kAllOnes;
   const WordOperation operation{static_cast<WordOperation::Kind>(encoded.kind),
                                 PoolOffset{encoded.offset}, encoded.operand, encoded.expected};
   if (operation.kind == kRevokeKind) {
@@ -227,7 +226,7 @@ std::uint64_t MailboxServer::execute_operation(Incarnation issuer,
     const std::size_t id = to_integer(get_node_id(victim));
     if (victim != Incarnation::none && id < clients_.size() &&
         clients_[id].port.incarnation == victim && clients_[id].port.state != PortState::revoked) {
-      change_port({victim, PortState::revoked, !RACKPOOL_MUTANT(revoke_without_quarantine)});
+      change_port({victim, PortState::revoked, /*is_quarantined=*/true});
     }
     return 0;
   }
@@ -241,9 +240,14 @@ std::uint64_t MailboxServer::execute_operation(Incarnation issuer,
 }
 
 // Whoever sees the new state sees all that the port did before, and its record.
-void MailboxServer::change_port(const PortWord& port) {
+void MailboxServer::change_port(PortWord port) {
+  if (RACKPOOL_MUTANT(revoke_without_quarantine)) port.is_quarantined = false;
   const NodeId node_id = get_node_id(port.incarnation);
-  RACKPOOL_MUTANT(change_port_without_barrier) ? round_.begin_batch() : round_.add_barrier();
+  if (RACKPOOL_MUTANT(change_port_without_barrier)) {
+    round_.begin_batch();
+    round_.store_word(Geometry::get_port_offset(node_id), port.encode());
+  }
+  round_.add_barrier();
   round_.store_word(Geometry::get_port_offset(node_id), port.encode());
   round_.add_barrier();
   clients_[to_integer(node_id)].port = port;

@@ -65,7 +65,7 @@ class MailboxServer {
   // Returns whether the line held a new request.
   bool serve_host_request(std::size_t index);
   void attach_incarnation(const HostRequest& request);
-  void change_port(const PortWord& port);
+  void change_port(PortWord port);
 
   std::shared_ptr<NativeFabric> fabric_;
   std::unique_ptr<Mapping> mapping_;

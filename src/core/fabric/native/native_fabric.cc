@@ -67,8 +67,9 @@ std::uint64_t NativeFabric::load_word(std::uint64_t position) const {
 bool NativeFabric::is_unmapped(const PortLine& line) const {
   const Incarnation incarnation = line.get_port().incarnation;
   const HostId host = load_port_line(get_node_id(incarnation)).host;
-  return (host_->get_id().can_confirm(host) || RACKPOOL_MUTANT(confirm_for_other_host)) &&
-         (!host_->is_locked(incarnation) || RACKPOOL_MUTANT(confirm_while_mapped));
+  if (RACKPOOL_MUTANT(confirm_for_other_host)) return !host_->is_locked(incarnation);
+  if (RACKPOOL_MUTANT(confirm_while_mapped)) return host_->get_id().can_confirm(host);
+  return host_->get_id().can_confirm(host) && !host_->is_locked(incarnation);
 }
 
 // The host's record is read after the host, which was registered before it attached.
@@ -238,8 +239,9 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
     RACKPOOL_TRY(FaultState{line.faults}.check_attachable(node_id));
   }
   // Another host may have won. The host is read between two loads of the same incarnation.
-  const HostId winner = load_port_line(node_id).host;
-  if ((winner != host_->get_id() && !RACKPOOL_MUTANT(assume_attach_won)) ||
+  HostId winner = load_port_line(node_id).host;
+  if (RACKPOOL_MUTANT(assume_attach_won)) winner = host_->get_id();
+  if (winner != host_->get_id() ||
       is_released(load_port_line(node_id).get_port(), incarnation)) {
     return make_port_conflict_error(node_id);
   }

@@ -114,9 +114,13 @@ void NativeLink::change_permission(WordOperation& operation) {
       invalidate_range(device_.get_address(change.lost.offset), change.lost.size);
     }
   };
-  if (loses_access && !RACKPOOL_MUTANT(protect_after_seal)) remove_access();
+  if (RACKPOOL_MUTANT(protect_after_seal) && loses_access) {
+    execute_in_pool_process({&operation, 1});
+    remove_access();
+    return invalidate_range(word, kWordBytes);
+  }
+  if (loses_access) remove_access();
   execute_in_pool_process({&operation, 1});
-  if (loses_access && RACKPOOL_MUTANT(protect_after_seal)) remove_access();
   invalidate_range(word, kWordBytes);
   if (operation.result == operation.expected) set_writable(change.gained, true);
 }

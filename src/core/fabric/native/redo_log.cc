@@ -26,9 +26,11 @@ void RedoLog::encode_responses(std::span<const Response> responses) {
 void RedoLog::apply_round(std::span<const WordWrite> writes, std::size_t first_index,
                           std::span<const Response> responses) const {
   for (std::size_t index = first_index; index < writes.size(); ++index) {
-    const WordWrite& write = writes[index];
-    if (write.starts_stage != 0 && !RACKPOOL_MUTANT(skip_stage_fence)) fence_stores();
-    if (write.starts_checkpoint != 0 && !RACKPOOL_MUTANT(skip_log_checkpoint)) {
+    WordWrite write = writes[index];
+    if (RACKPOOL_MUTANT(skip_stage_fence)) write.starts_stage = 0;
+    if (RACKPOOL_MUTANT(skip_log_checkpoint)) write.starts_checkpoint = 0;
+    if (write.starts_stage != 0) fence_stores();
+    if (write.starts_checkpoint != 0) {
       // One word, so that a failure leaves the old checkpoint or the new one.
       stream_word(checkpoint_line_, round_ << kIndexBits | index);
       fence_stores();
@@ -51,7 +53,8 @@ void RedoLog::recover_round() {
   const std::uint64_t checkpoint = load_cached_word(checkpoint_line_);
   round_ = checkpoint >> kIndexBits;
   const std::optional<Header> header = load_cached_message<Header>(header_line_);
-  if (!header || RACKPOOL_MUTANT(skip_log_recovery)) return;
+  if (RACKPOOL_MUTANT(skip_log_recovery)) return;
+  if (!header) return;
   std::vector<WordWrite> writes(header->write_count);
   std::vector<Response> responses(header->response_count);
   const MutableBytes write_bytes = std::as_writable_bytes(std::span(writes));

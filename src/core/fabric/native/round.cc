@@ -3,9 +3,10 @@
 namespace rackpool::native {
 
 std::uint64_t Round::load_current_word(PoolOffset offset) {
+  if (RACKPOOL_MUTANT(serve_from_stale_cache)) return load_cached_word(&memory_[to_integer(offset)]);
   const std::uint64_t region = to_integer(offset) / kRegionBytes;
   if (region >= is_flushed_.size()) is_flushed_.resize(region + 1);
-  if (!is_flushed_[region] && !RACKPOOL_MUTANT(serve_from_stale_cache)) {
+  if (!is_flushed_[region]) {
     const Bytes rest = memory_.subspan(region * kRegionBytes);
     invalidate_range(rest.data(), std::min(rest.size(), kRegionBytes));
     is_flushed_[region] = true;
