@@ -71,6 +71,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Containers on {{ $labels.instance }} got EIO from their image"
+      - alert: RackPoolHostSilent
+        expr: max by (job, host, blocks) (rackpool_pool_silent_hosts) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The {{ $labels.blocks }} waits until the silent host {{ $labels.host }} is off. Any
+            node's /healthz says why. Power it off and run rackpool fence --host {{ $labels.host }}
       - alert: RackPoolNodeQuarantined
         expr: max by (job) (rackpool_pool_quarantined_nodes) > 0
         for: 15m

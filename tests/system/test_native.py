@@ -35,7 +35,9 @@ def test_paused_node_is_quarantined_until_its_host_confirms(native_rack, repair)
     pool = rack.get_status()["pool"]
     assert pool["quarantined_bytes"] == pool["segment_bytes"]
     assert rack.get_metrics(0)["rackpool_pool_quarantined_bytes"] == pool["segment_bytes"]
-    assert b"2 MiB quarantined" in rack.run_command("status").stdout.replace(b".0 ", b" ")
+    summary = rack.run_command("status").stdout.decode().replace(".0 ", " ")
+    assert f"{pool['segment_bytes'] >> 20} MiB quarantined" in summary
+    assert f"rackpool fence --host {rack.get_node_status(1)['host']}" in summary
     assert rack.get_value("key", node=2) == b"saved"
     rack.expect_error(EXIT_OTHER, "still has a process", "fence", node=1)
 

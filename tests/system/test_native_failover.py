@@ -6,6 +6,7 @@ import signal
 import socket
 import struct
 import time
+import urllib.request
 
 import pytest
 
@@ -108,6 +109,29 @@ def test_hanging_agent_ends_with_its_children(add_dead_server, start_standby, tm
         os.kill(standby.get_status()["pool"]["pid"], cause)
     wait_until(lambda: not is_running(child), timeout_s=5)
     assert standby.get_status()["pool"]["host"] == "victim"
+
+
+def test_node_reports_and_fences_without_a_pool_process(add_dead_server, create_rack, pool_file,
+                                                        tmp_path):
+    def get_health():
+        address = node.get_node_status(0)["metrics_address"]
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{address}/healthz") as response:
+            return response.read().decode()
+
+    add_dead_server(b"a;$(b)\n")
+    node = create_rack()
+    node.run_command("node", "--detach", pool_file=pool_file,
+                     config=write_agent(tmp_path, "until [ -e works ]; do sleep 0.05; done"))
+    wait_until(lambda: "the pool process waits until the silent host a;$(b)%0A is off: the fence "
+               f"agent is running on host {socket.gethostname()}\n" in get_health())
+    assert node.get_metrics()[
+        'rackpool_pool_silent_hosts{host="a;$(b)%0A",blocks="pool_process",'
+        f'state="agent_running",fencing_host="{socket.gethostname()}"}}'] == 1
+    assert "\nnodename=a;$(b)%0A\n" in (tmp_path / "input").read_text()
+    (tmp_path / "works").touch()
+    wait_until(lambda: "silent_hosts{" not in str(node.get_metrics()))
+    assert node.get_status()["pool"]["host"] is None
 
 
 def test_operator_fences_the_serving_host_by_name(add_dead_server, start_standby):

@@ -143,7 +143,7 @@ bool Device::can_write_segment(Incarnation issuer, PoolOffset offset) const {
       Permission::decode(get_word(geometry_.get_permission_offset(segment)).load());
   const std::uint64_t segment_bytes = geometry_.get_segment_bytes();
   return (to_integer(offset) & (segment_bytes - 1)) >=
-             permission.get_read_only_bytes(issuer, segment_bytes);
+         permission.get_read_only_bytes(issuer, segment_bytes);
 }
 
 bool Device::can_write_lines(Incarnation issuer, const LineWrite& write) const {

@@ -24,6 +24,7 @@
 #include "services/daemon/metric_sources.h"
 #include "services/daemon/pool_status.h"
 #include "services/daemon/value_handlers.h"
+#include "services/hosts/host_supervisor.h"
 #include "services/snapshotter/server.h"
 #include "services/support/files.h"
 
@@ -145,7 +146,11 @@ class Daemon {
         location_(std::move(location)),
         layout_(std::move(layout)),
         settings_(std::move(settings)),
-        image_services_(node_, location_, layout_, settings_) {}
+        image_services_(node_, location_, layout_, settings_) {
+    if (!settings_.pool_address.empty()) return;
+    host_supervisor_.emplace(location_.rack_directory / "pool", settings_.fence_agent,
+                             [](const std::string& message) { spdlog::warn("{}", message); });
+  }
 
   // Ends the process if the node can never join.
   void start_joining(const JoinOptions& options) {
@@ -209,12 +214,33 @@ class Daemon {
   Result<std::string> check_health() {
     RACKPOOL_TRY(snapshotter_->check_health());
     const Status status = probe_lookup();
-    return status ? "ok\n" : "degraded: " + status.error().describe() + "\n";
+    std::string text = status ? "ok\n" : "degraded: " + status.error().describe() + "\n";
+    for (const native::SilentHost& host : list_silent_hosts())
+      text += hosts::describe_silent_host(host) + '\n';
+    return text;
+  }
+
+  [[nodiscard]] std::vector<native::SilentHost> list_silent_hosts() const {
+    if (!host_supervisor_) return {};
+    return host_supervisor_->list_silent_hosts();
+  }
+
+  void write_host_metrics(MetricWriter& writer) const {
+    constexpr std::string_view kHelp = "1 for each silent host that must be powered off.";
+    writer.add_gauge("pool_silent_hosts", kHelp, 0);
+    for (const native::SilentHost& host : list_silent_hosts()) {
+      writer.add_gauge("pool_silent_hosts", kHelp, 1,
+                       {{"host", host.name},
+                        {"blocks", host.has_claim ? "pool_process" : "quarantine"},
+                        {"state", hosts::get_state_name(host.state)},
+                        {"fencing_host", host.other_name}});
+    }
   }
 
   Status start_metrics() {
     metrics_.emplace(std::vector<Metrics::Source>{
         std::bind_front(write_core_metrics, std::ref(node_), location_),
+        std::bind_front(&Daemon::write_host_metrics, this),
         std::bind_front(write_image_metrics, std::cref(image_services_)),
         std::bind_front(write_snapshotter_metrics, std::cref(snapshotter_->get_counters()))});
     handlers_["metrics"] = [this](const Message&, Connection&) {
@@ -241,6 +267,7 @@ class Daemon {
   PoolLocation location_;
   ProcessLayout layout_;
   Settings settings_;
+  std::optional<hosts::HostSupervisor> host_supervisor_;
   LazyImageServices image_services_;
   std::optional<snapshotter::Server> snapshotter_;
   std::optional<Metrics> metrics_;

@@ -143,10 +143,9 @@ void LinkCache::complete_fill(const Fill& fill) {
   const bool should_retain = adversary_.should_retain_victims(std::popcount(fill.mask));
   const std::scoped_lock lock(group.lock);
   // A fill that is not installed is a line that was evicted at once.
-  std::uint64_t installable =
-      group.generation == fill.generation || RACKPOOL_MUTANT(install_fill_after_invalidate)
-          ? ~(group.dirty | group.writing)
-          : 0;
+  bool is_current = group.generation == fill.generation;
+  if (RACKPOOL_MUTANT(install_fill_after_invalidate)) is_current = true;
+  std::uint64_t installable = is_current ? ~(group.dirty | group.writing) : 0;
   if (adversary_.is_enabled()) {
     for (std::uint32_t line = chunk.get_first_line(); line < chunk.get_end_line(); ++line) {
       const std::uint32_t tag = group.tags[line];

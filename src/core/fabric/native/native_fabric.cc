@@ -241,8 +241,7 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
   // Another host may have won. The host is read between two loads of the same incarnation.
   HostId winner = load_port_line(node_id).host;
   if (RACKPOOL_MUTANT(assume_attach_won)) winner = host_->get_id();
-  if (winner != host_->get_id() ||
-      is_released(load_port_line(node_id).get_port(), incarnation)) {
+  if (winner != host_->get_id() || is_released(load_port_line(node_id).get_port(), incarnation)) {
     return make_port_conflict_error(node_id);
   }
   if (!mapping->set_writable(layout_.get_request(node_id, 0), MailboxLayout::kRingBytes, true)) {

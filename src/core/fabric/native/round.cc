@@ -3,7 +3,8 @@
 namespace rackpool::native {
 
 std::uint64_t Round::load_current_word(PoolOffset offset) {
-  if (RACKPOOL_MUTANT(serve_from_stale_cache)) return load_cached_word(&memory_[to_integer(offset)]);
+  if (RACKPOOL_MUTANT(serve_from_stale_cache))
+    return load_cached_word(&memory_[to_integer(offset)]);
   const std::uint64_t region = to_integer(offset) / kRegionBytes;
   if (region >= is_flushed_.size()) is_flushed_.resize(region + 1);
   if (!is_flushed_[region]) {

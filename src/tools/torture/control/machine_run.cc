@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPhaseTimeout = 60s;
 
 std::atomic<bool> is_interrupted = false;
+std::atomic<bool> is_duration_over = false;
 
 Status check_pool_is_unused(Inspector& inspector) {
   RACKPOOL_ASSIGN(report, inspector.check());
@@ -107,7 +108,7 @@ Status MachineRun::run_phases() {
 
 Status MachineRun::run_part_of_rack() {
   RACKPOOL_TRY(start_nodes());
-  RACKPOOL_TRY(inject_faults());
+  if (Status status = inject_faults(); !status && !is_duration_over) return status;
   RACKPOOL_TRY(remove_nodes());
   if (!is_reference_) return {};
   // The last nodes may have failed instead of leaving, with no node left to fence them.
@@ -142,8 +143,11 @@ Status MachineRun::inject_faults() {
     inspector_ = std::move(inspector);
     return {};
   };
+  const auto check_load_running = [this] {
+    return is_duration_over ? make_error(ErrorCode::io_error, "ended by SIGUSR1") : check_running();
+  };
   return FaultSchedule({supervisor_, injector_, observer_, history_, options_.history_directory,
-                        [this] { return check_running(); }, restart_pool},
+                        check_load_running, restart_pool},
                        options_.faults)
       .run(options_.duration);
 }
@@ -210,6 +214,7 @@ std::size_t MachineRun::count_live_nodes() const {
 }
 
 void handle_interruptions() {
+  std::signal(SIGUSR1, [](int) { is_duration_over = true; });
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
     std::signal(signal, [](int) { is_interrupted = true; });
   }

@@ -48,7 +48,8 @@ class MachineRun {
   std::int64_t reported_minute_count_ = 0;
 };
 
-// Makes SIGINT, SIGTERM and SIGHUP end a run through its normal cleanup.
+// Makes SIGINT, SIGTERM and SIGHUP end a run through its normal cleanup. SIGUSR1 ends the
+// duration of `run_part_of_rack` early.
 void handle_interruptions();
 
 }  // namespace rackpool::torture

@@ -1,0 +1,229 @@
+#!/usr/bin/env python3
+"""Fails each host of a native pool in turn, on QEMU guests that share one memory device.
+
+Every guest runs a standby pool process, a node with a container that maps its image from the pool,
+and a node of `rackpool torture`. The serving pool process is killed, and the next one hangs. Then
+the guests are frozen or killed, and a fence agent powers them off. No operator acts. The last line
+of output is a JSON summary. The exit code is 0 only if the agent ran for the failed hosts alone,
+every container read the right bytes, and the history has no violation.
+"""
+
+import argparse
+import hashlib
+import json
+import signal
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+from typing import Any
+
+from guest_rack import RACKPOOL, Host, Scenario, check_condition, run_on_hosts, wait_until
+from guests import HOST_ADDRESS, Guest, start_guests
+from loopback_registry import start_registry
+from real_image import build_image, plan_layers
+
+MEMORY_MIB = 1024
+# It asks this machine to end the guest's QEMU process, and waits for the answer.
+FENCE_AGENT = """#!/bin/sh
+request=/shared/power-off/$(sed -n 's/^plug=//p')
+: >"$request"
+while [ -e "$request" ]; do sleep 0.05; done
+"""
+
+
+def get_name(host: Host) -> str:
+    return f"host{host.node // 2}"
+
+
+class FailoverScenario(Scenario):
+    def __init__(self, hosts: list[Host], image: str, expected_digest: str) -> None:
+        super().__init__([*hosts, hosts[-1]], image, expected_digest)
+        self.requests_directory = self.shared_directory / "power-off"
+        self.requests_directory.mkdir()
+        self.summary = {"takeovers": [], "host_failures": []}
+
+    def prepare_host(self, host: Host) -> None:
+        """Gives the guest what a machine keeps on its disk."""
+        host.create_devices()
+        host.run_script(f"hostname {get_name(host)}; mkdir -p /run/lists /var/lib/rackpool-host; "
+                        "hostname >/var/lib/rackpool-host/token; cp /shared/paths /run/lists")
+
+    def start_standby(self, host: Host) -> None:
+        host.run_script(f"{RACKPOOL} pool --detach --config /shared/node.toml")
+
+    def start_recorder(self, host: Host, name: str, options: str) -> None:
+        history = f"/shared/history-{name}-{len(self.summary['host_failures'])}"
+        host.start_job(name, f"{RACKPOOL} torture record --threads 1 --operations-per-s "
+                       f"{100 * len(self.hosts)} --history {history} {options} "
+                       "--duration 10h & echo $! >/run/recorder.pid; wait $!")
+
+    def start_workloads(self, host: Host) -> None:
+        host.start_job(f"container-{host.node}", host.make_run_command(
+            self.image, "until [ -e /lists/stop ]; do "
+            "cat $(cat /lists/paths) | md5sum; sleep 0.5; done"))
+
+    def start_history(self, host: Host) -> None:
+        self.start_recorder(host, f"torture-{host.node}",
+                            f"--first-node {host.torture_node} --nodes 1")
+
+    def start_hosts(self) -> None:
+        run_on_hosts([*self.hosts, self.observer], self.prepare_host)
+        self.observer.run_script("mkdir /run/rackpool; ln -s /dev/dax0.0 /run/rackpool/pool")
+        self.start_standby(self.first)
+        run_on_hosts(self.hosts[1:], self.start_standby)
+        run_on_hosts(self.hosts, Host.start_node)
+        self.first.run_script(f"{RACKPOOL} pull --node 0 {self.image}")
+        run_on_hosts(self.hosts, self.start_workloads)
+        self.check_containers(self.hosts)
+        self.start_recorder(self.observer, "reference", "--reference")
+        wait_until("the reference has started",
+                   lambda: any(self.shared_directory.glob("history-reference-*/workload.json")))
+        run_on_hosts(self.hosts, self.start_history)
+        self.wait_for_state("live", *range(2 * len(self.hosts)))
+
+    def find_server(self) -> Host | None:
+        name = self.observer.get_status()["pool"]["host"]
+        return next((host for host in self.hosts if get_name(host) == name), None)
+
+    def fail_pool_process(self, signal_name: str) -> None:
+        def list_incarnations() -> list[tuple[int, str]]:
+            nodes = self.observer.get_status()["nodes"][:2 * len(self.hosts)]
+            return [(node["incarnation"], node["state"]) for node in nodes]
+
+        incarnations, server = list_incarnations(), self.find_server()
+        assert server is not None
+        server.run_script(f"kill -{signal_name} {server.get_status()['pool']['pid']}")
+        start_time = time.monotonic()
+        wait_until("a standby serves", lambda: self.find_server() not in (None, server))
+        self.summary["takeovers"].append(
+            {"signal": signal_name, "observed_after_s": round(time.monotonic() - start_time, 2)})
+        self.start_standby(server)
+        check_condition(list_incarnations() == incarnations, "the takeover fenced a node")
+
+    def fail_host(self, victim: Host, survivors: list[Host], fault: signal.Signals) -> None:
+        def has_recovered() -> bool:
+            status = self.observer.get_status()
+            return status["pool"]["quarantined_bytes"] == 0 and all(
+                node["state"] == "live" if node["host"] in map(get_name, survivors) else
+                node["is_revoked"] and not node["is_quarantined"] and not node["pinned_bytes"]
+                for node in status["nodes"][:2 * len(self.hosts)])
+
+        was_serving = self.find_server() is victim
+        check_condition(self.observer.get_status()["nodes"][victim.node]["pinned_bytes"] > 0,
+                        f"node {victim.node} has no pins")
+        # Every node's lease expires while the serving host is silent.
+        with self.record_fault(*((0, 2 * len(self.hosts) - 1) if was_serving else
+                                 (victim.node, victim.torture_node))):
+            victim.guest.process.send_signal(fault)
+            fault_time = time.monotonic()
+            request = self.requests_directory / get_name(victim)
+            wait_until(f"the agent runs for {request.name}", request.exists)
+            victim.guest.close()
+            request.unlink()
+            off_time = time.monotonic()
+            wait_until("the rack has recovered", has_recovered)
+            self.summary["host_failures"].append({
+                "host": request.name, "signal": fault.name, "was_serving": was_serving,
+                "agent_after_s": round(off_time - fault_time, 2),
+                "observed_recovery_after_agent_s": round(time.monotonic() - off_time, 2)})
+        check_condition(self.observer.get_status()["nodes"][victim.node]["host"] == request.name,
+                        f"node {victim.node} does not name its last host")
+        self.check_containers(survivors)
+
+    def restart_host(self, host: Host) -> None:
+        check_condition(set(host.list_digests()) == {self.expected_digest},
+                        f"the container of node {host.node} printed {host.list_digests()}")
+        for start in (self.prepare_host, self.start_standby, Host.start_node, self.start_workloads,
+                      self.start_history):
+            start(host)
+        self.wait_for_state("live", host.node, host.torture_node)
+        self.check_containers([host])
+
+    def check_history(self, survivors: list[Host]) -> None:
+        run_on_hosts([*survivors, self.observer],
+                     lambda host: host.run_script("kill -USR1 $(cat /run/recorder.pid)"))
+        for host in survivors:
+            host.wait_for_job(f"torture-{host.node}")
+        self.observer.wait_for_job("reference")
+        requests = [path.name for path in self.requests_directory.iterdir()]
+        check_condition(not requests, f"the agent also ran for {requests}")
+        subprocess.run([RACKPOOL, "torture", "check", *self.shared_directory.glob("history-*"),
+                        "--external-faults", self.shared_directory / "faults.txt"], check=True)
+
+
+def write_shared_files(directory: Path, registry: str, pool_bytes: int,
+                       options: argparse.Namespace) -> None:
+    (directory / "fence_guest").write_text(FENCE_AGENT)
+    (directory / "fence_guest").chmod(0o755)
+    (directory / "node.toml").write_text(f"""
+        [pool]
+        file = "/dev/dax0.0"
+        standby = true
+        fence_command = "/shared/fence_guest"
+        nodes = {2 * options.guests}
+        size = "{pool_bytes}B"
+        renew_deadline = "{options.renew_deadline_s}s"
+        tick_interval = "{20 * options.renew_deadline_s}ms"
+        [registry.hosts."{registry}"]
+        allow_plain_http = true""")
+
+
+def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
+    plans = plan_layers(40_000_000)
+    image = build_image(plans)
+    pool_bytes = (3 * image.uncompressed_bytes >> 27) + 1 << 27
+    paths = [path for plan in plans for path in plan.sizes_by_path
+             if not Path(path).is_symlink() and path.replace("/", "").replace(".", "").isalnum()]
+    paths = paths[::len(paths) // 20 + 1]
+    digest = hashlib.md5(b"".join(Path(path).read_bytes() for path in paths)).hexdigest()
+    with ExitStack() as stack:
+        registry = stack.enter_context(start_registry(directory / "registry"))
+        guests = stack.enter_context(start_guests(
+            directory, options.guests + 1, pool_bytes + (128 << 20), 1, MEMORY_MIB))
+        reference = registry.link_image(image.layout, "app", "1").replace("127.0.0.1", HOST_ADDRESS)
+        write_shared_files(directory / "shared", reference.split("/")[0], pool_bytes, options)
+        (directory / "shared/paths").write_text("\n".join(paths))
+        scenario = FailoverScenario(
+            [Host(guest, index, directory / "shared") for index, guest in enumerate(guests)],
+            reference, digest)
+        scenario.start_hosts()
+        for signal_name in ("KILL", "STOP"):
+            scenario.fail_pool_process(signal_name)
+        running, remaining = list(scenario.hosts), list(scenario.hosts)
+        while remaining and len(running) > 1:
+            # The serving host and another one fail alternately.
+            server, index = scenario.find_server(), options.guests - len(remaining)
+            victim = next((host for host in remaining if (host is server) == (index % 2 == 0)),
+                          remaining[0])
+            remaining.remove(victim)
+            running.remove(victim)
+            scenario.fail_host(victim, running, signal.SIGKILL if index % 3 else signal.SIGSTOP)
+            if not options.no_reboot:
+                victim.guest = stack.enter_context(
+                    closing(Guest(directory, victim.node // 2, 1, MEMORY_MIB)))
+                scenario.restart_host(victim)
+                running.append(victim)
+        print(json.dumps(scenario.summary), flush=True)
+        run_on_hosts(running, lambda host: host.stop_node("TERM"))
+        scenario.check_history(running)
+    return scenario.summary
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--guests", type=int, default=3, choices=range(2, 33), metavar="2..32",
+                        help="that fail; one more observes")
+    parser.add_argument("--no-reboot", action="store_true",
+                        help="leave each failed guest off, and let the last one survive")
+    parser.add_argument("--renew-deadline-s", type=int, default=5)
+    parser.add_argument("--directory", type=Path, help="a new directory that keeps the logs")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as temporary_directory:
+        (directory := options.directory or Path(temporary_directory) / "rack").mkdir()
+        print(json.dumps(run_scenario(directory.resolve(), options)))
+
+
+if __name__ == "__main__":
+    main()
