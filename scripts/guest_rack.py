@@ -9,6 +9,7 @@ released at the right times, and the history has no violation.
 
 import argparse
 import json
+import re
 import signal
 import subprocess
 import sys
@@ -29,7 +30,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "bench"))
 from starts.working_set import write_lists  # noqa: E402
 
 RACKPOOL = PROGRAM_DIRECTORY / "rackpool"
-READER = PROGRAM_DIRECTORY / "read_working_set"
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 READ_SCRIPT = "/lists/read_working_set /lists/common /lists/0 /lists/tails"
 # Emulation is about 20 times slower than the processor.
 TIMING_OPTIONS = "--renew-deadline 5s --tick-interval 100ms"
@@ -48,6 +49,22 @@ def wait_until(description: str, is_done: Callable[[], object]) -> None:
     while not is_done():
         check_condition(time.monotonic() < deadline, f"timeout before {description}")
         time.sleep(0.3)
+
+
+def install_prerequisites() -> None:
+    """scripts/build.sh installs QEMU and ndctl only together with the tests."""
+    if not RACKPOOL.exists():
+        sys.exit(f"{RACKPOOL} does not exist; run scripts/build.sh first")
+    subprocess.run(["scripts/install_packages.sh", "scripts/test_packages.txt"],
+                   cwd=SOURCE_DIRECTORY, check=True)
+
+
+def build_reader(output_directory: Path) -> Path:
+    """Returns the containers' program, which scripts/build.sh builds only with the tests."""
+    program = output_directory / "read_working_set"
+    subprocess.run(["g++", "-std=c++20", "-O2", "-static", "-o", program,
+                    SOURCE_DIRECTORY / "bench/starts/read_working_set.cc"], check=True)
+    return program
 
 
 class Host:
@@ -81,6 +98,11 @@ class Host:
 
     def get_status(self) -> Any:
         return json.loads(self.run_script(f"{RACKPOOL} status --json"))
+
+    def read_dax_counters(self, node: int) -> dict[str, int]:
+        text = self.run_script(f"{RACKPOOL} metrics --node {node}")
+        return {name: int(float(value)) for name, value
+                in re.findall(r"^rackpool_mount_dax_(\w+)_total\S* (\S+)", text, re.MULTILINE)}
 
     def stop_node(self, signal_name: str) -> None:
         pid = self.get_status()["nodes"][self.node]["pid"]
@@ -122,8 +144,8 @@ class Scenario:
         run_on_hosts(self.hosts, Host.start_node)
         # The programs are cached now, so that they do not count as growth later.
         run_on_hosts(self.hosts, lambda host: host.run_script(
-            f"mkdir /run/lists; cd /shared/lists; cp {READER} common 0 tails /run/lists; cat "
-            f"{RACKPOOL} {RACKPOOL}-node {RACKPOOL}-mount-keeper $(which runc) >/dev/null"))
+            "mkdir /run/lists; cd /shared/lists; cp read_working_set common 0 tails /run/lists; "
+            f"cat {RACKPOOL} {RACKPOOL}-node {RACKPOOL}-mount-keeper $(which runc) >/dev/null"))
         self.first.run_script(f"{RACKPOOL} pull --node 0 {self.image}")
 
     def measure_start(self, host: Host) -> dict[str, float]:
@@ -266,7 +288,8 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
             f"mmap {size // 4096 * 4096} 4096 {path[1:]}\n"
             for path, size in list(sizes_by_path.items())[::20] if size % 4096))
         digest, byte_count, _ = subprocess.check_output(
-            [READER, lists / "common", lists / "0", lists / "tails"], cwd="/", text=True).split()
+            [build_reader(lists), lists / "common", lists / "0", lists / "tails"], cwd="/",
+            text=True).split()
         reference = registry.link_image(image.layout, "app", "1").replace("127.0.0.1", HOST_ADDRESS)
         (shared_directory / "node.toml").write_text(
             f'[registry.hosts."{reference.split("/")[0]}"]\nallow_plain_http = true\n')
@@ -291,6 +314,7 @@ def main() -> None:
     parser.add_argument("--duration-s", type=int, default=120, help="of the torture load")
     parser.add_argument("--directory", type=Path, help="a new directory that keeps the logs")
     options = parser.parse_args()
+    install_prerequisites()
     with tempfile.TemporaryDirectory(dir="/dev/shm") as temporary_directory:
         directory = options.directory or Path(temporary_directory) / "rack"
         directory.mkdir()

@@ -98,15 +98,17 @@ def write_boot_files(directory: Path) -> None:
 class Guest:
     """One virtual machine. Signals to `process` pause, resume or kill it as a whole."""
 
-    def __init__(self, directory: Path, index: int, core_count: int, memory_mib: int) -> None:
+    def __init__(self, directory: Path, index: int, core_count: int, memory_mib: int,
+                 has_instruction_clock: bool = False) -> None:
         self.console_file, self.lock = directory / f"console-{index}.log", threading.Lock()
         device_bytes = (directory / "device").stat().st_size
         self.socket, agent_socket = socket.socketpair()
         self.socket.settimeout(BOOT_TIMEOUT_S)
         self.replies = self.socket.makefile()
+        timing = "-icount shift=0" if has_instruction_clock else "-accel tcg,thread=multi"
         # The paths are relative, so that no character of `directory` needs escaping.
         arguments = f"""
-            -nodefaults -no-reboot -display none -machine q35,nvdimm=on -accel tcg,thread=multi
+            -nodefaults -no-reboot -display none -machine q35,nvdimm=on {timing}
             -cpu max,la57=off -smp {core_count}
             -m {memory_mib}M,slots=2,maxmem={memory_mib + 4 * (device_bytes >> 20)}M
             -kernel kernel -initrd initramfs.cpio -serial file:{self.console_file.name}
@@ -165,14 +167,19 @@ class Guest:
 
 @contextmanager
 def start_guests(directory: Path, guest_count: int, device_bytes: int, core_count: int = 2,
-                 memory_mib: int = 1024) -> Iterator[list[Guest]]:
-    """Yields running guests that each have `directory`/device as their NVDIMM."""
+                 memory_mib: int = 1024,
+                 instruction_clock_index: int | None = None) -> Iterator[list[Guest]]:
+    """Yields running guests that each have `directory`/device as their NVDIMM.
+
+    The clock of guest `instruction_clock_index` advances by 1 ns for each instruction.
+    """
     write_boot_files(directory)
     (directory / "shared").mkdir()
     with open(directory / "device", "wb") as device:
         device.truncate(device_bytes)
     with ExitStack() as stack:
-        guests = [stack.enter_context(closing(Guest(directory, index, core_count, memory_mib)))
+        guests = [stack.enter_context(closing(Guest(directory, index, core_count, memory_mib,
+                                                    index == instruction_clock_index)))
                   for index in range(guest_count)]
         for guest in guests:
             guest.call_agent("guest-ping", {})

@@ -1,4 +1,5 @@
 #include "core/fabric/native/mailbox_server.h"
+#include "core/page_cache/alias_flusher.h"
 #include "core/page_cache/page_pins.h"
 #include "core/rack_fixture.h"
 #include "rackpool/page_cache.h"
@@ -10,6 +11,7 @@ namespace {
 
 using page_cache::PagePinner;
 using page_cache::release_pins;
+using page_cache::SealedRange;
 
 constexpr std::uint64_t kHost = 1;
 constexpr std::uint64_t kOtherHost = 2;
@@ -36,12 +38,19 @@ class PinTest : public RackFixture {
         page_cache::insert_page(session, {"t", std::to_string(seed)}, to_mutable_bytes(page)));
   }
 
-  static Result<std::uint64_t> insert_and_pin(Session& session, std::uint64_t host,
-                                              std::uint64_t seed, std::size_t size = kPageBytes) {
+  static Result<SealedRange> insert_and_verify(Session& session, std::uint64_t host,
+                                               std::uint64_t seed, std::size_t size = kPageBytes) {
     insert_page(session, seed, size);
     std::string output(size, '\0');
     return PagePinner(session, host)
         .pin_page({"t", std::to_string(seed)}, to_mutable_bytes(output));
+  }
+
+  static Result<std::uint64_t> insert_and_pin(Session& session, std::uint64_t host,
+                                              std::uint64_t seed, std::size_t size = kPageBytes) {
+    return insert_and_verify(session, host, seed, size).map([](const SealedRange& range) {
+      return range.offset;
+    });
   }
 
   [[nodiscard]] bool has_page_at(std::uint64_t offset, std::uint64_t seed,
@@ -127,6 +136,58 @@ TEST_F(PinTest, PinsLeaveHalfOfThePoolToValues) {
     ASSERT_THAT(session.put({"t", std::to_string(index % 350)}, to_mutable_bytes(value)), IsOk());
   for (std::size_t seed = 0; seed < offsets.size(); ++seed)
     EXPECT_TRUE(has_page_at(offsets[seed], seed, kMebibyte));
+}
+
+TEST_F(PinTest, VerifiedRangeIsPinnedOnlyInItsGeneration) {
+  Node node = join_node(0);
+  Node other_node = join_node(1);
+  Session session = get_or_throw(node.open_session());
+  Session other_session = get_or_throw(other_node.open_session());
+  const SealedRange range = get_or_throw(insert_and_verify(session, kHost, 0));
+  EXPECT_GT(range.generation, 1U << 25);
+  const auto pin_range = [&] {
+    return PagePinner(other_session, kOtherHost).pin_ranges({&range, 1}, {{Key{"t", "0"}}});
+  };
+  ASSERT_THAT(pin_range(), IsOk());
+  ASSERT_THAT(release_pins(session, kHost), IsOk());
+  EXPECT_EQ(get_status().pinned_bytes, 2 * kMebibyte);
+
+  ASSERT_THAT(page_cache::evict_all_pages(session), IsOk());
+  ASSERT_THAT(release_pins(other_session, kOtherHost), IsOk());
+  expect_all_free();
+  // The same page at the same offset says nothing about its neighbours.
+  ASSERT_EQ(get_or_throw(insert_and_pin(session, kHost, 0)), range.offset);
+  EXPECT_TRUE(has_error(pin_range(), ErrorCode::not_found));
+}
+
+TEST_F(PinTest, RepeatedAttemptDoesNotExceedTheLimit) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  std::uint64_t seed = 0;
+  while (insert_and_pin(session, kHost, seed, kMebibyte)) ++seed;
+  EXPECT_TRUE(has_error(insert_and_pin(session, kHost, seed, kMebibyte), ErrorCode::full));
+}
+
+TEST_F(PinTest, SealedPagesAreFlushedOnceAndAgainAfterAFailure) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  page_cache::AliasFlusher flusher;
+  std::uint64_t flushed_bytes = 0;
+  const auto count_bytes = [&](std::span<const SealedRange> ranges) {
+    for (const SealedRange& range : ranges) flushed_bytes += range.size;
+    return Status{};
+  };
+  const auto fail_flush = [](auto) -> Status { return make_error(ErrorCode::io_error); };
+  const SealedRange first = get_or_throw(insert_and_verify(session, kHost, 0));
+  EXPECT_FALSE(flusher.flush_sealed_pages(session, kMebibyte, fail_flush));
+  ASSERT_THAT(flusher.flush_sealed_pages(session, kMebibyte, count_bytes), IsOk());
+  // The block of 68 KiB starts inside the first 4 KiB.
+  EXPECT_EQ(std::exchange(flushed_bytes, 0), 72 << 10);
+  EXPECT_THAT(flusher.flush_ranges(session, {&first, 1}, fail_flush), IsOk());
+
+  const SealedRange second = get_or_throw(insert_and_verify(session, kHost, 1));
+  ASSERT_THAT(flusher.flush_ranges(session, std::array{first, second}, count_bytes), IsOk());
+  EXPECT_EQ(flushed_bytes, 68 << 10);
 }
 
 }  // namespace

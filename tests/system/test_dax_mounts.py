@@ -8,7 +8,8 @@ import time
 
 import pytest
 
-from image_builder import Entry, build_image, list_program_entries
+from image_builder import (Entry, build_image, list_program_entries, make_hard_link, make_symlink,
+                           make_whiteout)
 from rack_driver import IS_SANITIZED, RACKPOOL, SOURCE_DIRECTORY, needs_root, wait_until
 from registry_fixtures import Registry
 
@@ -30,10 +31,11 @@ class DaxHost(Host):
         return self.guest.run_command("sh", "-ec", script, timeout_s=TIMEOUT_S)
 
     def format_device(self):
+        """The pool process has a new rack directory, as on another host."""
         self.run_script(
             "dd if=/dev/zero of=/dev/pmem1 bs=1M count=80 oflag=direct status=none; "
-            f"{RACKPOOL} pool --detach --transport native --pool-file /dev/dax0.0 --nodes 2 "
-            f"--pool-size 64MiB {TIMING_OPTIONS}")
+            f"rm -rf /run/server; {RACKPOOL} pool --rack /run/server --detach --transport native "
+            f"--pool-file /dev/dax0.0 --nodes 2 --pool-size 64MiB {TIMING_OPTIONS}")
 
     def kill_pool_process(self):
         self.run_script("pid=$(pidof rackpool-pool); kill -KILL $pid; "
@@ -79,6 +81,7 @@ def host(booted_host):
     yield booted_host
     print(booted_host.run_script(f"cat /run/rackpool/nodes/*/process.log; {RACKPOOL} down; "
                                  "rm -rf /run/rackpool /shared/*.exit"))
+    booted_host.kill_pool_process()
 
 
 @pytest.mark.parametrize("node_state", ["running", "restarted", "restarted_without_fsdax"])
@@ -122,7 +125,11 @@ def test_pages_stay_pinned_while_a_pipe_references_them(host):
     time.sleep(3)
     assert host.get_pinned_bytes() > 0
 
-    host.run_script("touch /run/volume/read")
+    # The unmount that waits for the pipe delays neither a start nor the end of the node's process.
+    assert host.hash_file_in_container() == FILE_DIGEST
+    host.stop_node("KILL")
+    host.start_node()
+    host.run_script(f"{RACKPOOL} remove --node 0 {host.image}; touch /run/volume/read")
     host.wait_for_job("pipe")
     assert host.read_job_file("pipe.log").startswith(FILE_DIGEST)
     wait_until(lambda: host.get_pinned_bytes() == 0, TIMEOUT_S)
@@ -133,3 +140,37 @@ def test_kernel_that_ignores_page_references_gets_the_ordinary_mount(host):
     assert host.hash_file_in_container() == FILE_DIGEST
     assert host.get_pinned_bytes() == 0
     assert "need Linux 6.17" in host.run_script("cat /run/rackpool/nodes/0/process.log")
+
+
+def test_layers_that_another_node_verified_equal_the_ordinary_mount(host):
+    generator = random.Random(1)
+    sizes = (0, 1, 4095, 4096, 4097, 8192, 65535, 65536, 65537, 69632, 69633, 5_000_000)
+    image = host.push_image("files:1", [
+        [*(Entry(f"sizes/{size}", generator.randbytes(size)) for size in sizes),
+         *(Entry(f"many/{index:0100}", generator.randbytes(index * 70)) for index in range(90)),
+         Entry("zeros", bytes(300_000)), make_hard_link("link", "sizes/65537"),
+         Entry("attributes", generator.randbytes(9000), xattrs={"user.a": b"x" * 3990}),
+         make_symlink("symlink", "zeros")],
+        [make_whiteout("sizes/4095"), make_hard_link("upper_link", "sizes/69633")],
+        [make_symlink("only_metadata", "link")]])
+
+    def hash_tree(node):
+        root = host.run_script(f"{RACKPOOL} mount --node {node} {image}").strip()
+        return host.run_script(
+            f"cd {root}; tar -cf /run/tree.tar --sort=name --xattrs "
+            f"--pax-option=delete=atime,delete=ctime .; cd /; cksum </run/tree.tar; "
+            f"{RACKPOOL} remove --node {node} {image}")
+
+    host.start_node()
+    host.run_script(f"{RACKPOOL} pull --node 0 {image}")
+    assert host.read_dax_counters(0)["verified_bytes"] > sum(sizes)
+    host.run_script(f"{NODE_COMMAND.replace('--node 0', '--node 1')} --fsdax-device /dev/pmem1")
+    mapped_digest = hash_tree(1)
+    counters = host.read_dax_counters(1)
+    assert counters["verified_bytes"] == counters["fallback_layers"] == 0
+    assert 0 < counters["targets"] < 16
+
+    host.stop_node("TERM")
+    host.run_script(NODE_COMMAND)
+    assert mapped_digest == hash_tree(0)
+    assert host.read_dax_counters(0)["targets"] == 0

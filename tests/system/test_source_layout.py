@@ -61,7 +61,8 @@ def test_only_the_core_can_reach_pool_memory():
     permitted = {"core/page_cache/pool_properties.h", "core/page_cache/single_flight.h",
                  "core/node/access.h", "core/fabric/tcp/endpoint.h",
                  "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
-                 "core/page_cache/page_pins.h", "core/pool/stored_pool.h"}
+                 "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",
+                 "core/pool/stored_pool.h"}
     layers = read_layers()
     # The pool process and the fencing of hosts are the other end of the fabric.
     clients = set(layers[layers.index("core/c_api"):]) - {"services/hosts", "services/pool_process"}

@@ -29,14 +29,23 @@ std::vector<SegmentId> PinTable::list_pins(NodeId node) const {
   return segments;
 }
 
-void PinTable::change_pin(SegmentId segment, bool is_set) const {
+void PinTable::change_pins(std::span<const SegmentId> segments, bool is_set) const {
   const NodeId node = get_node_id(port_.get_incarnation());
-  const PoolOffset offset = get_word_offset(get_plane(node), segment);
+  std::vector<WordOperation> operations;
+  for (const SegmentId segment : segments)
+    operations.push_back({.offset = get_word_offset(get_plane(node), segment)});
   // Each repetition follows another node's successful change.
-  std::uint64_t word = port_.load_word(offset);
-  while (((word & get_bit(node)) != 0) != is_set && port_.is_attached()) {
-    const std::uint64_t previous = port_.compare_exchange(offset, word, word ^ get_bit(node));
-    if (std::exchange(word, previous) == previous) return;
+  while (!operations.empty() && port_.is_attached()) {
+    port_.execute_unordered(operations);
+    std::erase_if(operations, [&](const WordOperation& operation) {
+      return ((operation.result & get_bit(node)) != 0) == is_set ||
+             (operation.kind != WordOperation::Kind::load &&
+              operation.result == operation.expected);
+    });
+    for (WordOperation& operation : operations) {
+      operation = {WordOperation::Kind::compare_exchange, operation.offset,
+                   operation.result ^ get_bit(node), operation.result};
+    }
   }
 }
 

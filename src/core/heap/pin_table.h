@@ -3,7 +3,7 @@
 //
 // Invariants:
 // 1. A cleaner loads a segment's pins after it has seen every page unlinked. So if a lookup that
-//    began after `add_pin` finds a page, its segment is not retired until the pin is removed.
+//    began after `add_pins` finds a page, its segment is not retired until the pin is removed.
 // 2. Only an incarnation of a node changes that node's pins, and the fabric admits one at a time.
 // 3. While a node has a pin, its host word is not zero.
 #pragma once
@@ -35,12 +35,12 @@ class PinTable {
 
   [[nodiscard]] bool is_pinned(SegmentId segment) const;
   [[nodiscard]] std::vector<SegmentId> list_pins(NodeId node) const;
-  // These two change the pins of the port's own node.
-  void add_pin(SegmentId segment) const { change_pin(segment, true); }
-  void remove_pin(SegmentId segment) const { change_pin(segment, false); }
+  // These two change the pins of the port's own node, usually in two round trips.
+  void add_pins(std::span<const SegmentId> segments) const { change_pins(segments, true); }
+  void remove_pins(std::span<const SegmentId> segments) const { change_pins(segments, false); }
 
  private:
-  void change_pin(SegmentId segment, bool is_set) const;
+  void change_pins(std::span<const SegmentId> segments, bool is_set) const;
 
   Port& port_;
   const Layout& layout_;

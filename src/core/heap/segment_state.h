@@ -49,6 +49,7 @@ struct SegmentWords {
   // Zero, or the claim of the latest cleaner: a truncated epoch above a random number.
   std::uint64_t cleaner;
   // The tags of the tenants that wrote at kTenantSampleCount evenly spaced positions, or zeros.
+  // A page segment has the high bits of its generation here instead.
   std::uint64_t tenants;
   // A SegmentSummary, which only the owner writes. Zero while the segment is free.
   std::uint64_t summary;
@@ -121,6 +122,11 @@ struct SegmentState : Segment {
 
   [[nodiscard]] SegmentSummary get_summary() const {
     return std::bit_cast<SegmentSummary>(words.summary);
+  }
+  // Identifies one use of a page segment, with 64 random bits. The high ones are zero if a node of
+  // version 0.1 opened the segment.
+  [[nodiscard]] std::uint64_t get_page_generation() const {
+    return words.tenants ^ get_summary().generation;
   }
   [[nodiscard]] std::uint64_t get_live_bytes() const {
     return permission.sealed_bytes - garbage_bytes;

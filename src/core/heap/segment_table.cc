@@ -186,11 +186,14 @@ std::optional<Segment> SegmentTable::try_claim(SegmentId id, std::uint8_t label)
     request_audit({&segment, 1});
     return std::nullopt;
   }
+  const std::uint64_t generation = runtime_.get_random();
   const SegmentSummary summary{label, 0, to_integer(get_node_id(port_.get_incarnation())),
-                               runtime_.get_random() % (1 << 25)};
+                               generation % (1 << 25)};
   // The zero in `cleaner` ends every claim on what the segment held before.
-  const auto desired = std::bit_cast<decltype(previous)>(
-      SegmentWords{.garbage = kNoGarbageWord, .summary = std::bit_cast<std::uint64_t>(summary)});
+  const auto desired = std::bit_cast<decltype(previous)>(SegmentWords{
+      .garbage = kNoGarbageWord,
+      .tenants = segment.get_kind() == ObjectKind::page ? generation ^ summary.generation : 0,
+      .summary = std::bit_cast<std::uint64_t>(summary)});
   std::array<WordOperation, kSegmentWordCount> resets;
   for (std::size_t index = 0; index < resets.size(); ++index) {
     resets[index] = {Kind::fetch_add, get_word_offset(id, index * kWordBytes),

@@ -26,7 +26,7 @@ Status compare_with_pool(Member& member, PoolOffset offset, Bytes expected) {
 
 // The first lookup finds the segment, and the second proves that the pin came in time. Only then is
 // the sealed prefix that of the segment's current use. The third verifies the sealed bytes.
-Result<std::uint64_t> PagePinner::pin_page(Key key, MutableBytes output) {
+Result<SealedRange> PagePinner::pin_page(Key key, MutableBytes output) {
   detail::SessionState& state = Access::get_state(session_);
   Member& member = state.get_member();
   const Layout& layout = member.layout;
@@ -42,34 +42,70 @@ Result<std::uint64_t> PagePinner::pin_page(Key key, MutableBytes output) {
       return make_error(ErrorCode::not_found, "a page is not in the pool");
     const PoolOffset block = found.slot.get_offset();
     const SegmentId segment = layout.get_segment_id(block);
-    const std::uint64_t offset = to_integer(block + found.header.get_value_position());
+    SealedRange range{to_integer(block + found.header.get_value_position()),
+                      static_cast<std::uint32_t>(output.size()), to_integer(segment)};
     const std::uint64_t end =
         block - layout.get_segment_offset(segment) + found.slot.get_block_bytes();
-    const auto load_sealed_bytes = [&] {
-      return member.segments.load_state(segment).permission.sealed_bytes;
+    const auto load_prefix = [&] {
+      const SegmentState current = member.segments.load_state(segment);
+      return SealedRange{.size = static_cast<std::uint32_t>(current.permission.sealed_bytes),
+                         .generation = current.get_page_generation()};
     };
-    if (!sealed_bytes_.contains(to_integer(segment))) {
-      const bool skips_lookup =
-          RACKPOOL_MUTANT(skip_lookup_after_pin) && end <= load_sealed_bytes();
-      RACKPOOL_TRY(pin_segment(to_integer(segment)));
-      if (skips_lookup) return offset;
+    if (RACKPOOL_MUTANT(skip_lookup_after_pin) && end <= load_prefix().size) {
+      range.generation = load_prefix().generation;
+      return pin_segments({&range, 1}).map([&] { return range; });
+    }
+    if (!sealed_prefixes_.contains(range.segment_index)) {
+      RACKPOOL_TRY(pin_segments({&range, 1}));
+      sealed_prefixes_[range.segment_index] = {};
       continue;
     }
-    std::uint64_t& sealed_bytes = sealed_bytes_[to_integer(segment)];
-    if (end <= sealed_bytes || RACKPOOL_MUTANT(pin_unsealed_page)) {
+    SealedRange& prefix = sealed_prefixes_[range.segment_index];
+    range.generation = prefix.generation;
+    if (RACKPOOL_MUTANT(pin_unsealed_page)) return range;
+    if (end <= prefix.size) {
       if (found.slot.get_block_bytes() <= kMaxSmallBlockBytes)
-        RACKPOOL_TRY(compare_with_pool(member, PoolOffset{offset}, output));
-      return offset;
+        RACKPOOL_TRY(compare_with_pool(member, PoolOffset{range.offset}, output));
+      return range;
     }
-    sealed_bytes = load_sealed_bytes();
-    if (end > sealed_bytes) member.runtime.sleep_for(layout.parameters.tick_interval);
+    prefix = load_prefix();
+    if (end > prefix.size) member.runtime.sleep_for(layout.parameters.tick_interval);
   } while (member.runtime.get_time() < deadline);
   RACKPOOL_TRY(member.check_attached());
   return make_error(ErrorCode::timeout, "a page was not sealed within the lease duration");
 }
 
-// The limit is checked after the pin, so that nodes cannot exceed it by pinning at the same time.
-Status PagePinner::pin_segment(std::uint32_t segment_index) {
+// A witness that is linked after the pin proves that the pin came in time. A cleaner's claim does
+// not: one that overtakes another and gives up clears it. Only then is the generation stable.
+Status PagePinner::pin_ranges(std::span<const SealedRange> ranges, std::span<const Key> witnesses) {
+  RACKPOOL_ASSERT(ranges.size() == witnesses.size());
+  detail::SessionState& state = Access::get_state(session_);
+  Member& member = state.get_member();
+  const auto has_generation = [&](const SealedRange& range) {
+    if (RACKPOOL_MUTANT(skip_generation_check)) return true;
+    return member.segments.load_state(SegmentId{range.segment_index}).get_page_generation() ==
+           range.generation;
+  };
+  RACKPOOL_TRY(pin_segments(ranges));
+  if (RACKPOOL_MUTANT(skip_witness_lookup) && std::ranges::all_of(ranges, has_generation))
+    return member.check_attached();
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    Lookup lookup{witnesses[index]};
+    FoundObject found{};
+    RACKPOOL_TRY(state.look_up(ObjectKind::page, {&lookup, 1}, {&found, 1}));
+    if (!lookup.result ||
+        member.layout.get_segment_id(found.slot.get_offset()) !=
+            SegmentId{ranges[index].segment_index} ||
+        !has_generation(ranges[index])) {
+      RACKPOOL_TRY(member.check_attached());
+      return make_error(ErrorCode::not_found, "a verified page is no longer in the pool");
+    }
+  }
+  return member.check_attached();
+}
+
+// The limit is checked after the pins too, so that nodes cannot exceed it by pinning together.
+Status PagePinner::pin_segments(std::span<const SealedRange> ranges) {
   Member& member = Access::get_state(session_).get_member();
   const PinTable pins(member.port, member.layout);
   const NodeId node = member.get_id();
@@ -87,15 +123,23 @@ Status PagePinner::pin_segment(std::uint32_t segment_index) {
                                   "'rackpool fence --node ",
                                   to_integer(node), "'"));
   }
-  const SegmentId segment{segment_index};
-  const bool was_pinned = pins.is_pinned(segment);
-  pins.add_pin(segment);
-  const bool is_permitted = was_pinned || member.estimate_space().permits_pins();
+  std::set<SegmentId> segments;
+  for (const SealedRange& range : ranges) segments.insert(SegmentId{range.segment_index});
+  const auto new_count =
+      std::ranges::count_if(segments, [&](SegmentId segment) { return !pins.is_pinned(segment); });
+  bool is_permitted = new_count == 0 || member.estimate_space().permits_pins(new_count);
+  if (is_permitted) {
+    pins.add_pins(std::vector(segments.begin(), segments.end()));
+    is_permitted = new_count == 0 || member.estimate_space().permits_pins(0);
+  }
   RACKPOOL_TRY(member.check_attached());
   if (!is_permitted)
     return make_error(ErrorCode::full, "half of the segments without values are pinned");
-  sealed_bytes_[segment_index] = 0;
   return {};
+}
+
+std::uint64_t get_pool_id(Session& session) {
+  return Access::get_state(session).get_member().layout.geometry.pool_id;
 }
 
 Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
@@ -112,11 +156,12 @@ Status release_pins(Session& session, std::optional<std::uint64_t> host_token,
   std::set<SegmentId> retained;
   for (const std::uint64_t offset : retained_offsets)
     retained.insert(member.layout.get_segment_id(PoolOffset{offset}));
-  for (const SegmentId segment : pins.list_pins(member.get_id())) {
-    if (retained.contains(segment)) continue;
-    pins.remove_pin(segment);
-    member.cleaning.enqueue_segments({&segment, 1});
-  }
+  std::vector<SegmentId> segments = pins.list_pins(member.get_id());
+  std::erase_if(segments, [&](SegmentId segment) { return retained.contains(segment); });
+  // Loads through a mapping report no use, so the eviction policy would take these pages first.
+  for (const SegmentId segment : segments) member.page_usage.report_hit(segment);
+  pins.remove_pins(segments);
+  member.cleaning.enqueue_segments(segments);
   if (retained.empty()) std::ignore = member.port.compare_exchange(host_offset, host, 0);
   return member.check_attached();
 }

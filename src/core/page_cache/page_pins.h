@@ -13,26 +13,41 @@
 
 namespace rackpool::page_cache {
 
+// Bytes of one segment that no node can write to while the segment has `generation`.
+struct SealedRange {
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;
+  std::uint32_t segment_index = 0;
+  std::uint64_t generation = 0;
+};
+
 // One thread uses it at a time. It is invalid after the node's next `release_pins`.
 class PagePinner {
  public:
   PagePinner(Session& session, std::uint64_t host_token)
       : session_(session), host_token_(host_token) {}
 
-  // Pins the page's segment, fills `output` with the page's first bytes, and returns their pool
-  // offset. No node can write to them any more. Fails with `not_found` if the page is absent or
+  // Pins the page's segment, fills `output` with the page's first bytes, and returns their
+  // range. Fails with `not_found` if the page is absent or
   // shorter, with `full` at the limit on pins, and with `conflict` if another host has this node's
   // pins. Any call may leave further segments pinned.
-  [[nodiscard]] Result<std::uint64_t> pin_page(Key key, MutableBytes output);
+  [[nodiscard]] Result<SealedRange> pin_page(Key key, MutableBytes output);
+  // Pins `ranges`, which `pin_page` has verified on any node, without reading them. `witnesses` has
+  // the key of one page in each. Fails as `pin_page` does, and with `not_found` if a segment may
+  // have been reused.
+  [[nodiscard]] Status pin_ranges(std::span<const SealedRange> ranges,
+                                  std::span<const Key> witnesses);
 
  private:
-  [[nodiscard]] Status pin_segment(std::uint32_t segment_index);
+  [[nodiscard]] Status pin_segments(std::span<const SealedRange> ranges);
 
   Session& session_;
   std::uint64_t host_token_;
   // By pinned segment: a lower bound of its sealed prefix.
-  std::map<std::uint32_t, std::uint64_t> sealed_bytes_;
+  std::map<std::uint32_t, SealedRange> sealed_prefixes_;
 };
+
+[[nodiscard]] std::uint64_t get_pool_id(Session& session);
 
 // Releases the node's pins, except those of the segments that contain `retained_offsets`. It leaves
 // the pins of another host alone. Without `host_token`, the caller states that their host is cut

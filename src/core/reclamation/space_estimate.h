@@ -44,8 +44,10 @@ class SpaceEstimate {
     return get_spare_count() >= reserved_count_ + count;
   }
   // Pins may take half of the segments that hold no values, and never the reserve.
-  [[nodiscard]] bool permits_pins() const {
-    return get_spare_count() >= std::max(pinned_count_, reserved_count_);
+  // `new_pin_count` is in segments of the whole pool.
+  [[nodiscard]] bool permits_pins(double new_pin_count) const {
+    const double count = new_pin_count * sample_.size() / layout_.geometry.segment_count;
+    return get_spare_count() - count >= std::max(pinned_count_ + count, reserved_count_);
   }
   [[nodiscard]] bool is_near_value_limit() const {
     return get_spare_count() <= sample_.size() / 2.0;

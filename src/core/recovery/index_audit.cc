@@ -117,7 +117,8 @@ void IndexAudit::verify_headers() {
     if (probe && probe->buckets.contains(offset)) {
       // A stray store may have changed the label.
       tally.kind = probe->get_kind();
-      if (table_.has_tenant_sample(slot.get_offset(), slot.get_block_bytes()))
+      if (tally.kind == ObjectKind::value &&
+          table_.has_tenant_sample(slot.get_offset(), slot.get_block_bytes()))
         table_.record_tenant(slot.get_offset(), slot.get_block_bytes(), probe->key.tenant);
       continue;
     }

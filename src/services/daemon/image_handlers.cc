@@ -66,7 +66,12 @@ Message describe_image(const image::Image& image) {
 Result<Message> handle_pull(ImageServices& services, const Message& request,
                             Connection& connection) {
   RACKPOOL_ASSIGN(pull_request, parse_pull_request(request, connection));
-  return services.store->pull(pull_request).map(describe_image);
+  RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
+  if (services.dax_layers) {
+    RACKPOOL_ASSIGN(chain, services.store->open_chain(get_tenant(request), image.chain_id));
+    services.dax_layers->verify_layers(chain);
+  }
+  return describe_image(image);
 }
 
 Result<Message> handle_prefetch(ImageServices& services, const Message& request,
@@ -75,6 +80,7 @@ Result<Message> handle_prefetch(ImageServices& services, const Message& request,
   RACKPOOL_ASSIGN(image, services.store->pull(pull_request));
   RACKPOOL_ASSIGN(chain, services.store->open_chain(get_tenant(request), image.chain_id));
   RACKPOOL_TRY(chain.prefetch(connection.get_stop_token()));
+  if (services.dax_layers) services.dax_layers->verify_layers(chain);
   return describe_image(image);
 }
 

@@ -99,6 +99,26 @@ void write_registry_counters(const registry::ClientCounters& counters, MetricWri
                      counters.blob_bytes);
 }
 
+void write_dax_counters(const mount::DaxCounters& counters, MetricWriter& writer) {
+  writer.add_counter("mount_dax_fallback_layers_total",
+                     "Layers mounted without DAX despite images.fsdax_device.",
+                     counters.fallback_count);
+  writer.add_counter("mount_dax_verified_bytes_total",
+                     "Bytes of layers that this node has verified for the rack.",
+                     counters.verified_bytes);
+  writer.add_counter("mount_dax_foreground_flushed_bytes_total",
+                     "Bytes of the fsdax device flushed while a mount waited.",
+                     counters.foreground_flushed_bytes);
+  writer.add_counter("mount_dax_background_flushed_bytes_total",
+                     "Bytes of the fsdax device flushed ahead of any mount.",
+                     counters.background_flushed_bytes);
+  writer.add_counter("mount_dax_targets_total", "Device-mapper targets created for layers.",
+                     counters.target_count);
+  writer.add_counter("mount_dax_round_trips_total",
+                     "Round trips to the pool process made to verify and pin layers.",
+                     counters.round_trip_count);
+}
+
 void write_mount_counters(const mount::MountCounters& counters, MetricWriter& writer) {
   writer.add_gauge("mount_trees", "Attached image trees.", counters.tree_count);
   writer.add_counter("mount_read_bytes_total", "Bytes read through FUSE.", counters.read_bytes);
@@ -146,9 +166,10 @@ void write_image_metrics(const LazyImageServices& lazy_services, MetricWriter& w
   write_store_counters(services ? services->store->get_counters() : image::StoreCounters(), writer);
   write_registry_counters(services ? services->client.get_counters() : registry::ClientCounters(),
                           writer);
-  writer.add_counter(
-      "mount_dax_fallback_layers_total", "Layers mounted without DAX despite images.fsdax_device.",
-      services && services->dax_layers ? services->dax_layers->get_fallback_count() : 0);
+  static const mount::DaxCounters kNoDaxCounters;
+  write_dax_counters(
+      services && services->dax_layers ? services->dax_layers->get_counters() : kNoDaxCounters,
+      writer);
   write_mount_counters(services ? services->mounts->get_counters() : mount::MountCounters(),
                        writer);
 }

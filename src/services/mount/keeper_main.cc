@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "core/base/errors.h"
+#include "services/mount/dax/alias_flush.h"
 #include "services/mount/fuse/keeper.h"
 #include "services/mount/layers/id_mapping.h"
 #include "services/mount/layers/layer_mounts.h"
@@ -45,6 +46,7 @@ Status run_helper_mode(std::string_view mode, const fs::path& directory,
 
 // `arguments` are the mode, MountOptions::directory and the mode's operands.
 Status run_mode(const std::vector<std::string>& arguments) {
+  if (arguments.size() == 2 && arguments[0] == kFlushAliasArgument) run_alias_flush(arguments[1]);
   if (arguments.size() > 1 && arguments[0] == kPrefetchArgument) {
     raise_descriptor_limit();
     RACKPOOL_ASSIGN(namespaces, receive_namespaces(arguments[1]));

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/layout/layout.h"
+#include "core/page_cache/alias_flusher.h"
 #include "simulator/engine/simulated_pool.h"
 
 namespace rackpool::simulation {
@@ -14,6 +15,13 @@ class PinChecker {
   struct Mapping {
     std::uint64_t host_token;
     std::uint64_t offset;
+    std::vector<std::byte> bytes;
+  };
+
+  // What one process knows about its host's cache of the alias, and that cache. It is the worst
+  // one: each line is filled again right after its flush, and is never evicted.
+  struct AliasCache {
+    page_cache::AliasFlusher flusher;
     std::vector<std::byte> bytes;
   };
 
@@ -37,6 +45,23 @@ class PinChecker {
     }
   }
 
+  void refill_cache(AliasCache& cache, const page_cache::SealedRange& range) const {
+    cache.bytes.resize(to_integer(layout_.data_end));
+    std::copy_n(pool_.get_device().get_address(PoolOffset{range.offset}), range.size,
+                &cache.bytes[range.offset]);
+  }
+
+  void add_mapping(const AliasCache& cache, Mapping mapping) {
+    if (cache.bytes.empty() ||
+        !std::equal(mapping.bytes.begin(), mapping.bytes.end(), &cache.bytes[mapping.offset]))
+      recorder_.report_violation("pins", "the mapped page at ", format_hex(mapping.offset),
+                                 " has other bytes in its host's cache");
+    mappings.push_back(std::move(mapping));
+  }
+
+  std::map<const Process*, AliasCache> alias_caches;
+  // By source index: the range that a node has verified last.
+  std::map<std::uint32_t, page_cache::SealedRange> published_ranges;
   std::vector<Mapping> mappings;
   // Stands for each process's mutex around pinning and releasing.
   std::set<const Process*> busy_processes;

@@ -89,6 +89,7 @@ class Client {
   template <typename Read>
   bool check_page_read(std::uint32_t source_index, std::size_t offset, std::size_t size,
                        const bool& has_loader_failed, const Read& read);
+  void flush_sealed_pages();
   void map_page(std::uint32_t source_index, std::uint64_t host_token);
   void unmap_pages(std::uint64_t host_token);
   bool store_range(Draft& draft, ValueId value, std::size_t begin, std::size_t end);

@@ -4,9 +4,12 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/native/host.h"
+#include "core/fabric/native/mailbox.h"
 
 namespace rackpool::native {
 namespace {
+
+static_assert(kPoolIdPosition == offsetof(PoolHeader, geometry.pool_id));
 
 std::uint64_t get_spare_page_position(const MailboxLayout& layout) {
   static_assert(4 * MailboxLayout::kPageBytes + MailboxLayout::kLogBytes <= sizeof(LineQueues));
@@ -22,6 +25,7 @@ Result<DeviceDescription> describe_device(const std::filesystem::path& path) {
   const MailboxLayout layout(host->get_geometry());
   return DeviceDescription{.pool_id = host->get_geometry().pool_id,
                            .host_token = host->get_id().machine | 1,
+                           .segment_count = host->get_geometry().segment_count,
                            .address_space_position = layout.address_space,
                            .end_position = layout.trailer,
                            .spare_page_position = get_spare_page_position(layout)};
@@ -55,8 +59,6 @@ Result<std::uint64_t> read_pool_id(const std::filesystem::path& path) {
   return header.magic == PoolHeader::kMagic ? header.geometry.pool_id : 0;
 }
 
-void invalidate_alias(Bytes mapped_bytes) {
-  invalidate_range(mapped_bytes.data(), mapped_bytes.size());
-}
+std::uint64_t get_thread_round_trip_count() { return Mailbox::thread_round_trip_count; }
 
 }  // namespace rackpool::native

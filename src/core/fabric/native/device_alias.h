@@ -4,16 +4,20 @@
 
 #include <filesystem>
 
+#include "core/fabric/instructions.h"
 #include "rackpool/result.h"
 #include "rackpool/types.h"
 
 namespace rackpool::native {
 
 // Positions are byte offsets in the device.
+inline constexpr std::uint64_t kPoolIdPosition = 16;
+
 struct DeviceDescription {
   std::uint64_t pool_id = 0;
   // Not zero, and the same for all boots of this host.
   std::uint64_t host_token = 0;
+  std::uint64_t segment_count = 0;
   // Of pool offset 0.
   std::uint64_t address_space_position = 0;
   std::uint64_t end_position = 0;
@@ -30,7 +34,12 @@ struct DeviceDescription {
 // a DAX device or an fsdax block device.
 [[nodiscard]] Result<std::uint64_t> read_pool_id(const std::filesystem::path& path);
 
+// How often the calling thread has waited for the pool process.
+[[nodiscard]] std::uint64_t get_thread_round_trip_count();
+
 // Later loads of `mapped_bytes` on this host return what the pool holds now.
-void invalidate_alias(Bytes mapped_bytes);
+inline void invalidate_alias(Bytes mapped_bytes) {
+  invalidate_range(mapped_bytes.data(), mapped_bytes.size());
+}
 
 }  // namespace rackpool::native

@@ -37,6 +37,7 @@ bool Mailbox::execute(std::span<WordOperation> operations, bool is_ordered) {
 }
 
 bool Mailbox::execute_batch(std::span<WordOperation> operations, bool is_ordered) {
+  ++thread_round_trip_count;
   // Each repetition follows a wait in which other threads have filled the ring again.
   while (true) {
     std::unique_lock lock(mutex_);

@@ -23,6 +23,8 @@ class Mailbox {
   // effect.
   [[nodiscard]] bool execute(std::span<WordOperation> operations, bool is_ordered);
 
+  static inline constinit thread_local std::uint64_t thread_round_trip_count = 0;
+
  private:
   // A quarter of the ring, so that one thread's batch leaves room for the lease.
   static constexpr std::size_t kMaxBatchLineCount = kRingLineCount / 4;

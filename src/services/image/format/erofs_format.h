@@ -1,5 +1,5 @@
-// The part of the EROFS on-disk format that RackPool writes. It uses no optional feature, so every
-// kernel with EROFS reads it. All fields are little-endian.
+// The part of the EROFS on-disk format that RackPool writes. Only images for DAX mounts use an
+// optional feature, so every kernel with EROFS reads the others. All fields are little-endian.
 #pragma once
 
 #include <array>
@@ -25,6 +25,9 @@ inline constexpr std::array<std::string_view, 7> kXattrPrefixes = {
   return size / kBlockBytes + (size % kBlockBytes != 0 ? 1 : 0);
 }
 
+// In Superblock::incompatible_features.
+inline constexpr std::uint32_t kChunkedFileFeature = 4;
+
 struct Superblock {
   std::uint32_t magic = 0xE0F5E1E2;
   std::uint32_t checksum = 0;
@@ -39,7 +42,9 @@ struct Superblock {
   std::uint32_t first_inode_block = 0;
   std::uint32_t first_shared_xattr_block = 0;
   std::array<std::uint8_t, 16> uuid{};
-  std::array<std::uint8_t, 64> unused{};
+  std::array<std::uint8_t, 16> volume_name{};
+  std::uint32_t incompatible_features = 0;
+  std::array<std::uint8_t, 44> unused{};
 };
 static_assert(sizeof(Superblock) == 128);
 
@@ -49,6 +54,9 @@ enum class InodeFormat : std::uint16_t {
   // The same, but the last, partial block follows the inode and its extended attributes. It must
   // not cross a block boundary.
   inline_tail = 5,
+  // A 32-bit block number for each block follows the inode and its extended attributes.
+  // Inode::first_block is zero, which selects chunks of one block.
+  chunked = 9,
 };
 
 // The extended form of an inode.

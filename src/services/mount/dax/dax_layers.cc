@@ -4,40 +4,58 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
-#include <condition_variable>
 #include <fstream>
 
 #include "core/base/parallel.h"
-#include "core/page_cache/page_pins.h"
-#include "services/image/format/erofs_format.h"
-#include "services/image/storage/pool_access.h"
-#include "services/mount/dax/alias_mapping.h"
-#include "services/mount/dax/block_map.h"
+#include "core/base/waiting.h"
+#include "rackpool/page_cache.h"
+#include "services/mount/dax/alias_flush.h"
+#include "services/mount/dax/layer_extents.h"
 #include "services/mount/layers/layer_mounts.h"
 
 namespace rackpool::mount {
 namespace {
 
-constexpr auto kReleaseInterval = std::chrono::seconds(1);
-constexpr std::size_t kPinThreadCount = 8;
+using page_cache::SealedRange;
+
+constexpr Duration kReleaseInterval = std::chrono::seconds(1);
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
+// A search for unflushed pages loads a line for each segment, so a larger pool has fewer searches.
+constexpr Duration kMinFlushInterval = std::chrono::milliseconds(250);
+constexpr Duration kFlushIntervalPerSegment = std::chrono::microseconds(4);
+constexpr std::uint64_t kBackgroundFlushBytes = std::uint64_t{1} << 30;
+constexpr std::size_t kPinThreadCount = 16;
+
+void repeat_step(const std::stop_token& stop_token, const char* description,
+                 const std::function<Result<Duration>()>& run_step) {
+  for (bool has_failed = false; !stop_token.stop_requested();) {
+    const Result<Duration> delay = catch_exceptions(run_step);
+    if (!std::exchange(has_failed, !delay) && !delay)
+      spdlog::warn("cannot {} yet: {}", description, delay.error().describe());
+    sleep_unless_stopped(delay.value_or(kRetryInterval), stop_token);
+  }
+}
+
+std::vector<DeviceExtent> convert_to_extents(const DaxDevices& devices,
+                                             std::span<const SealedRange> ranges) {
+  std::vector<DeviceExtent> extents;
+  extents.reserve(ranges.size());
+  for (const SealedRange& range : ranges)
+    extents.push_back({devices.pool.address_space_position + range.offset, range.size});
+  return extents;
+}
 
 }  // namespace
-
-struct DaxLayers::Context {
-  native::DeviceDescription pool;
-  dev_t alias_device;
-  DeviceMapper mapper;
-  AliasMapping alias;
-};
 
 DaxLayers::DaxLayers(Node& node, std::filesystem::path pool_device,
                      std::filesystem::path alias_device)
     : node_(node),
       pool_device_(std::move(pool_device)),
       alias_device_(std::move(alias_device)),
-      maintenance_thread_(std::bind_front(&DaxLayers::run_maintenance, this)) {}
+      release_thread_(repeat_step, "release unused pins", [this] { return release_unused_pins(); }),
+      flush_thread_(repeat_step, "flush sealed pages", [this] { return flush_sealed_pages(); }) {}
 
-Result<DaxLayers::Context> DaxLayers::open_context() const {
+Result<DaxDevices> DaxLayers::open_devices() const {
   RACKPOOL_TRY(check_kernel_tracks_dax_pages());
   // Linux warns once when two files map one DAX page, as files with equal contents do.
   if (bool panics = false; std::ifstream("/proc/sys/kernel/panic_on_warn") >> panics && panics)
@@ -48,60 +66,95 @@ Result<DaxLayers::Context> DaxLayers::open_context() const {
                       concatenate(alias_device_, " is no block device"));
   RACKPOOL_ASSIGN(pool, native::describe_device(pool_device_));
   RACKPOOL_ASSIGN(mapper, DeviceMapper::open(pool.pool_id, node_.get_id()));
-  RACKPOOL_ASSIGN(alias, AliasMapping::create(mapper, pool_device_, pool, status.st_rdev));
-  return Context{pool, status.st_rdev, std::move(mapper), std::move(alias)};
+  return DaxDevices{pool_device_, pool, status.st_rdev, std::move(mapper)};
+}
+
+Result<std::vector<SealedRange>> DaxLayers::pin_layer_ranges(Session& session,
+                                                             const DaxDevices& devices,
+                                                             const image::Chain& chain,
+                                                             std::uint32_t layer_index) {
+  needs_release_ = true;
+  const std::uint64_t round_trip_count = native::get_thread_round_trip_count();
+  RACKPOOL_ASSIGN(layer, pin_layer(session, devices.pool.host_token, chain, layer_index));
+  counters_.round_trip_count += native::get_thread_round_trip_count() - round_trip_count;
+  counters_.verified_bytes += layer.verified_bytes;
+  return std::move(layer.ranges);
+}
+
+void DaxLayers::verify_layers(const image::Chain& chain) {
+  const std::vector<std::uint32_t> indexes = chain.get_tree().list_mounted_layers();
+  const std::shared_lock lock(mutex_);
+  const Result<DaxDevices> devices = open_devices();
+  if (!devices) return;
+  std::ignore = run_in_parallel(indexes.size(), kPinThreadCount, [&](std::size_t index) -> Status {
+    RACKPOOL_ASSIGN(session, open_session(devices->pool.pool_id));
+    RACKPOOL_TRY(pin_layer_ranges(session, *devices, chain, indexes[index]));
+    return {};
+  });
 }
 
 std::map<std::uint32_t, OpenDevice> DaxLayers::provide_devices(
     const image::Chain& chain, std::span<const std::uint32_t> layer_indexes) {
   if (layer_indexes.empty()) return {};
-  const std::scoped_lock lock(mutex_);
-  pinned_device_names_.reset();
-  const Result<Context> context = open_context();
+  const std::shared_lock lock(mutex_);
+  const Result<DaxDevices> devices = open_devices();
   std::vector<Result<OpenDevice>> results(layer_indexes.size());
   std::ignore = run_in_parallel(results.size(), kPinThreadCount, [&](std::size_t index) {
-    results[index] = context.and_then(
-        [&](const Context& value) { return provide_device(value, chain, layer_indexes[index]); });
+    results[index] = devices.and_then([&](const DaxDevices& value) {
+      return catch_exceptions([&] { return provide_device(value, chain, layer_indexes[index]); });
+    });
     return Status{};
   });
-  std::map<std::uint32_t, OpenDevice> devices;
+  std::map<std::uint32_t, OpenDevice> layer_devices;
   for (std::size_t index = 0; index < results.size(); ++index) {
     if (results[index]) {
-      devices.emplace(layer_indexes[index], std::move(*results[index]));
+      layer_devices.emplace(layer_indexes[index], std::move(*results[index]));
     } else {
       report_fallback(results[index].error());
     }
   }
-  return devices;
+  return layer_devices;
 }
 
-Result<OpenDevice> DaxLayers::provide_device(const Context& context, const image::Chain& chain,
-                                             std::uint32_t layer_index) {
-  const image::LayerTree& layer = chain.get_tree().layers[layer_index];
-  const std::string name = layer.get_identity().to_hex();
+Result<Session> DaxLayers::open_session(std::uint64_t pool_id) const {
+  RACKPOOL_ASSIGN(session, node_.open_session(Duration::zero()));
+  if (page_cache::get_pool_id(session) == pool_id) return std::move(session);
+  return make_error(ErrorCode::fenced, "the pool was replaced");
+}
 
-  RACKPOOL_ASSIGN(session, node_.open_session());
-  if (layer.get_image_bytes() > page_cache::get_capacity_bytes(session) / 2) {
-    return make_error(ErrorCode::full, concatenate("its ", layer.get_image_bytes(),
-                                                   " bytes exceed half of the pool"));
-  }
-  RACKPOOL_ASSIGN(map, image::build_block_map(session, chain, layer_index));
-  page_cache::PagePinner pinner(session, context.pool.host_token);
-  std::vector<std::byte> buffer(image::kPageBytes);
-  std::vector<std::uint64_t> positions;
-  for (const image::PageRecord& page : map.pages) {
-    const MutableBytes bytes = std::span(buffer).first(page.size);
-    RACKPOOL_ASSIGN(offset, pinner.pin_page(image::make_content_key(page.digest), bytes));
-    if (offset % image::erofs::kBlockBytes != 0)
-      return make_error(ErrorCode::corrupt, concatenate("the page at ", offset, " is not aligned"));
-    positions.push_back(context.pool.address_space_position + offset);
-    RACKPOOL_TRY(context.alias.invalidate_and_verify(positions.back(), bytes));
-  }
-  std::vector<DeviceExtent> extents;
-  extents.reserve(map.extents.size());
-  for (const auto& [page_index, offset, size] : map.extents)
-    extents.push_back({positions[page_index] + offset, size});
-  return context.mapper.create_device(name, context.alias_device, extents);
+Result<OpenDevice> DaxLayers::provide_device(const DaxDevices& devices, const image::Chain& chain,
+                                             std::uint32_t layer_index) {
+  RACKPOOL_ASSIGN(session, open_session(devices.pool.pool_id));
+  RACKPOOL_ASSIGN(ranges, pin_layer_ranges(session, devices, chain, layer_index));
+  RACKPOOL_TRY(flusher_.flush_ranges(session, ranges, make_flush(devices, false)));
+  RACKPOOL_ASSIGN(device, devices.mapper.create_device(
+                              chain.get_tree().layers[layer_index].get_identity().to_hex(),
+                              devices.alias_device, convert_to_extents(devices, ranges)));
+  counters_.target_count += ranges.size();
+  // If the pool is lost after this check, PoolLossMonitor finds the device.
+  RACKPOOL_TRY(session.check_attached());
+  return std::move(device);
+}
+
+page_cache::AliasFlusher::Flush DaxLayers::make_flush(const DaxDevices& devices,
+                                                      bool is_background) {
+  return [this, &devices, is_background](std::span<const SealedRange> ranges) -> Status {
+    RACKPOOL_TRY(flush_alias(devices, convert_to_extents(devices, ranges), is_background));
+    auto& flushed_bytes =
+        is_background ? counters_.background_flushed_bytes : counters_.foreground_flushed_bytes;
+    for (const SealedRange& range : ranges) flushed_bytes += range.size;
+    return {};
+  };
+}
+
+Result<Duration> DaxLayers::flush_sealed_pages() {
+  RACKPOOL_ASSIGN(devices, open_devices());
+  RACKPOOL_ASSIGN(session, open_session(devices.pool.pool_id));
+  RACKPOOL_ASSIGN(has_more, flusher_.flush_sealed_pages(session, kBackgroundFlushBytes,
+                                                        make_flush(devices, true)));
+  if (has_more) return Duration::zero();
+  return std::max<Duration>(kMinFlushInterval,
+                            devices.pool.segment_count * kFlushIntervalPerSegment);
 }
 
 bool DaxLayers::mount_device(const OpenDevice& device, const std::filesystem::path& target) {
@@ -115,41 +168,36 @@ bool DaxLayers::mount_device(const OpenDevice& device, const std::filesystem::pa
 }
 
 void DaxLayers::report_fallback(const Error& error) {
-  ++fallback_count_;
+  ++counters_.fallback_count;
   spdlog::warn("mounting a layer without DAX: {}", error.describe());
 }
 
-Status DaxLayers::release_unused_pins() {
-  if (pinned_device_names_ && pinned_device_names_->empty()) return {};
+Result<Duration> DaxLayers::release_unused_pins() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || (!needs_release_ && offsets_by_device_.empty())) return kReleaseInterval;
   RACKPOOL_ASSIGN(pool, native::describe_device(pool_device_));
   RACKPOOL_ASSIGN(mapper, DeviceMapper::open(pool.pool_id, node_.get_id()));
-  RACKPOOL_ASSIGN(names, mapper.remove_unused_devices());
-  if (names == pinned_device_names_) return {};
+  RACKPOOL_ASSIGN(names, mapper.list_devices());
+  if (std::erase_if(offsets_by_device_,
+                    [&](const auto& entry) { return !names.contains(entry.first); }) != 0)
+    needs_release_ = true;
+  if (!needs_release_) return kReleaseInterval;
   std::vector<std::uint64_t> offsets;
   for (const std::string& name : names) {
-    RACKPOOL_ASSIGN(table, mapper.read_table(name));
-    // The extents of AliasMapping's device start before the address space.
-    for (const std::uint64_t position : table.positions) {
-      if (position >= pool.address_space_position)
-        offsets.push_back(position - pool.address_space_position);
+    if (!offsets_by_device_.contains(name)) {
+      // Its creation may have been interrupted.
+      mapper.remove_when_unused(name);
+      RACKPOOL_ASSIGN(table, mapper.read_table(name));
+      if (name.starts_with(kAliasDeviceName)) table.positions.clear();
+      for (std::uint64_t& position : table.positions) position -= pool.address_space_position;
+      offsets_by_device_[name] = std::move(table.positions);
     }
+    std::ranges::copy(offsets_by_device_[name], std::back_inserter(offsets));
   }
-  RACKPOOL_ASSIGN(session, node_.open_session(Duration::zero()));
+  RACKPOOL_ASSIGN(session, open_session(pool.pool_id));
   RACKPOOL_TRY(page_cache::release_pins(session, pool.host_token, offsets));
-  pinned_device_names_ = std::move(names);
-  return {};
-}
-
-void DaxLayers::run_maintenance(const std::stop_token& stop_token) {
-  std::condition_variable_any stop_requested;
-  std::unique_lock lock(mutex_);
-  bool has_failed = false;
-  do {
-    const Status status = release_unused_pins();
-    if (!std::exchange(has_failed, !status) && !status)
-      spdlog::warn("cannot release unused pins yet: {}", status.error().describe());
-  } while (!stop_requested.wait_for(lock, stop_token, kReleaseInterval,
-                                    [&] { return stop_token.stop_requested(); }));
+  needs_release_ = false;
+  return kReleaseInterval;
 }
 
 }  // namespace rackpool::mount

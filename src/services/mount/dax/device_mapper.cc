@@ -116,17 +116,18 @@ Result<OpenDevice> DeviceMapper::create_device(std::string_view name_prefix,
   OpenDevice device{concatenate("/dev/dm-", minor(reply.header.dev))};
   device.descriptor = FileDescriptor(::open(device.path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!device.descriptor) return make_system_error("open " + device.path);
-  remove_when_unused(name);
+  // Until it was open, the device could be removed as unused, and its number given to another.
+  RACKPOOL_TRY(send_command(DM_DEV_REMOVE, name, DM_DEFERRED_REMOVE));
   return device;
 }
 
-Result<std::vector<std::string>> DeviceMapper::list_devices() const {
+Result<std::set<std::string>> DeviceMapper::list_devices() const {
   RACKPOOL_ASSIGN(list, send_command(DM_LIST_DEVICES, ""));
-  std::vector<std::string> names;
+  std::set<std::string> names;
   for (std::size_t offset = 0, distance = 1; distance != 0; offset += distance) {
     distance = read_record<std::uint32_t>(list.data, offset + offsetof(dm_name_list, next));
     const std::string_view name = &list.data[offset + offsetof(dm_name_list, name)];
-    if (name.starts_with(prefix_)) names.emplace_back(name.substr(prefix_.size()));
+    if (name.starts_with(prefix_)) names.emplace(name.substr(prefix_.size()));
   }
   return names;
 }
@@ -157,7 +158,7 @@ void DeviceMapper::remove_when_unused(std::string_view name) const {
     std::ignore = send_command(DM_DEV_REMOVE, name, DM_DEFERRED_REMOVE);
 }
 
-Result<std::vector<std::string>> DeviceMapper::remove_unused_devices() const {
+Result<std::set<std::string>> DeviceMapper::remove_unused_devices() const {
   RACKPOOL_ASSIGN(names, list_devices());
   for (const std::string& name : names) remove_when_unused(name);
   return list_devices();

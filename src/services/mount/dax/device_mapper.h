@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -49,14 +50,14 @@ class DeviceMapper {
   [[nodiscard]] Result<OpenDevice> create_device(std::string_view name_prefix,
                                                  dev_t underlying_device,
                                                  std::span<const DeviceExtent> extents) const;
-  [[nodiscard]] Result<std::vector<std::string>> list_devices() const;
+  [[nodiscard]] Result<std::set<std::string>> list_devices() const;
   // The table of a device that has been removed is empty.
   [[nodiscard]] Result<DeviceTable> read_table(std::string_view name) const;
   // The kernel removes the device as soon as its file system has no mount, no open file and no
   // referenced page in any namespace. A kernel that cannot tell keeps it until the host restarts.
   void remove_when_unused(std::string_view name) const;
   // Returns the names of the devices that remain.
-  [[nodiscard]] Result<std::vector<std::string>> remove_unused_devices() const;
+  [[nodiscard]] Result<std::set<std::string>> remove_unused_devices() const;
   // Afterwards every read and page fault of the device fails. Existing page table entries remain.
   [[nodiscard]] Status revoke_device(std::string_view name) const;
 

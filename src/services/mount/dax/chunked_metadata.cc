@@ -1,0 +1,125 @@
+#include "services/mount/dax/chunked_metadata.h"
+
+#include <sys/stat.h>
+
+#include <unordered_map>
+#include <vector>
+
+#include "core/base/errors.h"
+#include "services/image/format/erofs_format.h"
+
+namespace rackpool::mount {
+namespace {
+
+namespace erofs = image::erofs;
+using erofs::kBlockBytes;
+using erofs::kInodeSlotBytes;
+
+// Returns the size of the inode with its extended attributes.
+std::size_t get_header_bytes(const erofs::Inode& inode) {
+  if (inode.xattr_unit_count == 0) return sizeof inode;
+  return sizeof inode + erofs::kXattrHeaderBytes +
+         (inode.xattr_unit_count - std::size_t{1}) * erofs::kXattrAlignmentBytes;
+}
+
+// An inode has no space for block numbers, so each that needs some is copied to the end.
+class MetadataRewriter {
+ public:
+  MetadataRewriter(Bytes metadata, std::span<const std::uint32_t> data_blocks)
+      : bytes_(reinterpret_cast<const char*>(metadata.data()), metadata.size()),
+        first_data_block_(metadata.size() / kBlockBytes),
+        data_blocks_(data_blocks) {}
+
+  std::string rewrite_metadata() {
+    auto superblock = read_record<erofs::Superblock>(erofs::kSuperblockOffset);
+    superblock.incompatible_features |= erofs::kChunkedFileFeature;
+    write_record(erofs::kSuperblockOffset, superblock);
+    visit_inode(superblock.root_inode_number);
+    for (std::size_t index = 0; index < directory_blocks_.size();)
+      rewrite_entries(directory_blocks_[index++]);
+    bytes_.append(-bytes_.size() % kBlockBytes, '\0');
+    for (auto [offset, blocks] : block_lists_) {
+      for (const std::uint32_t block : blocks) {
+        write_record<std::uint32_t>(offset, bytes_.size() / kBlockBytes + block);
+        offset += sizeof block;
+      }
+    }
+    return std::move(bytes_);
+  }
+
+ private:
+  template <typename Record>
+  Record read_record(std::size_t offset) const {
+    Record record;
+    bytes_.copy(reinterpret_cast<char*>(&record), sizeof record, offset);
+    return record;
+  }
+
+  template <typename Record>
+  void write_record(std::size_t offset, const Record& record) {
+    bytes_.replace(offset, sizeof record, reinterpret_cast<const char*>(&record), sizeof record);
+  }
+
+  void rewrite_entries(std::size_t offset) {
+    const std::size_t end = offset + read_record<erofs::DirectoryEntry>(offset).name_offset;
+    for (; offset < end; offset += sizeof(erofs::DirectoryEntry)) {
+      auto entry = read_record<erofs::DirectoryEntry>(offset);
+      entry.inode_number = visit_inode(entry.inode_number);
+      write_record(offset, entry);
+    }
+  }
+
+  // Returns the inode's new number.
+  std::uint64_t visit_inode(std::uint64_t number) {
+    const auto [entry, is_new] = new_numbers_.try_emplace(number, number);
+    if (!is_new) return entry->second;
+    const std::size_t offset = number * kInodeSlotBytes;
+    const auto inode = read_record<erofs::Inode>(offset);
+    if (S_ISREG(inode.mode) && inode.size != 0)
+      entry->second = add_file(offset, inode) / kInodeSlotBytes;
+    for (std::uint64_t start = 0; S_ISDIR(inode.mode) && start < inode.size; start += kBlockBytes) {
+      const bool is_inline =
+          inode.format == erofs::InodeFormat::inline_tail && inode.size - start < kBlockBytes;
+      directory_blocks_.push_back(is_inline ? offset + get_header_bytes(inode)
+                                            : std::size_t{inode.first_block} * kBlockBytes + start);
+    }
+    return entry->second;
+  }
+
+  // Returns the inode's new offset.
+  std::size_t add_file(std::size_t offset, erofs::Inode inode) {
+    const std::size_t first_index = inode.first_block - first_data_block_;
+    RACKPOOL_ASSERT(first_index + erofs::count_blocks(inode.size) <= data_blocks_.size());
+    const auto blocks = data_blocks_.subspan(first_index, erofs::count_blocks(inode.size));
+    if (blocks.size() == 1) {
+      block_lists_.emplace_back(offset + offsetof(erofs::Inode, first_block), blocks);
+      return offset;
+    }
+    const std::size_t new_offset = bytes_.append(-bytes_.size() % sizeof inode, '\0').size();
+    bytes_ += bytes_.substr(offset, get_header_bytes(inode));
+    inode.format = erofs::InodeFormat::chunked;
+    inode.first_block = 0;
+    write_record(new_offset, inode);
+    block_lists_.emplace_back(bytes_.size(), blocks);
+    bytes_.append(blocks.size_bytes(), '\0');
+    return new_offset;
+  }
+
+  std::string bytes_;
+  std::uint32_t first_data_block_;
+  std::span<const std::uint32_t> data_blocks_;
+  // By the old number of each visited inode.
+  std::unordered_map<std::uint64_t, std::uint64_t> new_numbers_;
+  // Offsets in `bytes_`.
+  std::vector<std::size_t> directory_blocks_;
+  // Offsets in `bytes_`, and the blocks to write there once its size is final.
+  std::vector<std::pair<std::size_t, std::span<const std::uint32_t>>> block_lists_;
+};
+
+}  // namespace
+
+std::string build_chunked_metadata(Bytes metadata, std::span<const std::uint32_t> data_blocks) {
+  return MetadataRewriter(metadata, data_blocks).rewrite_metadata();
+}
+
+}  // namespace rackpool::mount

@@ -1,0 +1,17 @@
+// EROFS metadata for file contents that lie at arbitrary blocks. The kernel reads a file's block
+// numbers only when the file is read, so a mount costs the same for any size of image.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "rackpool/types.h"
+
+namespace rackpool::mount {
+
+// `metadata` is LayerTree::get_metadata. For each block that follows it in the layer's image,
+// `data_blocks` has that block's distance from the end of the result, in blocks.
+[[nodiscard]] std::string build_chunked_metadata(Bytes metadata,
+                                                 std::span<const std::uint32_t> data_blocks);
+
+}  // namespace rackpool::mount
