@@ -14,7 +14,7 @@ from rack_driver import IS_SANITIZED, RACKPOOL, SOURCE_DIRECTORY, needs_root, wa
 from registry_fixtures import Registry
 
 sys.path.append(str(SOURCE_DIRECTORY / "scripts"))
-from guest_rack import TIMING_OPTIONS, Host  # noqa: E402
+from guest_commands import TIMING_OPTIONS, Host  # noqa: E402
 from guests import HOST_ADDRESS, start_guests  # noqa: E402
 
 pytestmark = [needs_root, pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")]
