@@ -41,6 +41,40 @@ pauses new ones, for at most two epochs if it dies.
 every batch with a miss would need a confirmation, and comparing two passes cannot see a key that was inserted
 and erased between them.
 
+### That was wrong beside plain writes
+
+Dropping erases from the interface did not remove them from programs. After an atomic move, an erase or a plain put
+replaces the atomic header, and a batch that had read the target before the commit then saw no reason to confirm
+itself. The model ran its reader and its plain writer in separate scenarios, and the simulator's and torture's
+groups got only atomic publishes.
+
+| Option | Verdict |
+|---|---|
+| Confirm every batch by the commit count | One ledger anywhere in the rack would double every batch |
+| Compare all versions of two passes | A key can be inserted and erased between them, and one hot plain key fails every comparison |
+| A nonce in each emptied slot | Only probably right, and a new format |
+| **A put or an erase that replaces an atomic version counts itself first** | A stream of pure transactions costs unrelated batches no further pass, as before |
+
+`batch_validator.h` has the argument. The counts share one word, which every batch loads after its last slot. Through
+a link it is the last line of the request for the buckets, so it costs no round trip. Moves anywhere in the rack make
+batches take a second pass. 184 stripes by key hash then keep most of them from a third, and from pausing transactions.
+
+Instructions for each key, by callgrind, with no transaction running:
+
+| Call | 6075d56 | Now |
+|---|---|---|
+| Batch of 1 | 1,078 | 1,077 |
+| Batch of 2 | 905 | 945 |
+| Batch of 16 | 628 | 632 |
+| Batch of 256 | 597 | 598 |
+| `put` | 2,816 | 2,822 |
+
+One thread's batches of 32 unrelated keys, 9% of them absent, ran at 8.6M keys/s alone, 7.2M beside 10,000 moves/s, and
+4.1M beside 417,000 (one run, on a busy machine).
+
+Torture did not detect the old defect at first, in four runs: a direct port reads four keys in about 100 ns. With
+511 lookups between two keys it reports 17 or 18 torn batches in 8 s on two cores.
+
 ## When a writer aborts another
 
 Tentative inserts get 8 polls, which is about 50 ns on a mapped pool, while placing 64 markers takes
@@ -58,6 +92,10 @@ Four more were written and removed, because random seeds reach them too rarely f
 live owner (1 seed in 600), confirmation by the count alone (none in 700, one in a longer search), a reused
 serial number, and a status that recovery does not reload (neither in a minute's search). The model has
 variants for the first two.
+
+All four are mutants again. Seeds find the second. `TransactionRace` finds the others, by running the owner's steps before
+each word operation of another node in turn. With the erasing writer and the export, the model has 20.7M states and
+sixteen variants.
 
 - The simulator found that `put_batch` on a full pool waited up to five leases for each of its allocations,
   in 3 of 3,000 seeds. It no longer waits after a refusal.

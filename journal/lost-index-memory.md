@@ -103,3 +103,24 @@ its own instead of one more bit.
   also looks for the original.
 - A flipped address bit landed on the object of a failed conditional put of the same key, which was returned.
   That remains: only a second copy of each slot could detect a word that the slot could validly hold.
+
+## Operations that removed the evidence
+
+The checksum only triggers a verification, so the stray word itself is the evidence of a loss. The tests read the key
+right after the store. With inserts, erases and evictions in between, each of twelve kinds of store failed:
+
+| Operation | Now |
+|---|---|
+| An insert displaces a word that looks like a page | It verifies the page, unless the checksum is valid |
+| An insert, a rollback or an audit clears a word that looks tentative | Not if it is malformed, names another key's object, or lies in a prefix that has been closed |
+| A write takes a damaged word with its fingerprint for its own key | Only if the header is destroyed, or the checksum confirms the fingerprint |
+| A writer settles a damaged marker, or a cleaner evicts a page with two slots | They leave a word that is no key's |
+| A put replaces one of two equal slots, or an erase removes it | Duplicates are found by key, and the erase fails |
+
+The new test also showed that an emptied last slot restarted its checksum at zero. That is the checksum of a bucket
+without values, so the loss of a bucket's only value looked valid. It now restarts at an arbitrary constant. A flag for
+"unknown" would be exact, but needs a seventeenth bit, and a reserved checksum would be reached by chance and stay.
+
+A value's word that becomes the exact tentative word of its own object is still undetected until its segment has been
+closed. The checksum cannot decide that case: an erase whose checksum update is late, followed by an insert of the same
+key, looks the same.

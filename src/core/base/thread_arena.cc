@@ -5,7 +5,14 @@
 namespace rackpool {
 namespace {
 
+// The destructors of static and thread-local objects may use the library after the arena's end.
+constinit thread_local bool is_arena_destroyed = false;
+
 class Arena final : public std::pmr::memory_resource {
+ public:
+  ~Arena() override { is_arena_destroyed = true; }
+
+ private:
   // Enough for the largest batch of small values. Only the pages in use take memory.
   static constexpr std::size_t kBytes = std::size_t{1} << 20;
 
@@ -33,6 +40,7 @@ std::pmr::memory_resource* get_thread_arena() {
   // Simulated threads share one system thread, whose arena would never be empty.
   return std::pmr::new_delete_resource();
 #else
+  if (is_arena_destroyed) return std::pmr::new_delete_resource();
   thread_local Arena arena;
   return &arena;
 #endif

@@ -52,8 +52,9 @@ void SessionState::begin_read() {
 Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
                              std::span<FoundObject> found) {
   begin_lookups(lookups.size());
-  const bool is_checked_early =
-      RACKPOOL_MUTANT(check_attachment_before_loads) && member_->port.is_attached();
+  bool is_checked_early = false;
+  if (RACKPOOL_MUTANT(check_attachment_before_loads))
+    is_checked_early = member_->port.is_attached();
   {
     const SectionGuard section(sections_);
     reader_.look_up(kind, lookups, sections_.get_epoch(), found);
