@@ -24,6 +24,8 @@ void SessionState::begin_read() {
 
 [[gnu::always_inline]] inline void SessionState::begin_lookups(std::size_t lookup_count) {
   member_->port.register_thread();
+  // More than one group is needed only if the port stops being direct.
+  if (sections_.is_open()) lookup_count = std::min(lookup_count, reader_.get_group_size());
   reader_.reserve_scratch(lookup_count);
   if (++call_count_ == 0) [[unlikely]] {
     call_start_time_ = member_->runtime.get_time();

@@ -33,7 +33,8 @@ class RecordSpool {
   Status copy_records(BackupWriter& output) {
     if (writer_) {
       RACKPOOL_TRY(writer_->write_block(""));
-      std::rewind(file_.get());
+      if (std::fseek(file_.get(), 0, SEEK_SET) != 0)
+        return make_system_error("cannot read " + path_);
       BackupReader reader(file_.get(), path_);
       RACKPOOL_TRY(reader.read_section(std::bind_front(&BackupWriter::write_block, &output)));
     }
