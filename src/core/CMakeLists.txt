@@ -13,6 +13,12 @@ set_property(SOURCE base/prefetching_hash_avx512.cc
 # Its revocation handler can interrupt the thread sanitizer's runtime, and so must not call it.
 set_property(SOURCE fabric/pool_file/pool_mapping.cc PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)
 
+# The standard library's assertions would add 4 to 11% to the instructions of a lookup or a put. See
+# journal/exhausted-resources.md.
+set(hot_sources ${core_sources})
+list(FILTER hot_sources INCLUDE REGEX "/core/(fabric/cache|index|node|page_cache)/[^/]*$")
+set_property(SOURCE ${hot_sources} APPEND PROPERTY COMPILE_OPTIONS -U_GLIBCXX_ASSERTIONS)
+
 function(rackpool_add_core_library name)
   add_library(${name} STATIC ${ARGN} ${core_sources})
   target_compile_features(${name} PUBLIC cxx_std_20)

@@ -96,7 +96,7 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
   }
   signals.poll(renewal_operations_);
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
-  if (segments.has_unscanned()) audit.wake();
+  if (segments.has_unscanned() || audit.lacks_thread()) audit.wake();
 }
 
 void Member::leave() {

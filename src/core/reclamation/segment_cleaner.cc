@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/heap/pin_table.h"
 #include "core/index/bucket_check.h"
 #include "core/index/index_scan.h"
@@ -141,8 +142,8 @@ bool SegmentCleaner::remove_pending() {
 
 bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects,
                                   std::uint64_t total_bytes) {
-  const PoolOffset begin =
-      layout_.get_segment_offset(destination_->id) + destination_->permission.sealed_bytes;
+  const PoolOffset begin = layout_.get_segment_offset(get_checked(destination_).id) +
+                           get_checked(destination_).permission.sealed_bytes;
   const std::uint64_t padded_bytes = round_up(total_bytes, kSealBytes);
   copies_.resize(std::max(copies_.size(), padded_bytes));
   loads_.clear();
@@ -183,21 +184,21 @@ bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects,
   const std::uint64_t previous_bytes = outcome_.removed_bytes;
   const bool is_complete = store_copies(padded_bytes) && change_slots();
   if (outcome_.removed_bytes != previous_bytes) RACKPOOL_EVENT(object_moved);
-  add_garbage(*destination_, padded_bytes - (outcome_.removed_bytes - previous_bytes));
+  add_garbage(get_checked(destination_), padded_bytes - (outcome_.removed_bytes - previous_bytes));
   return is_complete;
 }
 
 bool SegmentCleaner::store_copies(std::uint64_t size) {
-  const PoolOffset begin =
-      layout_.get_segment_offset(destination_->id) + destination_->permission.sealed_bytes;
+  const PoolOffset begin = layout_.get_segment_offset(get_checked(destination_).id) +
+                           get_checked(destination_).permission.sealed_bytes;
   port_.store_and_flush({{LineWrite{begin, std::span(copies_).first(size)}}});
   port_.barrier();
   if (RACKPOOL_MUTANT(read_back_before_sealing)) {
     const bool is_intact = verify_copies(begin, size);
-    table_.seal_copies(*destination_, size);
+    table_.seal_copies(get_checked(destination_), size);
     return is_intact;
   }
-  table_.seal_copies(*destination_, size);
+  table_.seal_copies(get_checked(destination_), size);
   return verify_copies(begin, size);
 }
 
@@ -248,13 +249,14 @@ bool SegmentCleaner::open_destination(std::uint64_t min_bytes) {
 }
 
 std::uint64_t SegmentCleaner::get_destination_bytes() const {
-  return destination_ ? layout_.geometry.get_segment_bytes() - destination_->permission.sealed_bytes
+  return destination_ ? layout_.geometry.get_segment_bytes() -
+                            get_checked(destination_).permission.sealed_bytes
                       : 0;
 }
 
 void SegmentCleaner::close_destination() {
   if (!destination_) return;
-  const Segment segment = *std::exchange(destination_, std::nullopt);
+  const Segment segment = get_checked(std::exchange(destination_, std::nullopt));
   table_.close_segments({&segment, 1});
   last_destination_ = segment.id;
   if (table_.load_state(segment.id).is_due(layout_.geometry.get_segment_bytes()))

@@ -23,5 +23,5 @@ target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rack
 
 # A sanitizer has its own malloc, which ends the process instead of failing.
 if(NOT RACKPOOL_SANITIZER)
-  target_sources(rackpool-node PRIVATE allocation_retry.cc)
+  target_sources(rackpool-node PRIVATE resource_retry.cc)
 endif()

@@ -15,6 +15,7 @@
 #include <iostream>
 #include <thread>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/node/access.h"
@@ -92,7 +93,7 @@ bool is_port_holder_alive(const JoinOptions& options) {
   Result<Inspector> inspector = Inspector::open(options.location);
   const Result<PoolStatus> first = inspector.and_then(&Inspector::get_status);
   if (!first) return false;
-  const std::size_t index = fmt::underlying(*options.node_id);
+  const std::size_t index = fmt::underlying(get_checked(options.node_id));
   const auto deadline = std::chrono::steady_clock::now() + first->options.renew_deadline;
   while (std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(first->options.tick_interval);
@@ -114,7 +115,7 @@ Status join_rack(Node& node, const JoinOptions& options, std::atomic<JoinState>&
     if (!is_unavailable && !has_error(status, ErrorCode::conflict)) return status;
     if (!is_unavailable && is_port_holder_alive(options)) {
       return make_error(ErrorCode::conflict,
-                        concatenate("node id ", fmt::underlying(*options.node_id),
+                        concatenate("node id ", fmt::underlying(get_checked(options.node_id)),
                                     " is in use by a live node; each node needs its own --node"));
     }
     if (const std::string reason = status.error().describe(); reason != logged_reason) {
@@ -212,7 +213,7 @@ class Daemon {
 
   // Succeeds if the node can start containers, which it also does without the pool.
   Result<std::string> check_health() {
-    RACKPOOL_TRY(snapshotter_->check_health());
+    RACKPOOL_TRY(get_checked(snapshotter_).check_health());
     const Status status = probe_lookup();
     std::string text = status ? "ok\n" : "degraded: " + status.error().describe() + "\n";
     for (const native::SilentHost& host : list_silent_hosts())
@@ -242,7 +243,8 @@ class Daemon {
         std::bind_front(write_core_metrics, std::ref(node_), location_),
         std::bind_front(&Daemon::write_host_metrics, this),
         std::bind_front(write_image_metrics, std::cref(image_services_)),
-        std::bind_front(write_snapshotter_metrics, std::cref(snapshotter_->get_counters()))});
+        std::bind_front(write_snapshotter_metrics,
+                        std::cref(get_checked(snapshotter_).get_counters()))});
     handlers_["metrics"] = [this](const Message&, Connection&) {
       return Message{{"text", metrics_->format_text()}};
     };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/hash.h"
 
@@ -127,7 +128,7 @@ Status Protector::assign_layers() {
 
 // Protection covers a page's whole segment, so every step reaches nearly all of a layer's segments.
 Status Protector::protect_pages(const OpenedLayer& opened, std::size_t stride) {
-  const auto pages = opened.table->table.shared.pages;
+  const auto pages = get_checked(opened.table).table.shared.pages;
   const std::size_t end = opened.use.size_bytes == 0
                               ? 0
                               : pages.size() * opened.protected_bytes / opened.use.size_bytes;
@@ -152,7 +153,7 @@ Status Protector::restore_metadata(const OpenedLayer& opened) {
   const LayerProofs proofs(context_.pool, *opened.record);
   RACKPOOL_ASSIGN(proven_layers, proofs.find_proofs({opened.layer, 1}));
   if (proven_layers[0]) return {};
-  RACKPOOL_ASSIGN(verified_layer, verify_layer(*opened.layer, opened.table->table));
+  RACKPOOL_ASSIGN(verified_layer, verify_layer(*opened.layer, get_checked(opened.table).table));
   return proofs.publish_proof(verified_layer);
 }
 

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/waiting.h"
 #include "services/mount/layers/layer_mounts.h"
 #include "services/support/process.h"
@@ -105,7 +106,7 @@ Status FuseMount::start_channel(MountDescriptors descriptors) {
   RACKPOOL_ASSIGN(
       channel, FuseChannel::create(std::move(descriptors), get_fuse_operations(), &file_system_));
   file_system_.channel = channel.get();
-  RACKPOOL_TRY(channel->start());
+  RACKPOOL_TRY(catch_exceptions([&] { return channel->start(); }));
   channel_ = std::move(channel);
   return ensure_keeper();
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/waiting.h"
 #include "services/mount/dax/dax_layers.h"
 #include "services/mount/fuse_mount.h"
@@ -176,7 +177,8 @@ class MountServer::State {
   Status start_serving() {
     if (mount_.is_serving()) return mount_.ensure_keeper();
     if (!maintenance_thread_.joinable()) {
-      maintenance_thread_ = std::jthread(std::bind_front(&State::run_maintenance, this));
+      RACKPOOL_TRY(
+          start_thread(maintenance_thread_, std::bind_front(&State::run_maintenance, this)));
     }
     RACKPOOL_TRY(mount_.ensure_serving());
     for (auto entry = attachments_.begin(); entry != attachments_.end(); ++entry)
@@ -440,7 +442,10 @@ Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner) {
   return state_->attach(key, owner);
 }
 
-void MountServer::begin_start(const TreeKey& key) { state_->begin_start(key); }
+void MountServer::begin_start(const TreeKey& key) {
+  // A start does not need its trace.
+  std::ignore = catch_exceptions([&] { state_->begin_start(key); });
+}
 
 Status MountServer::release(const TreeKey& key, Owner owner) { return state_->release(key, owner); }
 

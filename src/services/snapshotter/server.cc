@@ -10,8 +10,10 @@
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "services/snapshotter/image_proxy.h"
 #include "services/snapshotter/snapshot_service.h"
+#include "services/support/resource_wait.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -63,7 +65,8 @@ class Server::State {
       FileDescriptor connection(
           ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
       if (stop_token.stop_requested()) return;
-      const Status status = connection ? start_services() : make_system_error("accept");
+      const Status status = connection ? catch_exceptions([this] { return start_services(); })
+                                       : make_system_error("accept");
       is_failing_ = !status;
       if (status) {
         grpc::AddInsecureChannelFromFd(get_checked(services_).server.get(), connection.release());
@@ -78,6 +81,8 @@ class Server::State {
     if (services_) return {};
     RACKPOOL_ASSIGN(backend, open_backend_());
     RACKPOOL_ASSIGN(snapshots, SnapshotStore::open_store(state_directory_, *backend.mount_server));
+    // gRPC aborts if its initialisation lacks a thread or a descriptor.
+    const ResourceWaitScope scope;
     services_.emplace(std::move(snapshots), options_, state_directory_, backend, counters_);
     return {};
   }

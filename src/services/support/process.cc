@@ -15,6 +15,13 @@ namespace rackpool {
 
 Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                             const SpawnOptions& options) {
+  // The copies lie above every target number, so that no dup2 overwrites a later source.
+  const int descriptor_end = kFirstInheritedDescriptor + options.descriptors.size();
+  std::vector<FileDescriptor> copies;
+  for (const int source : options.descriptors) {
+    if (!copies.emplace_back(::fcntl(source, F_DUPFD_CLOEXEC, descriptor_end)) && source >= 0)
+      return make_system_error("start " + arguments[0]);
+  }
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   for (int stream = STDIN_FILENO;
@@ -23,13 +30,8 @@ Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
     if (source >= 0) ::posix_spawn_file_actions_adddup2(&actions, source, stream);
     ++stream;
   }
-  // The copies lie above every target number, so that no dup2 overwrites a later source.
-  const int descriptor_end = kFirstInheritedDescriptor + options.descriptors.size();
-  std::vector<FileDescriptor> copies;
-  for (int target = kFirstInheritedDescriptor; const int source : options.descriptors) {
-    copies.emplace_back(::fcntl(source, F_DUPFD_CLOEXEC, descriptor_end));
-    ::posix_spawn_file_actions_adddup2(&actions, copies.back().get(), target++);
-  }
+  for (int target = kFirstInheritedDescriptor; const FileDescriptor& copy : copies)
+    ::posix_spawn_file_actions_adddup2(&actions, copy.get(), target++);
   ::posix_spawn_file_actions_addclosefrom_np(&actions, descriptor_end);
   if (options.is_detached) {
     for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "core/base/file_descriptor.h"
+#include "services/support/file_replacement.h"
 #include "tools/cli/backup_export.h"
 #include "tools/cli/parallel_sessions.h"
 #include "tools/cli/settings_options.h"
@@ -32,25 +33,16 @@ void delete_on_signal(const std::string& path) {
 }
 
 // Replaces a regular file only once `write` has succeeded and its bytes are durable.
-Status write_file_atomically(fs::path path, const std::function<Status(std::FILE*)>& write) {
+Status write_file_atomically(const fs::path& path, const std::function<Status(std::FILE*)>& write) {
   if (fs::exists(path) && !fs::is_regular_file(path)) {
     const File device(std::fopen(path.c_str(), "we"), std::fclose);
     return device ? write(device.get()) : make_system_error("cannot open " + path.native());
   }
-  path = fs::weakly_canonical(fs::absolute(path));
-  std::string partial_path = path.native() + ".partial-XXXXXX";
-  const int descriptor = ::mkostemp(partial_path.data(), O_CLOEXEC);
-  if (descriptor < 0) return make_system_error("cannot create " + path.native());
-  delete_on_signal(partial_path);
-  const File file(::fdopen(descriptor, "w"), std::fclose);
-  const FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  Status status = write(file.get());
-  if (status && (::fsync(descriptor) != 0 || ::rename(partial_path.c_str(), path.c_str()) != 0 ||
-                 ::fsync(directory.get()) != 0)) {
-    status = make_system_error("cannot write " + path.native());
-  }
-  if (!status) ::unlink(partial_path.c_str());
-  return status;
+  RACKPOOL_ASSIGN(replacement, FileReplacement::create(fs::weakly_canonical(fs::absolute(path))));
+  delete_on_signal(replacement.get_temporary_path());
+  const File file(::fdopen(::dup(replacement.get_descriptor()), "w"), std::fclose);
+  RACKPOOL_TRY(file ? write(file.get()) : make_system_error("cannot open " + path.native()));
+  return replacement.commit(Durability::power_loss);
 }
 
 class BackupCommand : public Command {

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/fabric/native/host.h"
 #include "core/fabric/pool_file/pool_mapping.h"
@@ -80,7 +81,7 @@ class SystemMapping final : public Mapping {
   void record_progress() override { mapping_->record_progress(); }
 
   [[nodiscard]] Status persist() override {
-    return locked_file_ ? locked_file_->file.value().mark_synchronised() : Status{};
+    return locked_file_ ? get_checked(locked_file_->file).mark_synchronised() : Status{};
   }
 
  private:
@@ -140,7 +141,7 @@ class SystemHost final : public Host {
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
     if (incarnation != Incarnation::none &&
-        !locked_file->file.value().try_lock_incarnation(incarnation)) {
+        !get_checked(locked_file->file).try_lock_incarnation(incarnation)) {
       return make_port_conflict_error(get_node_id(incarnation));
     }
     return map_file(std::move(locked_file), incarnation == Incarnation::none
@@ -154,8 +155,8 @@ class SystemHost final : public Host {
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
-    RACKPOOL_TRY(locked_file->file.value().lock_for_pool_process());
-    if (!locked_file->file.value().try_lock_incarnation(kServerLock))
+    RACKPOOL_TRY(get_checked(locked_file->file).lock_for_pool_process());
+    if (!get_checked(locked_file->file).try_lock_incarnation(kServerLock))
       return make_system_error(concatenate("cannot lock pool file ", path_));
     return map_file(std::move(locked_file), PoolMapping::Access::all);
   }
@@ -163,7 +164,7 @@ class SystemHost final : public Host {
  private:
   [[nodiscard]] Result<std::unique_ptr<LockFile>> reopen_file() const {
     RACKPOOL_ASSIGN(lock_file, LockFile::open(path_));
-    if (lock_file->file.value().is_same_file(file_)) return std::move(lock_file);
+    if (get_checked(lock_file->file).is_same_file(file_)) return std::move(lock_file);
     return make_error(ErrorCode::corrupt, concatenate("pool file ", path_, " was replaced"));
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "services/image/pull/tree_provider.h"
 #include "services/image/unpack/layer_loader.h"
@@ -277,7 +278,7 @@ Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
   if (!is_found) {
     RACKPOOL_TRY(add_layer_to_error(layer, run_load(layer, find_table, load, Duration::max())));
   }
-  return *opened;
+  return get_checked(opened);
 }
 
 Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& permits) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 
 namespace rackpool::image {
 namespace {
@@ -53,8 +54,9 @@ Status Refetcher::read_page(const Request& request) {
   while (is_served == false && !read.bytes) {
     const std::uint64_t ended_count = ended_fetch_count_;
     lock.unlock();
-    is_served =
-        check_not_stopped(request.stop_token).and_then([&] { return advance_read(request); });
+    is_served = check_not_stopped(request.stop_token).and_then([&] {
+      return catch_exceptions([&] { return advance_read(request); });
+    });
     lock.lock();
     fetch_ended_.wait_for(lock, request.stop_token, kPollInterval,
                           [&] { return is_served != false || ended_fetch_count_ != ended_count; });
@@ -117,7 +119,8 @@ Result<Refetcher::Candidate> Refetcher::prepare_candidate(const Request& request
     candidate.fetcher = fetcher.value;
   }
   if (!candidate.fetcher) {
-    RACKPOOL_ASSIGN(table, find_layer_table(context_, *origin.layer));
+    // After an error, such as a full disk, `load_table` looks for the table again and has retries.
+    const auto table = find_layer_table(context_, *origin.layer).value_or(std::nullopt);
     if (!table) return candidate;
     candidate.fetcher = add_fetcher(*origin.layer, *table);
   }
@@ -200,7 +203,7 @@ void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index
   fetch.ticket = std::move(ticket);
   threads_.push_back(std::async(std::launch::async, [this, candidate, page_index, &fetch] {
     if (candidate.fetcher) return fetch_span(candidate, page_index, fetch);
-    finish_fetch(candidate, load_table(candidate.origin, fetch));
+    finish_fetch(candidate, catch_exceptions([&] { return load_table(candidate.origin, fetch); }));
   }));
 } catch (const std::system_error&) {
   // The process is at its thread limit. The read tries again at its next poll.
@@ -233,14 +236,16 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
     is_serving = true;
     finish_fetch(candidate, {});
   };
-  const Status status =
-      candidate.fetcher->fetch_page({.source_name = origin.get_name(),
-                                     .fetch_range = fetch_range,
-                                     .page_index = page_index,
-                                     .on_page = std::bind_front(&Refetcher::deliver_page, this),
-                                     .on_wait = record_progress,
-                                     .on_serve = begin_serving,
-                                     .stop_token = stop_token});
+  const Status status = catch_exceptions([&] {
+    return candidate.fetcher->fetch_page(
+        {.source_name = origin.get_name(),
+         .fetch_range = fetch_range,
+         .page_index = page_index,
+         .on_page = std::bind_front(&Refetcher::deliver_page, this),
+         .on_wait = record_progress,
+         .on_serve = begin_serving,
+         .stop_token = stop_token});
+  });
   if (!is_serving) finish_fetch(candidate, status);
 }
 
