@@ -57,12 +57,12 @@ def test_subdirectories_have_no_include_cycle():
 
 def test_only_the_core_can_reach_pool_memory():
     # Wild stores for fault injection, the pool process's address and credentials, DAX mounts,
-    # the state of a stopped pool's file, and the page cache's internal calls.
+    # the state of a stopped pool's file, and the internal calls of the page cache and of exports.
     permitted = {"core/page_cache/pool_properties.h", "core/page_cache/single_flight.h",
                  "core/node/access.h", "core/fabric/tcp/endpoint.h",
                  "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",
-                 "core/pool/stored_pool.h"}
+                 "core/pool/stored_pool.h", "core/node/scan_amender.h"}
     layers = read_layers()
     # The pool process and the fencing of hosts are the other end of the fabric.
     clients = set(layers[layers.index("core/c_api"):]) - {"services/hosts", "services/pool_process"}

@@ -39,6 +39,8 @@ struct detail::Access {
                                  const std::function<void(PoolOffset)>& before_line_store = {});
 
   [[nodiscard]] static SessionState& get_state(Session& session) { return *session.state_; }
+  // Whether the session's accesses are now plain loads and stores.
+  [[nodiscard]] static bool is_direct(Session& session);
   [[nodiscard]] static Session make_session(std::unique_ptr<SessionState> state);
   [[nodiscard]] static LoadLock make_load_lock(std::unique_ptr<LoadLockState> state);
 };

@@ -1,7 +1,9 @@
 #include "core/node/scan_amender.h"
 
 #include "core/base/errors.h"
+#include "core/index/transaction_follower.h"
 #include "core/node/access.h"
+#include "core/node/session_state.h"
 
 namespace rackpool {
 namespace {
@@ -16,15 +18,18 @@ constexpr std::size_t kBatchSize = 512;
 ScanAmender::ScanAmender(Session& session, std::string_view tenant, Visitor visit)
     : session_(session),
       state_(detail::Access::get_state(session)),
+      member_(state_.get_member()),
       tenant_(tenant),
       visit_(std::move(visit)),
-      follower_(member_.port, member_.layout) {}
+      follower_(std::make_unique<TransactionFollower>(member_.port, member_.layout)) {}
+
+ScanAmender::~ScanAmender() = default;
 
 Status ScanAmender::start() {
   while (true) {
     RACKPOOL_TRY(session_.check_attached());
-    section_.emplace(state_.get_sections());
-    if (follower_.try_register()) return {};
+    section_ = std::make_unique<SectionGuard>(state_.get_sections());
+    if (follower_->try_register()) return {};
     section_.reset();
     member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
   }
@@ -33,7 +38,7 @@ Status ScanAmender::start() {
 Result<bool> ScanAmender::poll() {
   RACKPOOL_ASSIGN(has_commits, collect_keys());
   if (changed_bytes_ > kMaxChangedBytes) return amend_keys().map([] { return true; });
-  follower_.acknowledge_commits();
+  follower_->acknowledge_commits();
   return has_commits;
 }
 
@@ -46,7 +51,7 @@ Status ScanAmender::finish() {
     RACKPOOL_TRY(collect_keys());
   }
   section_.reset();
-  if (!follower_.unregister()) ++damaged_count_;
+  if (!follower_->unregister()) ++damaged_count_;
   RACKPOOL_TRY(member_.check_attached());
   if (damaged_count_ == 0) return {};
   return make_error(ErrorCode::corrupt,
@@ -56,14 +61,14 @@ Status ScanAmender::finish() {
 }
 
 void ScanAmender::stop() {
-  follower_.unregister();
+  follower_->unregister();
   section_.reset();
 }
 
 // A transaction that this call does not find links its objects after `epoch` has begun.
 Result<bool> ScanAmender::collect_keys() {
   const Epoch epoch = member_.membership.get_sections().get_node_epoch();
-  const std::span<const Slot> objects = follower_.load_published_objects();
+  const std::span<const Slot> objects = follower_->load_published_objects();
   for (std::size_t first = 0; first < objects.size(); first += kBatchSize)
     add_keys(objects.subspan(first, std::min(kBatchSize, objects.size() - first)));
   RACKPOOL_TRY(member_.check_attached());

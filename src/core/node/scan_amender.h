@@ -7,11 +7,16 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
-#include "core/index/transaction_follower.h"
-#include "core/node/session_state.h"
+#include "rackpool/session.h"
 
 namespace rackpool {
+
+struct Member;
+class SectionGuard;
+class Slot;
+class TransactionFollower;
 
 // Call `start` before the scan, `poll` continually during it, and `finish` after it. In between,
 // the amender keeps a read section of `session` open, which protects the objects that name the
@@ -23,6 +28,7 @@ class ScanAmender {
 
   // An empty `tenant` selects every tenant.
   ScanAmender(Session& session, std::string_view tenant, Visitor visit);
+  ~ScanAmender();
 
   // Waits while the rack has TransactionFollower::kMaxFollowerCount other amenders.
   [[nodiscard]] Status start();
@@ -43,11 +49,11 @@ class ScanAmender {
 
   Session& session_;
   detail::SessionState& state_;
-  Member& member_ = state_.get_member();
+  Member& member_;
   std::string tenant_;
   Visitor visit_;
-  std::optional<SectionGuard> section_;
-  TransactionFollower follower_;
+  std::unique_ptr<SectionGuard> section_;
+  std::unique_ptr<TransactionFollower> follower_;
   // The block size of each tenant and name that is to be read again, and their sum.
   std::map<std::pair<std::string, std::string>, std::size_t> changed_keys_;
   std::size_t changed_bytes_ = 0;

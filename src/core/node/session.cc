@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/index/value_scanner.h"
+#include "core/node/access.h"
 #include "core/node/session_state.h"
 
 namespace rackpool {
@@ -177,6 +178,10 @@ Status Session::put_atomic(std::span<Write> writes) {
 
 Status Session::erase(Key key, std::optional<Version> expected) {
   return state_->get_writer().erase(ObjectKind::value, key, expected);
+}
+
+bool detail::Access::is_direct(Session& session) {
+  return get_state(session).get_member().port.is_direct();
 }
 
 Incarnation Session::get_incarnation() const { return state_->get_member().port.get_incarnation(); }

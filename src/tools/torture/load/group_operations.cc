@@ -58,8 +58,7 @@ void ValueOperations::run_group_read() {
   const std::vector<std::uint32_t> keys = draw_group_keys(group);
   const bool is_export = !workload_.load.has_bulk_load() && random_.draw_one_in(kReadsPerExport);
   // A direct port would read adjacent keys too quickly for any write to come between them.
-  const bool is_direct =
-      detail::Access::get_state(session_.get_session()).get_member().port.is_direct();
+  const bool is_direct = detail::Access::is_direct(session_.get_session());
   const std::size_t stride = is_direct && !random_.draw_one_in(4) ? 512 : 1;
   check_group(group, is_export ? export_keys(keys) : read_batch(keys, stride));
 }
