@@ -29,7 +29,8 @@ struct PoolOptions {
   std::uint64_t lock_capacity = 0;
   // A power of two. A value must fit in one segment.
   std::uint64_t segment_bytes = 0;
-  // The share of the pool that one tenant's values may occupy. 100 turns the quotas off.
+  // The share of the pool's bytes, and of `index_capacity`, that one tenant's values may occupy.
+  // 100 turns the quotas off.
   std::uint32_t tenant_quota_percent = 93;
   Duration renew_deadline = std::chrono::seconds(1);
   // Default: twice `renew_deadline`, and at least 2 s.

@@ -174,6 +174,41 @@ TEST_F(SpaceTest, OneTenantFillsTheIndexToItsCapacityButNotAgainstAnother) {
   EXPECT_THAT(session.put({"greedy", "key0"}, to_bytes("replaced")), IsOk());
 }
 
+TEST_F(SpaceTest, AQuotaLimitsEachTenantsShareOfTheIndex) {
+  constexpr std::size_t kShare = 10'000;
+  create_rack({.index_capacity = 4 * kShare, .tenant_quota_percent = 25});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  for (const char* tenant : {"first", "second", "third", "fourth"}) {
+    // The sampling error is below 3%.
+    EXPECT_NEAR(fill_pool(session, tenant, "key", 8), 1.125 * kShare, 0.2 * kShare) << tenant;
+    EXPECT_THAT(last_refusal_, testing::HasSubstr("whose quota is 25%"));
+  }
+  EXPECT_THAT(session.put({"first", "key0"}, to_bytes("replaced")), IsOk());
+}
+
+TEST_F(SpaceTest, TheIndexQuotaCoversEveryKindOfWriteUntilKeysAreErased) {
+  create_rack({.index_capacity = 4000, .tenant_quota_percent = 10});
+  Node first_node = join_node(0);
+  Session first = get_or_throw(first_node.open_session());
+  const std::size_t count = fill_pool(first, "tenant", "key", 8);
+
+  Node second_node = join_node(1);
+  Session second = get_or_throw(second_node.open_session());
+  std::array writes{Write{{"tenant", "batch"}}, Write{{"other", "batch"}}};
+  EXPECT_THAT(second.put_atomic(writes), FailsWith(ErrorCode::full));
+  EXPECT_THAT(second.get_string({"other", "batch"}), FailsWith(ErrorCode::not_found));
+  EXPECT_THAT(second.put_batch(writes), FailsWith(ErrorCode::full));
+  EXPECT_THAT(writes[1].result, IsOk());
+  EXPECT_THAT(second.publish(get_or_throw(second.allocate({"tenant", "draft"}, 8))),
+              FailsWith(ErrorCode::full));
+
+  erase_odd_keys(first, "key", count);
+  EXPECT_THAT(second.put_batch(writes), IsOk());
+  EXPECT_THAT(first.put({"tenant", "single"}, {}), IsOk());
+  expect_consistent();
+}
+
 TEST_F(SpaceTest, ValuesDisplacePagesFromAFullIndex) {
   create_rack({.index_capacity = 200});
   Node node = join_node(0);

@@ -318,11 +318,10 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
   };
   const BucketOccupancy& bucket = get_rank(second) > get_rank(first) ? second : first;
 
-  // The last slot of each bucket is kept from the tenant that holds most of the pair. One tenant
-  // therefore cannot fill the index against the others, and no counter is involved.
-  if (bucket.count_usable() == 0 ||
-      (bucket.count_usable() == 1 && is_value && is_majority_tenant(probe, words))) {
-    return may_be_lost(port_, layout_, probe, words) ? Outcome::lost : Outcome::index_full;
+  const bool is_admitted = !is_value || quota_.admit_insert(probe);
+  if (!is_admitted || bucket.count_usable() == 0) {
+    if (may_be_lost(port_, layout_, probe, words)) return Outcome::lost;
+    return is_admitted ? Outcome::index_full : Outcome::over_quota;
   }
   if (bucket.empty == 0)
     return displace_page(attempt, bucket.pages) ? Outcome::retry : plan_insert(attempt, is_atomic);
@@ -392,19 +391,6 @@ bool IndexWriter::displace_page(const Attempt& attempt, std::uint32_t page_posit
   }
   RACKPOOL_EVENT(page_displaced);
   return true;
-}
-
-bool IndexWriter::is_majority_tenant(const Probe& probe, PairWords words) {
-  if (layout_.parameters.tenant_quota_percent == 100) return false;
-  std::size_t count = 0;
-  for (const std::uint64_t word : words) {
-    const Slot slot(word);
-    if (!slot.is_committed() || slot.get_kind() != ObjectKind::value) continue;
-    const std::optional<IdentifiedObject> object = load_identity(port_, layout_, slot, prefix_);
-    if (!object) record_damage(slot);
-    if (object && object->probe.key.tenant == probe.key.tenant) ++count;
-  }
-  return count > kPairSlotCount / 2;
 }
 
 }  // namespace rackpool

@@ -7,6 +7,7 @@
 
 #include "core/base/runtime.h"
 #include "core/index/damage_reporter.h"
+#include "core/index/index_quota.h"
 #include "core/index/object_reader.h"
 #include "core/index/scratch.h"
 #include "core/index/transaction_table.h"
@@ -30,6 +31,8 @@ struct Commit {
     lost,
     not_found,
     index_full,
+    // By IndexQuota's latest sample.
+    over_quota,
     // The port was detached during the commit.
     unknown,
   };
@@ -49,12 +52,13 @@ struct Commit {
 class IndexWriter {
  public:
   IndexWriter(Port& port, const Layout& layout, Runtime& runtime, bool supersedes_writes,
-              const DamageReporter& damage)
+              const DamageReporter& damage, IndexQuota& quota)
       : port_(port),
         layout_(layout),
         runtime_(runtime),
         supersedes_writes_(supersedes_writes),
         damage_(damage),
+        quota_(quota),
         transaction_(port, layout, runtime) {}
 
   // Both are called outside the read section: the first before attempts at `commit_count` commits,
@@ -119,7 +123,6 @@ class IndexWriter {
   void mask_stray_slots(const Attempt& attempt);
   // Returns false, and masks the slot, if the one that it chose holds no valid page.
   bool displace_page(const Attempt& attempt, std::uint32_t page_positions);
-  bool is_majority_tenant(const Probe& probe, PairWords words);
 
   Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
   // Completes the inserts in `attempts_`, whose tentative slots are written.
@@ -135,6 +138,7 @@ class IndexWriter {
   Runtime& runtime_;
   bool supersedes_writes_;
   const DamageReporter& damage_;
+  IndexQuota& quota_;
   Transaction transaction_;
 
   // Scratch for one call.

@@ -17,8 +17,8 @@ constexpr std::uint64_t kMaxSegmentCount = std::uint64_t{1} << 24;
 constexpr std::uint64_t kMaxIndexCapacity = std::uint64_t{1} << 35;
 constexpr std::uint64_t kMaxLockCapacity = std::uint64_t{1} << 24;
 
-// With two choices and 7 of a bucket's 8 slots open to one tenant, the first refusal comes above
-// 4.3 keys per bucket, even at a billion keys.
+// With two choices of buckets of 8 slots, the first refusal comes at about 5 keys per bucket, even
+// at a billion keys.
 constexpr std::uint64_t kKeysPerBucket = 4;
 
 static_assert(sizeof(PoolParameters) <= sizeof(Geometry::parameters));

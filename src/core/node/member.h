@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/index/damage_reporter.h"
+#include "core/index/index_quota.h"
 #include "core/index/stamp_table.h"
 #include "core/locks/load_monitor.h"
 #include "core/locks/lock_queue.h"
@@ -66,6 +67,7 @@ struct Member {
   SegmentTable segments;
   Heap heap;
   PageUsage page_usage;
+  IndexQuota index_quota{port, layout};
   StampTable stamps;
   LockTable locks;
   LockTable load_locks;

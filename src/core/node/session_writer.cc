@@ -52,7 +52,7 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
     : member_(member),
       sections_(sections),
       index_(member.port, member.layout, member.runtime, member.tuning.supersedes_writes,
-             member.damage),
+             member.damage, member.index_quota),
       objects_(member.port),
       appender_(member.heap),
       lease_tick_count_(member.layout.parameters.lease_duration /
@@ -89,6 +89,10 @@ Result<AllocationRequest> SessionWriter::make_request(ObjectKind kind, const Key
 std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may_wait,
                                           Status& status) {
   const Commit& first = publishes[0].commit;
+  if (member_.index_quota.needs_sample() && first.probe.get_kind() == ObjectKind::value)
+      [[unlikely]] {
+    member_.index_quota.update_sample();
+  }
   AllocationRequest request{first.probe.get_kind(), first.object.get_block_bytes(),
                             first.probe.key.tenant, may_wait && !sections_.is_open()};
   const std::uint64_t max_bytes =
@@ -238,7 +242,11 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
 
   for (Publish& publish : publishes) {
     Commit& commit = publish.commit;
-    if (commit.outcome == Outcome::retry) commit_one(commit);
+    if (commit.outcome == Outcome::retry ||
+        (commit.outcome == Outcome::over_quota &&
+         (!has_sampled_index_ || member_.index_quota.admit_insert(commit.probe)))) {
+      commit_one(commit);
+    }
     Result<Version>& result = publish.write->result;
     if (!result) result.emplace();
     *result = publish.header.get_version(member_.layout);
@@ -352,6 +360,10 @@ template <typename Attempt>
     }
     index_.report_damage();
     for (const Commit* commit : commits) discard_block(commit->unlinked);
+    if (outcome == Outcome::over_quota && !std::exchange(has_sampled_index_, true)) [[unlikely]] {
+      member_.index_quota.update_sample();
+      continue;
+    }
     if (outcome != Outcome::retry || !member_.port.is_attached()) return outcome;
     // Two inserters of one key, or two transactions, can otherwise undo each other for ever.
     if (retry_count < kImmediateRetryCount) continue;
@@ -384,6 +396,7 @@ void SessionWriter::finish_commits() {
       member_.signals.raise_once_per_tick(Signal::reclamation);
     }
   }
+  has_sampled_index_ = false;
   appender_.end_commits();
 }
 
@@ -414,9 +427,14 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
       member_.counters->refused_count.fetch_add(1, std::memory_order_relaxed);
       return make_error(
           ErrorCode::full,
-          concatenate(
-              "the index is full: this tenant has no free slot for the key (index_capacity is ",
-              member_.layout.parameters.index_capacity, ")"));
+          concatenate("the index is full: there is no free slot for the key (index_capacity is ",
+                      member_.layout.parameters.index_capacity, ")"));
+    case Outcome::over_quota:
+      member_.counters->refused_count.fetch_add(1, std::memory_order_relaxed);
+      return make_error(ErrorCode::full,
+                        concatenate("the index is full for this tenant, whose quota is ",
+                                    member_.layout.parameters.tenant_quota_percent, "% or about ",
+                                    member_.index_quota.get_max_key_count(), " keys"));
     default:
       return member_.make_fenced_error();
   }

@@ -70,6 +70,8 @@ class SessionWriter {
   const std::uint64_t lease_tick_count_;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t end_sequence_ = 0;
+  // Whether the current commits have sampled the index, so that `over_quota` is final.
+  bool has_sampled_index_ = false;
 
   // Scratch for one call.
   std::vector<Publish> publishes_;

@@ -1,0 +1,114 @@
+#include "core/index/index_quota.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "core/index/object_format.h"
+
+namespace rackpool {
+namespace {
+
+// Keys are spread by a seeded hash, so the first buckets are a uniform sample. At a quota of 25%,
+// they hold over 1,000 keys of the tenant, and the standard error is 3%.
+constexpr std::uint64_t kSampleBucketCount = 1024;
+// All nodes together insert about 1 / kOvershootDivisor of a quota on outdated samples, at most.
+constexpr std::uint64_t kOvershootDivisor = 8;
+constexpr std::size_t kTenantPrefixBytes =
+    round_up(sizeof(ObjectHeader) + kMaxTenantBytes, kLineBytes);
+constexpr std::size_t kLoadBatchSize = 1024;
+
+// The index holds about 5/4 of its capacity. With 9/8 as the base, the sampling error seldom
+// refuses a tenant below its share, and the default quota lets one tenant reach the capacity.
+std::uint64_t compute_max_key_count(const PoolParameters& parameters) {
+  return round_up(parameters.index_capacity * 9 * parameters.tenant_quota_percent, 800) / 800;
+}
+
+}  // namespace
+
+IndexQuota::IndexQuota(Port& port, const Layout& layout)
+    : port_(port),
+      layout_(layout),
+      max_key_count_(compute_max_key_count(layout.parameters)),
+      sample_interval_(max_key_count_ / (kOvershootDivisor * layout.geometry.port_count) + 1),
+      needs_sample_(layout.parameters.tenant_quota_percent != 100) {}
+
+bool IndexQuota::holds_value(std::uint64_t word) const {
+  const Slot slot(word);
+  return slot.is_committed() && slot.get_kind() == ObjectKind::value && slot.is_in_bounds(layout_);
+}
+
+std::uint64_t IndexQuota::hash_tenant(std::string_view tenant) const {
+  return hash_text(tenant, layout_.parameters.hash_seed) | 1;
+}
+
+bool IndexQuota::admit_insert(const Probe& probe) {
+  if (layout_.parameters.tenant_quota_percent == 100) return true;
+  for (const std::atomic<std::uint64_t>& entry : exhausted_hashes_) {
+    const std::uint64_t hash = entry.load(std::memory_order_relaxed);
+    if (hash == 0) break;
+    if (hash == hash_tenant(probe.key.tenant)) return false;
+  }
+  // The key's hash replaces a counter that all of the node's threads would write.
+  if (reduce_to_range(mix_bits(probe.hash), sample_interval_) == 0) needs_sample_.store(true);
+  return true;
+}
+
+void IndexQuota::update_sample() {
+  needs_sample_.store(false);
+  const std::uint64_t total_bucket_count = layout_.index.bucket_count;
+  const std::uint64_t bucket_count = std::min(total_bucket_count, kSampleBucketCount);
+  const auto max_count = static_cast<std::ptrdiff_t>(
+      round_up(max_key_count_ * bucket_count, total_bucket_count) / total_bucket_count);
+  const auto sample = std::make_shared<Sample>();
+  sample->words.resize(bucket_count * kWordsPerLine);
+  port_.load_words(layout_.index.offset, sample->words);
+  if (std::ranges::count_if(sample->words, std::bind_front(&IndexQuota::holds_value, this)) >=
+      max_count)
+    load_tenants(*sample);
+
+  std::unordered_map<std::uint64_t, std::ptrdiff_t> key_counts;
+  std::vector<std::uint64_t> exhausted_hashes;
+  for (const std::uint64_t hash : sample->tenant_hashes) {
+    if (hash != 0 && ++key_counts[hash] == max_count) exhausted_hashes.push_back(hash);
+  }
+  exhausted_hashes.push_back(0);
+  const std::lock_guard lock(mutex_);
+  for (std::size_t index = 0; index < exhausted_hashes.size(); ++index)
+    exhausted_hashes_.at(index).store(exhausted_hashes[index], std::memory_order_relaxed);
+  if (!sample->tenant_hashes.empty()) previous_sample_ = sample;
+}
+
+void IndexQuota::load_tenants(Sample& sample) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const Sample> previous = previous_sample_;
+  lock.unlock();
+  sample.tenant_hashes.resize(sample.words.size());
+  std::vector<std::size_t> positions;
+  for (std::size_t position = 0; position < sample.words.size(); ++position) {
+    if (previous && previous->words[position] == sample.words[position]) {
+      sample.tenant_hashes[position] = previous->tenant_hashes[position];
+    } else if (holds_value(sample.words[position])) {
+      positions.push_back(position);
+    }
+  }
+
+  std::vector<std::array<std::byte, kTenantPrefixBytes>> prefixes(
+      std::min(positions.size(), kLoadBatchSize));
+  for (std::size_t first = 0; first < positions.size(); first += kLoadBatchSize) {
+    std::vector<CachedLoad> loads(std::min(positions.size() - first, kLoadBatchSize));
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      const Slot slot(sample.words[positions[first + index]]);
+      const std::size_t size = std::min<std::size_t>(slot.get_block_bytes(), kTenantPrefixBytes);
+      loads[index] = {slot.get_offset(), std::span(prefixes[index]).first(size), true};
+    }
+    port_.load_batch(loads);
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      const std::byte* const prefix = prefixes[index].data();
+      sample.tenant_hashes[positions[first + index]] =
+          hash_tenant({reinterpret_cast<const char*>(prefix) + sizeof(ObjectHeader),
+                       ObjectHeader::decode(prefix).tenant_size});
+    }
+  }
+}
+
+}  // namespace rackpool

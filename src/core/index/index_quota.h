@@ -1,0 +1,55 @@
+// Bounds each tenant's share of the index. Like the quota on bytes, it rests on a fixed sample and
+// on no counter, so it is right after any crash. See journal/quotas.md.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "core/fabric/port.h"
+#include "core/index/slot.h"
+
+namespace rackpool {
+
+// Thread-safe. No call waits for another thread's round trips.
+class IndexQuota {
+ public:
+  IndexQuota(Port& port, const Layout& layout);
+
+  // How many values one tenant may have.
+  [[nodiscard]] std::uint64_t get_max_key_count() const { return max_key_count_; }
+  // Returns whether the latest sample permits a new value under `probe`. It takes no round trip.
+  [[nodiscard]] bool admit_insert(const Probe& probe);
+  // Whether this node has taken no sample, or has admitted many inserts since the last.
+  [[nodiscard]] bool needs_sample() const { return needs_sample_.load(std::memory_order_relaxed); }
+  // It needs no read section: a block that is reused meanwhile only miscounts one key.
+  void update_sample();
+
+ private:
+  // By slot.
+  struct Sample {
+    std::vector<std::uint64_t> words;
+    // Zero unless the slot holds a value.
+    std::vector<std::uint64_t> tenant_hashes;
+  };
+
+  [[nodiscard]] bool holds_value(std::uint64_t word) const;
+  // Never zero.
+  [[nodiscard]] std::uint64_t hash_tenant(std::string_view tenant) const;
+  // Fills `sample.tenant_hashes`. It loads only the objects that `previous_sample_` lacks.
+  void load_tenants(Sample& sample);
+
+  Port& port_;
+  const Layout& layout_;
+  const std::uint64_t max_key_count_;
+  // The mean number of this node's inserts between two samples.
+  const std::uint64_t sample_interval_;
+  std::atomic<bool> needs_sample_;
+  // The tenants that are at their quota, up to the first zero. At 1%, fewer than 200 can be.
+  std::array<std::atomic<std::uint64_t>, 256> exhausted_hashes_{};
+  Mutex mutex_;
+  std::shared_ptr<const Sample> previous_sample_;
+};
+
+}  // namespace rackpool
