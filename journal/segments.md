@@ -200,14 +200,51 @@ slow node's own commits hold a section for three round trips either way.
 - The heap did not get shorter: about 4,000 lines replace 3,600. Commit windows, the validation of
   control words and the audit are new.
 
-## Open failures of the simulator
+## Eight failures in 300,000 seeds
 
-`rackpool-simulator --first-seed 5000000 --seed-count 300000` at 3402d6e had 8 failures. None returned a
-wrong byte or reused a block early. They are not diagnosed.
+`rackpool-simulator --first-seed 5000000 --seed-count 300000` at 3402d6e had 8 failures, none with a wrong byte or an
+early reuse. All reproduced on 6075d56. Renumbering the lines of one header then made six of them pass, so each cause has a
+test in `tests/simulator/tests/reclamation_test.cc`, which failed before its fix.
 
-| Seeds | Failure |
+| Seeds | Cause | Fix |
+|---|---|---|
+| 5127285, 5184747, 5198387 | An audit waited two leases for open segments to be sealed. A `put_atomic` kept them open, and waited for the audit's segments | The audit waits four sealing intervals |
+| 5118489 | The auditor waited for admission while a takeover was due | That wait is deleted. The pause after each part already grows with congestion |
+| 5193820 | A due segment was dropped for lack of a destination. Its count also stayed 6 lines short, probably because an audit had stopped waiting for its owner | A retry after a lease. An unsealed tail counts as uncertain |
+| 5274775 | By reading: a stray store into the generation made the audit take the segment for reused | Only a count or a prefix that has fallen proves a reuse |
+| 5126193 | On a congested link, the cleaner paused before each of some 90 due segments | One pause for each batch |
+| 5252064 | An allocation counted 2 ms of sleep towards its timeout, but not the 20 ms pause that followed, so each refusal took five leases | Pauses count |
+
+## Certain and uncertain garbage
+
+After two kills, `status` showed 50.8% used where values took 59.6%. I had rounded the audit's correction up, on the
+argument that too much garbage only causes an early cleaning. But status, quotas and the choice of victims read the same
+count, and its error was every unlink during the audit, including its wait of up to two leases.
+
+Rounding down errs by at most the 32 ms of reports that the failed node lost, but leaks short segments. The audit now records
+both bounds. The lower one is added as garbage, after a wait in which healthy nodes report theirs. The difference goes into the
+half of the garbage word that value segments did not use. A segment is due once its uncertain bytes could be all that it holds.
+With no concurrent unlinks the two bounds are equal.
+
+Not built: repeating the audit until nothing is uncertain, which never ends under load.
+
+## One kill a second
+
+At 85% fill, one kill a second cut the other nodes' puts to a tenth. I first suspected the audit's excess garbage, but the
+rate stayed there after that fix. On the mapped file, a killed node was fenced only at its deadline of 1 s, so every grace period
+took a second, and the spare segments were used once in each.
+
+The node that scans the leases now tests the file lock of the incarnation with the oldest heartbeat, if that lags by three
+ticks, and detaches it if the lock is free. That is at most one system call in a tick. Testing the others would gain nothing
+while the oldest holds the grace period back.
+
+`scale_scenario slow-node --nodes 4 --fill 85 --faults restarts --seconds 4` gives the other nodes' rate in each second, over
+their rate before. The pool has 1 GiB, and the runs alternated on a 32-core machine with a load average near 100.
+
+| Before | After |
 |---|---|
-| 5126193, 5193820, 5274775 | A segment is not free although the pool is empty |
-| 5127285, 5184747, 5198387 | The final fill of the pool is refused early |
-| 5118489 | A failed node still owns a segment at the deadline |
-| 5252064 | A call keeps waiting for space in a pool of 9 segments, beyond the checker's limit |
+| 0.09, 0.12, 0.14, 0.09 | 0.97, 1.33, 0.95, 1.23 |
+| 0.21, 0.12, 0.08, 0.11 | 1.11, 1.15, 0.92, 1.30 |
+| 0.08, 0.10, 0.16, 0.11 | 1.07, 1.44, 1.15, 1.36 |
+
+A node that is paused, or whose host has died, cannot be told from a slow one, and still holds reuse back until its deadline.

@@ -202,3 +202,36 @@ The checked history of 32 nodes used `--pool-size 512MiB --pool-file FILE` and `
 --bulk-updates-per-s 500 --bulk-keys 20000`. Its faults were two-way and both one-way partitions, a quarter cut off, 50 to 100 ms of delay, 10% loss, a pause, a power loss,
 clocks stepped by +3 h and -2 days, a killed pool process and a replaced machine. "Overload" adds `--bulk-keys 100000 --bulk-lookups-per-s 20e6
 --bulk-updates-per-s 2e6` to the flags for 1,000 nodes.
+
+## Where an overloaded rack's round trips go
+
+These are all runs of 6075d56 that were made for this section. A preloaded library took the stack of one `send` in 32.
+`slow_network.py` ran on 8-core virtual machines, and the separate machines were as above.
+
+| Run | False fences | Slowest fence, rollback (ms) | Result |
+|---|---|---|---|
+| `slow_network.py` | 0 | 1,133, 1,261 | Passed |
+| The same with dips to 12,000 | 0 | 1,239, 1,750 | Passed |
+| The same with overload | **124** | Not exercised | **Failed**. The load average was 450, and the nodes did not leave in time |
+| Separate machines, overload; 64,000 segments/s, 3% steal | **7** | 1,190, 1,317 | **Failed**, with two puts of 24 s |
+
+In the last run, 16 nodes were fenced in open sections, all after the first partition. It completed 774 updates a second, with these round trips:
+
+| Purpose | A second | Paced |
+|---|---|---|
+| Claiming a segment, half of it on tails that other nodes had taken since the sample | 4,600 | No |
+| Leases | 3,700 | At their minimum |
+| Sealing, of which about 1,500 closed a segment | 3,600 | No |
+| Commits | 2,900 | Yes |
+| Cleaning: about 100 before the first partition, and up to 5,000 after it | 1,800 | Up to 1 s |
+| All else, with 900 for lookups | 3,900 | Mostly |
+
+So the first of the two earlier guesses, retries of contended commits, explains little. A paced node writes about once a second, and its
+segment was closed after 64 ms. Nearly every put therefore claimed one, with one or two samples of 28 KiB. Once few segments were
+free, each claim also woke the node's cleaner. Together they took up to 2,200 samples, or 63 MB, a second.
+
+**Change.** In a remote rack of more than 64 nodes, an idle value segment stays open for three leases, unless an allocation
+waits somewhere or the pool has too few segments. Its saved values are sealed as before. By the table, that should remove up to 7,900 of the
+20,500 round trips.
+
+**The change has not been run at 1,000 nodes.** Only the simulator has exercised it.

@@ -51,7 +51,15 @@ bool is_revoked(const PoolStatus& status, const NodeStatus& earlier) {
   return node.is_revoked || node.incarnation != earlier.incarnation;
 }
 
-// `fault` is "none", "pause", "kill" or the delay of a round trip in microseconds.
+// Kills `node` and restarts it after 0.9 s. Returns the other nodes' rate in that second.
+double measure_restart(LoadRack& rack, std::uint32_t node) {
+  rack.kill_node(node);
+  const double rate = measure_put_rate(rack, 900ms, node);
+  rack.start_node(node);
+  return 0.9 * rate + 0.1 * measure_put_rate(rack, 100ms, node);
+}
+
+// `fault` is "none", "pause", "kill", "restarts" or the delay of a round trip in microseconds.
 Json measure_fault(LoadRack& rack, const ScenarioOptions& options, const std::string& fault) {
   const NodeStatus victim = find_ticking_node(rack);
   const auto node = static_cast<std::uint32_t>(victim.id);
@@ -61,13 +69,15 @@ Json measure_fault(LoadRack& rack, const ScenarioOptions& options, const std::st
   if (fault == "pause" || fault == "kill") {
     rack.signal_node(node, fault == "kill" ? SIGKILL : SIGSTOP);
     rack.wait_until("the fence", [&] { return is_revoked(rack.get_status(), victim); });
-  } else if (fault != "none") {
+  } else if (fault != "none" && fault != "restarts") {
     get_or_throw(
         rack.get_inspector().inject_fault(victim.id, LinkFault::delay, std::stoi(fault) * 1us));
   }
   std::vector<double> ratios;
   while (static_cast<double>(ratios.size()) < options.seconds) {
-    ratios.push_back(round_figure(measure_put_rate(rack, 1s, node) / healthy_rate));
+    const double rate =
+        fault == "restarts" ? measure_restart(rack, node) : measure_put_rate(rack, 1s, node);
+    ratios.push_back(round_figure(rate / healthy_rate));
   }
   Json result{
       {"fault", fault},

@@ -36,7 +36,8 @@ int main(int argc, char** argv) try {
   parser.add_option("--seconds", options.seconds, "Of each measurement");
   parser.add_option("--warm-up-seconds", options.max_warm_up_seconds, "At most");
   parser
-      .add_option("--faults", options.faults, "For slow-node: none, pause, kill or a delay in us")
+      .add_option("--faults", options.faults,
+                  "For slow-node: none, pause, kill, restarts or a delay in us")
       ->delimiter(',');
   parser.add_option("--repeats", options.repeat_count, "For rollback");
   CLI11_PARSE(parser, argc, argv);

@@ -16,7 +16,7 @@ struct NodeEvent {
   enum class Kind {
     joined,       // This node attached as `incarnation`.
     fenced,       // This node's `incarnation` was fenced.
-    fenced_peer,  // This node revoked `incarnation`.
+    fenced_peer,  // This node revoked `incarnation`; see also JoinOptions::logs_fences.
     recovered,    // This node rolled back the writes in progress of fenced incarnations.
     pool_replaced,
     // This node found a checksum mismatch in the `size` bytes at `pool_offset`.
@@ -41,6 +41,9 @@ struct JoinOptions {
   // Whether to rejoin a pool that has replaced the one first joined. Every value is gone in that
   // case, so by default open_session fails with `corrupt` instead.
   bool accept_new_pool = false;
+  // Whether `on_event` writes to the rack's logs, as a daemon's does. It then also receives
+  // `fenced_peer` for the fences by nodes that do not set this.
+  bool logs_fences = false;
   // Called on the library's threads, and for `damage_detected` inside any call of a session. It
   // must be thread-safe, must return quickly and must not call the node.
   std::function<void(const NodeEvent&)> on_event;

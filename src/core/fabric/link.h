@@ -70,6 +70,9 @@ class Link {
   virtual void reserve_lease_channel() {}
   // The fabric can afford one lease renewal in the whole rack per this duration.
   [[nodiscard]] virtual Duration get_renewal_cost() const { return {}; }
+  // Detaches another node's `incarnation` if its process has certainly ended. A back end whose pool
+  // process notices that needs nothing.
+  virtual void detach_if_exited(Incarnation /*incarnation*/) {}
   // Called on each tick, so that the fabric can later recognise an older copy of the pool.
   virtual void record_progress() {}
   // Prepares the calling thread for its first access. Repeating it is harmless.

@@ -115,6 +115,7 @@ class Port {
   [[nodiscard]] virtual bool confirm_round_trips() { return is_attached(); }
   void revoke(std::span<const Incarnation> incarnations) { link_->revoke(incarnations); }
   void detach() { link_->detach(); }
+  void detach_if_exited(Incarnation incarnation) { link_->detach_if_exited(incarnation); }
 
   // Issues `count` random stores through this port, inside its fault box and, for the last quarter
   // of them, outside it. `before_line_store`, if set, gets the offset of each store into a segment.

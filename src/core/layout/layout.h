@@ -50,6 +50,8 @@ enum class Signal : std::uint64_t {
   value_priority,
   // Under pressure, some node has unlinked a block.
   reclamation,
+  // The log of core/membership/fence_log.h has new entries.
+  fence,
   count,
 };
 
@@ -130,7 +132,7 @@ struct Layout {
   // The number of lease scans by nodes that were not ticking. It shares the line of `safe_epoch`.
   PoolOffset backup_scan_count;
   PoolOffset signals;
-  // kTokenStripeCount lines.
+  // kTokenStripeCount lines. All but the first word of each belong to the fence log.
   PoolOffset lock_tokens;
   // `epoch`, `safe_epoch` and `lock_tokens` have two more replicas each, this many bytes apart.
   std::uint64_t replica_stride_bytes;

@@ -63,7 +63,7 @@ std::vector<std::string> find_control_damage(Port& port, const Layout& layout) {
       problems.emplace_back("a replica of safe_epoch is ahead of a node's lease or of the epoch");
     }
     for (const ExpiredLease& lease : scan->expired) {
-      if (!lease.is_damaged) continue;
+      if (lease.cause != ExpiryCause::damaged_record) continue;
       problems.push_back(concatenate("node ", to_integer(get_node_id(lease.incarnation)),
                                      " is not fenced, but ", lease.reason));
     }

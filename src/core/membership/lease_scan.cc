@@ -11,6 +11,8 @@ namespace {
 // The port word, the lease's replica and the lease, in the reverse order of their stores, and the
 // heartbeat.
 constexpr std::size_t kLoadsPerPort = 4;
+// Of a node that renews on each tick.
+constexpr std::uint64_t kMaxHealthyLagEpochs = 2;
 
 // The two lease words of a record.
 struct LeaseRange {
@@ -32,6 +34,13 @@ LeaseRange decode_lease_words(NodeId id, std::uint64_t word, std::uint64_t repli
 }
 
 }  // namespace
+
+std::string_view to_string(ExpiryCause cause) {
+  constexpr std::array kDescriptions{"its port is detached", "its record is damaged",
+                                     "it missed renew_deadline",
+                                     "it missed renew_deadline in an open read section"};
+  return kDescriptions.at(to_integer(cause));
+}
 
 void EpochHistory::record(Epoch epoch, TimePoint now) {
   if (epoch == latest_.epoch) return;
@@ -67,6 +76,7 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, DeadlineEpochs deadline
       ReplicatedCounter::decode(std::span(operations_).last<kReplicaCount>()).get_median()};
 
   LeaseScan result{.safe_epoch = epoch, .safe_epoch_limit = epoch};
+  std::uint64_t max_lag = kMaxHealthyLagEpochs;
   for (std::uint32_t id = 0; id < geometry.port_count; ++id) {
     const WordOperation* const loads = &operations_[kLoadsPerPort * id];
     const PortWord port = PortWord::decode(loads[0].result);
@@ -77,16 +87,21 @@ std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, DeadlineEpochs deadline
         decode_lease_words(NodeId{id}, loads[2].result, loads[1].result, final_epoch);
     const Epoch heartbeat =
         std::max(lease.lower, decode_lease(NodeId{id}, loads[3].result).value_or(Epoch{}));
+    if (count_lag(heartbeat, epoch) > max_lag) {
+      max_lag = count_lag(heartbeat, epoch);
+      result.most_delayed = port.incarnation;
+    }
     const bool is_silent = heartbeat < deadlines.heartbeat;
     const std::size_t expired_count = result.expired.size();
     if (port.state != PortState::attached) {
-      result.expired.push_back({port.incarnation, "its port is detached"});
+      result.expired.push_back(
+          {port.incarnation, ExpiryCause::detached_port, "its port is detached"});
     } else if (lease.damage != nullptr) {
-      result.expired.push_back({port.incarnation, lease.damage, /*is_damaged=*/true});
+      result.expired.push_back({port.incarnation, ExpiryCause::damaged_record, lease.damage});
       RACKPOOL_EVENT(damaged_record_found);
     } else if (is_silent || lease.lower < deadlines.lease) {
       result.expired.push_back(
-          {port.incarnation,
+          {port.incarnation, is_silent ? ExpiryCause::missed_renewal : ExpiryCause::open_section,
            concatenate("it missed renew_deadline and lags by ", count_lag(lease.lower, epoch),
                        is_silent ? " epochs" : " epochs in an open read section")});
       RACKPOOL_EVENT(expired_record_found);

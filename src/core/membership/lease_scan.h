@@ -43,10 +43,20 @@ class EpochHistory {
   return (to_integer(port.incarnation) >> kNodeIdBits) - (port.state == PortState::revoked ? 0 : 1);
 }
 
+enum class ExpiryCause : std::uint8_t {
+  detached_port,
+  damaged_record,
+  missed_renewal,
+  open_section
+};
+
+[[nodiscard]] std::string_view to_string(ExpiryCause cause);
+
 struct ExpiredLease {
   Incarnation incarnation;
+  ExpiryCause cause;
+  // The cause with its details.
   std::string reason;
-  bool is_damaged = false;
 };
 
 struct LeaseScan {
@@ -55,6 +65,8 @@ struct LeaseScan {
   // No earlier scan can have found a higher safe epoch.
   Epoch safe_epoch_limit{};
   std::vector<ExpiredLease> expired;
+  // The incarnation with the oldest heartbeat, if that is older than a healthy node's can be.
+  Incarnation most_delayed = Incarnation::none;
   // The number of incarnations that were ever revoked in this pool.
   std::uint64_t revoked_count = 0;
 };

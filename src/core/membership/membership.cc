@@ -315,6 +315,8 @@ void Membership::scan_leases(Epoch epoch, const ReplicaValues& safe_epochs) {
       scanner_.scan(epoch, {history_.get_deadline_epoch(), lease_history_.get_deadline_epoch()});
   if (!scan) return;
   update_safe_epoch(safe_epochs, *scan);
+  // No block is reused until that node renews or is fenced, so a dead one gets no more time.
+  if (scan->most_delayed != Incarnation::none) port_.detach_if_exited(scan->most_delayed);
   if (!scan->expired.empty()) {
     {
       const std::lock_guard lock(expired_mutex_);
@@ -356,10 +358,9 @@ Duration Membership::run_fencer() {
   port_.revoke(incarnations);
   // A detached port revokes nothing.
   if (!port_.confirm_round_trips()) return Worker::kUntilWoken;
-  for (const ExpiredLease& lease : expired) {
-    if (lease.incarnation != Incarnation::none) callbacks_.on_peer_fenced(lease);
-  }
-  callbacks_.on_recovery_needed();
+  std::erase_if(expired,
+                [](const ExpiredLease& lease) { return lease.incarnation == Incarnation::none; });
+  callbacks_.on_peers_fenced(expired);
   return Worker::kUntilWoken;
 }
 

@@ -45,7 +45,8 @@ class Membership {
     std::function<void(std::span<WordOperation> renewal)> on_renewal;
     // Some incarnation may have been revoked without being recovered, and this node is responsible.
     std::function<void()> on_recovery_needed;
-    std::function<void(const ExpiredLease&)> on_peer_fenced;
+    // This node has revoked these, and is responsible for their recovery.
+    std::function<void(std::span<const ExpiredLease>)> on_peers_fenced;
     // Once, when this incarnation finds itself detached.
     std::function<void(const char* reason)> on_detached;
     // Also runs on the threads that call `load_epoch` or `report_damage`.

@@ -43,9 +43,14 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       cleaning(port, layout, runtime, membership, segments, page_usage, damage, *counters),
       sealing(port, layout, runtime, signals, heap, *counters),
       audit(port, layout, runtime, segments, damage),
-      recovery(port, layout, runtime, segments) {}
+      recovery(port, layout, runtime, segments),
+      logs_fences_(settings.options.logs_fences),
+      fence_log_(port, layout) {
+  if (logs_fences_) fence_log_.load_new_entries();
+}
 
-void Member::start(std::function<void(const char* reason)> on_detached) {
+void Member::start(std::function<void(const char* reason)> on_detached,
+                   std::function<void()> on_fence_logged) {
   const auto enqueue_segments = std::bind_front(&CleaningJob::enqueue_segments, &cleaning);
   allocator.connect({
       .request_sealing = [this] { sealing.request_sealing(); },
@@ -59,15 +64,13 @@ void Member::start(std::function<void(const char* reason)> on_detached) {
   });
   membership.start({
       .on_renewal =
-          [this](std::span<WordOperation> renewal) {
+          [this, on_fence_logged = std::move(on_fence_logged)](std::span<WordOperation> renewal) {
             execute_renewal(renewal);
+            if (logs_fences_ && signals.get_increase(Signal::fence) != 0) on_fence_logged();
             stamps.expire(membership.get_sections().get_node_epoch());
           },
       .on_recovery_needed = [this] { recovery.request_recovery(); },
-      .on_peer_fenced =
-          [this](const ExpiredLease& lease) {
-            report_event(NodeEvent::Kind::fenced_peer, lease.incarnation, lease.reason);
-          },
+      .on_peers_fenced = std::bind_front(&Member::handle_fences, this),
       .on_detached = std::move(on_detached),
       .on_damage = [this](PoolOffset offset,
                           std::string_view subject) { damage.report(offset, kWordBytes, subject); },
@@ -97,6 +100,23 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
   signals.poll(renewal_operations_);
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
   if (segments.has_unscanned() || audit.lacks_thread()) audit.wake();
+}
+
+void Member::handle_fences(std::span<const ExpiredLease> leases) {
+  for (const ExpiredLease& lease : leases)
+    report_event(NodeEvent::Kind::fenced_peer, lease.incarnation, lease.reason);
+  recovery.request_recovery();
+  if (!logs_fences_) fence_log_.record_fences(leases);
+}
+
+void Member::report_logged_fences() {
+  if (!logs_fences_) return;
+  port.register_thread();
+  for (const FenceLog::Entry& entry : fence_log_.load_new_entries()) {
+    report_event(
+        NodeEvent::Kind::fenced_peer, entry.incarnation,
+        concatenate(to_string(entry.cause), ", as node ", to_integer(entry.fencer_id), " found"));
+  }
 }
 
 void Member::leave() {

@@ -10,6 +10,7 @@
 #include "core/locks/load_monitor.h"
 #include "core/locks/lock_queue.h"
 #include "core/locks/lock_table.h"
+#include "core/membership/fence_log.h"
 #include "core/membership/membership.h"
 #include "core/membership/signal_board.h"
 #include "core/node/allocator.h"
@@ -33,8 +34,12 @@ struct Member {
   Member(Attachment attachment, const Layout& layout, Runtime& runtime,
          const MemberSettings& settings);
 
-  // Connects the jobs and starts their threads. `on_detached` is called once, on the agent thread.
-  void start(std::function<void(const char* reason)> on_detached);
+  // Connects the jobs and starts their threads. The agent thread calls `on_detached` once, and
+  // `on_fence_logged` whenever `report_logged_fences` has something to report.
+  void start(std::function<void(const char* reason)> on_detached,
+             std::function<void()> on_fence_logged);
+  // Reports the new entries of the fence log as events. One thread calls it at a time.
+  void report_logged_fences();
   // Closes its segments and revokes this incarnation, so that the others need neither wait for its
   // lease nor recover it, and stops.
   void leave();
@@ -84,7 +89,11 @@ struct Member {
  private:
   // Executes the agent's `renewal`, in one round trip with the signals and the statistics.
   void execute_renewal(std::span<WordOperation> renewal);
+  void handle_fences(std::span<const ExpiredLease> leases);
 
+  // A node either reads the fence log or writes it.
+  const bool logs_fences_;
+  FenceLog fence_log_;
   // Agent thread only.
   std::vector<WordOperation> renewal_operations_;
   TimePoint statistics_time_{};

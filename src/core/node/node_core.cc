@@ -122,10 +122,12 @@ Status NodeCore::join() {
       runtime_, layout.parameters.tick_interval,
       std::max(std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay),
                2 * layout.parameters.tick_interval));
-  member->start([this](const char* reason) {
-    detachment_reason_.store(reason);
-    supervisor_.wake();
-  });
+  member->start(
+      [this](const char* reason) {
+        detachment_reason_.store(reason);
+        supervisor_.wake();
+      },
+      [this] { supervisor_.wake(); });
   boost.reset();
   member->report_event(NodeEvent::Kind::joined, predecessor_, {});
   const std::lock_guard lock(mutex_);
@@ -168,6 +170,7 @@ Result<Attachment> NodeCore::attach_application(Fabric& fabric, const Layout& la
 }
 
 Duration NodeCore::run_supervisor() {
+  if (const std::shared_ptr<Member> member = get_member()) member->report_logged_fences();
   if (const char* reason = detachment_reason_.exchange(nullptr)) {
     std::shared_ptr<Member> member;
     {

@@ -294,6 +294,7 @@ Status run_daemon(const RackLayout& rack, NodeId node_id) {
                                  .node_id = node_id,
                                  .cache_bytes = settings.cache_bytes,
                                  .accept_new_pool = true,
+                                 .logs_fences = true,
                                  .on_event = handle_event};
   RACKPOOL_ASSIGN(node, detail::Access::create_node(join_options));
   Daemon daemon(std::move(node), location, layout, settings);

@@ -87,6 +87,10 @@ class MappedLink final : public Link {
   }
 
   void detach() override { device_.detach(incarnation_); }
+  void detach_if_exited(Incarnation incarnation) override {
+    if (device_.is_attached(incarnation_) && !pool_->file.is_incarnation_locked(incarnation))
+      device_.detach(incarnation);
+  }
   void record_progress() override { mapping_->record_progress(); }
 
   [[nodiscard]] DirectAccess get_direct_access() override { return {&device_, &faults_.word}; }
