@@ -37,12 +37,6 @@ Result<ErofsImage> write_merged_image(std::span<StackInode* const> roots) {
   return write_erofs_image(directories.front());
 }
 
-bool has_32_bit_program(const LayerTable& layer) {
-  return std::ranges::any_of(layer.entries, [](const EntryRecord& entry) {
-    return (entry.inode.mode & k32BitProgramFlag) != 0;
-  });
-}
-
 }  // namespace
 
 Status TreeBuilder::add_layer(const LayerTable& layer) {
@@ -63,12 +57,11 @@ Status TreeBuilder::write_table(std::size_t layer_index, int descriptor) const {
         std::ranges::upper_bound(page_offsets_, file.first_page) - page_offsets_.begin() - 1;
     file.first_page -= page_offsets_[file.layer_index];
   }
-  const auto own_layers = std::span(layers_).first(roots.size()).last(is_merged ? roots.size() : 1);
   std::vector<Digest> diff_ids;
   for (const LayerTable& layer : std::span(layers_).first(roots.size()))
     diff_ids.push_back(layer.summary.diff_id);
-  const TreeSummary summary{compute_layer_identity(diff_ids, to_bytes(image.metadata), image.files),
-                            std::ranges::any_of(own_layers, has_32_bit_program) ? 1U : 0U};
+  const TreeSummary summary{
+      compute_layer_identity(diff_ids, to_bytes(image.metadata), image.files)};
   // overlayfs keeps a file's inode number across a copy-up only if its layer has a unique UUID.
   std::memcpy(&image.metadata[erofs::kSuperblockOffset + offsetof(erofs::Superblock, uuid)],
               summary.identity.bytes.data(), sizeof(erofs::Superblock::uuid));

@@ -42,7 +42,6 @@ class LayerTree {
   [[nodiscard]] const Digest& get_identity() const { return summary_.front().identity; }
   // Whether the table states that it was built from the layers `diff_ids`, bottom layer first.
   [[nodiscard]] bool has_origin(std::span<const Digest> diff_ids) const;
-  [[nodiscard]] bool has_32_bit_program() const { return summary_.front().has_32_bit_program != 0; }
   [[nodiscard]] std::uint64_t get_image_bytes() const;
   // The first bytes of the image.
   [[nodiscard]] Bytes get_metadata() const { return metadata_; }

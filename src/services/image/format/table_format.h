@@ -87,6 +87,7 @@ struct InodeRecord {
   std::uint32_t second = 0;
   std::uint32_t first_xattr = 0;
   std::uint32_t xattr_count = 0;
+  // Only the low 16 bits count.
   std::uint32_t mode = 0;
 };
 
@@ -116,12 +117,8 @@ struct FileRecord {
 struct TreeSummary {
   // Of the layer's diffID, and of all that determines the bytes of its image.
   Digest identity;
-  // 1 if a layer of the image has an entry with k32BitProgramFlag.
-  std::uint64_t has_32_bit_program = 0;
+  std::uint64_t unused = 0;
 };
-
-// In the mode of an entry: an executable i386 ELF file. Tables of version 0.1.0 never have it.
-inline constexpr std::uint32_t k32BitProgramFlag = 1 << 16;
 
 // One header of a layer's archive. A hard link has no type bits in `inode.mode`, and its target
 // is stored like that of a symbolic link.

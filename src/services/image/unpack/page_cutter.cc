@@ -1,6 +1,5 @@
 #include "services/image/unpack/page_cutter.h"
 
-#include <elf.h>
 #include <xxhash.h>
 
 #include <cstring>
@@ -26,14 +25,6 @@ const Digest& get_zero_page_digest() {
   return digest;
 }
 
-// `start` has the first sizeof(Elf32_Ehdr) bytes of a file.
-bool is_32_bit_program(std::uint32_t mode, const std::byte* start) {
-  Elf32_Ehdr header;
-  std::memcpy(&header, start, sizeof header);
-  return (mode & 0111) != 0 && std::memcmp(header.e_ident, ELFMAG, SELFMAG) == 0 &&
-         header.e_machine == EM_386;
-}
-
 }  // namespace
 
 PageCutter::PageCutter(WorkerPool& workers, PageSink sink)
@@ -53,7 +44,6 @@ std::uint32_t PageCutter::add_page_record() {
 }
 
 Status PageCutter::begin_file(InodeRecord& inode, std::uint64_t stream_offset) {
-  inode_ = &inode;
   file_size_ = inode.size;
   file_offset_ = 0;
   if (file_size_ > kMaxPackedFileBytes) {
@@ -107,11 +97,6 @@ Status PageCutter::append_bytes(const std::byte* data, std::uint64_t size,
     } else {
       std::memcpy(target + page.size, data + offset, length);
       add_extent({stream_offset + offset, page.index, page.size, length});
-    }
-    if (const std::uint64_t position = file_offset_ + offset;
-        position < sizeof(Elf32_Ehdr) && position + length >= sizeof(Elf32_Ehdr) &&
-        is_32_bit_program(inode_->mode, target + page.size - position)) {
-      inode_->mode |= k32BitProgramFlag;
     }
     page.size += length;
     offset += length;

@@ -21,8 +21,7 @@ class PageCutter {
   ~PageCutter();
 
   // Starts a file of `inode.size` bytes, at least 1, whose data starts at `stream_offset`. Sets
-  // `inode.first` and `inode.second`. `inode` must last until `end_file`, by when it has got
-  // k32BitProgramFlag if that applies.
+  // `inode.first` and `inode.second`.
   [[nodiscard]] Status begin_file(InodeRecord& inode, std::uint64_t stream_offset);
   // Adds `data` at `file_offset`. Bytes of the file that no call covers are zero.
   [[nodiscard]] Status add_data(std::uint64_t file_offset, Bytes data, std::uint64_t stream_offset);
@@ -65,7 +64,6 @@ class PageCutter {
   std::vector<ExtentRecord> extents_;
   bool has_zero_page_ = false;
 
-  InodeRecord* inode_ = nullptr;
   std::uint64_t file_size_ = 0;
   std::uint64_t file_offset_ = 0;
   // Of a large file. Its bytes follow those of `batch_` in the same buffer.
