@@ -1,0 +1,62 @@
+# Layers in a mount namespace of their own
+
+## Problem
+
+With 12, 250 and 2,000 mounted images of 8 layers, a warm start took 107, 206 and 927 ms: about 45 us for
+each mount of the host. `rackpool run` copied the host's mount table, runc copied it again and parsed it
+several times, and 200 running commands held 394,600 mounts. A node's first mount through containerd also
+read the mount table of every process, to kill the containers of an earlier mount that had never existed.
+
+## Where the layers are
+
+They are in a namespace that nobody copies. The node process and the keeper each hold a descriptor of it,
+together with `/dev/fuse`. The last holder of the namespace is thus the last holder of the device, so the
+unmounts that follow never wait for a server that cannot come.
+
+| Rejected | Why |
+|---|---|
+| Unbindable or private mounts | A new namespace copies them too. `copy_tree` skips only the mounts of namespace files |
+| Keeping the namespace with a bind mount of its file | It needs a parent mount that is not shared, and the kernel refuses it unless the namespaces' ids are in a certain order |
+
+## `rackpool run`
+
+A copy of the host's table made in advance would lack a volume or a runc that was mounted later, and would
+keep unmounted file systems busy. So each run copies a namespace of four mounts, and attaches clones of
+what it needs: the caller's mounts along the paths of runc, its libraries, the bundle and the volumes, and
+its own layers. For 17 layers that takes 1.5 to 2 ms.
+
+## containerd
+
+Its shim mounts the overlay in the host's namespace, and overlayfs takes no layer from another namespace.
+
+| Option | Verdict |
+|---|---|
+| The snapshotter mounts the overlay and returns a bind mount | One mount stays for each snapshot, and containerd's mount options, such as the SELinux label, would be lost |
+| Detached mounts, named as `/proc/PID/fd/N` | No host mount and no timeout, but it needs Linux 6.15 and one pid namespace, so a second mechanism would remain |
+| Copies on the host that expire | Chosen. containerd calls `Mounts` before each mount. The 64 latest stay, and the others for 20 s |
+
+An unmount followed by `rmdir` leaves a moment in which a late overlay takes the empty directory for the
+layer. An `rmdir` from another namespace removes both at once, so a late overlay fails instead.
+
+## `rackpool mount`
+
+Its path is still one mount of the host, instead of nine. A link into `/proc/PID/root` would need none,
+but `realpath`, `getcwd` and bind mounts fail on such a path. These mounts do not slow `rackpool run`, but
+they do slow containerd.
+
+## Results
+
+`bench/starts --scenarios crowded`, one run of 30 starts on each side, on 32 cores with a load average of
+25 to 90 from other work. Each ratio is the crowded node's median to the empty node's.
+
+| Path | First start | Second start |
+|---|---|---|
+| `rackpool run` | 1.20x | 1.10x |
+| containerd, before the snapshotter had an index | 4.68x | 3.24x |
+| containerd | 1.57x | 1.58x |
+| containerd on its own overlayfs snapshotter | 1.42x | 1.56x |
+
+The wrong guess was that mounts were the only cost. Each pull through containerd also scanned all 16,000
+snapshot records twice for each layer, and once more to find unused images. The index does not explain the
+gain of the second start, so part of that row is the machine's load. What remains is about containerd's
+own slowdown: the host had 288 mounts with RackPool, and 222 with overlayfs.
