@@ -9,9 +9,9 @@
 #include <iostream>
 #include <random>
 
-#include "core/fabric/mapped/mapped_fabric.h"
 #include "core/fabric/pool_file/pool_mapping.h"
 #include "core/fabric/port.h"
+#include "core/pool/open_fabric.h"
 
 namespace rackpool {
 namespace {
@@ -101,7 +101,7 @@ int main(int argc, char** argv) {
     std::cerr << status.error().describe() << '\n';
     return 1;
   }
-  const Pool pool{open_mapped_fabric(path).value(),
+  const Pool pool{open_local_fabric(path).value(),
                   PoolMapping::create(PoolFile::open(path).value()).value()};
   std::memset(pool.mapping->get_device().get_address(kGeometry.get_segment_offset(SegmentId{0})), 1,
               kDataBytes);

@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "core/base/errors.h"
-#include "core/fabric/mapped/mapped_fabric.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/pin_table.h"
 #include "core/heap/segment_table.h"
@@ -13,6 +12,7 @@
 #include "core/locks/lock_grants.h"
 #include "core/node/access.h"
 #include "core/pool/consistency_check.h"
+#include "core/pool/open_fabric.h"
 #include "core/pool/pool_migration.h"
 #include "core/recovery/rollback.h"
 
@@ -177,7 +177,7 @@ Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options) {
 }
 
 Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
-  RACKPOOL_ASSIGN(fabric, open_mapped_fabric(pool_file));
+  RACKPOOL_ASSIGN(fabric, open_local_fabric(pool_file));
   return Layout::parse(fabric->get_geometry()).map(&Layout::get_options);
 }
 

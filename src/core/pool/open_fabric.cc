@@ -1,3 +1,5 @@
+#include "core/pool/open_fabric.h"
+
 #include <fstream>
 
 #include "core/base/errors.h"
@@ -18,6 +20,12 @@ std::unique_ptr<Port> create_port(std::unique_ptr<Link> link, const Geometry& ge
                                         cache_bytes);
 }
 
+Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, PoolFile::open(path));
+  if (file.get_geometry().is_native == 0) return open_mapped_fabric(std::move(file));
+  return native::open_system_host(path).and_then(native::NativeFabric::open);
+}
+
 Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
   if (!location.address.empty()) {
     return open_tcp_fabric(location.address, location.credentials_directory);
@@ -26,7 +34,7 @@ Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
   std::ifstream address_file(directory / "pool.address");
   if (!address_file && errno != ENOENT && errno != ENOTDIR)
     return make_system_error(concatenate("cannot open ", directory / "pool.address"));
-  if (!address_file) return open_mapped_fabric(directory / "pool");
+  if (!address_file) return open_local_fabric(directory / "pool");
 
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   std::string address;

@@ -6,7 +6,6 @@
 #include "core/base/runtime.h"
 #include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/mapped/revocation.h"
-#include "core/fabric/native/native_fabric.h"
 
 namespace rackpool {
 namespace {
@@ -233,11 +232,7 @@ Result<std::unique_ptr<Port>> open_file_inspection_port(const PoolFile& file) {
                                         kCacheBytes);
 }
 
-Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path) {
-  RACKPOOL_ASSIGN(file, PoolFile::open(path));
-  if (file.get_geometry().is_native != 0) {
-    return native::open_system_host(path).and_then(native::NativeFabric::open);
-  }
+Result<std::shared_ptr<Fabric>> open_mapped_fabric(PoolFile file) {
   RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
   return std::make_shared<MappedFabric>(
       std::make_shared<SharedPool>(SharedPool{std::move(file), std::move(mapping)}));

@@ -1,7 +1,6 @@
 // The mapped-file back end: node processes of one machine map the pool file.
 #pragma once
 
-#include <filesystem>
 #include <memory>
 
 #include "core/fabric/pool_file/pool_file.h"
@@ -12,7 +11,6 @@ namespace rackpool {
 // Returns a port that only reads `file`, whose pool may be of any back end.
 [[nodiscard]] Result<std::unique_ptr<Port>> open_file_inspection_port(const PoolFile& file);
 
-// Returns the native back end instead if the pool was created for that.
-[[nodiscard]] Result<std::shared_ptr<Fabric>> open_mapped_fabric(const std::filesystem::path& path);
+[[nodiscard]] Result<std::shared_ptr<Fabric>> open_mapped_fabric(PoolFile file);
 
 }  // namespace rackpool
