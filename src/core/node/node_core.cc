@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/priority_boost.h"
 
 namespace rackpool::detail {
@@ -88,7 +90,7 @@ Result<std::shared_ptr<Member>> NodeCore::wait_for_member(Duration timeout) {
 }
 
 Status NodeCore::join_and_notify() {
-  Status status = join();
+  Status status = catch_exceptions([this] { return join(); });
   if (!status) {
     const std::lock_guard lock(mutex_);
     join_error_ = status.error();
@@ -122,12 +124,17 @@ Status NodeCore::join() {
       runtime_, layout.parameters.tick_interval,
       std::max(std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay),
                2 * layout.parameters.tick_interval));
-  member->start(
-      [this](const char* reason) {
-        detachment_reason_.store(reason);
-        supervisor_.wake();
-      },
-      [this] { supervisor_.wake(); });
+  const auto wake_supervisor = [this] { supervisor_.wake(); };
+  const auto on_detached = [this](const char* reason) {
+    detachment_reason_.store(reason);
+    supervisor_.wake();
+  };
+  const Status status = catch_exceptions([&] { member->start(on_detached, wake_supervisor); });
+  if (!status) {
+    member->stop();
+    detachment_reason_.store(nullptr);
+    return make_error(ErrorCode::unavailable, "cannot create a thread: " + status.error().message);
+  }
   boost.reset();
   member->report_event(NodeEvent::Kind::joined, predecessor_, {});
   const std::lock_guard lock(mutex_);
@@ -183,7 +190,7 @@ Duration NodeCore::run_supervisor() {
     seen_epoch_ = std::max(seen_epoch_, member->membership.get_sections().get_node_epoch());
   }
   if (get_member()) return Worker::kUntilWoken;
-  return join_and_notify() ? Worker::kUntilWoken : rejoin_backoff_->get_next_delay();
+  return join_and_notify() ? Worker::kUntilWoken : get_checked(rejoin_backoff_).get_next_delay();
 }
 
 }  // namespace rackpool::detail

@@ -44,7 +44,8 @@ auto call_with_retries(const char* name, const auto& should_retry, Arguments... 
 template <auto function, typename... Arguments>
 void* allocate_memory(const char* name, bool may_wait, Arguments... arguments) {
   const auto should_retry = [&](const void* address) {
-    if ((address != nullptr && address != MAP_FAILED) || !may_wait) [[likely]] return false;
+    if ((address != nullptr && address != MAP_FAILED) || !may_wait) [[likely]]
+      return false;
     rackpool::release_memory_reserve();
     return true;
   };
@@ -90,8 +91,10 @@ void* mmap(void* address, std::size_t size, int protection, int flags, int descr
                                offset);
 }
 
-int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*body)(void*), void* argument) noexcept {
-  return call_with_retries<pthread_create>("pthread_create", should_wait_for_thread, thread, attributes, body, argument);
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*body)(void*),
+                   void* argument) noexcept {
+  return call_with_retries<pthread_create>("pthread_create", should_wait_for_thread, thread,
+                                           attributes, body, argument);
 }
 
 int epoll_create1(int flags) noexcept {

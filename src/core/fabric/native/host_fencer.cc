@@ -1,5 +1,6 @@
 #include "core/fabric/native/host_fencer.h"
 
+#include "core/base/checked_optional.h"
 #include "core/fabric/native/server_claim.h"
 
 namespace rackpool::native {
@@ -23,18 +24,18 @@ std::vector<SilentHost> HostFencer::poll_hosts() {
   std::optional<std::set<std::uint64_t>> holding_boots;
   for (auto& [boot, observation] : observations_) {
     if (is_silent(observation) && !holding_boots) holding_boots = list_holding_boots(hosts);
-    if (!is_silent(observation) || !holding_boots.value().contains(boot)) {
+    if (!is_silent(observation) || !get_checked(holding_boots).contains(boot)) {
       observation.quorum_age = {};
       continue;
     }
-    SilentHost& host =
-        silent_hosts.emplace_back(assess_host(observation.record, hosts, holding_boots.value()));
+    SilentHost& host = silent_hosts.emplace_back(
+        assess_host(observation.record, hosts, get_checked(holding_boots)));
     if (host.state == State::no_quorum) observation.quorum_age = {};
     if (host.state != State::pending) continue;
     if (!options_.run_agent) {
       host.state = State::no_agent;
     } else if (observation.quorum_age >= options_.silence_timeout / 2) {
-      try_start_agent(observation.record, holding_boots.value());
+      try_start_agent(observation.record, get_checked(holding_boots));
     }
     if (observation.has_failed_agent) host.state = State::agent_failed;
   }
