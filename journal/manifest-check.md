@@ -22,6 +22,8 @@ the check needs no registry after a restart, and no new stored field.
 The last step runs on every attach, in the namespace from which the overlay takes the layers. Before Linux
 6.10, `statfs` reports the device instead of the UUID, and the step checks only that EROFS is mounted.
 
+A root or a layer on the host must have the `st_dev` of the checked one, and is otherwise covered with it.
+
 The first version recomputed each table's identity, which is a hash of its diffID and metadata. That added
 5.6 ms on four threads to the first start of a 6 GB image. A table now has a section with a hash of its
 diffIDs, and only tables of earlier releases are hashed.

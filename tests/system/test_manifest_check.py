@@ -79,7 +79,7 @@ def test_record_with_the_number_of_another_layer_is_not_trusted(make_rack, image
         assert run_shell(rack, images[tenant], "cat /secret-*", tenant=tenant) == tenant
 
 
-@pytest.mark.parametrize("defect", ["table", "layer mount", "host mount"])
+@pytest.mark.parametrize("defect", ["table", "mount"])
 def test_no_snapshotter_call_returns_another_layer(snapshots, registry, tmp_path, defect):
     rack = snapshots.rack
     parents = {tenant: unpack_image(snapshots, registry, {f"secret-of-{tenant}": b"x"}, tenant)
@@ -89,13 +89,24 @@ def test_no_snapshotter_call_returns_another_layer(snapshots, registry, tmp_path
     if defect == "table":
         replace_tree_table(rack)
         snapshots.restart_node()
-    elif defect == "layer mount":
-        run_in_layer_namespace(rack, lambda: cover_layer(Path("/layers")))
     else:
-        cover_layer(rack.directory / "nodes/0/mount/layers")
+        run_in_layer_namespace(rack, lambda: cover_layer(Path("/layers")))
     for call in [("Mounts", "a"), ("Prepare", "new", parents["a"]), ("View", "new", parents["a"])]:
         with pytest.raises(grpc.RpcError) as error:
             snapshots.get_mount(*call)
         assert MISMATCH in error.value.details()
     with mount_snapshot(snapshots.get_mount("Mounts", "b"), tmp_path / "root") as root:
         assert os.listdir(root) == ["secret-of-b"]
+
+
+def test_wrong_mount_on_the_host_is_covered_with_the_checked_one(snapshots, registry, tmp_path):
+    rack = snapshots.rack
+    for name in "ab":
+        snapshots.get_mount(
+            "View", name, unpack_image(snapshots, registry, {f"secret-of-{name}": b"x"}, name))
+        rack.mount_image(f"{registry.host}/{name}")
+    for name in ("layers", "root"):
+        cover_layer(rack.directory / "nodes/0/mount" / name)
+    assert os.listdir(rack.mount_image(f"{registry.host}/a")) == ["secret-of-a"]
+    with mount_snapshot(snapshots.get_mount("Mounts", "a"), tmp_path / "root") as root:
+        assert os.listdir(root) == ["secret-of-a"]

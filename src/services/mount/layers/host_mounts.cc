@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -18,19 +19,26 @@ constexpr std::size_t kRetainedLayerCount = 64;
 // The time that containerd has at least, from the snapshotter's reply to its mount.
 constexpr auto kOverlayTimeout = std::chrono::seconds(20);
 
+// Returns 0 if `path` does not exist.
+dev_t get_device(const fs::path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
+}
+
 }  // namespace
 
 Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path& directory,
                            const char* subdirectory, std::span<const std::string> names) {
+  std::map<std::string, dev_t> host_devices;
+  for (const std::string& name : names)
+    host_devices[name] = get_device(directory / subdirectory / name);
   std::map<std::string, FileDescriptor> clones;
-  for (const std::string& name : names) {
-    if (!is_mount_root(directory / subdirectory / name)) clones[name];
-  }
-  if (clones.empty()) return {};
   RACKPOOL_TRY(run_in_namespace(layer_namespace, [&]() -> Status {
-    for (auto& entry : clones) {
-      RACKPOOL_ASSIGN(clone, clone_mount(fs::path(subdirectory) / entry.first));
-      entry.second = std::move(clone);
+    for (const auto& [name, host_device] : host_devices) {
+      const fs::path path = fs::path(subdirectory) / name;
+      if (host_device != 0 && host_device == get_device(path)) continue;
+      RACKPOOL_ASSIGN(clone, clone_mount(path));
+      clones[name] = std::move(clone);
     }
     return {};
   }));

@@ -14,7 +14,7 @@
 namespace rackpool::mount {
 
 // Mounts "/`subdirectory`/NAME" of `layer_namespace` on "`directory`/`subdirectory`/NAME", for each
-// of `names` that is not mounted there.
+// of `names` at which the host has any other file system.
 [[nodiscard]] Status copy_mounts_to_host(const FileDescriptor& layer_namespace,
                                          const std::filesystem::path& directory,
                                          const char* subdirectory,
