@@ -31,6 +31,8 @@ STARVED_SHARE = 0.03
 MAX_EXTRA_S = 2
 MAX_OUTAGE_WAIT_S = 5
 COLD_IMAGE_COUNT, COLD_LAYER_COUNT, TENANTS = 6, 4, ["a", "b"]
+# The last is the cost of the containers alone, which separate machines would not add up.
+COLD_CASES = ["one node", "all nodes", "all nodes, already loaded"]
 
 
 @dataclass
@@ -223,27 +225,31 @@ def measure_cold_rack(harness: Harness, transports: Sequence[str] = TRANSPORTS) 
                   for index in range(COLD_IMAGE_COUNT)]
         layer_bytes = sum(image.layer_bytes for image in images)
         for transport in transports:
-            times_s: dict[int, list[float]] = {1: [], harness.node_count: []}
-            download_counts, processor_times_s = [], []
-            for node_count in list(times_s) * harness.run_count:
+            times_s: dict[str, list[float]] = {name: [] for name in COLD_CASES}
+            processor_times_s: dict[str, list[float]] = {name: [] for name in COLD_CASES}
+            download_counts = []
+            for case in COLD_CASES * harness.run_count:
+                node_count = 1 if case == "one node" else harness.node_count
                 with start_rack(harness, harness.node_count, transport,
                                 2 * layer_bytes + (1 << 30)) as rack:
-                    times_s[node_count].append(time_cold_starts(rack, images, node_count))
-                    processor_times_s.append(sum_processor_seconds(rack))
+                    for image in images if case == "all nodes, already loaded" else []:
+                        rack.run_command("pull", "--tenant=loader", image.reference)
+                    initial_s = sum_processor_seconds(rack)
+                    times_s[case].append(time_cold_starts(rack, images, node_count))
+                    processor_times_s[case].append(sum_processor_seconds(rack) - initial_s)
                     download_counts.append(count_downloads(rack, layer_bytes))
                     for image in images:
                         for path in image.checksums:
                             time_start(rack, image, node_count - 1, path=path)
             harness.report.add_ratio(
                 f"{harness.node_count} nodes start the same cold images, on {transport}",
-                times_s[harness.node_count], times_s[1], 2, "one node's time")
-            rows.append([transport, *map(format_range, times_s.values()),
-                         format_range(processor_times_s[0::2]),
-                         format_range(processor_times_s[1::2]), f"{max(download_counts):.2f}"])
+                times_s["all nodes"], times_s["one node"], 2, "one node's time")
+            rows += [[transport, case, format_range(times_s[case]),
+                      format_range(processor_times_s[case]), f"{max(download_counts):.2f}"]
+                     for case in COLD_CASES]
     harness.report.add_table(
         "Every node starts the same cold images",
         f"Each node starts {COLD_IMAGE_COUNT} images of {image_bytes / 2**20:.0f} MiB for "
         f"{len(TENANTS)} tenants at once. All nodes share this machine's cores. The processor "
         "time is that of the nodes and the pool process.",
-        ["Transport", "One node", f"{harness.node_count} nodes", "Processor time for one node",
-         "For all nodes", "Most downloads of each byte"], rows)
+        ["Transport", "Starts on", "Time", "Processor time", "Most downloads of a byte"], rows)

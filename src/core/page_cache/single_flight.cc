@@ -12,8 +12,9 @@ using namespace std::chrono_literals;
 using detail::Access;
 using Outcome = LockTable::Attempt::Outcome;
 
-// The monitor reports a release, so polls only find the pages that a load stores before its end,
-// and holders that have stalled or failed. The interval is a share of the wait so far.
+// The monitor reports a release, so polls only find a stall, and the pages that a load stores
+// before its end. For those, the interval is a share of the wait so far.
+constexpr Duration kStallPollInterval = 1s;
 constexpr int kPollIntervalDivisor = 8;
 constexpr Duration kMinPollInterval = 200us;
 constexpr Duration kMaxPollInterval = 250ms;
@@ -119,11 +120,16 @@ struct detail::LoadWaiterState {
     return stall_duration >= stall_timeout;
   }
 
-  void sleep_until_poll(Runtime& runtime, Duration wait_duration, Duration timeout) const {
-    const Duration interval = std::max(
-        {std::min({wait_duration / kPollIntervalDivisor, kMaxPollInterval, stall_timeout / 4}),
-         kMinPollInterval, other_watch_count * kPollIntervalPerWatch});
-    const Duration delay = std::min(interval, timeout - wait_duration);
+  void sleep_until_poll(Runtime& runtime, Duration wait_duration,
+                        const page_cache::SingleFlight& flight) const {
+    const Duration preferred_interval =
+        watch && !flight.has_partial_results
+            ? kStallPollInterval
+            : std::min(wait_duration / kPollIntervalDivisor, kMaxPollInterval);
+    const Duration interval =
+        std::max({std::min(preferred_interval, stall_timeout / 4), kMinPollInterval,
+                  other_watch_count * kPollIntervalPerWatch});
+    const Duration delay = std::min(interval, flight.timeout - wait_duration);
     watch ? runtime.wait(watch->has_ended, 0, delay) : runtime.sleep_for(delay);
   }
 
@@ -165,7 +171,7 @@ Status run_single_flight(const SessionRunner& run_in_session, const SingleFlight
     if (flight.on_wait) RACKPOOL_TRY(flight.on_wait(waiter.stall_duration));
     const Duration wait_duration = runtime->get_time() - start_time;
     if (wait_duration >= flight.timeout) break;
-    waiter.sleep_until_poll(*runtime, wait_duration, flight.timeout);
+    waiter.sleep_until_poll(*runtime, wait_duration, flight);
     // First, so that the waiters of a finished load do not take its lock one after another.
     RACKPOOL_ASSIGN(is_loaded, flight.is_loaded());
     if (is_loaded) return {};

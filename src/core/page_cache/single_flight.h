@@ -20,6 +20,8 @@ struct SingleFlight {
   // Called after each poll with the time since the other load's last progress. An error ends the
   // wait. Optional.
   std::function<Status(Duration stall_duration)> on_wait;
+  // Whether `is_loaded` can become true long before the other load ends. If not, polls are rare.
+  bool has_partial_results = true;
 };
 
 // Runs `load` under the load lock of `key`, unless `is_loaded` returns true first. It holds no

@@ -93,7 +93,8 @@ Status SpanFetcher::fetch_page(const Request& request) {
                                           .load = load_span,
                                           .stall_timeout = context_.options.stall_timeout,
                                           .stop_token = request.stop_token,
-                                          .on_wait = request_page});
+                                          .on_wait = request_page,
+                                          .has_partial_results = true});
 }
 
 Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span_index,

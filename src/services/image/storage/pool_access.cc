@@ -194,7 +194,8 @@ Status PoolAccess::run_single_flight(const SingleFlight& flight) {
        .load = [&](LoadLock lock) { return flight.load([&] { lock.report_progress(); }); },
        .timeout = flight.timeout,
        .stall_timeout = flight.stall_timeout,
-       .on_wait = flight.on_wait});
+       .on_wait = flight.on_wait,
+       .has_partial_results = flight.has_partial_results});
   if (has_pool) return status;
   RACKPOOL_ASSIGN(is_loaded, flight.is_loaded());
   return is_loaded ? Status{} : flight.load([] {});

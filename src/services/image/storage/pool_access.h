@@ -118,6 +118,7 @@ class PoolAccess {
     Duration timeout = Duration::max();
     std::stop_token stop_token;
     std::function<Status(Duration stall_duration)> on_wait;
+    bool has_partial_results = false;
   };
   [[nodiscard]] Status run_single_flight(const SingleFlight& flight);
 
