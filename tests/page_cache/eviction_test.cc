@@ -41,6 +41,23 @@ class EvictionTest : public RackFixture {
   std::vector<Session> sessions_;
 };
 
+TEST_F(EvictionTest, NodeThatStallsTheGracePeriodDelaysALoadByAtMostTwoSeconds) {
+  const auto time_scan = [this](const char* name) {
+    const auto start_time = std::chrono::steady_clock::now();
+    CountingSource(name, 2 * kPoolBytes).read_all(sessions_[1]);
+    return std::chrono::steady_clock::now() - start_time;
+  };
+  const Duration healthy_duration = time_scan("first");
+  const std::jthread slow_reader([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const ReadSection section = sessions_[0].begin_read();
+      std::this_thread::sleep_for(300ms);
+    }
+  });
+  // The factor allows for a busy machine.
+  EXPECT_LT(time_scan("second") / 1ms, (2 * healthy_duration + 2s) / 1ms);
+}
+
 TEST_F(EvictionTest, ScanOfThreePoolsLeavesTheHotSet) {
   CountingSource hot_source("hot", kPoolBytes / 2);
   make_hot(hot_source);
