@@ -13,6 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxIdleSessionCount = 64;
+// The timeout includes the time for which a silent link has blocked an operation. A process that
+// was only paused still gets kMinRejoinTimeout.
+constexpr Duration kRejoinTimeout = 3s;
+constexpr Duration kMinRejoinTimeout = 1s;
 // Bounds how late a wait for a rejoin notices a stop request or its timeout.
 constexpr Duration kOpenSessionTimeout = 100ms;
 
@@ -37,6 +41,7 @@ Status check_not_stopped(const std::stop_token& stop_token) {
 }
 
 Status PoolAccess::run_in_session(const Operation& operation, Duration open_timeout) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
   std::optional<Session> session;
   if (const std::lock_guard lock(mutex_); !idle_sessions_.empty()) {
     session = std::move(idle_sessions_.back());
@@ -46,7 +51,7 @@ Status PoolAccess::run_in_session(const Operation& operation, Duration open_time
     auto opened = node_.open_session(open_timeout);
     const std::lock_guard lock(mutex_);
     if (!opened) {
-      if (!fence_time_) fence_time_ = std::chrono::steady_clock::now();
+      record_fence(start_time);
       return make_error(ErrorCode::unavailable, opened.error().describe());
     }
     session = std::move(*opened);
@@ -55,7 +60,7 @@ Status PoolAccess::run_in_session(const Operation& operation, Duration open_time
   Status status = operation(*session);
   const std::lock_guard lock(mutex_);
   if (is_fence_error(status)) {
-    if (!fence_time_) fence_time_ = std::chrono::steady_clock::now();
+    record_fence(start_time);
     const Incarnation fenced = session->get_incarnation();
     std::erase_if(idle_sessions_, [&](Session& idle) { return idle.get_incarnation() == fenced; });
     return status;
@@ -63,6 +68,13 @@ Status PoolAccess::run_in_session(const Operation& operation, Duration open_time
   fence_time_.reset();
   if (idle_sessions_.size() < kMaxIdleSessionCount) idle_sessions_.push_back(std::move(*session));
   return status;
+}
+
+void PoolAccess::record_fence(TimePoint start_time) {
+  const TimePoint earliest_time =
+      std::chrono::steady_clock::now() - (kRejoinTimeout - kMinRejoinTimeout);
+  fence_time_ =
+      std::min(fence_time_.value_or(TimePoint::max()), std::max(start_time, earliest_time));
 }
 
 Status PoolAccess::run_once(const Operation& operation) { return run_in_session(operation, {}); }

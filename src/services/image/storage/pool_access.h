@@ -1,6 +1,6 @@
 // The image layer's use of the page cache, which survives a fence of the node.
 //
-// A fenced node waits kRejoinTimeout for its rejoin, and is degraded from then until it has
+// A fenced node waits 3 s for its rejoin, and is degraded from then until it has
 // rejoined. To a degraded node the pool is empty and full at once: lookups miss, inserts are
 // refused, and loads wait for nobody. Callers handle both already, and need no further case.
 #pragma once
@@ -20,9 +20,6 @@
 #include "services/image/format/table_format.h"
 
 namespace rackpool::image {
-
-// A silent link takes one lease to fail, by default 2 s, so a read waits at most 3.5 s.
-inline constexpr Duration kRejoinTimeout = std::chrono::milliseconds(1500);
 
 struct DigestHash {
   [[nodiscard]] std::size_t operator()(const Digest& digest) const noexcept {
@@ -124,6 +121,8 @@ class PoolAccess {
 
  private:
   [[nodiscard]] Status run_in_session(const Operation& operation, Duration open_timeout);
+  // Requires `mutex_`.
+  void record_fence(TimePoint start_time);
   // Repeats `operation` on a new session while it fails because the node is fenced. Returns false
   // if the node is degraded.
   [[nodiscard]] Result<bool> run_unless_degraded(const Operation& operation);
@@ -135,7 +134,7 @@ class PoolAccess {
   mutable std::mutex mutex_;
   std::vector<Session> idle_sessions_;
   page_cache::PoolProperties properties_;
-  // Since when every operation has failed because the node is fenced.
+  // Since when every operation has blocked or failed because the node has lost the pool.
   std::optional<TimePoint> fence_time_;
 };
 
