@@ -35,17 +35,20 @@ Result<ServerClaim> ServerClaim::acquire(const Host& host, HostTable& table,
   }
   revoke_version_one_claim(host, mapping);
   RACKPOOL_ASSIGN(index, table.register_host(/*replaces_name=*/true));
-  // This process holds the lock, so every other claim of its host has ended.
+  // This process holds the lock, so every earlier claim of its host has ended.
+  for (const HostEntry& record : table.load_hosts()) {
+    if (record.claim != 0 && host.get_id().can_confirm(record.id))
+      table.store_field(record.index, &HostRecord::claim, 0);
+  }
   const auto find_other_claim = [&]() -> std::optional<HostEntry> {
     for (const HostEntry& other : table.load_hosts()) {
-      if (other.has_claim() && !host.get_id().can_confirm(other.id)) return other;
+      if (other.has_claim() && other.index != index) return other;
     }
     return std::nullopt;
   };
   // Each repetition follows a collision with another host's attempt.
   for (Backoff backoff(host.get_runtime(), 200us, 20ms);; backoff.sleep()) {
     const ServerClaim claim(table, index, host.get_runtime().get_random() | 1);
-    claim.release();
     if (const std::optional<HostEntry> other = find_other_claim()) {
       return make_error(
           ErrorCode::conflict,
