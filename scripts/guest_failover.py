@@ -206,6 +206,9 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
                 scenario.restart_host(victim)
                 running.append(victim)
         print(json.dumps(scenario.summary), flush=True)
+        run_on_hosts(running, scenario.remove_image)
+        wait_until("nothing is pinned",
+                   lambda: not scenario.observer.get_status()["pool"]["pinned_bytes"])
         run_on_hosts(running, lambda host: host.stop_node("TERM"))
         scenario.check_history(running)
     return scenario.summary
