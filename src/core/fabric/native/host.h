@@ -22,6 +22,8 @@ class Mapping {
   // Changes the page tables of `for_stores`. Returns false if the kernel refuses.
   [[nodiscard]] virtual bool set_writable(std::uint64_t position, std::uint64_t size,
                                           bool is_writable) = 0;
+  // Takes the page faults of a range of `for_stores` now, without making it writable.
+  virtual void populate_range(std::uint64_t /*position*/, std::uint64_t /*size*/) {}
   // Afterwards no store through this mapping reaches the pool, loads return zeros, and the
   // mapping's file lock is free.
   virtual void close() = 0;

@@ -228,6 +228,10 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
   if (previous.get_port().incarnation >= incarnation) return make_port_conflict_error(node_id);
   RACKPOOL_TRY(free_port(previous));
 
+  // The lease starts here, and must not wait for a page that a preempted process has locked.
+  mapping->populate_range(layout_.get_request(node_id, 0), MailboxLayout::kRingBytes);
+  mapping_->populate_range(layout_.host_requests, MailboxLayout::kPageBytes);
+  mapping_->populate_range(layout_.heartbeats, layout_.departures - layout_.heartbeats);
   RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
   RACKPOOL_ASSIGN(line,
                   send_request({HostRequest::Kind::attach, node_id, incarnation, first_record_word},

@@ -62,13 +62,14 @@ class SystemMapping final : public Mapping {
 
   [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size,
                                   bool is_writable) override {
-    if (!mapping_->set_writable(position, size, is_writable)) return false;
-    // The lease must not wait for a page fault in the request ring.
-    if (is_writable && size == MailboxLayout::kRingBytes) {
-      const ProtectionKeyScope scope(protection_key);
-      madvise(for_stores + position, size, MADV_POPULATE_WRITE);
-    }
-    return true;
+    return mapping_->set_writable(position, size, is_writable);
+  }
+
+  // A later change of the protection of a part of a huge page would unmap it.
+  void populate_range(std::uint64_t position, std::uint64_t size) override {
+    const ProtectionKeyScope scope(protection_key);
+    madvise(for_stores + position, size, MADV_NOHUGEPAGE);
+    madvise(for_stores + position, size, MADV_POPULATE_READ);
   }
 
   void close() override {
