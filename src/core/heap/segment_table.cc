@@ -408,16 +408,23 @@ std::vector<SegmentId> SegmentTable::add_garbage(std::span<const Garbage> garbag
     const std::uint64_t count = entry.bytes / kLineBytes << (entry.is_page != 0 ? 32 : 0);
     operations.push_back({Kind::fetch_add, get_word_offset(entry.segment, kGarbageField),
                           count * kGarbageMultiplier});
-    operations.push_back({.offset = layout_.geometry.get_permission_offset(entry.segment)});
   }
-  port_.execute(operations);
+  for (const Garbage& entry : garbage)
+    operations.push_back({.offset = layout_.geometry.get_permission_offset(entry.segment)});
+  // In memory, a second round trip costs less than a fence after each addition.
+  if (port_.has_network_latency()) {
+    port_.execute(operations);
+  } else {
+    port_.execute_unordered(std::span(operations).first(garbage.size()));
+    port_.execute_unordered(std::span(operations).last(garbage.size()));
+  }
 
   const std::uint64_t segment_bytes = layout_.geometry.get_segment_bytes();
   std::vector<SegmentId> due;
   for (std::size_t index = 0; index < garbage.size(); ++index) {
-    const WordOperation& addition = operations[2 * index];
+    const WordOperation& addition = operations[index];
     SegmentState state{
-        {garbage[index].segment, Permission::decode(operations[2 * index + 1].result)}};
+        {garbage[index].segment, Permission::decode(operations[garbage.size() + index].result)}};
     decode_garbage(addition.result, state);
     const bool was_due = state.is_due(segment_bytes);
     decode_garbage(addition.result + addition.operand, state);

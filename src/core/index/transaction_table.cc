@@ -135,7 +135,7 @@ bool TransactionTable::is_damaged_marker(PoolOffset offset, Slot marker) const {
 }
 
 void TransactionTable::change_slots(std::span<WordOperation> changes) const {
-  port_.execute(changes);
+  port_.execute_unordered(changes);
   if (RACKPOOL_MUTANT(take_marker_as_unlinked)) return;
   for (WordOperation& change : changes) {
     while (Slot(change.result).is_marker()) {

@@ -73,6 +73,7 @@ Status MailboxServer::check_pool() const {
 Status MailboxServer::shut_down() {
   host_monitor_.stop();
   stop_serving();
+  mapping_->record_progress();
   claim_.release();
   return mapping_->persist();
 }
@@ -118,6 +119,8 @@ Duration MailboxServer::serve_round() {
   }
   flush_range(get_host_request_line(first_host_line), host_line_count * kLineBytes);
   fence_memory();
+  // Right after a round, its locked instruction would wait for that round's responses to land.
+  if (std::exchange(has_unrecorded_round_, false)) mapping_->record_progress();
   __builtin_prefetch(get_host_request_line(first_host_line));
   receive_requests();
 
@@ -135,7 +138,7 @@ Duration MailboxServer::serve_round() {
   }
   if (has_request) {
     log_.commit_round(round_.finish_round(), responses_);
-    mapping_->record_progress();
+    has_unrecorded_round_ = true;
     idle_start_.reset();
     return ++round_count_ % kRoundsPerYield == 0 ? kYieldDuration : Duration::zero();
   }

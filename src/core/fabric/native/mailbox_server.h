@@ -82,6 +82,7 @@ class MailboxServer {
   std::uint64_t round_count_ = 0;
   // Set while no request has arrived since then.
   std::optional<TimePoint> idle_start_;
+  bool has_unrecorded_round_ = false;
   bool has_slept_ = false;
   std::uint32_t next_idle_id_ = 0;
   std::vector<NodeId> active_ids_;

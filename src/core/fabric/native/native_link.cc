@@ -60,7 +60,7 @@ void NativeLink::execute_batch(std::span<WordOperation> operations, bool is_orde
     if (!device_.is_word(operation.offset)) detach();
   }
   if (!appears_attached()) return;
-  if (!has_change) return execute_loads(operations);
+  if (!has_change) return execute_loads(operations, is_ordered);
   while (!operations.empty()) {
     const auto change = std::ranges::find_if(operations, [this](const WordOperation& operation) {
       return device_.is_permission_change(operation);
@@ -72,15 +72,17 @@ void NativeLink::execute_batch(std::span<WordOperation> operations, bool is_orde
   }
 }
 
-// Each flush follows the previous load. Otherwise a line could be filled before that load.
-void NativeLink::execute_loads(std::span<WordOperation> operations) {
-  const auto invalidate_word = [this](const WordOperation& operation) {
-    invalidate_range(device_.get_address(operation.offset), kWordBytes);
-  };
-  if (RACKPOOL_MUTANT(flush_ordered_loads_at_once))
-    std::ranges::for_each(operations, invalidate_word);
+// In order, each flush follows the previous load. Otherwise a line could be filled before that
+// load.
+void NativeLink::execute_loads(std::span<WordOperation> operations, bool is_ordered) {
+  if (RACKPOOL_MUTANT(flush_ordered_loads_at_once)) is_ordered = false;
+  if (!is_ordered) {
+    invalidate_lines([&] {
+      for (const WordOperation& load : operations) flush_line(device_.get_address(load.offset));
+    });
+  }
   for (WordOperation& operation : operations) {
-    if (!RACKPOOL_MUTANT(flush_ordered_loads_at_once)) invalidate_word(operation);
+    if (is_ordered) invalidate_range(device_.get_address(operation.offset), kWordBytes);
     const std::uint64_t value = load_cached_word(device_.get_address(operation.offset));
     if (!appears_attached()) return;
     operation.result = value;

@@ -54,7 +54,7 @@ class NativeLink final : public Link {
   void wait_for_faulty_link();
   // Detaches the link unless `write` lies in its writable ranges.
   [[nodiscard]] bool check_writable(const LineWrite& write);
-  void execute_loads(std::span<WordOperation> operations);
+  void execute_loads(std::span<WordOperation> operations, bool is_ordered);
   void execute_in_pool_process(std::span<WordOperation> operations, bool is_ordered = true);
   void change_permission(WordOperation& operation);
 
