@@ -1,6 +1,8 @@
 #include "core/fabric/native/host_fencer.h"
 
+#include <system_error>
 #include "core/base/checked_optional.h"
+
 #include "core/fabric/native/server_claim.h"
 
 namespace rackpool::native {
@@ -56,9 +58,7 @@ bool HostFencer::observe_hosts(Hosts hosts) {
     const Observation& previous = entry->second;
     if (host.fence_target == previous.record.fence_target)
       current.target_age = previous.target_age + elapsed;
-    const bool is_running = host.heartbeat != previous.record.heartbeat;
-    current.was_seen_running = previous.was_seen_running || is_running;
-    if (is_running) continue;
+    if (host.heartbeat != previous.record.heartbeat) continue;
     const bool has_new_failure = host.failure_nonce != previous.record.failure_nonce;
     current.silence = previous.silence + elapsed;
     current.has_failed_agent = previous.has_failed_agent || has_new_failure;
@@ -125,7 +125,7 @@ SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts,
       return make_result(State::ambiguous_name);
     if (other.silence + margin <= silence) {
       ++survivor_surplus;
-    } else if ((is_in_use || other.was_seen_running) && other.silence < silence + margin) {
+    } else if (other.silence < silence + margin) {
       --survivor_surplus;
     }
   }
@@ -156,13 +156,16 @@ void HostFencer::try_start_agent(const HostEntry& target,
   if (!is_announced || current == hosts.end() || current->is_off() ||
       current->heartbeat != target.heartbeat ||
       assess_host(target, hosts, holding_boots).state != State::pending) {
-    table_.store_field(own_index_, &HostRecord::fence_target, 0);
-    fencer_lock_.reset();
-    return;
+    return withdraw_target();
   }
   is_agent_running_.store(true);
-  agent_thread_ = host_.get_runtime().start_thread("pool-host-fence", ThreadPriority::normal,
-                                                   [this, target] { fence_host(target); });
+  try {
+    agent_thread_ = host_.get_runtime().start_thread("pool-host-fence", ThreadPriority::normal,
+                                                     [this, target] { fence_host(target); });
+  } catch (const std::system_error&) {
+    // At the thread limit, another host or a later poll runs the agent.
+    withdraw_target();
+  }
 }
 
 void HostFencer::fence_host(HostEntry target) {
@@ -180,6 +183,10 @@ void HostFencer::fence_host(HostEntry target) {
   } else {
     table_.store_field(target.index, &HostRecord::failure_nonce, host_.get_runtime().get_random());
   }
+  withdraw_target();
+}
+
+void HostFencer::withdraw_target() {
   table_.store_field(own_index_, &HostRecord::fence_target, 0);
   fencer_lock_.reset();
   is_agent_running_.store(false);

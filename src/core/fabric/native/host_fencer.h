@@ -73,7 +73,6 @@ class HostFencer {
     Duration target_age{};
     // The quorum against the host, with no failure of an agent.
     Duration quorum_age{};
-    bool was_seen_running = false;
     bool has_failed_agent = false;
   };
   using Hosts = std::span<const HostEntry>;
@@ -90,6 +89,7 @@ class HostFencer {
   void clear_abandoned_targets(Hosts hosts);
   void try_start_agent(const HostEntry& target, const std::set<std::uint64_t>& holding_boots);
   void fence_host(HostEntry target);
+  void withdraw_target();
 
   std::shared_ptr<NativeFabric> fabric_;
   Host& host_ = *fabric_->get_host();
