@@ -43,8 +43,8 @@ bool Mailbox::execute_batch(std::span<WordOperation> operations, bool is_ordered
     std::unique_lock lock(mutex_);
     if (is_closed_) return false;
     const std::uint64_t end = submitted_count_ + count_request_lines(operations.size());
-    const bool has_space =
-        end - collected_count_.load() <= kRingLineCount || RACKPOOL_MUTANT(overrun_request_ring);
+    bool has_space = end - collected_count_.load() <= kRingLineCount;
+    if (RACKPOOL_MUTANT(overrun_request_ring)) has_space = true;
     if (has_space) write_requests(operations, is_ordered);
     lock.unlock();
     if (has_space) return wait_for_responses(end);
@@ -124,9 +124,10 @@ const std::byte* Mailbox::get_response_line(std::uint64_t sequence) const {
 
 std::optional<Response> Mailbox::load_response(std::uint64_t sequence) const {
   const auto response = load_cached_message<Response>(get_response_line(sequence));
+  if (RACKPOOL_MUTANT(accept_predecessor_response) && response && response->sequence == sequence)
+    return response;
   const bool is_own =
-      response && response->sequence == sequence &&
-      (response->incarnation == incarnation_ || RACKPOOL_MUTANT(accept_predecessor_response));
+      response && response->sequence == sequence && response->incarnation == incarnation_;
   return is_own ? response : std::nullopt;
 }
 
