@@ -19,7 +19,9 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
 
-from guest_rack import RACKPOOL, Host, Scenario, check_condition, run_on_hosts, wait_until
+from guest_commands import (RACKPOOL, Host, check_condition, install_prerequisites, run_on_hosts,
+                            wait_until)
+from guest_rack import Scenario
 from guests import HOST_ADDRESS, Guest, start_guests
 from loopback_registry import start_registry
 from real_image import build_image, plan_layers
@@ -49,6 +51,8 @@ class FailoverScenario(Scenario):
         host.create_devices()
         host.run_script(f"hostname {get_name(host)}; mkdir -p /run/lists /var/lib/rackpool-host; "
                         "hostname >/var/lib/rackpool-host/token; cp /shared/paths /run/lists")
+        # Reading the program and its libraries through 9P can outlast the timeout of a start.
+        host.run_script(f"{RACKPOOL}-node 2>&1 | grep -q 'is started by'")
 
     def start_standby(self, host: Host) -> None:
         host.run_script(f"{RACKPOOL} pool --detach --config /shared/node.toml")
@@ -223,6 +227,7 @@ def main() -> None:
     parser.add_argument("--renew-deadline-s", type=int, default=5)
     parser.add_argument("--directory", type=Path, help="a new directory that keeps the logs")
     options = parser.parse_args()
+    install_prerequisites()
     with tempfile.TemporaryDirectory(dir="/dev/shm") as temporary_directory:
         (directory := options.directory or Path(temporary_directory) / "rack").mkdir()
         print(json.dumps(run_scenario(directory.resolve(), options)))
