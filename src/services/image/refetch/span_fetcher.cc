@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "services/image/storage/page_inserter.h"
@@ -50,7 +51,7 @@ Status SpanFetcher::fetch_page(const Request& request) {
     return make_error(ErrorCode::corrupt, "the layer table has a page without a location");
   }
   const PageRecord& record = get_pages()[request.page_index];
-  const std::size_t span_index = *reader_.find_span(request.page_index);
+  const std::size_t span_index = get_checked(reader_.find_span(request.page_index));
   const std::string name = make_name("span", {request.source_name, std::to_string(span_index)});
   const std::uint64_t span_bytes = reader_.get_span_bytes(span_index);
   const bool is_large =
