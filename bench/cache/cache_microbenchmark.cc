@@ -31,9 +31,9 @@ struct Pool {
 // Each thread is a node. It loads batches of `batch_size` ranges from random aligned offsets.
 void run_loads(benchmark::State& state, const Pool* pool, Method method, std::size_t batch_size) {
   const auto size = static_cast<std::size_t>(state.range(0));
-  const std::unique_ptr<Port> owned_port = create_port(
+  const std::unique_ptr<Port> owned_port = pool->fabric->create_port(
       pool->fabric->attach({NodeId{static_cast<std::uint32_t>(state.thread_index())}}).value(),
-      kGeometry, get_system_runtime(),
+      get_system_runtime(),
       method == Method::adversarial ? CacheMode::adversarial : CacheMode::fast, 1 << 20);
   Port& port = *owned_port;
   port.register_thread();

@@ -58,10 +58,10 @@ class TestPort {
   TestPort(Fabric& fabric, Runtime& runtime, std::uint32_t node_id)
       : TestPort(fabric, runtime, node_id, Options{}) {}
   TestPort(Fabric& fabric, Runtime& runtime, std::uint32_t node_id, const Options& options)
-      : port_(create_port(
+      : port_(fabric.create_port(
             fabric.attach({.node_id = NodeId{node_id}, .link_timeout = options.link_timeout})
                 .value(),
-            fabric.get_geometry(), runtime, options.cache_mode, options.cache_bytes)) {
+            runtime, options.cache_mode, options.cache_bytes)) {
     port_->register_thread();
   }
 
@@ -133,8 +133,7 @@ class TestPort {
 };
 
 inline std::unique_ptr<Port> open_inspection_port(Fabric& fabric, Runtime& runtime) {
-  return create_port(fabric.open_inspection_link().value(), fabric.get_geometry(), runtime,
-                     CacheMode::fast, 4096);
+  return fabric.create_port(fabric.open_inspection_link().value(), runtime, CacheMode::fast, 4096);
 }
 
 }  // namespace rackpool

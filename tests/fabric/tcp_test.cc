@@ -157,8 +157,8 @@ class TcpTest : public testing::Test {
 TEST_F(TcpTest, QueueingDelayPostponesReadSectionsAndRenewals) {
   start_server();
   const auto fabric = connect_fabric().value();
-  const std::unique_ptr<Port> port = create_port(fabric->attach({.node_count = 2000}).value(),
-                                                 geometry_, runtime_, CacheMode::fast, 16384);
+  const std::unique_ptr<Port> port = fabric->create_port(
+      fabric->attach({.node_count = 2000}).value(), runtime_, CacheMode::fast, 16384);
   SectionTable sections(Epoch{1}, *port);
   SectionStack stack(sections, sections.claim_slot());
   const LeaseTiming timing({.node_count = 200, .renew_deadline = 1s, .tick_interval = 50ms},

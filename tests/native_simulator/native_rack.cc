@@ -156,7 +156,7 @@ class NativeRack {
       recorder_.report_violation("exclusion", "two processes attached as ",
                                  format_incarnation((*link)->get_incarnation()));
     }
-    const auto port = create_port(std::move(*link), kGeometry, fabric.get_runtime(), {}, 0);
+    const auto port = fabric.create_port(std::move(*link), fabric.get_runtime(), {}, 0);
     std::vector<std::unique_ptr<Thread>> threads(thread_count_);
     for (std::unique_ptr<Thread>& thread : threads) {
       thread = fabric.get_runtime().start_thread("client", ThreadPriority::normal, [&] {

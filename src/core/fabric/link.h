@@ -16,6 +16,9 @@
 
 namespace rackpool {
 
+class Port;
+class Runtime;
+
 // Access to a pool that is mapped into this process, without a call to the link.
 struct DirectAccess {
   // Null if the back end has no direct access.
@@ -109,6 +112,11 @@ class Fabric {
   [[nodiscard]] virtual Result<std::unique_ptr<Link>> attach(const AttachOptions& options) = 0;
   // Returns a link that can only read, has no port and is not subject to injected faults.
   [[nodiscard]] virtual Result<std::unique_ptr<Link>> open_inspection_link() = 0;
+  // Returns the port of one of this fabric's links. A back end that simulates the cache gives it
+  // `cache_bytes`: a power of two, and at least 4 KiB if the pool exceeds 256 GiB.
+  [[nodiscard]] virtual std::unique_ptr<Port> create_port(std::unique_ptr<Link> link,
+                                                          Runtime& runtime, CacheMode cache_mode,
+                                                          std::size_t cache_bytes) const = 0;
   [[nodiscard]] virtual Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) = 0;
   // Records an operator's statement that the host of a fenced node, or without `node_id` that of
   // the pool process, can no longer reach the pool. A back end that revokes by itself needs none.

@@ -149,12 +149,6 @@ class Port {
   Geometry geometry_;
 };
 
-// Returns the port of `link`. A back end that simulates the cache gives it `cache_bytes`: a power
-// of two, and at least 4 KiB if the pool exceeds 256 GiB.
-[[nodiscard]] std::unique_ptr<Port> create_port(std::unique_ptr<Link> link,
-                                                const Geometry& geometry, Runtime& runtime,
-                                                CacheMode cache_mode, std::size_t cache_bytes);
-
 inline void Port::register_thread() {
 #ifndef RACKPOOL_SIMULATION
   std::uint64_t& registered = registered_serials[serial_ % kRegistrationSlotCount];

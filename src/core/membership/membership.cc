@@ -32,7 +32,7 @@ Result<Attachment> attach_node(Fabric& fabric, const Layout& layout, Runtime& ru
                                        .link_timeout = layout.parameters.lease_duration,
                                        .predecessor = predecessor,
                                        .node_count = layout.parameters.node_count}));
-  return Attachment{std::move(link), time};
+  return Attachment{&fabric, std::move(link), time};
 }
 
 Status check_pool_history(Link& link, const Layout& layout, Epoch seen_epoch) {

@@ -22,6 +22,8 @@
 namespace rackpool {
 
 struct Attachment {
+  // It outlives the attachment.
+  const Fabric* fabric;
   std::unique_ptr<Link> link;
   // Read before the port was attached. The first lease counts from it.
   TimePoint time;

@@ -20,9 +20,10 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       on_event(settings.options.on_event),
       counters(settings.counters),
       runtime(runtime),
-      owned_port(create_port(std::move(attachment.link), layout.geometry, runtime,
-                             settings.options.cache_mode.value_or(layout.get_options().cache_mode),
-                             settings.options.cache_bytes)),
+      owned_port(attachment.fabric->create_port(
+          std::move(attachment.link), runtime,
+          settings.options.cache_mode.value_or(layout.get_options().cache_mode),
+          settings.options.cache_bytes)),
       damage(port,
              [this](PoolOffset offset, std::uint64_t size, std::string message) {
                counters->damage_count.fetch_add(1, std::memory_order_relaxed);

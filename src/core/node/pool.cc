@@ -28,7 +28,7 @@ struct detail::InspectorState {
       std::unique_lock lock(mutex);
       if (!port) {
         RACKPOOL_ASSIGN(link, fabric->open_inspection_link());
-        port = create_port(std::move(link), layout.geometry, runtime, CacheMode::fast, kCacheBytes);
+        port = fabric->create_port(std::move(link), runtime, CacheMode::fast, kCacheBytes);
       }
       const std::shared_ptr<Port> current = port;
       lock.unlock();

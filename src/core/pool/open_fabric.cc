@@ -4,21 +4,11 @@
 
 #include "core/base/errors.h"
 #include "core/base/rack_directory.h"
-#include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/mapped/mapped_fabric.h"
-#include "core/fabric/native/native_port.h"
+#include "core/fabric/native/native_fabric.h"
 #include "core/fabric/tcp/tcp_fabric.h"
 
 namespace rackpool {
-
-std::unique_ptr<Port> create_port(std::unique_ptr<Link> link, const Geometry& geometry,
-                                  Runtime& runtime, CacheMode cache_mode, std::size_t cache_bytes) {
-  if (dynamic_cast<native::NativeLink*>(link.get()) != nullptr) {
-    return std::make_unique<native::NativePort>(std::move(link), geometry);
-  }
-  return std::make_unique<EmulatedPort>(std::move(link), geometry, runtime, cache_mode,
-                                        cache_bytes);
-}
 
 Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open(path));

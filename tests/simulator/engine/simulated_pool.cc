@@ -3,6 +3,7 @@
 #include <array>
 #include <cstring>
 
+#include "core/fabric/cache/emulated_port.h"
 #include "simulator/engine/simulated_link.h"
 
 namespace rackpool::simulation {
@@ -12,7 +13,7 @@ constexpr std::uint32_t kAttachSite = 100'002;
 
 }  // namespace
 
-class SimulatedFabric final : public Fabric {
+class SimulatedFabric final : public EmulatedFabric {
  public:
   explicit SimulatedFabric(SimulatedPool& pool) : pool_(pool) {}
 

@@ -91,4 +91,15 @@ class EmulatedPort final : public Port {
   Mutex permission_mutex_;
 };
 
+// A back end whose nodes have simulated caches.
+class EmulatedFabric : public Fabric {
+ public:
+  [[nodiscard]] std::unique_ptr<Port> create_port(std::unique_ptr<Link> link, Runtime& runtime,
+                                                  CacheMode cache_mode,
+                                                  std::size_t cache_bytes) const final {
+    return std::make_unique<EmulatedPort>(std::move(link), get_geometry(), runtime, cache_mode,
+                                          cache_bytes);
+  }
+};
+
 }  // namespace rackpool

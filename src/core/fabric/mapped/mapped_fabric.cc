@@ -165,7 +165,7 @@ class MappedInspectionLink final : public Link {
   std::atomic<bool> is_detached_{false};
 };
 
-class MappedFabric final : public Fabric {
+class MappedFabric final : public EmulatedFabric {
  public:
   explicit MappedFabric(std::shared_ptr<SharedPool> pool)
       : pool_(std::move(pool)), device_(pool_->mapping->get_device()) {}

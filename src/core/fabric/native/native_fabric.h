@@ -29,6 +29,9 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   // another host.
   [[nodiscard]] Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override;
   [[nodiscard]] Result<std::unique_ptr<Link>> open_inspection_link() override;
+  [[nodiscard]] std::unique_ptr<Port> create_port(std::unique_ptr<Link> link, Runtime& runtime,
+                                                  CacheMode cache_mode,
+                                                  std::size_t cache_bytes) const override;
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override;
   [[nodiscard]] Status confirm_fence(std::optional<NodeId> node_id) override;
   [[nodiscard]] Status confirm_host_fence(std::string_view host_name) override;

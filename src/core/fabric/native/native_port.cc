@@ -89,4 +89,10 @@ void NativePort::load_word_lines(std::span<const PoolOffset> lines,
   if (!link_.appears_attached()) std::ranges::fill(output, std::byte{0xff});
 }
 
+std::unique_ptr<Port> NativeFabric::create_port(std::unique_ptr<Link> link, Runtime& /*runtime*/,
+                                                CacheMode /*cache_mode*/,
+                                                std::size_t /*cache_bytes*/) const {
+  return std::make_unique<NativePort>(std::move(link), get_geometry());
+}
+
 }  // namespace rackpool::native

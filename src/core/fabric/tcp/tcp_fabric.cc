@@ -1,6 +1,7 @@
 #include "core/fabric/tcp/tcp_fabric.h"
 
 #include "core/base/errors.h"
+#include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/tcp/tcp_link.h"
 
@@ -26,7 +27,7 @@ Result<OpenConnection> open_connection(const std::shared_ptr<Dialer>& dialer,
   return OpenConnection{std::move(connection), response};
 }
 
-class TcpFabric final : public Fabric {
+class TcpFabric final : public EmulatedFabric {
  public:
   TcpFabric(std::shared_ptr<Dialer> dialer, std::shared_ptr<SpareConnection> spare,
             const Geometry& geometry)
