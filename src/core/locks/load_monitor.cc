@@ -127,14 +127,18 @@ Duration LoadMonitor::run_step() {
   return interval_;
 }
 
-// Returns the time since the previous step, less that by which the thread woke late. The process's
-// own processor time counts too, because a load that occupies all cores delays this thread.
+// Returns the time since the previous step, times the square of the share in which the thread was
+// not late: a scheduler delays a thread that mostly sleeps less than a loader. The process's own
+// processor time is a lower bound, because a load that occupies all cores delays this thread too.
 Duration LoadMonitor::measure_processor_credit() {
   const TimePoint now = runtime_.get_time();
   const Duration elapsed = now - std::exchange(step_time_, now).value_or(now);
   const Duration processor_time = runtime_.get_processor_time();
   const Duration used_time = processor_time - std::exchange(processor_time_, processor_time);
-  return std::min(elapsed, std::max(step_duration_ + interval_, used_time));
+  const Duration nominal = step_duration_ + interval_;
+  const auto credit =
+      std::chrono::duration_cast<Duration>(1.0 * nominal / std::max(elapsed, nominal) * nominal);
+  return std::min(elapsed, std::max(credit, used_time));
 }
 
 Duration LoadMonitor::apply_round_trip(Duration credit) const {
