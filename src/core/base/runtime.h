@@ -49,6 +49,8 @@ class Runtime {
   [[nodiscard]] virtual TimePoint get_time() = 0;
   // The processor time of all threads of the process.
   [[nodiscard]] virtual Duration get_processor_time() { return {}; }
+  // Spins for `duration`, and returns the share of one core that the process received, at most 1.
+  [[nodiscard]] virtual double measure_processor_share(Duration /*duration*/) { return 1; }
   [[nodiscard]] virtual std::uint64_t get_random() = 0;
   [[nodiscard]] virtual std::unique_ptr<Thread> start_thread(const char* name,
                                                              ThreadPriority priority,

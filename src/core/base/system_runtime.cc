@@ -55,6 +55,14 @@ class SystemRuntime final : public Runtime {
     return std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>(std::clock());
   }
 
+  double measure_processor_share(Duration duration) override {
+    const TimePoint start_time = get_time();
+    const Duration initial_time = get_processor_time();
+    while (get_time() - start_time < duration) {
+    }
+    return std::min(1.0, 1.0 * (get_processor_time() - initial_time) / (get_time() - start_time));
+  }
+
   std::uint64_t get_random() override { return get_generator()(); }
 
   std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,

@@ -16,6 +16,7 @@ constexpr Duration kSlowLoaderMemory = 3s;
 constexpr Duration kWindowDuration = 600ms;
 constexpr Duration kShortWindowDuration = 40ms;
 constexpr std::int64_t kMinWindowStepCount = 6;
+constexpr Duration kSpinDuration = 80ms;
 // Shorter round trips do not limit a load.
 constexpr Duration kFastRoundTrip = 200us;
 constexpr int kProbeRoundTripCount = 8;
@@ -184,7 +185,12 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
   if (++window.step_count < std::max(duration / interval_, kMinWindowStepCount)) return false;
   if (RACKPOOL_MUTANT(skip_slow_load_takeover)) return false;
   if (RACKPOOL_MUTANT(ignore_waiter_speed)) window.own_credit = window.step_count * interval_;
-  const bool is_slow = window.own_credit > kSlowdownFactor * window.holder_credit;
+  const Duration threshold = kSlowdownFactor * window.holder_credit;
+  bool is_slow = window.own_credit > threshold;
+  // An idle process can wake promptly on cores that would starve its load just as much.
+  if (is_slow && !was_slow) {
+    is_slow = window.own_credit * runtime_.measure_processor_share(kSpinDuration) > threshold;
+  }
   if (is_slow) slow_time = now;
   window = {};
   return is_slow;
