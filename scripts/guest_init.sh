@@ -21,6 +21,7 @@ mount -t sysfs sysfs /new/sys
 mount -t cgroup2 cgroup2 /new/sys/fs/cgroup
 mount -t devtmpfs dev /new/dev
 mkdir -p /new/dev/shm /new/dev/pts
+ln -s /proc/self/fd/1 /new/dev/stdout
 mount -t tmpfs shm /new/dev/shm
 mount -t devpts pts /new/dev/pts
 mount -t tmpfs run /new/run

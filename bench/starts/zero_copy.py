@@ -22,7 +22,7 @@ from pathlib import Path
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 sys.path += [str(SOURCE_DIRECTORY / "scripts")]
 
-from guest_rack import RACKPOOL, Host, build_reader, install_prerequisites  # noqa: E402
+from guest_commands import RACKPOOL, Host, build_reader, install_prerequisites  # noqa: E402
 from guests import HOST_ADDRESS, start_guests  # noqa: E402
 from images import Image, list_regular_files  # noqa: E402
 from loopback_registry import start_registry  # noqa: E402

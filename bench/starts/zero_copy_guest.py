@@ -32,6 +32,12 @@ def read_processor_s() -> float:
     return int(fields.split()[6]) / 1e9
 
 
+def read_cached_mb() -> float:
+    sizes = re.findall(r"^(?:Buffers|Cached): +(\d+)", Path("/proc/meminfo").read_text(),
+                       re.MULTILINE)
+    return sum(map(int, sizes)) * 1024 / 1e6
+
+
 def count_devices() -> int:
     return len(list(Path("/sys/block").glob("dm-*")))
 
@@ -44,10 +50,11 @@ def wait_for_device_count(device_count: int) -> None:
 def record_start(rack: Rack, name: str, run_start: Callable[[], Start]) -> Start:
     before = read_counters(rack)
     time.sleep(SETTLE_S)
-    processor_s = read_processor_s()
+    cached_mb, processor_s = read_cached_mb(), read_processor_s()
     start = run_start()
     processor_s = read_processor_s() - processor_s
     work = {key: value - before[key] for key, value in read_counters(rack).items()}
+    work["cache_growth_mb"] = round(read_cached_mb() - cached_mb, 1)
     work["flushed_lines"] = work.pop("foreground_flushed_bytes") / LINE_BYTES
     with open("/shared/starts.jsonl", "a") as output:
         print(json.dumps({"name": name, "seconds": round(start.seconds, 3),
