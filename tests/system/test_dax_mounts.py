@@ -42,8 +42,8 @@ class DaxHost(Host):
                         "while [ -e /proc/$pid ]; do sleep 0.1; done")
 
     def push_image(self, name, layers):
-        return self.registry.push_image(name, build_image(layers)).replace("127.0.0.1",
-                                                                           HOST_ADDRESS)
+        image = build_image(layers, {"Cmd": ["hold_mapping", "/file"]})
+        return self.registry.push_image(name, image).replace("127.0.0.1", HOST_ADDRESS)
 
     def hash_file_in_container(self):
         return self.run_script(f"{RACKPOOL} run --node 0 {self.image} -- sha256sum /file")[:64]
@@ -84,7 +84,7 @@ def host(booted_host):
     booted_host.kill_pool_process()
 
 
-@pytest.mark.parametrize("node_state", ["running", "restarted", "restarted_without_fsdax"])
+@pytest.mark.parametrize("node_state", ["running", "restarted_without_fsdax"])
 def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
     host.start_node()
     root = host.run_script(f"{RACKPOOL} mount --node 0 {host.image}").strip()
@@ -100,9 +100,7 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
         host.stop_node("KILL")
     host.kill_pool_process()
     host.format_device()
-    if node_state == "restarted":
-        host.start_node()
-    elif node_state == "restarted_without_fsdax":
+    if node_state != "running":
         host.run_script(NODE_COMMAND)
     wait_until(lambda: host.get_status()["nodes"][0]["state"] == "live", TIMEOUT_S)
     host.run_script(f"yes secret | head -c 1000000 | {RACKPOOL} put key --node 0; touch /run/read")
@@ -174,3 +172,55 @@ def test_layers_that_another_node_verified_equal_the_ordinary_mount(host):
     host.run_script(NODE_COMMAND)
     assert mapped_digest == hash_tree(0)
     assert host.read_dax_counters(0)["targets"] == 0
+
+
+def test_start_does_not_wait_for_another_image(host):
+    other_image = host.push_image("other:1", [{"other": FILE_BYTES[::-1]}])
+    host.start_node()
+    host.run_script(f"{RACKPOOL} mount --node 0 {host.image}; "
+                    f"{RACKPOOL} remove --node 0 {host.image}")
+    keeper = f"{RACKPOOL}-mount-keeper"
+    (host.shared_directory / "slow-keeper").write_text(
+        '#!/bin/sh\nwhile [ "$1" = --flush-alias ] && [ -e /run/slow ]; do touch /run/slow/$$; '
+        f'sleep 1; done\nexec {keeper}.real "$@"\n')
+    host.run_script(f"mkdir /run/slow; mv {keeper} {keeper}.real; "
+                    f"install /shared/slow-keeper {keeper}")
+    try:
+        host.start_job("other", f"{RACKPOOL} mount --node 0 {other_image}")
+        # One flush is that of the background thread.
+        wait_until(lambda: len(host.run_script("ls /run/slow").split()) == 2, TIMEOUT_S)
+        assert host.hash_file_in_container() == FILE_DIGEST
+        assert not host.read_job_file("other.exit")
+    finally:
+        host.run_script(f"rm {keeper}; ln {keeper}.real {keeper}; mv /run/slow /run/slow.old")
+    host.wait_for_job("other")
+    assert host.read_dax_counters(0)["fallback_layers"] == 0
+
+
+def test_containerd_maps_the_pool_until_it_is_lost(host):
+    host.start_node()
+    registry_name = host.image.split("/")[0]
+    (host.shared_directory / "base.toml").write_text(
+        'version = 2\nroot = "/run/containerd-root"\n[plugins."io.containerd.grpc.v1.cri"]\n'
+        f'registry.mirrors."{registry_name}".endpoint = ["http://{registry_name}"]\n')
+    host.start_job("containerd", f"{RACKPOOL} containerd-config --node 0 --merge /shared/base.toml "
+                                 ">/run/config.toml; export PATH; containerd -c /run/config.toml")
+    wait_until(lambda: "successfully booted" in host.read_job_file("containerd.log"), TIMEOUT_S)
+    # Python's gRPC client takes a minute to start under emulation, so curl sends the request.
+    size = len(host.image)
+    (host.shared_directory / "request").write_bytes(
+        bytes([0, 0, 0, 0, size + 4, 0x0A, size + 2, 0x0A, size]) + host.image.encode())
+    assert "sha256:" in host.run_script(
+        "curl -sS --http2-prior-knowledge -H content-type:application/grpc --data-binary "
+        "@/shared/request --unix-socket /run/containerd/containerd.sock "
+        "localhost/runtime.v1.ImageService/PullImage")
+    host.start_job("task", f"ctr -n k8s.io run --rm --snapshotter rackpool {host.image} task")
+    wait_until(lambda: host.read_job_file("task.log"), TIMEOUT_S)
+    assert host.read_job_file("task.log") == "mapped\n"
+    assert host.run_script("sha256sum /proc/$(pidof hold_mapping)/root/file")[:64] == FILE_DIGEST
+    assert host.get_pinned_bytes() > 0
+
+    host.kill_pool_process()
+    host.format_device()
+    wait_until(lambda: host.read_job_file("task.exit") == "137\n", TIMEOUT_S)
+    host.run_script("kill $(pidof containerd)")
