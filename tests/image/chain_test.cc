@@ -333,6 +333,18 @@ TEST_F(ChainTest, PagesOfAnOpenChainSurviveAScan) {
   EXPECT_EQ(get_store().get_counters().refetch_count, 0);
 }
 
+TEST_F(ChainTest, PagesAreProtectedOnlyWhileTheyAreNotMapped) {
+  const auto is_mapped = std::make_shared<std::atomic<bool>>(true);
+  options_.is_layer_mapped = [is_mapped](const Digest&) { return is_mapped->load(); };
+  options_.protection_interval = 50ms;
+  start_rack(1);
+  const Chain chain = mount_image(0, reference_).value();
+  std::this_thread::sleep_for(4 * options_.protection_interval);
+  EXPECT_EQ(sum_protected_bytes(), 0);
+  *is_mapped = false;
+  EXPECT_TRUE(wait_until([&] { return sum_protected_bytes() > 8 << 20; }));
+}
+
 TEST_F(ChainTest, QuotaBoundsATenantsProtectedBytesInTheWholeRack) {
   options_.protected_quota_bytes = 12 << 20;
   options_.protection_interval = 50ms;

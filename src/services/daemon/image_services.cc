@@ -28,8 +28,14 @@ Result<ImageServices*> LazyImageServices::open_services() {
   const std::lock_guard lock(mutex_);
   if (services_) return services_.get();
   auto services = std::make_unique<ImageServices>(settings_.registry);
-  const image::StoreOptions store_options{.directory = layout_.get_images_directory(),
-                                          .retry_timeout = settings_.image_retry_timeout};
+  image::StoreOptions store_options{.directory = layout_.get_images_directory(),
+                                    .retry_timeout = settings_.image_retry_timeout};
+  if (!settings_.fsdax_device.empty()) {
+    services->dax_layers = std::make_unique<mount::DaxLayers>(
+        node_, resolve_rack_directory(location_.rack_directory) / "pool", settings_.fsdax_device);
+    store_options.is_layer_mapped =
+        std::bind_front(&mount::DaxLayers::is_layer_mapped, services->dax_layers.get());
+  }
   RACKPOOL_ASSIGN(store, image::Store::open(node_, services->client, store_options));
   services->store = std::move(store);
   const auto kill_containers = [directory = layout_.get_snapshots_directory()] {
@@ -38,10 +44,6 @@ Result<ImageServices*> LazyImageServices::open_services() {
     if (container_count != 0)
       spdlog::error("killed {} containers whose mount was lost", container_count);
   };
-  if (!settings_.fsdax_device.empty()) {
-    services->dax_layers = std::make_unique<mount::DaxLayers>(
-        node_, resolve_rack_directory(location_.rack_directory) / "pool", settings_.fsdax_device);
-  }
   const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
                                           .idle_timeout = settings_.mount_idle_timeout,
                                           .on_lost_mount = kill_containers,

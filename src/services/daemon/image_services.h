@@ -18,9 +18,9 @@ struct ImageServices {
   explicit ImageServices(const registry::ClientOptions& options) : client(options) {}
 
   registry::Client client;
-  std::unique_ptr<image::Store> store;
   // Null without Settings::fsdax_device.
   std::unique_ptr<mount::DaxLayers> dax_layers;
+  std::unique_ptr<image::Store> store;
   std::unique_ptr<mount::MountServer> mounts;
 };
 

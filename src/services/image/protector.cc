@@ -46,12 +46,14 @@ Status Protector::run_step() {
   std::uint64_t protected_bytes = 0;
   const std::size_t metadata_period = layers_.size() / kMaxLayersPerStep + 1;
   for (auto& [id, opened] : layers_) {
-    const bool is_new = std::exchange(opened.is_new, false);
+    const bool is_mapped = context_.options.is_layer_mapped(opened.identity);
+    const bool is_new = !is_mapped && std::exchange(opened.is_new, false);
     if (is_new || (id + step_count_) % metadata_period == 0) {
       // This also copies the table to the node's disk, for refetches after its eviction.
-      if (!opened.table)
+      if (!opened.table && !is_mapped)
         opened.table = find_layer_table(context_, *opened.layer).value_or(std::nullopt);
-      if (opened.table && opened.restores_metadata) std::ignore = restore_metadata(opened);
+      if ((opened.table || is_mapped) && opened.restores_metadata)
+        std::ignore = restore_metadata(opened);
     }
     is_assignment_due_ |= std::exchange(opened.use.lacks_table, !opened.table) != !opened.table;
     if (!opened.table) continue;
@@ -80,7 +82,10 @@ void Protector::set_chains(std::span<const std::shared_ptr<detail::ChainState>> 
       if (!opened.record) {
         // A record of version 0.1.0 has only the compressed size.
         const std::uint64_t size_bytes = layer.page_count != 0 ? layer.size_bytes : layer.blob.size;
-        opened = {record, &layer, {hash_parts({record->tenant}), blob, id, size_bytes}};
+        opened = {record,
+                  &layer,
+                  {hash_parts({record->tenant}), blob, id, size_bytes},
+                  chain->get_tree().layers[layer.index].get_identity()};
       }
       opened.use.is_idle = chain->is_idle() && (!is_repeated || opened.use.is_idle != 0);
     }
@@ -153,7 +158,9 @@ Status Protector::restore_metadata(const OpenedLayer& opened) {
   const LayerProofs proofs(context_.pool, *opened.record);
   RACKPOOL_ASSIGN(proven_layers, proofs.find_proofs({opened.layer, 1}));
   if (proven_layers[0]) return {};
-  RACKPOOL_ASSIGN(verified_layer, verify_layer(*opened.layer, get_checked(opened.table).table));
+  RACKPOOL_ASSIGN(table, find_layer_table(context_, *opened.layer));
+  if (!table) return {};
+  RACKPOOL_ASSIGN(verified_layer, verify_layer(*opened.layer, table->table));
   return proofs.publish_proof(verified_layer);
 }
 

@@ -46,6 +46,7 @@ class Protector {
     RecordPointer record;
     const ImageLayer* layer = nullptr;
     LayerUse use;
+    Digest identity;
     std::optional<OpenLayer> table;
     // This node's assignment.
     std::uint64_t protected_bytes = 0;

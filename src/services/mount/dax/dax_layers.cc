@@ -125,11 +125,15 @@ Result<Session> DaxLayers::open_session(std::uint64_t pool_id) const {
 Result<OpenDevice> DaxLayers::provide_device(const DaxDevices& devices, const image::Chain& chain,
                                              std::uint32_t layer_index) {
   RACKPOOL_ASSIGN(session, open_session(devices.pool.pool_id));
+  const std::string identity = chain.get_tree().layers[layer_index].get_identity().to_hex();
+  {
+    const std::scoped_lock lock(identities_mutex_);
+    mapped_identities_.insert(identity);
+  }
   RACKPOOL_ASSIGN(ranges, pin_layer_ranges(session, devices, chain, layer_index));
   RACKPOOL_TRY(flusher_.flush_ranges(session, ranges, make_flush(devices, false)));
-  RACKPOOL_ASSIGN(device, devices.mapper.create_device(
-                              chain.get_tree().layers[layer_index].get_identity().to_hex(),
-                              devices.alias_device, convert_to_extents(devices, ranges)));
+  RACKPOOL_ASSIGN(device, devices.mapper.create_device(identity, devices.alias_device,
+                                                       convert_to_extents(devices, ranges)));
   counters_.target_count += ranges.size();
   // If the pool is lost after this check, PoolLossMonitor finds the device.
   RACKPOOL_TRY(session.check_attached());
@@ -167,6 +171,11 @@ bool DaxLayers::mount_device(const OpenDevice& device, const std::filesystem::pa
   return false;
 }
 
+bool DaxLayers::is_layer_mapped(const image::Digest& identity) {
+  const std::scoped_lock lock(identities_mutex_);
+  return mapped_identities_.contains(identity.to_hex());
+}
+
 void DaxLayers::report_fallback(const Error& error) {
   ++counters_.fallback_count;
   spdlog::warn("mounting a layer without DAX: {}", error.describe());
@@ -197,6 +206,9 @@ Result<Duration> DaxLayers::release_unused_pins() {
   RACKPOOL_ASSIGN(session, open_session(pool.pool_id));
   RACKPOOL_TRY(page_cache::release_pins(session, pool.host_token, offsets));
   needs_release_ = false;
+  const std::scoped_lock identities_lock(identities_mutex_);
+  mapped_identities_.clear();
+  for (const std::string& name : names) mapped_identities_.insert(name.substr(0, name.find('-')));
   return kReleaseInterval;
 }
 

@@ -50,6 +50,8 @@ class DaxLayers {
   // Returns false if `target` is a mount already, or if the kernel refuses.
   [[nodiscard]] bool mount_device(const OpenDevice& device, const std::filesystem::path& target);
 
+  // Whether the layer has a device, or is getting one. It may stay true for a second longer.
+  [[nodiscard]] bool is_layer_mapped(const image::Digest& identity);
   [[nodiscard]] const DaxCounters& get_counters() const { return counters_; }
 
  private:
@@ -81,6 +83,9 @@ class DaxLayers {
   std::atomic<bool> needs_release_ = true;
   // The pool offset of each extent of the devices at the latest release.
   std::map<std::string, std::vector<std::uint64_t>> offsets_by_device_;
+  std::mutex identities_mutex_;
+  // In hexadecimal, as at the start of a device's name.
+  std::set<std::string> mapped_identities_;
   std::jthread release_thread_;
   std::jthread flush_thread_;
 };
