@@ -101,3 +101,22 @@ read the replicated epoch differently; that is fixed. Four leaked a closed segme
 allocation waited for too long. Those five were not traced to a cause, and pass on later code.
 
 Prefetching a put's buckets, to warm their address translations, gained nothing: 3.3 us against 3.2 us.
+
+## Fences that nothing needed
+
+Counters in the pool process, with 8 nodes and batches of 64, showed about 140 operations in a round, at
+270 cycles each: 20 for the flushes, 68 for the request lines, 70 for the words and 100 for the commit.
+A round had 13 stages, although `put_batch` needs one.
+
+The first guess was the garbage counts, an ordered batch with a load after each addition. Unordering
+them left 12 stages: in a pool of 5 GiB they are few. Sampling the ordered operations showed only the
+cleaner's slot changes. With both unordered, three alternating runs gave 11.7, 8.6 and 11.0M/s against
+6.6, 7.3 and 9.1M/s, on a machine with 50 to 100 runnable threads.
+
+With single puts, a fifth of the pool process's samples were at the locked increment of the progress
+counter, which waited for the round's responses to land. It now follows the next poll's fence. One
+node's put took 3.7 us either way.
+
+A joining node took page faults on the request lines and its ring after it had loaded its first lease,
+on pages that hundreds of other processes fault at the same time. It now takes them before. Whether that
+was the cause of the false fences at 1,000 nodes is not known: a run with 250 nodes had none before.

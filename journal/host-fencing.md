@@ -1,0 +1,76 @@
+# Surviving any host of a native pool
+
+## The problem
+
+When the pool process's host died, every node was fenced after 2 s, and the rack stayed down until an
+operator acted. When any other host died, its segments and pins stayed quarantined, nothing named the
+host, and each node id needed a command of its own.
+
+## The claim to serve
+
+The first claim was the fast path of Lamport's mutex, in three shared lines. It cannot be released
+automatically. A process that has decided to release it may pause, and then erase the next holder's
+claim. Hosts that contend can also all lose, which left the gate closed until an operator cleared it.
+
+| Option | Verdict |
+|---|---|
+| A lease, as in sanlock | It needs a hardware watchdog on each host, because a paused pool process resumes its stores |
+| The same three lines, with a generation | A late store can still move the generation back |
+| **A token for each host, and marks** | Chosen |
+
+A host stores a random token in its own record, and serves if it then sees no other. Nobody else ever
+clears a token. Whoever knows that its process has ended stores the token's complement beside it, and
+whoever has powered a host off stores the complement of its boot. Both stay true for ever, so a late
+store can only hide a newer mark, which is then stored again.
+
+Records are allocated with Lamport's splitter, because there may be no pool process to ask. A machine's
+next boot reuses its record. Two processes of one host can each win a record. A file lock would prevent
+that, but a paused holder would then block every join on its host, so all code accepts duplicates.
+
+## Who confirms a death on the serving host
+
+The plan was that any process there does, and also kills a pool process that hangs. But a host may run
+nothing else, and an application in another pid namespace cannot name the process. So the pool process
+forks a watchdog, which holds a pidfd. It kills only while a standby is waiting, since otherwise a pause
+would become an outage. Nodes still confirm a death, for the case that both processes are killed.
+
+## Who runs the agent
+
+A rack-wide lock for the fencing host fails when its holder dies: breaking it needs a fence. Instead a
+host announces its target and then checks that nobody targets it. That excludes every cycle, and a third
+host can still fence a dead fencer. The price: of two hosts, one that resumes after the other has died
+while fencing it waits for an operator.
+
+The target was first a boot. But an agent powers off whichever boot is running, so a host that had
+rebooted could have fenced its own fencer. It is now a name.
+
+Pacemaker's `make_args` passes `action`, `nodename`, the plug and the device's parameters on the standard
+input. The agents' `process_input` ignores that input if there is any argument, so the command takes
+none. They split a plug at commas and strip quotation marks, so those bytes of a name are encoded.
+
+## What the simulator found
+
+| Finding | Change |
+|---|---|
+| The first host to resume after a stall powered off the only other host that held a port | Every host that fell silent at the same time counts against the quorum |
+| The same, when its process had just started and had not seen the third host run | They count even if they were never seen running. A retired host should therefore be fenced once by name |
+| A node recorded that it was leaving, its host died, and its port stayed quarantined | It records that only after its unmapping and flush, and any pool process then releases it. This also covers a node that leaves while no pool process serves |
+| A dead claim in a host's second record outlasted a clean stop of the next pool process | A process that claims clears all its host's records |
+
+The mutants `load_off_mark_before_port` and `depart_before_flush` survived 3,000 seeds until they slept
+inside their windows. The first also needed slower nodes: the workload had used all its slots before the
+first host was fenced.
+
+## A second reading of the back end
+
+| Defect | Change |
+|---|---|
+| A child of `fork` kept its parent's file lock | A fork handler closes it. A lock that only a `MADV_DONTFORK` mapping holds needs no handler, but ends only with the address space, which can be after the successor's start |
+| Only a destructor ended a leaving node's quarantine, and the daemon runs none | The revocation of the own port does it |
+| A link of a pool that had been formatted again released the new pool's live incarnation of the same number | Requests check the pool's id |
+| A second process could read the host's token before the first had written it | A file lock |
+
+## On guests
+
+With emulated processors, a lease of 10 s and a saturated machine, `status` on another guest showed full
+recovery 0.7 to 1.7 s after the agent's success, in five failures. That includes the command's own time.
