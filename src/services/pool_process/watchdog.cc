@@ -49,6 +49,7 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(const std::filesystem::path& p
   if (process_id > 0) return std::unique_ptr<Watchdog>(new Watchdog(process_id, progress));
   // A signal for the pool process's name or group must not reach this one.
   ::prctl(PR_SET_NAME, "pool-watchdog");
+  ::strncpy(program_invocation_name, "pool-watchdog", ::strlen(program_invocation_name));
   ::setpgid(0, 0);
   const Status status = watch_parent(pool_file, parent, *progress);
   if (!status) std::cerr << "pool-watchdog: " << status.error().message << '\n';
