@@ -2,10 +2,10 @@
 """Fails each host of a native pool in turn, on QEMU guests that share one memory device.
 
 Every guest runs a standby pool process, a node with a container that maps its image from the pool,
-and a node of `rackpool torture`. The serving pool process is killed, and the next one hangs. Then
-the guests are frozen or killed, and a fence agent powers them off. No operator acts. The last line
-of output is a JSON summary. The exit code is 0 only if the agent ran for the failed hosts alone,
-every container read the right bytes, and the history has no violation.
+and a node of `rackpool torture`. The serving pool process is killed, the next one hangs, and all
+guests stall. Then each is frozen or killed, a fence agent powers it off, and it boots again. The
+last line of output is a JSON summary. The exit code is 0 only if the agent ran for the failed hosts
+alone, every container read the right bytes, and the history has no violation.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import hashlib
 import json
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from contextlib import ExitStack, closing
@@ -51,8 +52,9 @@ class FailoverScenario(Scenario):
         host.create_devices()
         host.run_script(f"hostname {get_name(host)}; mkdir -p /run/lists /var/lib/rackpool-host; "
                         "hostname >/var/lib/rackpool-host/token; cp /shared/paths /run/lists")
-        # Reading the program and its libraries through 9P can outlast the timeout of a start.
-        host.run_script(f"{RACKPOOL}-node 2>&1 | grep -q 'is started by'")
+        # Page faults through 9P can outlast the timeout of a start, or a read section's deadline.
+        host.run_script(f"cat {RACKPOOL} {RACKPOOL}-node {RACKPOOL}-pool {RACKPOOL}-testing "
+                        f">/dev/null; {RACKPOOL}-node 2>&1 | grep -q 'is started by'")
 
     def start_standby(self, host: Host) -> None:
         host.run_script(f"{RACKPOOL} pool --detach --config /shared/node.toml")
@@ -104,7 +106,17 @@ class FailoverScenario(Scenario):
         self.summary["takeovers"].append(
             {"signal": signal_name, "observed_after_s": round(time.monotonic() - start_time, 2)})
         self.start_standby(server)
-        check_condition(list_incarnations() == incarnations, "the takeover fenced a node")
+        check_condition((current := list_incarnations()) == incarnations,
+                        f"the takeover changed the nodes from {incarnations} to {current}")
+
+    def stall_hosts(self, duration_s: float) -> None:
+        with self.record_fault(0, 2 * len(self.hosts) - 1):
+            for stall_signal in (signal.SIGSTOP, signal.SIGCONT):
+                for host in self.hosts:
+                    host.guest.process.send_signal(stall_signal)
+                time.sleep(duration_s)
+            self.wait_for_state("live", *range(2 * len(self.hosts)))
+        check_condition(not any(self.requests_directory.iterdir()), "the stall ran the agent")
 
     def fail_host(self, victim: Host, survivors: list[Host], fault: signal.Signals) -> None:
         def has_recovered() -> bool:
@@ -144,6 +156,13 @@ class FailoverScenario(Scenario):
             start(host)
         self.wait_for_state("live", host.node, host.torture_node)
         self.check_containers([host])
+
+    def print_logs(self) -> None:
+        for host in self.hosts:
+            host.guest.process.send_signal(signal.SIGCONT)
+            if host.guest.process.poll() is None:
+                print(host.run_script("tail -n 50 /run/rackpool/nodes/*/process.log || true"),
+                      file=sys.stderr)
 
     def check_history(self, survivors: list[Host]) -> None:
         run_on_hosts([*survivors, self.observer],
@@ -192,9 +211,12 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
         scenario = FailoverScenario(
             [Host(guest, index, directory / "shared") for index, guest in enumerate(guests)],
             reference, digest)
+        stack.callback(scenario.print_logs)
         scenario.start_hosts()
         for signal_name in ("KILL", "STOP"):
             scenario.fail_pool_process(signal_name)
+        if not options.short:
+            scenario.stall_hosts(5 * options.renew_deadline_s)
         running, remaining = list(scenario.hosts), list(scenario.hosts)
         while remaining and len(running) > 1:
             # The serving host and another one fail alternately.
@@ -204,7 +226,7 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
             remaining.remove(victim)
             running.remove(victim)
             scenario.fail_host(victim, running, signal.SIGKILL if index % 3 else signal.SIGSTOP)
-            if not options.no_reboot:
+            if not options.short:
                 victim.guest = stack.enter_context(
                     closing(Guest(directory, victim.node // 2, 1, MEMORY_MIB)))
                 scenario.restart_host(victim)
@@ -222,8 +244,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--guests", type=int, default=3, choices=range(2, 33), metavar="2..32",
                         help="that fail; one more observes")
-    parser.add_argument("--no-reboot", action="store_true",
-                        help="leave each failed guest off, and let the last one survive")
+    parser.add_argument("--short", action="store_true",
+                        help="omit the stall, reboot no guest, and let the last one survive")
     parser.add_argument("--renew-deadline-s", type=int, default=5)
     parser.add_argument("--directory", type=Path, help="a new directory that keeps the logs")
     options = parser.parse_args()

@@ -12,7 +12,7 @@ from rack_driver import IS_SANITIZED, SOURCE_DIRECTORY, needs_root
 @pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")
 def test_rack_survives_its_pool_process_and_then_its_serving_host():
     result = subprocess.run([SOURCE_DIRECTORY / "scripts/guest_failover.py", "--guests", "2",
-                             "--no-reboot"], capture_output=True, text=True)
+                             "--short"], capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     summary = json.loads(result.stdout.splitlines()[-1])
     assert [takeover["signal"] for takeover in summary["takeovers"]] == ["KILL", "STOP"]
