@@ -18,6 +18,16 @@ seeding of a thread's generator.
 
 `get_string` looks a value above 4 KiB up twice. Beside populates of 3.2 and 8.6 s, no call failed.
 
+## Waiting for the lock through a mutex
+
+A cleaner retires its segment inside a section. Every change of a permission word took one mutex, which sealing holds
+across `mprotect`. The cleaner could thus wait for the mmap lock without allocating anything. Three populates beside
+writers did not hit that window; a test that blocks in `mprotect` does. Only a change from or to a writable permission
+takes the mutex now.
+
 ## Left
 
-OpenSSL and the TCP connections' buffers allocate, as does a cleaner that requests an audit of a damaged segment.
+Over TCP, OpenSSL allocates and frees a block of at most 64 bytes for each record, which malloc's thread cache serves
+after the first time. Its allocator can be replaced only for the whole process. A node's ninth and further connections
+are opened on demand, possibly inside a section. A page fault can also wait for the mmap lock, on kernels without
+per-area locks.

@@ -2,19 +2,26 @@
 // allocates inside a read section.
 #include <fcntl.h>
 
+#include <fstream>
+
+#include "core/fabric/native/mailbox_server.h"
 #include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/tcp/credentials.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "core/rack_fixture.h"
 #include "rackpool/rackpool.h"
+#include "services/pool_process/pool_server.h"
 
 namespace {
 
 constinit thread_local const rackpool::SectionStack* watched_sections = nullptr;
 constinit thread_local int allocation_count = 0;
+constinit std::size_t min_counted_bytes = 0;
 
-void* count_allocation(void* block) {
-  if (watched_sections != nullptr && watched_sections->is_open()) ++allocation_count;
+void* count_allocation(void* block, std::size_t size) {
+  if (watched_sections != nullptr && watched_sections->is_open() && size >= min_counted_bytes)
+    ++allocation_count;
   return block;
 }
 
@@ -25,12 +32,13 @@ extern "C" {
 void* __libc_malloc(std::size_t size);
 void* __libc_memalign(std::size_t alignment, std::size_t size);
 
-void* malloc(std::size_t size) noexcept { return count_allocation(__libc_malloc(size)); }
+void* malloc(std::size_t size) noexcept { return count_allocation(__libc_malloc(size), size); }
 void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
-  return count_allocation(__libc_memalign(alignment, size));
+  return count_allocation(__libc_memalign(alignment, size), size);
 }
 int posix_memalign(void** block, std::size_t alignment, std::size_t size) noexcept {
-  return (*block = count_allocation(__libc_memalign(alignment, size))) == nullptr ? ENOMEM : 0;
+  return (*block = count_allocation(__libc_memalign(alignment, size), size)) == nullptr ? ENOMEM
+                                                                                        : 0;
 }
 }
 // NOLINTEND
@@ -41,15 +49,29 @@ namespace {
 constexpr std::array<std::size_t, 6> kValueSizes{0, 64, 4096, 4097, 100'000, kMaxValueBytes};
 constexpr std::size_t kKeyCount = 600;
 
-// The parameter is the round-trip latency. Any but zero sends every access through the link.
-class AllocationTest : public RackFixture, public testing::WithParamInterface<Duration> {
+// On the "linked" port, a round-trip latency sends every access through the link.
+class AllocationTest : public RackFixture, public testing::WithParamInterface<std::string> {
  protected:
   void SetUp() override {
-    ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 256 * kMebibyte,
-                                                  .node_count = 4,
-                                                  .index_capacity = 4096,
-                                                  .round_trip_latency = GetParam()}),
-                IsOk());
+    PoolOptions options{.pool_bytes = 256 * kMebibyte,
+                        .node_count = 4,
+                        .index_capacity = 4096,
+                        .round_trip_latency = GetParam() == "linked" ? 1ns : 0ns};
+    options.is_remote = GetParam() == "tcp";
+    options.is_native = GetParam() == "native";
+    ASSERT_THAT(create_pool(directory_ / "pool", options), IsOk());
+    if (options.is_native) {
+      mailbox_server_ = get_or_throw(
+          native::open_system_host(directory_ / "pool").and_then(native::MailboxServer::start));
+    }
+    if (options.is_remote) {
+      ASSERT_THAT(create_credentials(directory_ / "credentials"), IsOk());
+      tcp_server_ = get_or_throw(tcp::PoolServer::start(
+          {directory_ / "pool", "127.0.0.1:0", directory_ / "credentials", 2}));
+      std::ofstream(directory_ / "pool.address") << tcp_server_->get_address();
+    }
+    // For each record, OpenSSL takes a small block from malloc's thread cache and returns it.
+    min_counted_bytes = options.is_remote ? 65 : 0;
     Session session = get_or_throw(node_.emplace(join_node(0)).open_session());
     for (std::size_t index = 0; index < kKeyCount; ++index) {
       names_.push_back(std::to_string(index) + std::string(index, 'n'));
@@ -78,6 +100,8 @@ class AllocationTest : public RackFixture, public testing::WithParamInterface<Du
     return count;
   }
 
+  std::unique_ptr<native::MailboxServer> mailbox_server_;
+  std::unique_ptr<tcp::PoolServer> tcp_server_;
   std::optional<Node> node_;
   std::vector<std::string> names_;
   std::vector<std::string> outputs_;
@@ -178,8 +202,9 @@ TEST_P(AllocationTest, CInterface) {
   rackpool_leave(node);
 }
 
-INSTANTIATE_TEST_SUITE_P(Ports, AllocationTest, testing::Values(0ns, 1ns),
-                         [](const auto& info) { return info.param == 0ns ? "direct" : "linked"; });
+INSTANTIATE_TEST_SUITE_P(Ports, AllocationTest,
+                         testing::Values("direct", "linked", "tcp", "native"),
+                         [](const auto& info) { return info.param; });
 
 }  // namespace
 }  // namespace rackpool::test

@@ -133,6 +133,12 @@ class Device {
            operation.offset >= first &&
            operation.offset - first < geometry_.segment_count * kWordBytes;
   }
+  // Whether `operation` may need a change of the page tables, which can take seconds. No other
+  // operation may wait for one, since a cleaner retires a segment inside a read section.
+  [[nodiscard]] bool is_access_change(const WordOperation& operation) const {
+    return is_permission_change(operation) && (Permission::decode(operation.expected).is_writable ||
+                                               Permission::decode(operation.operand).is_writable);
+  }
   [[nodiscard]] bool is_line_range(PoolOffset offset, std::uint64_t size) const {
     return is_range_below(offset, size, end_) && (to_integer(offset) | size) % kLineBytes == 0;
   }

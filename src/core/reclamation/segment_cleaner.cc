@@ -64,8 +64,9 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
     const bool is_claimed = check_claim();
     if (is_claimed && walked_bytes < length) {
       RACKPOOL_EVENT(damaged_segment_found, to_integer(victim.id));
-      table_.request_audit({&victim_, 1});
+      // Both calls allocate. If the segment is reused meanwhile, its audit is merely needless.
       section.reset();
+      table_.request_audit({&victim_, 1});
       damage_.report(layout_.get_segment_offset(victim.id) + walked_bytes,
                      std::min(kMaxPrefixBytes, length - walked_bytes), "object header");
     } else if (is_claimed && table_.retire_segment(victim_)) {

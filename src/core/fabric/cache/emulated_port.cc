@@ -151,7 +151,7 @@ void EmulatedPort::execute(std::span<WordOperation> operations) {
   if (operations.empty()) return;
   // The link also changes the page tables.
   if (device_ != nullptr && std::ranges::any_of(operations, [&](const WordOperation& operation) {
-        return device_->is_permission_change(operation);
+        return device_->is_access_change(operation);
       })) {
     const std::scoped_lock lock(permission_mutex_);
     return is_direct() ? get_link().execute(operations) : metered_link_.execute(operations);

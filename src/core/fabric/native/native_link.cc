@@ -99,7 +99,8 @@ void NativeLink::execute_in_pool_process(std::span<WordOperation> operations, bo
 }
 
 void NativeLink::change_permission(WordOperation& operation) {
-  const std::scoped_lock lock(permission_mutex_);
+  std::unique_lock lock(permission_mutex_, std::defer_lock);
+  if (device_.is_access_change(operation)) lock.lock();
   const AccessChange change(device_.get_geometry(), incarnation_, operation);
   const auto set_writable = [this](PoolRange range, bool is_writable) {
     if (!mapping_->set_writable(layout_.get_position(range.offset), range.size, is_writable)) {

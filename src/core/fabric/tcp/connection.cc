@@ -185,7 +185,12 @@ Result<std::shared_ptr<Dialer>> create_dialer(const std::string& address,
 }
 
 Connection::Connection(std::shared_ptr<Dialer> dialer)
-    : dialer_(std::move(dialer)), transport_(std::make_unique<Transport>(*dialer_)) {}
+    : dialer_(std::move(dialer)), transport_(std::make_unique<Transport>(*dialer_)) {
+  // No queue grows inside a read section. Reserved memory costs nothing until it is used.
+  for (ByteQueue* queue : {&output_, &transport_->tls.get_output()})
+    std::ignore = queue->reserve(2 * kMaxDataBytes);
+  std::ignore = transport_->tls.get_input().reserve(kMaxCiphertextBytes);
+}
 
 Connection::~Connection() = default;
 

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 #include <array>
-#include <vector>
 
+#include "core/base/thread_arena.h"
 #include "core/fabric/link.h"
 #include "core/fabric/tcp/connection.h"
 #include "core/fabric/tcp/sparse_lines.h"
@@ -90,7 +90,7 @@ FramePlan append_frame(ByteQueue& output, std::span<typename Codec::Entry> entri
 // Returns `transfers`, or a copy in `pieces` in which each one fits in a frame.
 template <typename Transfer>
 std::span<const Transfer> split_transfers(std::span<const Transfer> transfers,
-                                          std::vector<Transfer>& pieces) {
+                                          ArenaVector<Transfer>& pieces) {
   const auto fits_in_frame = [](const Transfer& transfer) {
     return transfer.bytes.size() <= kMaxDataBytes;
   };
@@ -111,7 +111,7 @@ bool receive_response(Connection& connection, std::span<typename Codec::Entry> e
   const std::optional<std::size_t> size = connection.receive_success();
   if constexpr (Codec::kType == FrameType::read_sparse_lines) {
     if (!size || *size > get_max_sparse_bytes(plan.response_bytes)) return false;
-    std::vector<std::byte> encoding(*size);
+    const MutableBytes encoding = connection.get_output().reserve(*size).first(*size);
     return connection.receive(encoding) &&
            decode_sparse_lines(entries.front().offset, encoding, entries.front().bytes);
   } else {

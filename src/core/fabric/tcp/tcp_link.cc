@@ -1,5 +1,7 @@
 #include "core/fabric/tcp/tcp_link.h"
 
+#include <openssl/err.h>
+
 #include <algorithm>
 
 #include "core/fabric/tcp/frame_pipeline.h"
@@ -29,6 +31,7 @@ TcpLink::TcpLink(std::shared_ptr<Dialer> dialer, std::unique_ptr<Connection> con
       spare_(std::move(spare)),
       pacer_(get_system_runtime(), options.node_count),
       idle_connections_{connection.get()} {
+  idle_connections_.reserve(max_connection_count_);
   connections_.push_back(std::move(connection));
 }
 
@@ -57,7 +60,7 @@ Connection* TcpLink::acquire_connection() {
 // It needs no timeout, because each round trip that it waits for has one.
 Connection* TcpLink::wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
   Waiter waiter;
-  waiters_.push_back(&waiter);
+  waiters_.push_back(waiter);
   while (waiter.connection == nullptr && !is_detached_.load()) {
     const std::uint32_t ticket = waiter.event.get_ticket();
     lock.unlock();
@@ -70,6 +73,8 @@ Connection* TcpLink::wait_for_connection(std::unique_lock<PriorityInheritingMute
 // A handshake inside a read section would hold back the lease, for seconds if the whole rack is
 // joining. So each of a node's first threads opens a connection beforehand.
 void TcpLink::register_thread() {
+  // Allocates OpenSSL's state of this thread.
+  ERR_peek_error();
   if (is_lease_thread() || lease_connection_ == nullptr) return;
   std::unique_lock lock(mutex_);
   const std::size_t required_count =
@@ -107,8 +112,8 @@ void TcpLink::reserve_lease_channel() {
 void TcpLink::release_connection(Connection* connection) {
   const std::scoped_lock lock(mutex_);
   if (waiters_.empty()) return idle_connections_.push_back(connection);
-  waiters_.front()->connection = connection;
-  waiters_.front()->event.notify_all();
+  waiters_.front().connection = connection;
+  waiters_.front().event.notify_all();
   waiters_.pop_front();
 }
 
@@ -144,7 +149,7 @@ void TcpLink::execute(std::span<WordOperation> operations) {
 }
 
 void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& observer) {
-  std::vector<LineRead> pieces;
+  ArenaVector<LineRead> pieces;
   const std::span<const LineRead> transfers = split_transfers(reads, pieces);
   // The tables that precede the segments are mostly empty slots.
   const bool is_table = reads.size() == 1 && reads[0].offset < segments_begin_ &&
@@ -157,7 +162,7 @@ void TcpLink::stream_lines(std::span<const LineRead> reads, const ReadObserver& 
 }
 
 void TcpLink::write_lines(std::span<const LineWrite> writes) {
-  std::vector<LineWrite> pieces;
+  ArenaVector<LineWrite> pieces;
   exchange_frames<WriteCodec>(split_transfers(writes, pieces));
 }
 
@@ -173,7 +178,7 @@ void TcpLink::detach() {
   if (is_detached_.exchange(true)) return;
   for (const auto& connection : connections_) connection->shut_down();
   pacer_.stop_pacing();
-  for (Waiter* waiter : std::exchange(waiters_, {})) waiter->event.notify_all();
+  waiters_.clear_and_dispose([](Waiter* waiter) { waiter->event.notify_all(); });
 }
 
 }  // namespace rackpool::tcp

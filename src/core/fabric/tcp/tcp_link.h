@@ -6,7 +6,7 @@
 // handshake or a preempted thread. Any failure detaches the link and closes all connections.
 #pragma once
 
-#include <deque>
+#include <boost/intrusive/list.hpp>
 #include <mutex>
 #include <vector>
 
@@ -55,7 +55,7 @@ class TcpLink final : public Link {
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
 
  private:
-  struct Waiter {
+  struct Waiter : boost::intrusive::list_base_hook<> {
     Connection* connection = nullptr;
     EventCount event{get_system_runtime()};
   };
@@ -94,7 +94,7 @@ class TcpLink final : public Link {
   std::atomic<TimePoint> silence_deadline_;
 
   PriorityInheritingMutex mutex_;
-  std::deque<Waiter*> waiters_;
+  boost::intrusive::list<Waiter> waiters_;
   std::vector<std::unique_ptr<Connection>> connections_;
   std::vector<Connection*> idle_connections_;
   std::size_t registered_thread_count_ = 0;
