@@ -69,6 +69,15 @@ Instructions for each key, by callgrind, with no transaction running:
 | Batch of 256 | 597 | 598 |
 | `put` | 2,816 | 2,822 |
 
+That was 4.4% for a batch of 2. Through the shared library, and relative to 6075d56:
+
+| Change | Batch of 2 | Batch of 256 |
+|---|---|---|
+| None | +4.5% | |
+| Ask the port for its group size only above 64 keys, and do not copy the arguments | +2.4% | 0.0% |
+| Also select both buckets in one loop (not kept) | +1.8% | +1.7% |
+| **Also inline the group once more for batches below 16 keys** | +0.6% | +0.1% |
+
 One thread's batches of 32 unrelated keys, 9% of them absent, ran at 8.6M keys/s alone, 7.2M beside 10,000 moves/s, and
 4.1M beside 417,000 (one run, on a busy machine).
 

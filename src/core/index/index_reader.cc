@@ -357,14 +357,15 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
   }
 }
 
-[[gnu::always_inline]] inline void IndexReader::look_up_groups(const Batch& batch) {
-  const std::size_t group_size = std::min(reserved_count_, get_group_size());
-  for (std::size_t first = 0; first < batch.lookups.size(); first += group_size) {
-    const std::size_t count = std::min(group_size, batch.lookups.size() - first);
-    const auto found = batch.found.empty() ? batch.found : batch.found.subspan(first, count);
-    look_up_group(
-        {batch.kind, batch.lookups.subspan(first, count), batch.epoch, found, batch.needs_counts},
-        count);
+[[gnu::always_inline]] inline void IndexReader::look_up_groups(Batch batch) {
+  for (std::span<Lookup> remaining = batch.lookups; !remaining.empty();) {
+    std::size_t count = remaining.size();
+    if (count > kDirectGroupSize) count = std::min({count, reserved_count_, get_group_size()});
+    batch.lookups = remaining.first(count);
+    look_up_group(batch, count);
+    if (count == remaining.size()) return;
+    remaining = remaining.subspan(count);
+    if (!batch.found.empty()) batch.found = batch.found.subspan(count);
   }
 }
 
@@ -380,7 +381,10 @@ void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoc
 
 void IndexReader::look_up_and_trace(std::span<Lookup> lookups, Epoch epoch) {
   trace_ = {};
-  look_up_groups({ObjectKind::value, lookups, epoch, {}, true});
+  const Batch batch{ObjectKind::value, lookups, epoch, {}, true};
+  // The compiler omits the deferred loads from the first call.
+  lookups.size() < kMinDeferringBatchSize ? look_up_group(batch, lookups.size())
+                                          : look_up_groups(batch);
   if (!are_counts_current_) trace_.counts = TransactionTable(port_, layout_).load_counts();
 }
 

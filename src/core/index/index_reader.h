@@ -105,7 +105,7 @@ class IndexReader {
   void grow_scratch(std::size_t lookup_count);
   void record_failure(const Failure& failure, ErrorCode code);
   void describe_failures();
-  void look_up_groups(const Batch& batch);
+  void look_up_groups(Batch batch);
   // `count` is the number of lookups, which is a constant where a single lookup is inlined.
   void look_up_group(const Batch& batch, std::size_t count);
   // Fills `candidates_` with each lookup's first one, and returns their count. Completes each
