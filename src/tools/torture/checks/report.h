@@ -30,8 +30,9 @@ enum class Check : std::uint8_t {
   single_load,
   checksum_mismatch,
   atomicity,
+  export_atomicity,
 };
-inline constexpr std::size_t kCheckCount = static_cast<std::size_t>(Check::atomicity) + 1;
+inline constexpr std::size_t kCheckCount = static_cast<std::size_t>(Check::export_atomicity) + 1;
 
 using FaultKindSet = std::bitset<kInjectedFaultKindCount>;
 

@@ -2,11 +2,11 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <thread>
 
 #include "core/base/errors.h"
 #include "core/node/access.h"
 #include "core/node/scan_amender.h"
-#include "tools/torture/checks/report.h"
 #include "tools/torture/load/value_operations.h"
 
 namespace rackpool::torture {
@@ -33,7 +33,7 @@ void ValueOperations::run_group_write() {
   }
   const SeenValues values = read_batch(keys);
   if (values.size() != keys.size()) return;
-  check_group(group, values);
+  check_group(Check::atomicity, group, values);
   for (std::size_t i = 0; i < keys.size(); ++i) {
     writes[i] = {keys[i], i == 0 ? kTokenBytes : kMinValueBytes, /*is_conditional=*/true,
                  values[i]};
@@ -54,13 +54,22 @@ void ValueOperations::run_group_write() {
 void ValueOperations::run_group_read() {
   // An export reads the whole index, which a bulk load makes too large for a call.
   constexpr std::uint64_t kReadsPerExport = 512;
+  if (!workload_.load.has_bulk_load() && random_.draw_one_in(kReadsPerExport)) {
+    std::vector<std::uint32_t> keys(std::size_t{kGroupCount} * kGroupSize);
+    std::iota(keys.begin(), keys.end(), workload_.load.key_count);
+    const SeenValues values = export_keys(keys);
+    for (std::uint32_t first = 0; first < values.size(); first += kGroupSize) {
+      check_group(Check::export_atomicity, first / kGroupSize,
+                  SeenValues(values.begin() + first, values.begin() + first + kGroupSize));
+    }
+    return;
+  }
   const std::uint32_t group = random_.draw_log_uniform(kGroupCount);
   const std::vector<std::uint32_t> keys = draw_group_keys(group);
-  const bool is_export = !workload_.load.has_bulk_load() && random_.draw_one_in(kReadsPerExport);
   // A direct port would read adjacent keys too quickly for any write to come between them.
   const bool is_direct = detail::Access::is_direct(session_.get_session());
   const std::size_t stride = is_direct && !random_.draw_one_in(4) ? 512 : 1;
-  check_group(group, is_export ? export_keys(keys) : read_batch(keys, stride));
+  check_group(Check::atomicity, group, read_batch(keys, stride));
 }
 
 ValueOperations::SeenValues ValueOperations::export_keys(std::span<const std::uint32_t> keys) {
@@ -103,6 +112,8 @@ ValueOperations::SeenValues ValueOperations::export_keys(std::span<const std::ui
   bool is_complete = amender.start().has_value();
   for (std::uint64_t part = 0; is_complete && part < kPartCount; ++part) {
     const ScanOptions options{.reads_values = true, .part_index = part, .part_count = kPartCount};
+    // The scan of a small index would otherwise overlap no atomic publish.
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
     is_complete = get_timestamp() < deadline && session_.get_session().scan(options, visit_entry) &&
                   amender.poll();
   }
@@ -112,7 +123,7 @@ ValueOperations::SeenValues ValueOperations::export_keys(std::span<const std::ui
   return values;
 }
 
-void ValueOperations::check_group(std::uint32_t group, const SeenValues& values) {
+void ValueOperations::check_group(Check check, std::uint32_t group, const SeenValues& values) {
   if (values.empty()) return;
   const auto get_id = [](const std::optional<SeenValue>& value) {
     return value ? value->header.id : 0;
@@ -127,7 +138,7 @@ void ValueOperations::check_group(std::uint32_t group, const SeenValues& values)
   Record audit = session_.begin_call(RecordKind::audit);
   audit.end = audit.start;
   audit.value = 1;
-  audit.variant = static_cast<std::uint8_t>(Check::atomicity);
+  audit.variant = static_cast<std::uint8_t>(check);
   if (!is_whole) {
     audit.outcome = Outcome::wrong_bytes;
     for (const auto& value : values)

@@ -1,6 +1,7 @@
 // Random calls on values, through every entry point of the library.
 #pragma once
 
+#include "tools/torture/checks/report.h"
 #include "tools/torture/load/recording_session.h"
 #include "tools/torture/load/workload.h"
 
@@ -49,7 +50,7 @@ class ValueOperations {
   // Between two of `keys`, the batch has `stride` - 1 lookups of an absent key.
   SeenValues read_batch(std::span<const std::uint32_t> keys, std::size_t stride = 1);
   SeenValues export_keys(std::span<const std::uint32_t> keys);
-  void check_group(std::uint32_t group, const SeenValues& values);
+  void check_group(Check check, std::uint32_t group, const SeenValues& values);
   [[nodiscard]] std::vector<PlannedWrite> plan_writes(std::span<const std::uint32_t> keys);
   // The keys are distinct, and all their values get the same id. Returns whether all succeeded.
   bool write_batch(std::span<PlannedWrite> plans, bool is_atomic);
