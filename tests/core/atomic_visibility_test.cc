@@ -2,7 +2,10 @@
 #include <map>
 #include <random>
 
+#include "core/index/transaction_follower.h"
+#include "core/node/access.h"
 #include "core/node/scan_amender.h"
+#include "core/node/session_state.h"
 #include "core/rack_fixture.h"
 
 namespace rackpool::test {
@@ -87,6 +90,36 @@ TEST_F(AtomicVisibilityTest, StalledAmenderIsFencedAndReleasesTheWriters) {
   ASSERT_THAT(amender.start(), IsOk());
   while (move_count_ < 100) ASSERT_NO_FATAL_FAILURE(move_token());
   EXPECT_THAT(amender.finish(), FailsWith(ErrorCode::fenced));
+}
+
+TEST_F(AtomicVisibilityTest, SlowAmenderFailsInsteadOfAnAtomicPublish) {
+  // Each amendment takes one section of 200 ms, and all of them exceed the writer's timeout.
+  ScanAmender amender(*reader_, "", [](Key, std::optional<Bytes>) {
+    std::this_thread::sleep_for(200ms);
+    return Status();
+  });
+  const std::string value(600'000, 'v');
+  std::vector<Write> writes(16, {{}, to_bytes(value)});
+  for (std::size_t index = 0; index < writes.size(); ++index)
+    writes[index].key = {"other", names_[index]};
+  ASSERT_THAT(amender.start(), IsOk());
+  ASSERT_THAT(writer_->put_atomic(writes), IsOk());
+  const std::jthread thread = start_moves();
+  EXPECT_THAT(amender.finish(), FailsWith(ErrorCode::unavailable, "could not keep up"));
+}
+
+TEST_F(AtomicVisibilityTest, RemovedFollowerLeavesItsSuccessorRegistered) {
+  Member& member = detail::Access::get_state(*reader_).get_member();
+  member.port.register_thread();
+  TransactionFollower removed(member.port, member.layout);
+  TransactionFollower successor(member.port, member.layout);
+  ASSERT_TRUE(removed.try_register(1));
+  while (move_count_ < 100) ASSERT_NO_FATAL_FAILURE(move_token());
+  ASSERT_TRUE(successor.try_register(2));
+  EXPECT_FALSE(removed.is_registered());
+  removed.unregister();
+  TransactionTable(member.port, member.layout).remove_revoked_followers();
+  EXPECT_TRUE(successor.is_registered());
 }
 
 TEST_F(AtomicVisibilityTest, AmendmentsHoldTheLatestValuesOfTheSelectedTenant) {

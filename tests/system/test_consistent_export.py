@@ -4,6 +4,7 @@ import ctypes
 import os
 import random
 import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -119,18 +120,21 @@ def assert_balanced(target, stream):
     target.run_command("erase", "--all", tenant="bank")
 
 
-def start_blocked_export(rack):
+def start_blocked_export(rack, wrapper=()):
     """Returns an export whose scan waits for its reader, and its first bytes."""
-    export = rack.spawn_command("export", "-", tenant="bank")
+    export = subprocess.Popen([*wrapper, *rack.build_command("export", "-", tenant="bank")],
+                              stdout=subprocess.PIPE)
     head = b""
     while len(head) < 100:
         head += os.read(export.stdout.fileno(), 100) or pytest.fail("the export has ended")
     return export, head
 
 
-@pytest.mark.parametrize("transport", ["file", "tcp"])
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
 def test_every_export_beside_transfers_has_the_right_total(make_rack, transport):
-    source, target = make_rack(nodes=1, transport=transport), make_rack(nodes=1)
+    cache_mode = None if transport == "native" else "adversarial"
+    source = make_rack(nodes=1, transport=transport, cache_mode=cache_mode)
+    target = make_rack(nodes=1)
     with Ledger(source) as ledger, ThreadPoolExecutor(3) as executor:
         ledger.create_accounts()
         with run_in_background(ledger):
@@ -149,6 +153,36 @@ def test_a_slow_reader_of_the_export_delays_no_transfer(make_rack):
         stream = head + export.communicate()[0]
     assert export.returncode == 0
     assert_balanced(target, stream)
+
+
+def test_an_export_and_the_transfers_outlast_a_stalled_disk(make_rack, tmp_path):
+    source, target = make_rack(nodes=1), make_rack(nodes=1)
+    # The export unlinks its temporary file before the first write.
+    log = tmp_path / "strace.log"
+    strace = ["strace", "-f", "--seccomp-bpf", "-o", log, "-e", "trace=unlink",
+              "-e", "inject=unlink:delay_exit=3s"]
+    with Ledger(source) as ledger:
+        ledger.create_accounts()
+        export, head = start_blocked_export(source, strace)
+        ledger.run_transfers(2000)
+        stream = head + export.communicate()[0]
+    assert "rackpool-export-" in log.read_text()
+    assert export.returncode == 0
+    assert_balanced(target, stream)
+
+
+def test_an_eighth_export_waits_for_one_of_the_others(make_rack):
+    source, target = make_rack(nodes=1, applications=9), make_rack(nodes=1)
+    with Ledger(source) as ledger:
+        ledger.create_accounts()
+        exports = [start_blocked_export(source) for _ in range(7)]
+        eighth = source.spawn_command("export", "-", tenant="bank")
+        with pytest.raises(subprocess.TimeoutExpired):
+            eighth.communicate(timeout=0.5)
+        ledger.run_transfers(100)
+        streams = [head + export.communicate()[0] for export, head in [*exports, (eighth, b"")]]
+    for stream in streams[-2:]:
+        assert_balanced(target, stream)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

@@ -236,13 +236,13 @@ void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_ab
 
 // The markers of inserts take the place of their tentative slots.
 Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bool may_abort,
-                                            Epoch epoch) {
+                                            Epoch epoch, bool is_urgent) {
   load_keys(commits);
   plan_changes(may_abort, true);
   for (const Commit* commit : commits) {
     if (commit->outcome != Outcome::retry) return commit->outcome;
   }
-  if (changes_.size() != commits.size() || !transaction_.claim_descriptor(epoch))
+  if (changes_.size() != commits.size() || !transaction_.claim_descriptor(epoch, is_urgent))
     return Outcome::retry;
 
   bool should_commit = transaction_.place_markers(changes_);

@@ -75,9 +75,10 @@ class IndexWriter {
   // pending transaction on a key is aborted if `may_abort`, and otherwise causes a retry.
   void try_commit_batch(std::span<Commit* const> commits, bool may_abort);
   // The same for at most kMaxAtomicWriteCount values, of which it links all or none. Returns the
-  // outcome for all of them. `epoch` is that of the read section.
+  // outcome for all of them. `epoch` is that of the read section. See
+  // Transaction::claim_descriptor for `is_urgent`.
   [[nodiscard]] Commit::Outcome try_commit_transaction(std::span<Commit* const> commits,
-                                                       bool may_abort, Epoch epoch);
+                                                       bool may_abort, Epoch epoch, bool is_urgent);
 
  private:
   // What an attempt has loaded for one commit.

@@ -16,11 +16,13 @@ TransactionFollower::TransactionFollower(Port& port, const Layout& layout)
   acknowledgements_.resize(status_lines_.size());
 }
 
-bool TransactionFollower::try_register() {
+bool TransactionFollower::try_register(std::uint64_t serial) {
+  registration_ = serial << kIncarnationBits | to_integer(port_.get_incarnation());
   for (word_index_ = kMaxFollowerCount; word_index_ != 0; --word_index_) {
     const PoolOffset offset = get_control_offset(layout_, word_index_);
-    if (port_.compare_exchange(offset, 0, to_integer(port_.get_incarnation())) != 0) continue;
+    if (port_.compare_exchange(offset, 0, registration_) != 0) continue;
     load_published_objects();
+    if (!is_registered()) continue;
     acknowledge_commits();
     return true;
   }
@@ -28,11 +30,14 @@ bool TransactionFollower::try_register() {
   return false;
 }
 
-bool TransactionFollower::unregister() {
-  if (word_index_ == 0) return false;
+bool TransactionFollower::is_registered() const {
+  return port_.load_word(get_control_offset(layout_, word_index_)) == registration_;
+}
+
+void TransactionFollower::unregister() {
+  if (word_index_ == 0) return;
   const PoolOffset offset = get_control_offset(layout_, std::exchange(word_index_, 0));
-  const std::uint64_t word = to_integer(port_.get_incarnation());
-  return port_.compare_exchange(offset, word, 0) == word;
+  std::ignore = port_.compare_exchange(offset, registration_, 0);
 }
 
 std::span<const Slot> TransactionFollower::load_published_objects() {

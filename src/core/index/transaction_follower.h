@@ -1,5 +1,6 @@
 // Reads every transaction that commits in the rack. While a follower is registered, no descriptor
-// is reused before the follower has acknowledged its commit, or has been revoked.
+// is reused before the follower has acknowledged its commit. Writers remove the registration of a
+// follower that is revoked, or for which they have waited for most of their timeout.
 #pragma once
 
 #include <vector>
@@ -19,14 +20,16 @@ class TransactionFollower {
   TransactionFollower(const TransactionFollower&) = delete;
   ~TransactionFollower() { unregister(); }
 
-  // Fails if the rack has kMaxFollowerCount followers.
-  [[nodiscard]] bool try_register();
-  // Returns whether the follower was registered until this call.
-  bool unregister();
+  // Fails if the rack has kMaxFollowerCount followers. `serial` distinguishes this registration
+  // from the others of its incarnation.
+  [[nodiscard]] bool try_register(std::uint64_t serial);
+  [[nodiscard]] bool is_registered() const;
+  void unregister();
   // Returns the objects of the transactions that have committed since the previous call or the
-  // registration. They are valid until the next call.
+  // registration. They are valid until the next call, if `is_registered` succeeds afterwards.
   std::span<const Slot> load_published_objects();
-  // Lets other transactions reuse the descriptors that have been read.
+  // Lets other transactions reuse the descriptors that have been read. Call it only after
+  // `is_registered`, or it could acknowledge a commit for the next follower with the same word.
   void acknowledge_commits();
 
  private:
@@ -34,6 +37,7 @@ class TransactionFollower {
   const Layout& layout_;
   // This follower's word in a transaction_format::LineWords, or zero.
   std::size_t word_index_ = 0;
+  std::uint64_t registration_ = 0;
   // For each descriptor but the first: its status line, and the acknowledgement that it is due.
   std::vector<PoolOffset> status_lines_;
   std::vector<std::uint64_t> status_words_;

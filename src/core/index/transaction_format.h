@@ -36,7 +36,8 @@ inline constexpr std::uint64_t kControlLinePosition = kLineBytes;
 inline constexpr std::uint64_t kStripesPosition = 2 * kLineBytes;
 
 // Word 0 is the pause word or a status. Each other word belongs to one follower: in the control
-// line it is its incarnation or zero, and in a descriptor its acknowledgement.
+// line it is its registration or zero, and in a descriptor its acknowledgement. The low
+// kIncarnationBits of a registration are its incarnation.
 using LineWords = std::array<std::uint64_t, kWordsPerLine>;
 
 // Unless a transaction uses all entries, the `slot_offset` after its last one is zero.

@@ -241,7 +241,7 @@ void TransactionTable::remove_revoked_followers() const {
   LineWords words;
   port_.load_words(get_control_offset(layout_, 0), words);
   for (std::size_t index = 1; index < words.size(); ++index) {
-    const Incarnation follower{words[index]};
+    const Incarnation follower{words[index] & kIncarnationMask};
     if (words[index] != 0 &&
         is_revoked(follower, port_.load_word(get_port_offset(layout_, follower))))
       static_cast<void>(
@@ -285,20 +285,23 @@ bool Transaction::is_paused(std::uint64_t pause_word, Epoch epoch) const {
   return to_integer(epoch) + skew - ~pause_word <= 2 * skew;
 }
 
-bool Transaction::awaits_follower(const LineWords& control_line) const {
+bool Transaction::awaits_follower(const LineWords& control_line, bool is_urgent) const {
   if (RACKPOOL_MUTANT(ignore_followers)) return false;
   const StatusFields status = decode_status(status_);
   for (std::size_t index = 1; index < control_line.size() && status.has_committed(); ++index) {
     if (control_line[index] == 0) continue;
     const PoolOffset offset = get_status_offset(layout_, descriptor_index_) + index * kWordBytes;
-    if (port_.load_word(offset) != status.get_acknowledgement()) return true;
+    if (port_.load_word(offset) == status.get_acknowledgement()) continue;
+    if (!is_urgent) return true;
+    std::ignore =
+        port_.compare_exchange(get_control_offset(layout_, index), control_line[index], 0);
   }
   return false;
 }
 
-bool Transaction::try_claim(const LineWords& control_line) {
+bool Transaction::try_claim() {
   StatusFields claimed = decode_status(status_);
-  if (claimed.state != State::free || awaits_follower(control_line)) return false;
+  if (claimed.state != State::free) return false;
   if (RACKPOOL_MUTANT(reuse_serial)) --claimed.serial;
   ++claimed.serial;
   claimed.owner = to_integer(port_.get_incarnation());
@@ -309,7 +312,7 @@ bool Transaction::try_claim(const LineWords& control_line) {
 }
 
 // The followers are loaded after the status. One that registers later has no need of that commit.
-bool Transaction::claim_descriptor(Epoch epoch) {
+bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent) {
   constexpr int kMaxAttemptCount = 4;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (attempt != 0 || descriptor_index_ == 0) {
@@ -319,7 +322,7 @@ bool Transaction::claim_descriptor(Epoch epoch) {
     LineWords control_line;
     port_.load_word_lines({{get_control_offset(layout_, 0)}}, control_line);
     if (is_paused(control_line[0], epoch)) return false;
-    if (try_claim(control_line)) return true;
+    if (!awaits_follower(control_line, is_urgent) && try_claim()) return true;
   }
   // No rollback follows damage to a status word, so a crowded table is repaired here.
   const TransactionTable table(port_, layout_);

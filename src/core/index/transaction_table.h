@@ -11,6 +11,7 @@
 //    the owner is revoked. Each claim raises its serial number, which the markers repeat.
 // 4. Descriptors are control words, so no store into the owner's fault box can lose an old word.
 // 5. A descriptor that has committed is claimed again only once every follower has acknowledged it.
+//    Any node may remove a follower, which then discards its results.
 //
 // models/transaction.pml is the model. See journal/atomic-publish.md.
 #pragma once
@@ -95,8 +96,9 @@ class Transaction {
       : port_(port), layout_(layout), runtime_(runtime) {}
 
   void reserve_scratch(std::size_t change_count) { operations_.reserve(4 * change_count + 1); }
-  // Fails if transactions are paused at `epoch`, or the descriptors that it tried are in use.
-  [[nodiscard]] bool claim_descriptor(Epoch epoch);
+  // Fails if transactions are paused at `epoch`, or the descriptors that it tried are in use. If
+  // `is_urgent`, it removes the followers that it would wait for.
+  [[nodiscard]] bool claim_descriptor(Epoch epoch, bool is_urgent = false);
   // `changes` are compare-exchanges that link values in distinct slots. Returns whether each slot
   // still had its expected word.
   [[nodiscard]] bool place_markers(std::span<const WordOperation> changes);
@@ -109,8 +111,9 @@ class Transaction {
  private:
   [[nodiscard]] bool is_paused(std::uint64_t pause_word, Epoch epoch) const;
   // Whether one of the followers in `control_line` has yet to read the descriptor.
-  [[nodiscard]] bool awaits_follower(const transaction_format::LineWords& control_line) const;
-  [[nodiscard]] bool try_claim(const transaction_format::LineWords& control_line);
+  [[nodiscard]] bool awaits_follower(const transaction_format::LineWords& control_line,
+                                     bool is_urgent) const;
+  [[nodiscard]] bool try_claim();
   [[nodiscard]] Slot make_marker(const WordOperation& change, std::size_t entry_index) const;
 
   Port& port_;

@@ -29,7 +29,7 @@ Status ScanAmender::start() {
   while (true) {
     RACKPOOL_TRY(session_.check_attached());
     section_ = std::make_unique<SectionGuard>(state_.get_sections());
-    if (follower_->try_register()) return {};
+    if (follower_->try_register(member_.next_sequence.fetch_add(1))) return {};
     section_.reset();
     member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
   }
@@ -50,9 +50,7 @@ Status ScanAmender::finish() {
     if (RACKPOOL_MUTANT(skip_final_poll)) continue;
     RACKPOOL_TRY(collect_keys());
   }
-  section_.reset();
-  if (!follower_->unregister()) ++damaged_count_;
-  RACKPOOL_TRY(member_.check_attached());
+  stop();
   if (damaged_count_ == 0) return {};
   return make_error(ErrorCode::corrupt,
                     concatenate(damaged_count_,
@@ -69,9 +67,15 @@ void ScanAmender::stop() {
 Result<bool> ScanAmender::collect_keys() {
   const Epoch epoch = member_.membership.get_sections().get_node_epoch();
   const std::span<const Slot> objects = follower_->load_published_objects();
-  for (std::size_t first = 0; first < objects.size(); first += kBatchSize)
+  const bool is_registered = follower_->is_registered();
+  for (std::size_t first = 0; is_registered && first < objects.size(); first += kBatchSize)
     add_keys(objects.subspan(first, std::min(kBatchSize, objects.size() - first)));
   RACKPOOL_TRY(member_.check_attached());
+  if (!is_registered) {
+    return make_error(ErrorCode::unavailable,
+                      "the export could not keep up with the atomic publishes, and was cancelled "
+                      "so that they do not time out");
+  }
   state_.get_sections().advance_epoch(epoch);
   return !objects.empty();
 }

@@ -3,7 +3,8 @@
 // A scan reads each key at another time. Beside it, an amender learns the keys of every atomic
 // publish, and reads each such key again after the last one. The scan's entries, overridden by the
 // amendments in their order, then hold exactly the publishes that committed before `finish` ended.
-// Atomic publishes wait while the amender lags. See journal/consistent-export.md.
+// Atomic publishes wait while the amender lags. Once one has waited for most of its timeout, it
+// continues, and the amender fails with `unavailable`. See journal/consistent-export.md.
 #pragma once
 
 #include <map>
@@ -20,7 +21,7 @@ class TransactionFollower;
 
 // Call `start` before the scan, `poll` continually during it, and `finish` after it. In between,
 // the amender keeps a read section of `session` open, which protects the objects that name the
-// keys. A caller that stalls is therefore fenced, which releases the atomic publishes.
+// keys. A caller that stalls is therefore fenced, so the visitor must not block.
 class ScanAmender {
  public:
   // Receives a key's value, or nullopt if it has none.

@@ -312,8 +312,11 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
     if (status) appended_count += count;
     time = member_.runtime.get_time();
   }
-  const auto attempt = [this](bool may_abort) {
-    return index_.try_commit_transaction(commits_, may_abort, sections_.get_epoch());
+  const auto attempt = [&](bool may_abort) {
+    // An export that would make this call time out fails instead.
+    const bool is_urgent =
+        may_abort && member_.runtime.get_time() > time + parameters.lease_duration * 3 / 4;
+    return index_.try_commit_transaction(commits_, may_abort, sections_.get_epoch(), is_urgent);
   };
   const Outcome outcome =
       status ? retry_commits(commits_, attempt, time + timeout) : Outcome::retry;

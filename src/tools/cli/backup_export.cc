@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_future.hpp>
 #include <future>
 
 #include "core/base/errors.h"
@@ -15,23 +18,35 @@ namespace {
 using namespace std::chrono_literals;
 
 // Holds records in their order: the last block in memory, and the others in an unnamed file.
+// `add_record` runs inside a read section, so another thread writes the file.
 class RecordSpool {
  public:
   explicit RecordSpool(const std::filesystem::path& directory)
-      : path_(directory / "rackpool-export-XXXXXX") {}
+      : directory_(directory), path_(directory / "rackpool-export-XXXXXX") {}
 
   Status add_record(const BackupRecord& record) {
     if (payload_.size() >= kBackupBlockBytes) {
-      if (!writer_) RACKPOOL_TRY(create_file());
-      RACKPOOL_TRY(writer_->write_block(payload_));
-      payload_.clear();
+      if (last_write_.valid() && last_write_.wait_for(kMaxBlockDelay) == std::future_status::ready)
+        RACKPOOL_TRY(last_write_.get());
+      if ((queued_bytes_ += payload_.size()) > kMaxQueuedBytes) {
+        return make_error(ErrorCode::io_error,
+                          concatenate("the file system of ", directory_,
+                                      " is too slow for the values that atomic publishes change"));
+      }
+      const auto write_payload = [this, payload = std::exchange(payload_, {})] {
+        if (file_status_) file_status_ = write_block(payload);
+        queued_bytes_ -= payload.size();
+        return file_status_;
+      };
+      last_write_ = boost::asio::post(file_thread_, boost::asio::use_future(write_payload));
     }
     append_record(record, payload_);
     return {};
   }
 
   Status copy_records(BackupWriter& output) {
-    if (writer_) {
+    if (last_write_.valid()) {
+      RACKPOOL_TRY(last_write_.get());
       RACKPOOL_TRY(writer_->write_block(""));
       if (std::fseek(file_.get(), 0, SEEK_SET) != 0)
         return make_system_error("cannot read " + path_);
@@ -42,6 +57,15 @@ class RecordSpool {
   }
 
  private:
+  // The delay slows atomic publishes down, so that the queue outlasts a stall of several seconds.
+  static constexpr Duration kMaxBlockDelay = 20ms;
+  static constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
+
+  Status write_block(std::string_view payload) {
+    if (!writer_) RACKPOOL_TRY(create_file());
+    return writer_->write_block(payload);
+  }
+
   Status create_file() {
     const int descriptor = ::mkostemp(path_.data(), O_CLOEXEC);
     if (descriptor >= 0 && ::unlink(path_.c_str()) == 0) file_.reset(::fdopen(descriptor, "w+"));
@@ -50,10 +74,16 @@ class RecordSpool {
     return {};
   }
 
+  std::string directory_;
+  std::string payload_;
+  std::future<Status> last_write_;
+  std::atomic<std::size_t> queued_bytes_ = 0;
+  // Only `file_thread_` uses these until `last_write_` is ready.
   std::string path_;
   File file_{nullptr, std::fclose};
   std::unique_ptr<BackupWriter> writer_;
-  std::string payload_;
+  Status file_status_;
+  boost::asio::thread_pool file_thread_{1};
 };
 
 ExportSummary scan_values(Node& node, const std::string& tenant, BackupWriter& writer,

@@ -80,7 +80,8 @@ void Client::scan_values(bool is_amended) {
   Status status = is_amended ? amender.start() : Status();
   bool is_complete = true;
   const auto apply_status = [&](const Status& next) {
-    world_.fences.check_result(call, next, {ErrorCode::corrupt});
+    world_.fences.check_result(
+        call, next, {ErrorCode::corrupt, is_amended ? ErrorCode::unavailable : ErrorCode::corrupt});
     is_complete &= next.has_value();
     if (!has_error(next, ErrorCode::corrupt)) status = next;
   };
