@@ -66,11 +66,13 @@ Status PoolAccess::run_in_session(const Operation& operation, Duration open_time
     return status;
   }
   fence_time_.reset();
+  success_start_time_ = start_time;
   if (idle_sessions_.size() < kMaxIdleSessionCount) idle_sessions_.push_back(std::move(*session));
   return status;
 }
 
 void PoolAccess::record_fence(TimePoint start_time) {
+  start_time = std::min(start_time, success_start_time_);
   const TimePoint earliest_time =
       std::chrono::steady_clock::now() - (kRejoinTimeout - kMinRejoinTimeout);
   fence_time_ =

@@ -136,6 +136,8 @@ class PoolAccess {
   page_cache::PoolProperties properties_;
   // Since when every operation has blocked or failed because the node has lost the pool.
   std::optional<TimePoint> fence_time_;
+  // Of the latest operation that succeeded. The link may have been silent for most of it.
+  TimePoint success_start_time_ = TimePoint::max();
 };
 
 }  // namespace rackpool::image
