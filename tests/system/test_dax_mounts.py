@@ -14,7 +14,7 @@ from rack_driver import IS_SANITIZED, RACKPOOL, SOURCE_DIRECTORY, needs_root, wa
 from registry_fixtures import Registry
 
 sys.path.append(str(SOURCE_DIRECTORY / "scripts"))
-from guest_commands import TIMING_OPTIONS, Host  # noqa: E402
+from guest_commands import TIMING_OPTIONS, Host, run_on_hosts  # noqa: E402
 from guests import HOST_ADDRESS, start_guests  # noqa: E402
 
 pytestmark = [needs_root, pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")]
@@ -31,15 +31,14 @@ class DaxHost(Host):
         return self.guest.run_command("sh", "-ec", script, timeout_s=TIMEOUT_S)
 
     def format_device(self):
-        """The pool process has a new rack directory, as on another host."""
-        self.run_script(
+        self.server.run_script(
             "dd if=/dev/zero of=/dev/pmem1 bs=1M count=80 oflag=direct status=none; "
-            f"rm -rf /run/server; {RACKPOOL} pool --rack /run/server --detach --transport native "
+            f"rm -rf /run/rackpool; {RACKPOOL} pool --detach --transport native "
             f"--pool-file /dev/dax0.0 --nodes 2 --pool-size 64MiB {TIMING_OPTIONS}")
 
     def kill_pool_process(self):
-        self.run_script("pid=$(pidof rackpool-pool); kill -KILL $pid; "
-                        "while [ -e /proc/$pid ]; do sleep 0.1; done")
+        self.server.run_script("kill -KILL $(pidof rackpool-pool) || true; "
+                               "while pidof rackpool-pool; do sleep 0.1; done")
 
     def push_image(self, name, layers):
         image = build_image(layers, {"Cmd": ["hold_mapping", "/file"]})
@@ -60,9 +59,10 @@ class DaxHost(Host):
 def booted_host(tmp_path_factory):
     directory = tmp_path_factory.mktemp("guest")
     with (Registry(directory / "registry") as registry,
-          start_guests(directory, 1, 256 << 20, core_count=1) as [guest]):
-        host = DaxHost(guest, 0, directory / "shared")
-        host.create_devices()
+          start_guests(directory, 2, 256 << 20, core_count=1) as guests):
+        host, server = (DaxHost(guest, 0, directory / "shared") for guest in guests)
+        host.server = server
+        run_on_hosts([host, server], Host.create_devices)
         program = host.shared_directory / "hold_mapping"
         subprocess.run(["cc", "-static", "-o", program,
                         SOURCE_DIRECTORY / "tests/system/data/hold_mapping.c"], check=True)

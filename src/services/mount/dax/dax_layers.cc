@@ -30,7 +30,9 @@ void repeat_step(const std::stop_token& stop_token, const char* description,
                  const std::function<Result<Duration>()>& run_step) {
   for (bool has_failed = false; !stop_token.stop_requested();) {
     const Result<Duration> delay = catch_exceptions(run_step);
-    if (!std::exchange(has_failed, !delay) && !delay)
+    // The node logs by itself that it is without the pool.
+    const bool is_failure = !delay && !has_error(delay, ErrorCode::unavailable);
+    if (!std::exchange(has_failed, is_failure) && is_failure)
       spdlog::warn("cannot {} yet: {}", description, delay.error().describe());
     sleep_unless_stopped(delay.value_or(kRetryInterval), stop_token);
   }

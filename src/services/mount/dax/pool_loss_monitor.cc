@@ -73,7 +73,9 @@ PoolLossMonitor::PoolLossMonitor(Options options)
           check_device();
           sleep_unless_stopped(kPollInterval, stop_token);
         }
-      }) {}
+      }) {
+  check_device();
+}
 
 void PoolLossMonitor::check_device() {
   const std::scoped_lock lock(mutex_);

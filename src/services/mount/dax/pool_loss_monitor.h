@@ -27,6 +27,7 @@ class PoolLossMonitor {
     std::function<void()> kill_containers;
   };
 
+  // Returns after a first check, so that the node hands out no mount of a lost pool.
   explicit PoolLossMonitor(Options options);
 
   // Revokes the lost devices of all nodes of this host, and kills the processes that map their
