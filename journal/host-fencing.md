@@ -73,4 +73,11 @@ first host was fenced.
 ## On guests
 
 With emulated processors, a lease of 10 s and a saturated machine, `status` on another guest showed full
-recovery 0.7 to 1.7 s after the agent's success, in five failures. That includes the command's own time.
+recovery 0.7 to 1.7 s after the agent's success, in eight failures. That includes the command's own time.
+
+In one run the daemon on the serving guest was fenced before any fault, and its log was lost. The cause is
+not known. That guest has one emulated core, of which the idle pool process takes 29%, and its programs
+were not cached. The script now caches them and prints the logs.
+
+A stall of all guests for 25 s ran no agent. The history checker reported the two calls that spanned it as
+blocked, since an external fault cannot be declared a pause. The stall now precedes the history.

@@ -2,8 +2,8 @@
 """Fails each host of a native pool in turn, on QEMU guests that share one memory device.
 
 Every guest runs a standby pool process, a node with a container that maps its image from the pool,
-and a node of `rackpool torture`. The serving pool process is killed, the next one hangs, and all
-guests stall. Then each is frozen or killed, a fence agent powers it off, and it boots again. The
+and a node of `rackpool torture`. All guests stall, the serving pool process is killed, and the next
+one hangs. Then each guest is frozen or killed, a fence agent powers it off, and it boots again. The
 last line of output is a JSON summary. The exit code is 0 only if the agent ran for the failed hosts
 alone, every container read the right bytes, and the history has no violation.
 """
@@ -83,6 +83,8 @@ class FailoverScenario(Scenario):
         self.first.run_script(f"{RACKPOOL} pull --node 0 {self.image}")
         run_on_hosts(self.hosts, self.start_workloads)
         self.check_containers(self.hosts)
+
+    def start_recorders(self) -> None:
         self.start_recorder(self.observer, "reference", "--reference")
         wait_until("the reference has started",
                    lambda: any(self.shared_directory.glob("history-reference-*/workload.json")))
@@ -110,12 +112,12 @@ class FailoverScenario(Scenario):
                         f"the takeover changed the nodes from {incarnations} to {current}")
 
     def stall_hosts(self, duration_s: float) -> None:
-        with self.record_fault(0, 2 * len(self.hosts) - 1):
-            for stall_signal in (signal.SIGSTOP, signal.SIGCONT):
-                for host in self.hosts:
-                    host.guest.process.send_signal(stall_signal)
-                time.sleep(duration_s)
-            self.wait_for_state("live", *range(2 * len(self.hosts)))
+        """It precedes the history, whose checker takes a call on a stalled guest for blocked."""
+        for stall_signal in (signal.SIGSTOP, signal.SIGCONT):
+            for host in self.hosts:
+                host.guest.process.send_signal(stall_signal)
+            time.sleep(duration_s)
+        self.wait_for_state("live", *(host.node for host in self.hosts))
         check_condition(not any(self.requests_directory.iterdir()), "the stall ran the agent")
 
     def fail_host(self, victim: Host, survivors: list[Host], fault: signal.Signals) -> None:
@@ -213,10 +215,11 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
             reference, digest)
         stack.callback(scenario.print_logs)
         scenario.start_hosts()
-        for signal_name in ("KILL", "STOP"):
-            scenario.fail_pool_process(signal_name)
         if not options.short:
             scenario.stall_hosts(5 * options.renew_deadline_s)
+        scenario.start_recorders()
+        for signal_name in ("KILL", "STOP"):
+            scenario.fail_pool_process(signal_name)
         running, remaining = list(scenario.hosts), list(scenario.hosts)
         while remaining and len(running) > 1:
             # The serving host and another one fail alternately.
