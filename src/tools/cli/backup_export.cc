@@ -28,7 +28,8 @@ class RecordSpool {
     if (payload_.size() >= kBackupBlockBytes) {
       if (last_write_.valid() && last_write_.wait_for(kMaxBlockDelay) == std::future_status::ready)
         RACKPOOL_TRY(last_write_.get());
-      if ((queued_bytes_ += payload_.size()) > kMaxQueuedBytes) {
+      queued_bytes_ += payload_.size();
+      if (queued_bytes_ > kMaxQueuedBytes) {
         return make_error(ErrorCode::io_error,
                           concatenate("the file system of ", directory_,
                                       " is too slow for the values that atomic publishes change"));
