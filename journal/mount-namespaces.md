@@ -21,9 +21,14 @@ unmounts that follow never wait for a server that cannot come.
 ## `rackpool run`
 
 A copy of the host's table made in advance would lack a volume or a runc that was mounted later, and would
-keep unmounted file systems busy. So each run copies a namespace of four mounts, and attaches clones of
+keep unmounted file systems busy. So each run copies a namespace of one tmpfs, and attaches clones of
 what it needs: the caller's mounts along the paths of runc, its libraries, the bundle and the volumes, and
 its own layers. For 17 layers that takes 1.5 to 2 ms.
+
+The first version also had `/dev`, `/proc` and `/sys` in that namespace. runc's `pivot_root` detaches only
+the clone of the host's root, so they stayed in the container's namespace, where no path reached them. That
+was enough to break the isolation: the kernel lets a user namespace mount `proc` or `sysfs` if its mount
+namespace has any unmasked mount of it, so a container could get one without runc's read-only paths.
 
 ## containerd
 

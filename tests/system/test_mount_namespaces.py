@@ -8,9 +8,12 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from container_fixtures import (  # noqa: F401
     compute_sha256, create_registry, generate_bytes, list_host_mounts, push_shell_image,
     receive_keeper_descriptors, requires_containers, run_shell, start_shell)
+from image_builder import list_program_entries
 from rack_driver import list_processes, wait_until
 from test_layer_mounts import mount_snapshot, unpack_image
 from test_mount import find_keeper
@@ -70,6 +73,15 @@ def test_start_uses_the_callers_mounts_and_adds_none_to_them(rack, registry, tmp
     output = subprocess.check_output(["unshare", "--mount", "bash", "-ec", script, "-", *command],
                                      cwd=tmp_path, text=True)
     assert output == "text\n" + Path("/etc/hosts").read_text()
+
+
+@pytest.mark.parametrize("file_system", ["proc", "sysfs"])
+def test_container_cannot_mount_an_unmasked_kernel_file_system(rack, registry, file_system):
+    """A user namespace may mount one if its mount namespace has an unmasked one, even hidden."""
+    image = push_shell_image(registry, list_program_entries("unshare", "mount"))
+    mount = "unshare --map-root-user --mount --net --pid --fork mount none /tmp -t"
+    script = f"{mount} tmpfs && echo mounted; {mount} {file_system} || echo refused"
+    assert run_shell(rack, image, script) == "mounted\nrefused\n"
 
 
 def test_first_mount_reads_no_mount_table_of_another_process(snapshots, registry, tmp_path):

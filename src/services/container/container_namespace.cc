@@ -3,7 +3,6 @@
 #include <sched.h>
 #include <sys/mount.h>
 
-#include <map>
 #include <set>
 
 #include "core/base/errors.h"
@@ -14,9 +13,6 @@ namespace rackpool::mount {
 namespace {
 
 namespace fs = std::filesystem;
-
-// By mount point, so that a parent precedes the mounts under it.
-using MountClones = std::map<fs::path, FileDescriptor>;
 
 std::vector<fs::path> split_search_path(const char* variable) {
   const char* const value = std::getenv(variable);
@@ -115,11 +111,7 @@ Status enter_container_namespace(const fs::path& containers_directory,
   if (::mount("rackpool", layers_directory.c_str(), "tmpfs", 0, "mode=700") != 0) {
     return make_system_error(concatenate("mount a tmpfs on ", layers_directory));
   }
-  for (const auto& [path, clone] : layer_clones) {
-    RACKPOOL_TRY(prepare_mount_point(path));
-    RACKPOOL_TRY(attach_mount(clone, path));
-  }
-  return {};
+  return attach_mounts(layer_clones);
 }
 
 }  // namespace rackpool::mount

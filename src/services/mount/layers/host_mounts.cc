@@ -7,7 +7,6 @@
 #include <algorithm>
 
 #include "core/base/errors.h"
-#include "services/mount/layers/layer_mounts.h"
 
 namespace rackpool::mount {
 namespace {
@@ -32,21 +31,17 @@ Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path
   std::map<std::string, dev_t> host_devices;
   for (const std::string& name : names)
     host_devices[name] = get_device(directory / subdirectory / name);
-  std::map<std::string, FileDescriptor> clones;
+  MountClones clones;
   RACKPOOL_TRY(run_in_namespace(layer_namespace, [&]() -> Status {
     for (const auto& [name, host_device] : host_devices) {
       const fs::path path = fs::path(subdirectory) / name;
       if (host_device != 0 && host_device == get_device(path)) continue;
       RACKPOOL_ASSIGN(clone, clone_mount(path));
-      clones[name] = std::move(clone);
+      clones[directory / path] = std::move(clone);
     }
     return {};
   }));
-  for (const auto& [name, clone] : clones) {
-    RACKPOOL_TRY(prepare_mount_point(directory / subdirectory / name));
-    RACKPOOL_TRY(attach_mount(clone, directory / subdirectory / name));
-  }
-  return {};
+  return attach_mounts(clones);
 }
 
 bool HostLayers::remove_expired_layer(const FileDescriptor& other_namespace) {

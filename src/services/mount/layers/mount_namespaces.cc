@@ -24,9 +24,10 @@ Status run_on_new_thread(const std::function<Status()>& function) try {
 }
 
 // Moves the calling thread to a copy of its mount namespace, and returns that.
-Result<FileDescriptor> enter_namespace_copy() {
+// `thread_directory` is its directory in /proc.
+Result<FileDescriptor> enter_namespace_copy(const FileDescriptor& thread_directory) {
   if (::unshare(CLONE_NEWNS) == 0) {
-    FileDescriptor copy(::open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC));
+    FileDescriptor copy(::openat(thread_directory.get(), "ns/mnt", O_RDONLY | O_CLOEXEC));
     if (copy) return copy;
   }
   return make_system_error("create a mount namespace (that needs root)");
@@ -34,17 +35,10 @@ Result<FileDescriptor> enter_namespace_copy() {
 
 // Replaces the calling thread's mounts with a new tmpfs, which it first mounts on `directory`.
 Status replace_root(const fs::path& directory) {
-  RACKPOOL_TRY(make_mounts_private("/"));
   if (::mount("rackpool", directory.c_str(), "tmpfs", 0, "mode=700") != 0 ||
       ::chdir(directory.c_str()) != 0 || ::mkdir(kLayersName, 0700) != 0 ||
       ::mkdir(kRootsName, 0700) != 0) {
     return make_system_error(concatenate("mount a tmpfs on ", directory));
-  }
-  for (const fs::path path : {"/dev", "/proc", "/sys"}) {
-    if (::mkdir(path.filename().c_str(), 0700) != 0 ||
-        ::mount(path.c_str(), path.filename().c_str(), nullptr, MS_BIND, nullptr) != 0) {
-      return make_system_error(concatenate("bind-mount ", path));
-    }
   }
   if (::syscall(SYS_pivot_root, ".", ".") == 0 && ::umount2(".", MNT_DETACH) == 0) return {};
   return make_system_error("replace the root of a mount namespace");
@@ -55,9 +49,18 @@ Status replace_root(const fs::path& directory) {
 Result<MountNamespaces> create_mount_namespaces(const fs::path& directory) {
   MountNamespaces namespaces;
   RACKPOOL_TRY(run_on_new_thread([&]() -> Status {
-    RACKPOOL_ASSIGN(empty, enter_namespace_copy());
+    const FileDescriptor thread_directory(::open("/proc/thread-self", O_PATH | O_CLOEXEC));
+    if (!thread_directory) return make_system_error("open /proc/thread-self");
+    RACKPOOL_ASSIGN(empty, enter_namespace_copy(thread_directory));
+    RACKPOOL_TRY(make_mounts_private("/"));
+    MountClones clones;
+    for (const char* path : {"/dev", "/proc", "/sys"}) {
+      RACKPOOL_ASSIGN(clone, clone_mount(path));
+      clones.emplace(path, std::move(clone));
+    }
     RACKPOOL_TRY(replace_root(directory));
-    RACKPOOL_ASSIGN(layers, enter_namespace_copy());
+    RACKPOOL_ASSIGN(layers, enter_namespace_copy(thread_directory));
+    RACKPOOL_TRY(attach_mounts(clones));
     namespaces = {std::move(layers), std::move(empty)};
     return {};
   }));
@@ -87,6 +90,16 @@ Status attach_mount(const FileDescriptor& clone, const fs::path& target) {
     return {};
   }
   return make_system_error(concatenate("attach a mount to ", target));
+}
+
+Status attach_mounts(const MountClones& clones) {
+  for (const auto& [path, clone] : clones) {
+    if (::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) {
+      return make_system_error(concatenate("create ", path));
+    }
+    RACKPOOL_TRY(attach_mount(clone, path));
+  }
+  return {};
 }
 
 Status make_mounts_private(const fs::path& path) {

@@ -4,19 +4,23 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 
 #include "core/base/file_descriptor.h"
 #include "rackpool/result.h"
 
 namespace rackpool::mount {
 
-// The root of both is one tmpfs, which has /dev, /proc, /sys, and the directories kLayersName and
+// The root of both is one tmpfs, which has the directories kLayersName and
 // kRootsName. Closing the last descriptor of `layers` unmounts the layers, which waits for their
 // pending reads. A process must therefore not hold the FUSE device while it does that.
 struct MountNamespaces {
-  // Has the mount of every layer and the overlay of every tree. It is never copied.
+  // Has /dev, /proc, /sys, the mount of every layer and the overlay of every tree. It is never
+  // copied.
   FileDescriptor layers;
-  // Has none of them. `rackpool run` builds its namespace from a copy of this one.
+  // Has none of them. `rackpool run` builds its namespace from a copy of this one, whose mounts
+  // stay under the container's root. Even a hidden /proc or /sys there would let the container
+  // mount a writable one in a user namespace.
   FileDescriptor empty;
 };
 
@@ -35,6 +39,10 @@ struct MountNamespaces {
                                                  bool is_recursive = false);
 // Mounts a result of `clone_mount` on `target`, in the calling thread's namespace.
 [[nodiscard]] Status attach_mount(const FileDescriptor& clone, const std::filesystem::path& target);
+// By mount point, so that a parent precedes the mounts under it.
+using MountClones = std::map<std::filesystem::path, FileDescriptor>;
+// Attaches each clone, and first creates its mount point unless that exists.
+[[nodiscard]] Status attach_mounts(const MountClones& clones);
 // Ends the propagation of mounts from and to `path` and the mounts under it.
 [[nodiscard]] Status make_mounts_private(const std::filesystem::path& path);
 
