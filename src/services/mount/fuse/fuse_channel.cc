@@ -39,7 +39,8 @@ Result<std::unique_ptr<FuseChannel>> FuseChannel::create(MountDescriptors descri
   channel->stop_event_ = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
   // libfuse takes "/dev/fd/N" as an existing connection, and closes N with the session.
   const int device = ::fcntl(descriptors.device.get(), F_DUPFD_CLOEXEC, kFirstInheritedDescriptor);
-  if (!channel->session_ || !channel->stop_event_ || ::fcntl(device, F_SETFL, O_NONBLOCK) != 0 ||
+  if (!channel->session_ || !channel->stop_event_ || device < 0 ||
+      ::fcntl(device, F_SETFL, O_NONBLOCK) != 0 ||
       ::fuse_session_mount(channel->session_.get(), concatenate("/dev/fd/", device).c_str()) != 0) {
     return make_system_error("create the FUSE session");
   }
