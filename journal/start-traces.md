@@ -93,3 +93,23 @@ files whose shared page changed because of a neighbour.
 - A 128 KiB `thread_local` buffer in the replay made the node fail with "cannot serve metrics": the
   HTTP server's threads have 100 KiB stacks, and the node links the same object file.
 - On a busy machine that returns free memory to its host, every setting looked the same.
+
+## Pods, scans and concurrent replays
+
+Three situations defeated the design above. After an init container, 3.5 of the main container's 33 MiB
+were replayed, because only a tree's first container was recorded. One container that read its whole
+image made later starts load 992 MB for 21 MB, because a trace took any large set of misses at once and
+shrank by 1/61 for each update. And all replays of a node shared one queue.
+
+| Change | Why |
+|---|---|
+| The first eight containers of a tree are recorded, each for 60 s | A pod has several. Nothing identifies a pod for `rackpool run`, so the rule is statistical |
+| A later container's misses are accepted only if a quarter of them repeat | The union of eight replicas' differing reads overlaps the previous union by about 16 MB, which by calculation settles at 1 GB of unused ranges |
+| Only a trace that no start has confirmed takes misses at once, and never half of the image | A scan is then a candidate, which the next start discards. An image that is always read whole needs two unrecorded starts |
+| Three samples in a row that are mostly unused discard the trace | This covers an unusual first start that is no scan |
+| The sample is withheld at the replay, and only by a start that will update the trace | Every start paid for it before, though one in a hundred reported. A range also keeps its position in the order now |
+| Each tree has its own queue and threads in the replaying process | One tenant's 1.6 GB delayed another's start |
+
+A mistake: the replay's threads now end with their queue, and the node recognised a replay's request by
+its thread. Requests that outlived their thread were fetched from the registry, which
+`test_replay_fetches_nothing_from_the_registry` caught. No program waits for such a request, so it fails.

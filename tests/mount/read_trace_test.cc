@@ -15,12 +15,31 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-// Returns the trace after a start that reads the blocks `read_blocks` of layer 0.
-ReadTrace run_start(const ReadTrace& trace, std::set<std::uint32_t> read_blocks) {
-  for (const BlockRange& range : trace.replayed_ranges) read_blocks.erase(range.first_block);
-  StartObservation start{.was_layer_cold = {true}, .time_s = trace.update_time_s + 10};
-  for (const std::uint32_t block : read_blocks) start.missed_ranges.push_back({0, block, 1});
-  return update_trace(trace, start);
+using Blocks = std::set<std::uint32_t>;
+
+constexpr std::uint32_t kImageBlockCount = 40'000;
+
+Blocks make_blocks(std::uint32_t first_block, std::uint32_t block_count) {
+  Blocks blocks;
+  while (blocks.size() < block_count) blocks.insert(first_block + blocks.size());
+  return blocks;
+}
+
+// Returns the trace after a start whose containers read `containers`, all in layer 0.
+ReadTrace run_start(const ReadTrace& trace, const std::vector<Blocks>& containers,
+                    std::uint32_t interval_s = 10) {
+  StartObservation start{.was_layer_cold = {true},
+                         .time_s = std::max(trace.update_time_s, 1000U) + interval_s,
+                         .image_block_count = kImageBlockCount};
+  Blocks cached_blocks;
+  for (const BlockRange& range : plan_replay(trace, start)) cached_blocks.insert(range.first_block);
+  for (const Blocks& blocks : containers) {
+    auto& missed_ranges = start.missed_ranges.emplace_back();
+    for (const std::uint32_t block : blocks) {
+      if (cached_blocks.insert(block).second) missed_ranges.push_back({0, block, 1});
+    }
+  }
+  return update_trace(trace, start).value_or(trace);
 }
 
 TEST(ReadTraceTest, KeepsTheCommonReadsAndForgetsTheOthers) {
@@ -28,10 +47,9 @@ TEST(ReadTraceTest, KeepsTheCommonReadsAndForgetsTheOthers) {
   ReadTrace trace;
   for (const std::uint32_t first_block : {0, 300}) {
     for (int start_index = 0; start_index < 300; ++start_index) {
-      std::set<std::uint32_t> blocks;
-      while (blocks.size() < 900) blocks.insert(first_block + blocks.size());
+      Blocks blocks = make_blocks(first_block, 900);
       while (blocks.size() < 1000) blocks.insert(2000 + random() % 15'000);
-      trace = run_start(trace, blocks);
+      trace = run_start(trace, {blocks});
       ASSERT_LT(count_blocks(trace.replayed_ranges), first_block + 1100);
     }
     const auto common_count = std::ranges::count_if(trace.replayed_ranges, [&](const auto& range) {
@@ -46,9 +64,74 @@ TEST(ReadTraceTest, StartOnACachedLayerRemovesNothing) {
   ReadTrace trace{.candidate_ranges = {{0, 5000, 1}}};
   for (std::uint32_t block = 0; block < 200; ++block)
     trace.replayed_ranges.push_back({0, block, 1});
-  const ReadTrace updated = update_trace(trace, {.was_layer_cold = {false}});
+  const ReadTrace updated =
+      update_trace(trace, {.was_layer_cold = {false}, .time_s = 1000}).value_or(ReadTrace{});
   EXPECT_EQ(updated.replayed_ranges, trace.replayed_ranges);
   EXPECT_EQ(updated.candidate_ranges, trace.candidate_ranges);
+}
+
+TEST(ReadTraceTest, OnlyAStartThatUpdatesTheTraceWithholdsRanges) {
+  const Blocks blocks = make_blocks(0, 610);
+  const ReadTrace trace = run_start(run_start({}, {blocks}), {blocks});
+  StartObservation start{.was_layer_cold = {true}, .time_s = trace.update_time_s + 1};
+  EXPECT_EQ(count_blocks(plan_replay(trace, start)), 610);
+  EXPECT_FALSE(update_trace(trace, start));
+  start.time_s += 10;
+  EXPECT_EQ(count_blocks(plan_replay(trace, start)), 600);
+  EXPECT_EQ(run_start(trace, {blocks}).replayed_ranges, trace.replayed_ranges);
+}
+
+TEST(ReadTraceTest, OneScanIsNeverReplayed) {
+  for (int scan_index = 0; scan_index < 4; ++scan_index) {
+    ReadTrace trace;
+    for (int index = 0; index < 8; ++index) {
+      const bool is_scan = index == scan_index || index == scan_index + 2;
+      trace = run_start(trace, {make_blocks(0, is_scan ? kImageBlockCount : 500)}, 1);
+      EXPECT_LE(count_blocks(trace.replayed_ranges), 500);
+    }
+    EXPECT_EQ(count_blocks(trace.replayed_ranges), 500);
+  }
+}
+
+TEST(ReadTraceTest, ScanIsReplayedIfEveryStartScans) {
+  const Blocks blocks = make_blocks(0, kImageBlockCount);
+  const ReadTrace trace = run_start(run_start({}, {blocks}), {blocks}, 1);
+  EXPECT_EQ(count_blocks(trace.replayed_ranges), kImageBlockCount);
+}
+
+TEST(ReadTraceTest, TraceOfAnUnusualFirstStartIsReplacedWithinFourStarts) {
+  ReadTrace trace = run_start({}, {make_blocks(0, 15'000)});
+  ASSERT_EQ(count_blocks(trace.replayed_ranges), 15'000);
+  for (int count = 0; count < 4; ++count) trace = run_start(trace, {make_blocks(0, 500)}, 1);
+  EXPECT_EQ(count_blocks(trace.replayed_ranges), 500);
+}
+
+TEST(ReadTraceTest, TwoStartsThatReadNothingRemoveOnlyTheirSamples) {
+  ReadTrace trace;
+  for (const std::uint32_t block_count : {6100, 6100, 0, 0, 6100, 0, 0}) {
+    trace = run_start(trace, {make_blocks(0, block_count)});
+    EXPECT_GE(count_blocks(trace.replayed_ranges), 5700);
+  }
+}
+
+TEST(ReadTraceTest, HoldsEveryContainerOfAPod) {
+  const std::vector pod{make_blocks(0, 300), make_blocks(1000, 2000), make_blocks(5000, 100)};
+  const ReadTrace trace = run_start({}, pod);
+  EXPECT_EQ(count_blocks(trace.replayed_ranges), 2300);
+  EXPECT_EQ(count_blocks(run_start(trace, pod).replayed_ranges), 2400);
+}
+
+TEST(ReadTraceTest, ReplicasOnOneNodeDoNotAddTheirDifferingReads) {
+  std::mt19937 random(1);
+  ReadTrace trace;
+  for (int start_index = 0; start_index < 100; ++start_index) {
+    std::vector replicas(8, make_blocks(0, 900));
+    for (Blocks& blocks : replicas) {
+      while (blocks.size() < 1000) blocks.insert(2000 + random() % 15'000);
+    }
+    trace = run_start(trace, replicas);
+    ASSERT_LT(count_blocks(trace.replayed_ranges), 1300);
+  }
 }
 
 class TraceEncodingTest : public ::testing::Test {
@@ -83,14 +166,15 @@ TEST_F(TraceEncodingTest, JoinsSequentialRangesWithinOneFile) {
 }
 
 TEST_F(TraceEncodingTest, NewTraceOmitsTheKernelsReadAheadUntilAStartMissesIt) {
-  StartObservation start{.missed_ranges = {{0, large_block_ + 100, 200}, {0, large_block_, 70}},
+  StartObservation start{.missed_ranges = {{{0, large_block_ + 100, 200}, {0, large_block_, 70}}},
                          .was_layer_cold = {false}};
-  start.speculative_ranges = find_speculative_ranges(start.missed_ranges, image_.tree);
-  const ReadTrace trace = update_trace({}, start);
+  start.speculative_ranges = find_speculative_ranges(start, image_.tree);
+  const ReadTrace trace = update_trace({}, start).value_or(ReadTrace{});
   EXPECT_THAT(trace.replayed_ranges,
               ElementsAre(BlockRange{0, large_block_ + 116, 152}, BlockRange{0, large_block_, 38}));
-  start.missed_ranges = {{0, large_block_ + 268, 48}};
-  EXPECT_EQ(update_trace(trace, start).replayed_ranges.back(),
+  start.missed_ranges = {{{0, large_block_ + 268, 48}}};
+  start.time_s = 1000;
+  EXPECT_EQ(update_trace(trace, start).value_or(trace).replayed_ranges.back(),
             (BlockRange{0, large_block_ + 268, 32}));
 }
 

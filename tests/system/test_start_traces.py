@@ -81,3 +81,22 @@ def test_replay_fetches_nothing_from_the_registry(make_rack, registry, image):
     wait_until(lambda: rack.get_metrics(2)["rackpool_node_page_misses_total"] >= FILE_BYTES >> 17)
     assert registry.count_blob_bytes() < SHELL_BYTES
     assert container.communicate(b"\n")[0].decode()[:64] == compute_sha256(FILES["used"])
+
+
+def test_trace_holds_the_container_after_an_init_container(rack, image):
+    run_shell(rack, image, "")
+    record_trace(rack, image)
+
+
+def test_removal_right_after_a_start_keeps_its_recording(rack, image):
+    run_shell(rack, image, "cat /used > /dev/null")
+    rack.run_command("remove", image)
+    wait_until(lambda: count_replayed_bytes(rack, image) >= FILE_BYTES)
+
+
+def test_scan_of_the_whole_image_is_not_replayed(rack, registry):
+    image = push_shell_image(registry, {**FILES, "large": bytes(100 << 20)})
+    run_shell(rack, image, "cat /used /unused /large > /dev/null", node=2)
+    wait_until(lambda: rack.get_metrics(2)["rackpool_mount_stored_traces_total"] > 0)
+    record_trace(rack, image)
+    assert count_replayed_bytes(rack, image) < FILE_BYTES + SHELL_BYTES

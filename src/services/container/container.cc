@@ -13,9 +13,11 @@
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/parallel.h"
 #include "core/base/waiting.h"
 #include "services/container/container_namespace.h"
 #include "services/mount/layers/layer_mounts.h"
+#include "services/mount/prefetch/path_lookup.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
@@ -147,13 +149,17 @@ void remove_abandoned_bundles(const fs::path& containers_directory) {
 
 // Forks a process that removes the bundle once this process has ended, for whatever reason. It
 // shares the bundle's lock. Without it, the next container or `remove_containers` does that.
-void start_background_process(const Bundle& bundle, pid_t runc_pid) {
+void start_background_process(const Bundle& bundle, const TreeLayout& tree, pid_t runc_pid) {
   const FileDescriptor owner = open_process(::getpid());
   const FileDescriptor runc = open_process(runc_pid);
   if (::fork() != 0) return;
   ::setsid();
   // The caller of `rackpool run` may wait for the end of any pipe that it passed in.
   close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor()});
+  std::jthread lookup_thread;
+  std::ignore = start_thread(lookup_thread, [&] {
+    std::ignore = catch_exceptions([&] { look_up_listed_paths(tree, kBundleRootName); });
+  });
   // Here, it cannot delay the forwarding of a signal.
   remove_abandoned_bundles(bundle.get_path().parent_path());
   while (!wait_until_readable(owner, std::chrono::hours(1))) {
@@ -168,7 +174,7 @@ Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
   RACKPOOL_TRY(write_runtime_spec(bundle, options));
   const sigset_t signals = block_signals();
   RACKPOOL_ASSIGN(pid, spawn_process(bundle.get_runc_command({"run"}), {}));
-  start_background_process(bundle, pid);
+  start_background_process(bundle, options.tree, pid);
   return wait_for_runc(pid, signals);
 }
 

@@ -156,7 +156,7 @@ void defer_read(FileSystem& file_system, const LayerRead& read) {
 void observe_miss(FileSystem& file_system, const LayerRead& read) {
   const std::uint32_t first_block = read.offset / kBlockBytes;
   const image::FileRecord* const file = read.layer->get_tree().find_file(first_block);
-  if (file == nullptr || file_system.prefetcher.has_thread(read.thread_id)) return;
+  if (file == nullptr || file_system.prefetcher.is_read_ahead(read.thread_id)) return;
   const LayerUser& any_user = read.layer->users.front();
   std::vector<BlockRange> ranges;
   if (first_block == file->first_block) ranges = choose_read_ahead(*read.layer, *file);
@@ -184,7 +184,7 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
   const MutableBytes buffer = read.get_buffer();
   if (any_user.tree->chain.read_cached({any_user.layer_index, read.offset, buffer})) {
     read.reply_with_data(buffer);
-  } else if (file_system.prefetcher.has_thread(thread_id)) {
+  } else if (file_system.prefetcher.is_read_ahead(thread_id)) {
     // A prediction fetches nothing. The kernel repeats the request if a program needs the page.
     ::fuse_reply_err(request, EIO);
   } else {

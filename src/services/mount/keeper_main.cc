@@ -9,7 +9,8 @@
 #include "services/mount/fuse/keeper.h"
 #include "services/mount/layers/id_mapping.h"
 #include "services/mount/layers/layer_mounts.h"
-#include "services/mount/prefetch/prefetcher.h"
+#include "services/mount/prefetch/path_lookup.h"
+#include "services/mount/prefetch/prefetch_process.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
@@ -52,6 +53,10 @@ Status run_mode(const std::vector<std::string>& arguments) {
     RACKPOOL_ASSIGN(namespaces, receive_namespaces(arguments[1]));
     RACKPOOL_TRY(enter_namespace(namespaces.layers));
     run_prefetcher("/");
+  }
+  if (arguments.size() == 4 && arguments[0] == kLookUpArgument) {
+    look_up_in_next_overlay({arguments[1], arguments[2]}, arguments[3]);
+    return {};
   }
   if (arguments.size() > 1) {
     return run_helper_mode(arguments[0], arguments[1], std::span(arguments).subspan(2));

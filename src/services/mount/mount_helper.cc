@@ -8,6 +8,7 @@
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "services/mount/fuse/keeper.h"
+#include "services/mount/prefetch/path_lookup.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
@@ -28,12 +29,19 @@ FileDescriptor MountHelper::start_unmount(std::vector<std::string> relative_path
   const auto pid = spawn_process(make_command(kUnmountArgument, std::move(relative_paths)),
                                  {.is_detached = true, .descriptors = {layer_namespace_.get()}});
   if (!pid) return {};
-  unmount_pids_.push_back(*pid);
+  pids_.push_back(*pid);
   return open_process(*pid);
 }
 
+void MountHelper::start_lookups(const TreeLayout& tree,
+                                const std::filesystem::path& work_directory) {
+  const auto pid = spawn_process(make_command(kLookUpArgument, {tree.name, work_directory}),
+                                 {.is_detached = true});
+  if (pid) pids_.push_back(*pid);
+}
+
 void MountHelper::reap_processes() {
-  std::erase_if(unmount_pids_, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
+  std::erase_if(pids_, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
 }
 
 std::vector<std::string> MountHelper::make_command(const char* mode,

@@ -21,7 +21,9 @@ class MountHelper {
   // of a layer waits for its pending reads. The result becomes readable at the end. After a
   // failure, the next server repeats the unmount.
   FileDescriptor start_unmount(std::vector<std::string> relative_paths);
-  // Reaps the unmounts that have ended.
+  // Runs look_up_in_next_overlay, and does not wait.
+  void start_lookups(const TreeLayout& tree, const std::filesystem::path& work_directory);
+  // Reaps the processes that have ended.
   void reap_processes();
 
  private:
@@ -30,7 +32,7 @@ class MountHelper {
 
   const MountOptions& options_;
   const FileDescriptor& layer_namespace_;
-  std::vector<pid_t> unmount_pids_;
+  std::vector<pid_t> pids_;
 };
 
 }  // namespace rackpool::mount

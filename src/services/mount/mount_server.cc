@@ -85,7 +85,7 @@ class MountServer::State {
     return TreeMounts{attachment.layout, attachment.lower_names, std::move(tree_lock)};
   }
 
-  void begin_start(const TreeKey& key) {
+  void begin_start(const TreeKey& key, const fs::path& work_directory) {
     const std::scoped_lock lock(mutex_);
     const auto entry = attachments_.find(key);
     if (entry == attachments_.end()) return;
@@ -95,6 +95,7 @@ class MountServer::State {
     if (auto was_layer_cold = std::exchange(attachment.was_layer_cold, std::nullopt)) {
       file_system_.tracer.begin_start(attachment.tree, std::move(*was_layer_cold));
     }
+    if (!work_directory.empty()) helper_.start_lookups(attachment.layout, work_directory);
   }
 
   Status release(const TreeKey& key, Owner owner) {
@@ -328,7 +329,7 @@ class MountServer::State {
       return {};
     }
     attachment.record.remove();
-    file_system_.tracer.cancel_recording(attachment.tree->number);
+    file_system_.tracer.end_recording(attachment.tree->number);
     std::vector<std::string> paths{fs::path(kRootsName) / attachment.layout.name,
                                    fs::path(kLayersName) / attachment.layout.get_marker_name()};
     for (const std::uint64_t number : file_system_.layers.remove_tree(*attachment.tree)) {
@@ -442,9 +443,9 @@ Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner) {
   return state_->attach(key, owner);
 }
 
-void MountServer::begin_start(const TreeKey& key) {
+void MountServer::begin_start(const TreeKey& key, const fs::path& work_directory) {
   // A start does not need its trace.
-  std::ignore = catch_exceptions([&] { state_->begin_start(key); });
+  std::ignore = catch_exceptions([&] { state_->begin_start(key, work_directory); });
 }
 
 Status MountServer::release(const TreeKey& key, Owner owner) { return state_->release(key, owner); }

@@ -81,7 +81,8 @@ class MountServer {
   //                  for a limited time (host_mounts.h)     MountOptions::idle_timeout
   [[nodiscard]] Result<TreeMounts> attach(const TreeKey& key, image::Owner owner);
   // Announces a container of an attached tree. The first one replays and records the tree's trace.
-  void begin_start(const TreeKey& key);
+  // `work_directory`, unless it is empty, is that of an overlay which containerd will mount.
+  void begin_start(const TreeKey& key, const std::filesystem::path& work_directory = {});
   // Ends the snapshotter's use of the tree or, for another owner, its idle timeout. Unmounts the
   // tree if nothing keeps it then. Uses are not counted.
   [[nodiscard]] Status release(const TreeKey& key, image::Owner owner);

@@ -169,7 +169,7 @@ RpcResult<api::MountList> SnapshotStore::create_snapshot(api::Kind kind,
     }
     RACKPOOL_TRY(store_record(std::move(record)));
   }
-  auto mounts = get_mounts(request.key());
+  auto mounts = get_mounts(request.key(), /*is_new=*/true);
   // If the removal fails too, containerd's garbage collection repeats it.
   if (!mounts) static_cast<void>(remove_snapshot(request.key()));
   return mounts;
@@ -289,7 +289,7 @@ RpcResult<void> SnapshotStore::remove_unused_data() {
   return to_rpc_result(result);
 }
 
-RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
+RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name, bool is_new) {
   std::unique_lock lock(mutex_);
   RACKPOOL_ASSIGN(record, find_record(name));
   const std::uint64_t id = record->id();
@@ -307,7 +307,9 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name) {
   if (chain) {
     const mount::TreeKey key{chain->tenant, chain->chain_id};
     RACKPOOL_ASSIGN(mounts, to_rpc_result(mount_server_.attach(key, image::Owner::snapshotter)));
-    if (kind == api::ACTIVE) mount_server_.begin_start(key);
+    if (kind == api::ACTIVE) {
+      mount_server_.begin_start(key, is_new ? directory_.get_work_path(id) : "");
+    }
     for (const std::string& lower_name : mounts.lower_names) {
       lower_paths.push_back(mounts.layout.get_layers_directory() / lower_name);
     }

@@ -55,7 +55,7 @@ class SnapshotStore {
   [[nodiscard]] RpcResult<void> remove_snapshot(const std::string& name);
   [[nodiscard]] RpcResult<void> remove_unused_data();
 
-  [[nodiscard]] RpcResult<api::MountList> get_mounts(const std::string& name);
+  [[nodiscard]] RpcResult<api::MountList> get_mounts(const std::string& name, bool is_new = false);
   [[nodiscard]] RpcResult<api::Info> get_info(const std::string& name);
   // A pool snapshot uses none of the node's disk.
   [[nodiscard]] RpcResult<api::DiskUsage> measure_usage(const std::string& name);

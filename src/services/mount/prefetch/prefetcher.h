@@ -1,8 +1,7 @@
 // Reading ranges of mounted trees into the kernel's cache before a container needs them.
 //
 // The server only chooses the ranges. A run of the keeper's program reads them, because the server
-// must never wait for its own mount. It opens each file by its path, which also caches the
-// directory entries that a container's overlay will look up in each layer.
+// must never wait for its own mount.
 #pragma once
 
 #include <atomic>
@@ -16,7 +15,7 @@ namespace rackpool::mount {
 
 // Blocks of one file, counted from its start.
 struct PrefetchRange {
-  // From the directory of the trees' roots.
+  // From the layers directory.
   std::string path;
   std::uint32_t first_block = 0;
   std::uint32_t block_count = 0;
@@ -29,10 +28,15 @@ class Prefetcher {
   Prefetcher(std::filesystem::path program, std::filesystem::path directory)
       : program_(std::move(program)), directory_(std::move(directory)) {}
 
+  // False once a layer is on a loop device. That hides who reads, so the server would fetch
+  // predicted pages from registries, and could record no start.
+  [[nodiscard]] bool is_available() const;
   // Has `ranges` read in parallel, roughly in their order. It never blocks on the mount.
   // Prefetching is optional, so a failure or a full queue only drops them.
-  void prefetch_ranges(std::span<const PrefetchRange> ranges);
-  [[nodiscard]] bool has_thread(pid_t thread_id) const;
+  void prefetch_ranges(std::uint64_t tree_number, std::span<const PrefetchRange> ranges);
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  // Whether no program waits for a request of `thread_id`: the thread prefetches, or has ended.
+  [[nodiscard]] bool is_read_ahead(pid_t thread_id) const;
 
  private:
   void send_batch(std::string_view batch);
@@ -45,9 +49,5 @@ class Prefetcher {
   // The process ends when this closes.
   FileDescriptor socket_;
 };
-
-// The main loop of the prefetching process, after the argument kPrefetchArgument.
-[[noreturn]] void run_prefetcher(const std::filesystem::path& directory);
-inline constexpr const char* kPrefetchArgument = "--prefetch";
 
 }  // namespace rackpool::mount

@@ -13,16 +13,25 @@ namespace {
 using image::FileRecord;
 using image::FileTree;
 
-// An update withholds one replayed range in this many. It is prime, so that updates at regular
-// intervals reach every range.
+// A sample is one in this many pieces of the replayed ranges. It is prime, so that updates at
+// regular intervals reach every piece.
 constexpr std::size_t kWithholdingPeriod = 61;
+constexpr std::uint32_t kMaxPieceBlockCount = 128;
+// After this many unused samples in a row, the next start records the trace again.
+constexpr std::uint32_t kMaxUnusedSampleCount = 3;
+// A trace that covers most of a start is updated at most this often, however many nodes start the
+// image, because each update leaves a dead page in the pool and slows its start.
+constexpr std::uint32_t kMinUpdateIntervalSeconds = 10;
+// A container that reads less than this is no scan, whatever the size of its image.
+constexpr std::uint64_t kMinScanBlockCount = (64 << 20) / image::erofs::kBlockBytes;
 // The kernel's read-ahead window. A page fault also reads half a window before its page, and a
 // sequential reader is a whole window behind its requests.
 constexpr std::uint32_t kWindowBlockCount = 32;
 
 // The replayed entries follow, and then the candidates.
 struct TraceHeader {
-  std::uint64_t update_time_s = 0;
+  std::uint32_t update_time_s = 0;
+  std::uint32_t unused_sample_count = 0;
   std::uint64_t replayed_count = 0;
 };
 
@@ -61,6 +70,85 @@ void append_blocks(const BlockSet& blocks, std::vector<BlockRange>& ranges) {
     ranges.push_back({static_cast<std::uint32_t>(interval.lower() >> 32),
                       static_cast<std::uint32_t>(interval.lower()),
                       static_cast<std::uint32_t>(interval.upper() - interval.lower())});
+  }
+}
+
+bool is_substantial(std::uint64_t part, std::uint64_t whole) { return 4 * part >= whole; }
+
+BlockSet collect_missed_blocks(const StartObservation& start) {
+  BlockSet blocks;
+  for (const auto& ranges : start.missed_ranges) blocks += to_set(ranges);
+  return blocks;
+}
+
+// The next start checks a trace that the previous one contradicted.
+bool is_update_due(const ReadTrace& trace, const StartObservation& start) {
+  return start.time_s - trace.update_time_s >= kMinUpdateIntervalSeconds ||
+         trace.unused_sample_count > 0 ||
+         2 * count_blocks(trace.candidate_ranges) >= count_blocks(trace.replayed_ranges);
+}
+
+BlockSet choose_withheld_blocks(const ReadTrace& trace, const StartObservation& start) {
+  BlockSet blocks;
+  if (!is_update_due(trace, start)) return blocks;
+  std::size_t piece_index = start.time_s;
+  for (const auto& [layer_index, first_block, block_count] : trace.replayed_ranges) {
+    for (std::uint32_t offset = 0; offset < block_count; offset += kMaxPieceBlockCount) {
+      if (piece_index++ % kWithholdingPeriod != 0 || !start.was_layer_cold[layer_index]) continue;
+      blocks += to_interval(
+          {layer_index, first_block + offset, std::min(block_count - offset, kMaxPieceBlockCount)});
+    }
+  }
+  return blocks;
+}
+
+std::vector<BlockRange> subtract_blocks(std::span<const BlockRange> ranges,
+                                        const BlockSet& blocks) {
+  std::vector<BlockRange> remainder;
+  for (const BlockRange& range : ranges) {
+    if (boost::icl::intersects(blocks, to_interval(range))) {
+      append_blocks(BlockSet(to_interval(range)) - intersect_blocks(blocks, range), remainder);
+    } else {
+      remainder.push_back(range);
+    }
+  }
+  return remainder;
+}
+
+// Adds each miss that `trace` does not replay to one of the two parts of `updated`.
+void add_misses(const ReadTrace& trace, const StartObservation& start, ReadTrace& updated) {
+  const BlockSet candidate_blocks = to_set(trace.candidate_ranges);
+  BlockSet known_blocks = to_set(trace.replayed_ranges);
+  for (const auto& missed_ranges : start.missed_ranges) {
+    const BlockSet missed_blocks = to_set(missed_ranges) - known_blocks;
+    const std::uint64_t missed_count = missed_blocks.size();
+    BlockSet accepted_blocks = missed_blocks & candidate_blocks;
+    // A replica of the first container misses only what is not common, and few of those blocks
+    // repeat. Another container of the pod repeats most of its misses.
+    if (&missed_ranges != &start.missed_ranges.front() &&
+        !is_substantial(accepted_blocks.size(), missed_count)) {
+      accepted_blocks.clear();
+    }
+    if (missed_count > count_blocks(updated.replayed_ranges)) {
+      // A new trace that lacks most of a container's reads takes them at once, except for a scan.
+      const bool is_scan =
+          missed_count >= kMinScanBlockCount && 2 * missed_count >= start.image_block_count;
+      if (trace.update_time_s == 0 && !is_scan) {
+        accepted_blocks = missed_blocks;
+        updated.update_time_s = 0;
+      }
+      accepted_blocks -= to_set(start.speculative_ranges);
+    }
+    for (const BlockRange& range : missed_ranges) {
+      const BlockSet blocks = BlockSet(to_interval(range)) - intersect_blocks(known_blocks, range);
+      const BlockSet accepted_part = intersect_blocks(accepted_blocks, range);
+      append_blocks(blocks & accepted_part, updated.replayed_ranges);
+      append_blocks(blocks - accepted_part, updated.candidate_ranges);
+      known_blocks += blocks;
+    }
+  }
+  for (const BlockRange& range : subtract_blocks(trace.candidate_ranges, known_blocks)) {
+    if (!start.was_layer_cold[range.layer_index]) updated.candidate_ranges.push_back(range);
   }
 }
 
@@ -123,10 +211,14 @@ std::uint64_t count_blocks(std::span<const BlockRange> ranges) {
   return count;
 }
 
-std::vector<BlockRange> find_speculative_ranges(std::span<const BlockRange> missed_ranges,
+std::vector<BlockRange> plan_replay(const ReadTrace& trace, const StartObservation& start) {
+  return subtract_blocks(trace.replayed_ranges, choose_withheld_blocks(trace, start));
+}
+
+std::vector<BlockRange> find_speculative_ranges(const StartObservation& start,
                                                 const FileTree& tree) {
   std::vector<BlockRange> runs;
-  append_blocks(to_set(missed_ranges), runs);
+  append_blocks(collect_missed_blocks(start), runs);
   std::vector<BlockRange> ranges;
   for (const BlockRange& run : runs) {
     if (run.block_count < 2 * kWindowBlockCount) continue;
@@ -144,35 +236,21 @@ std::vector<BlockRange> find_speculative_ranges(std::span<const BlockRange> miss
   return ranges;
 }
 
-ReadTrace update_trace(const ReadTrace& trace, const StartObservation& start) {
-  ReadTrace updated;
-  for (std::size_t index = start.time_s; const BlockRange& range : trace.replayed_ranges) {
-    const bool is_withheld =
-        index++ % kWithholdingPeriod == 0 && start.was_layer_cold[range.layer_index];
-    (is_withheld ? updated.candidate_ranges : updated.replayed_ranges).push_back(range);
+std::optional<ReadTrace> update_trace(const ReadTrace& trace, const StartObservation& start) {
+  const BlockSet missed_blocks = collect_missed_blocks(start);
+  if (!is_update_due(trace, start) &&
+      !is_substantial(missed_blocks.size(), count_blocks(trace.replayed_ranges))) {
+    return std::nullopt;
   }
-  BlockSet known_blocks = to_set(trace.replayed_ranges);
-  const BlockSet missed_blocks = to_set(start.missed_ranges) - known_blocks;
-  // A trace that lacks most of a start takes that at once.
-  const bool is_new = missed_blocks.size() > known_blocks.size();
-  updated.update_time_s = is_new ? 0 : start.time_s;
-  const BlockSet accepted_blocks =
-      is_new ? missed_blocks - to_set(start.speculative_ranges) : to_set(trace.candidate_ranges);
-  const auto take_unknown_blocks = [&](const BlockRange& range) {
-    BlockSet blocks = BlockSet(to_interval(range)) - intersect_blocks(known_blocks, range);
-    known_blocks += blocks;
-    return blocks;
-  };
-  for (const BlockRange& range : start.missed_ranges) {
-    const BlockSet blocks = take_unknown_blocks(range);
-    const BlockSet accepted_part = intersect_blocks(accepted_blocks, range);
-    append_blocks(blocks & accepted_part, updated.replayed_ranges);
-    append_blocks(blocks - accepted_part, updated.candidate_ranges);
+  const BlockSet withheld_blocks = choose_withheld_blocks(trace, start);
+  ReadTrace updated{
+      .replayed_ranges = subtract_blocks(trace.replayed_ranges, withheld_blocks - missed_blocks),
+      .update_time_s = start.time_s};
+  if (!is_substantial((withheld_blocks & missed_blocks).size(), withheld_blocks.size())) {
+    updated.unused_sample_count = trace.unused_sample_count + 1;
   }
-  for (const BlockRange& range : trace.candidate_ranges) {
-    if (start.was_layer_cold[range.layer_index]) continue;
-    append_blocks(take_unknown_blocks(range), updated.candidate_ranges);
-  }
+  if (updated.unused_sample_count >= kMaxUnusedSampleCount) return ReadTrace{};
+  add_misses(trace, start, updated);
   return updated;
 }
 
@@ -182,7 +260,8 @@ std::string encode_trace(const ReadTrace& trace, const FileTree& tree) {
   const auto append_records = [&](const auto& records) {
     bytes.append(reinterpret_cast<const char*>(records.data()), std::span(records).size_bytes());
   };
-  append_records(std::array{TraceHeader{trace.update_time_s, replayed_entries.size()}});
+  append_records(std::array{
+      TraceHeader{trace.update_time_s, trace.unused_sample_count, replayed_entries.size()}});
   append_records(replayed_entries);
   append_records(encode_ranges(trace.candidate_ranges, tree));
   return bytes;
@@ -224,7 +303,8 @@ ReadTrace decode_trace(std::string_view bytes, const FileTree& tree) {
   };
   const std::size_t replayed_count = std::min(header.replayed_count, entries.size());
   return {decode_ranges(std::span(entries).first(replayed_count)),
-          decode_ranges(std::span(entries).subspan(replayed_count)), header.update_time_s};
+          decode_ranges(std::span(entries).subspan(replayed_count)), header.update_time_s,
+          header.unused_sample_count};
 }
 
 }  // namespace rackpool::mount

@@ -1,10 +1,12 @@
 // What the starts of one tenant's image read, and how each start corrects that record.
 //
 // A start reveals only its misses: a range that was replayed causes no request, whether or not the
-// container reads it. So a range enters the replayed part when two starts in a row have missed it,
-// and each update withholds a few ranges, which return only if the next start misses them.
+// container reads it. So a range enters the replayed part when two starts in a row have missed it.
+// A start that will update the trace withholds a sample from its replay, and keeps only the part of
+// that sample which it then misses.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "services/image/format/file_tree.h"
@@ -30,27 +32,39 @@ struct ReadTrace {
   // Replayed once another start misses them.
   std::vector<BlockRange> candidate_ranges;
   // Seconds since 1970. Zero for a trace that no second start has corrected yet.
-  std::uint64_t update_time_s = 0;
+  std::uint32_t update_time_s = 0;
+  // How many starts in a row have read little of their withheld sample.
+  std::uint32_t unused_sample_count = 0;
 };
 
 [[nodiscard]] std::uint64_t count_blocks(std::span<const BlockRange> ranges);
 
-// What one start has revealed.
+// What the first containers of an image on one node have revealed.
 struct StartObservation {
-  std::vector<BlockRange> missed_ranges;
-  // The parts of `missed_ranges` that the container probably did not read.
+  // For each container, in the order of their first misses.
+  std::vector<std::vector<BlockRange>> missed_ranges;
+  // The parts of `missed_ranges` that the containers probably did not read.
   std::vector<BlockRange> speculative_ranges;
   // For each layer, whether the node's cache had none of it before the start. Only then does the
   // absence of a miss show that a range was not read.
   std::vector<bool> was_layer_cold;
-  std::uint64_t time_s = 0;
+  std::uint32_t time_s = 0;
+  // The size of the image's mounted layers.
+  std::uint64_t image_block_count = 0;
 };
 
-// Returns the ends of the long runs of `missed_ranges`, which the kernel adds to what is read.
-[[nodiscard]] std::vector<BlockRange> find_speculative_ranges(
-    std::span<const BlockRange> missed_ranges, const image::FileTree& tree);
+// Returns the ranges to replay. It depends only on `was_layer_cold` and `time_s` of `start`.
+[[nodiscard]] std::vector<BlockRange> plan_replay(const ReadTrace& trace,
+                                                  const StartObservation& start);
 
-[[nodiscard]] ReadTrace update_trace(const ReadTrace& trace, const StartObservation& start);
+// Returns the ends of the long runs of `start.missed_ranges`, which the kernel adds to what is
+// read.
+[[nodiscard]] std::vector<BlockRange> find_speculative_ranges(const StartObservation& start,
+                                                              const image::FileTree& tree);
+
+// Returns nullopt if `trace` is recent and covers most of the start.
+[[nodiscard]] std::optional<ReadTrace> update_trace(const ReadTrace& trace,
+                                                    const StartObservation& start);
 
 // The encoding names each file by a hash of its path and one of its contents, so that it also
 // applies to other versions of the image.

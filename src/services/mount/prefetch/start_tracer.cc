@@ -1,7 +1,8 @@
 #include "services/mount/prefetch/start_tracer.h"
 
-#include "core/base/waiting.h"
+#include "core/base/parallel.h"
 #include "services/image/format/erofs_format.h"
+#include "services/mount/prefetch/path_lookup.h"
 
 namespace rackpool::mount {
 namespace {
@@ -9,17 +10,29 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kRecordingDuration = 60s;
-constexpr Duration kPollInterval = 25ms;
+// A pod's main container can start long after its init containers.
+constexpr Duration kTreeRecordingDuration = 10min;
+constexpr Duration kContainerRecordingDuration = 60s;
+constexpr std::size_t kMaxContainerCount = 8;
 constexpr Duration kFirstQuietDuration = 25ms;
+constexpr Duration kMaxQuietDuration = 2s;
 // A container that never pauses has its misses stored after this many quiet durations.
 constexpr int kMaxQuietDurationCount = 100;
-// A trace that covers most of a start is updated at most this often, however many nodes start the
-// image, because each update leaves a dead page in the pool.
-constexpr std::uint64_t kMinUpdateIntervalSeconds = 10;
-constexpr std::uint64_t kReplayedBlocksPerMiss = 4;
 // Bounds the memory of a recording.
 constexpr std::size_t kMaxMissCount = 4 * kMaxTraceRangeCount;
+
+void store_paths(const Prefetcher& prefetcher, const Tree& tree, const ReadTrace& trace) {
+  std::vector<std::string> paths;
+  const image::FileRecord* previous_file = nullptr;
+  for (const BlockRange& range : trace.replayed_ranges) {
+    const image::LayerTree& layer = tree.chain.get_tree().layers[range.layer_index];
+    const image::FileRecord* const file = layer.find_file(range.first_block);
+    if (file != nullptr && std::exchange(previous_file, file) != file)
+      paths.push_back(layer.get_path(*file));
+  }
+  // Without the list, a container only starts more slowly.
+  std::ignore = write_path_list({prefetcher.get_directory(), std::to_string(tree.number)}, paths);
+}
 
 }  // namespace
 
@@ -28,32 +41,38 @@ void prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const B
   for (const auto& [layer_index, first_block, block_count] : ranges) {
     const image::LayerTree& layer = tree.chain.get_tree().layers[layer_index];
     if (const image::FileRecord* file = layer.find_file(first_block)) {
-      file_ranges.push_back({std::to_string(tree.number) + layer.get_path(*file),
-                             first_block - file->first_block, block_count});
+      file_ranges.push_back(
+          {std::to_string(tree.layer_numbers[layer_index]) + layer.get_path(*file),
+           first_block - file->first_block, block_count});
     }
   }
-  prefetcher.prefetch_ranges(file_ranges);
+  prefetcher.prefetch_ranges(tree.number, file_ranges);
 }
 
 void StartTracer::begin_start(std::shared_ptr<const Tree> tree, std::vector<bool> was_layer_cold) {
+  if (!prefetcher_.is_available()) return;
   const std::scoped_lock lock(mutex_);
-  recordings_[tree->number] = {.tree = tree,
-                               .start = {.was_layer_cold = std::move(was_layer_cold),
-                                         .time_s = static_cast<std::uint64_t>(::time(nullptr))},
-                               .end_time = Clock::now() + kRecordingDuration,
-                               .quiet_duration = kFirstQuietDuration};
+  // A start at the thread limit proceeds without a trace.
+  if (!store_thread_.joinable() &&
+      !start_thread(store_thread_, std::bind_front(&StartTracer::store_traces, this))) {
+    return;
+  }
+  Recording& recording =
+      recordings_[tree->number] = {.tree = tree,
+                                   .start = {.was_layer_cold = std::move(was_layer_cold),
+                                             .time_s = static_cast<std::uint32_t>(::time(nullptr))},
+                                   .end_time = Clock::now() + kTreeRecordingDuration};
+  schedule_store(recording, Clock::now() + kContainerRecordingDuration);
   is_recording_ = true;
   replay_workers_.submit_task([this, tree = std::move(tree)] { replay_trace(*tree); });
-  if (!store_thread_.joinable()) {
-    store_thread_ = std::jthread(std::bind_front(&StartTracer::store_traces, this));
-  }
-  recording_added_.notify_one();
 }
 
-void StartTracer::cancel_recording(std::uint64_t tree_number) {
+void StartTracer::end_recording(std::uint64_t tree_number) {
   const std::scoped_lock lock(mutex_);
-  recordings_.erase(tree_number);
-  is_recording_ = !recordings_.empty();
+  if (const auto entry = recordings_.find(tree_number); entry != recordings_.end()) {
+    entry->second.end_time = Clock::now();
+    schedule_store(entry->second, entry->second.end_time);
+  }
 }
 
 void StartTracer::record_misses(const ContainerRoot& root, std::span<const BlockRange> ranges) {
@@ -61,39 +80,65 @@ void StartTracer::record_misses(const ContainerRoot& root, std::span<const Block
   const auto entry = recordings_.find(root.tree_number);
   if (entry == recordings_.end()) return;
   Recording& recording = entry->second;
-  std::vector<BlockRange>& missed_ranges = recording.start.missed_ranges;
-  // A later container misses only what the first did not read, which is no part of every start.
-  if (!recording.container_hash) recording.container_hash = root.container_hash;
-  if (recording.container_hash != root.container_hash || missed_ranges.size() > kMaxMissCount) {
-    return;
+  auto& containers = recording.containers;
+  const TimePoint now = Clock::now();
+  const std::size_t index =
+      std::ranges::find(containers, root.container_hash, &RecordedContainer::hash) -
+      containers.begin();
+  if (index == kMaxContainerCount || recording.miss_count > kMaxMissCount) return;
+  if (index == containers.size()) {
+    recording.start.missed_ranges.resize(index + 1);
+    containers.push_back({root.container_hash, now + kContainerRecordingDuration});
+    recording.quiet_duration = kFirstQuietDuration;
   }
-  missed_ranges.insert(missed_ranges.end(), ranges.begin(), ranges.end());
-  recording.last_miss_time = Clock::now();
-  if (!recording.store_deadline) {
-    recording.store_deadline = Clock::now() + kMaxQuietDurationCount * recording.quiet_duration;
-  }
+  if (now > containers[index].end_time) return;
+  std::ranges::copy(ranges, std::back_inserter(recording.start.missed_ranges[index]));
+  recording.miss_count += ranges.size();
+  const TimePoint deadline =
+      recording.store_deadline.value_or(now + kMaxQuietDurationCount * recording.quiet_duration);
+  recording.store_deadline = deadline;
+  schedule_store(recording, std::min(deadline, now + recording.quiet_duration));
 }
 
 void StartTracer::replay_trace(const Tree& tree) {
   const image::StoredTrace stored = tree.chain.load_trace();
-  ReadTrace trace = decode_trace(stored.bytes, tree.chain.get_tree());
-  if (stored.is_inherited) trace.update_time_s = 0;
-  prefetch_blocks(prefetcher_, tree, trace.replayed_ranges);
-  replayed_bytes_ += count_blocks(trace.replayed_ranges) * image::erofs::kBlockBytes;
-  const std::scoped_lock lock(mutex_);
-  if (const auto entry = recordings_.find(tree.number); entry != recordings_.end()) {
-    entry->second.trace = std::make_shared<const ReadTrace>(std::move(trace));
-  }
+  const auto trace = std::make_shared<ReadTrace>(decode_trace(stored.bytes, tree.chain.get_tree()));
+  if (stored.is_inherited) trace->update_time_s = 0;
+  std::unique_lock lock(mutex_);
+  const auto entry = recordings_.find(tree.number);
+  if (entry == recordings_.end()) return;
+  entry->second.trace = trace;
+  const StartObservation start = entry->second.start;
+  if (entry->second.store_deadline)
+    schedule_store(entry->second, Clock::now() + kFirstQuietDuration);
+  lock.unlock();
+  const std::vector<BlockRange> ranges = plan_replay(*trace, start);
+  prefetch_blocks(prefetcher_, tree, ranges);
+  store_paths(prefetcher_, tree, *trace);
+  replayed_bytes_ += count_blocks(ranges) * image::erofs::kBlockBytes;
+}
+
+void StartTracer::schedule_store(Recording& recording, TimePoint time) {
+  recording.store_time = std::min(time, recording.end_time);
+  if (recording.store_time >= next_store_time_) return;
+  next_store_time_ = recording.store_time;
+  store_time_changed_.notify_one();
 }
 
 void StartTracer::store_traces(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
-    sleep_unless_stopped(kPollInterval, stop_token);
     std::unique_lock lock(mutex_);
-    recording_added_.wait(lock, stop_token, [&] { return !recordings_.empty(); });
-    std::vector<Recording> recordings = take_due_recordings();
-    lock.unlock();
-    for (Recording& recording : recordings) store_trace(recording);
+    const TimePoint wake_time = next_store_time_;
+    if (store_time_changed_.wait_until(lock, stop_token, wake_time,
+                                       [&] { return next_store_time_ != wake_time; })) {
+      continue;
+    }
+    // After a failure, the next first start records the same misses again.
+    std::ignore = catch_exceptions([&] {
+      std::vector<Recording> recordings = take_due_recordings();
+      lock.unlock();
+      for (Recording& recording : recordings) store_trace(recording);
+    });
   }
 }
 
@@ -101,33 +146,38 @@ std::vector<StartTracer::Recording> StartTracer::take_due_recordings() {
   std::vector<Recording> due_recordings;
   const TimePoint now = Clock::now();
   for (auto& [number, recording] : recordings_) {
-    if (recording.trace && recording.store_deadline &&
-        now >= std::min({*recording.store_deadline, recording.end_time,
-                         recording.last_miss_time + recording.quiet_duration})) {
-      due_recordings.push_back(recording);
-      recording.store_deadline.reset();
-      recording.quiet_duration *= 2;
-    }
+    if (now < recording.store_time) continue;
+    recording.store_time = recording.end_time;
+    // A start without any miss is stored once, because it has read nothing of its sample.
+    if (!recording.trace) continue;
+    const bool has_sample = !recording.was_stored && !recording.trace->replayed_ranges.empty();
+    if (!has_sample && !recording.store_deadline) continue;
+    due_recordings.push_back(recording);
+    recording.was_stored = true;
+    recording.store_deadline.reset();
+    recording.quiet_duration = std::min(2 * recording.quiet_duration, kMaxQuietDuration);
   }
   std::erase_if(recordings_, [&](const auto& entry) { return now >= entry.second.end_time; });
   is_recording_ = !recordings_.empty();
+  next_store_time_ = TimePoint::max();
+  for (const auto& [number, recording] : recordings_) {
+    next_store_time_ = std::min(next_store_time_, recording.store_time);
+  }
   return due_recordings;
 }
 
 void StartTracer::store_trace(Recording& recording) {
-  const ReadTrace& trace = *recording.trace;
-  if (recording.start.time_s - trace.update_time_s < kMinUpdateIntervalSeconds &&
-      count_blocks(recording.start.missed_ranges) * kReplayedBlocksPerMiss <
-          count_blocks(trace.replayed_ranges)) {
-    return;
-  }
   const image::Chain& chain = recording.tree->chain;
-  recording.start.speculative_ranges =
-      find_speculative_ranges(recording.start.missed_ranges, chain.get_tree());
-  // After a failure, the next first start records the same misses again.
-  if (chain.store_trace(encode_trace(update_trace(trace, recording.start), chain.get_tree()))) {
-    ++stored_trace_count_;
+  const image::FileTree& files = chain.get_tree();
+  StartObservation& start = recording.start;
+  start.speculative_ranges = find_speculative_ranges(start, files);
+  for (const std::uint32_t index : files.list_mounted_layers()) {
+    start.image_block_count += image::erofs::count_blocks(files.layers[index].get_image_bytes());
   }
+  const std::optional<ReadTrace> updated = update_trace(*recording.trace, start);
+  if (!updated) return;
+  store_paths(prefetcher_, *recording.tree, *updated);
+  if (chain.store_trace(encode_trace(*updated, files))) ++stored_trace_count_;
 }
 
 }  // namespace rackpool::mount

@@ -1,5 +1,5 @@
-// Replaying an image's trace when its first container starts on this node, and recording what that
-// container still misses (journal/start-traces.md).
+// Replaying an image's trace when its first container starts on this node, and recording what the
+// first containers still miss (journal/start-traces.md).
 #pragma once
 
 #include <condition_variable>
@@ -25,11 +25,12 @@ class StartTracer {
 
   // Call it once `tree` is mounted. See StartObservation for `was_layer_cold`.
   void begin_start(std::shared_ptr<const Tree> tree, std::vector<bool> was_layer_cold);
-  // Ends the recording of the tree, if there is one, without storing it.
-  void cancel_recording(std::uint64_t tree_number);
+  // Ends the recording of the tree, if there is one. Its misses are still stored.
+  void end_recording(std::uint64_t tree_number);
 
   [[nodiscard]] bool is_recording() const { return is_recording_; }
-  // Records `ranges` if `root` is that of the first container of a tree that is being recorded.
+  // Records `ranges` if `root` is that of one of the first containers of a tree that is being
+  // recorded.
   void record_misses(const ContainerRoot& root, std::span<const BlockRange> ranges);
 
   // Totals since the tracer was created.
@@ -37,21 +38,32 @@ class StartTracer {
   [[nodiscard]] std::uint64_t get_stored_trace_count() const { return stored_trace_count_; }
 
  private:
+  struct RecordedContainer {
+    std::size_t hash = 0;
+    TimePoint end_time;
+  };
+
   struct Recording {
     std::shared_ptr<const Tree> tree;
     // What was replayed. Null until it has been loaded.
     std::shared_ptr<const ReadTrace> trace;
     StartObservation start;
-    std::optional<std::size_t> container_hash;
+    // For each element of `start.missed_ranges`.
+    std::vector<RecordedContainer> containers;
+    std::size_t miss_count = 0;
     TimePoint end_time;
-    TimePoint last_miss_time;
+    // When the next store is due. Each miss postpones it, up to `store_deadline`.
+    TimePoint store_time;
     // Set while there are misses that have not been stored.
     std::optional<TimePoint> store_deadline;
+    bool was_stored = false;
     // How long the container must miss nothing before a store. It doubles with each store.
     Duration quiet_duration{};
   };
 
   void replay_trace(const Tree& tree);
+  // The caller holds `mutex_`.
+  void schedule_store(Recording& recording, TimePoint time);
   void store_traces(const std::stop_token& stop_token);
   // Removes the recordings that have ended, and returns copies of those to store now. The caller
   // holds `mutex_`.
@@ -65,7 +77,9 @@ class StartTracer {
   std::atomic<bool> is_recording_ = false;
 
   std::mutex mutex_;
-  std::condition_variable_any recording_added_;
+  std::condition_variable_any store_time_changed_;
+  // No recording has an earlier `store_time`.
+  TimePoint next_store_time_ = TimePoint::max();
   // By tree number.
   std::map<std::uint64_t, Recording> recordings_;
   image::WorkerPool replay_workers_{2};
