@@ -22,9 +22,12 @@ from harness import Harness, Report  # noqa: E402
 from loopback_registry import start_registry  # noqa: E402
 from runners import run_command  # noqa: E402
 from sustained_load import measure_sustained_load  # noqa: E402
+from unusual_starts import measure_unusual_starts  # noqa: E402
 
 SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "load": lambda harness: measure_sustained_load(harness, "default cache"),
+    "load_native":
+        lambda harness: measure_sustained_load(harness, "native back end", "--transport=native"),
     "load_large_cache":
         lambda harness: measure_sustained_load(harness, "256 MiB cache", "--cache-size=256MiB"),
     "first": idle_rack.measure_first_starts,
@@ -36,6 +39,7 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "programs": idle_rack.measure_programs,
     "containerd": measure_containerd_starts,
     "crowded": measure_crowded_starts,
+    "unusual": measure_unusual_starts,
     "cold": idle_rack.measure_cold_starts,
     "load_tcp": lambda harness: measure_sustained_load(harness, "over TCP", "--transport=tcp"),
 }

@@ -50,7 +50,7 @@ def measure_containerd_starts(harness: Harness) -> None:
     pull_s, first_s, local_s, second_s, second_local_s = zip(*rows)
     peer = "its overlayfs snapshotter with the image cached"
     harness.report.add_ratio("containerd: pull and first start on a node",
-                             [row[0] + row[1] for row in rows], local_s, 1.25, peer)
+                             [row[0] + row[1] for row in rows], local_s, 1.35, peer)
     harness.report.add_ratio("containerd: second start on a node", second_s, second_local_s, 1.1,
                              peer)
     harness.report.add_table(

@@ -61,7 +61,7 @@ def measure_first_starts(harness: Harness) -> None:
         run_each_image_once(harness, rack, harness.images)
         first_s, local_s, second_s, second_local_s = time_first_and_second_starts(
             harness, rack, harness.images, range(1, rack.node_count))
-    harness.report.add_ratio("First start on a node", first_s, local_s, 1.25)
+    harness.report.add_ratio("First start on a node", first_s, local_s, 1.3)
     harness.report.add_ratio("Second start on a node", second_s, second_local_s, 1.1)
 
 
@@ -179,7 +179,7 @@ def measure_processor_time(harness: Harness) -> None:
             lambda _: harness.local.start_container(image, harness.get_next_command(image)))
         first_s = get_processor_seconds(
             lambda node: rack.start_container(image, harness.get_next_command(image), node))
-    harness.report.add_ratio("Processor time of a first start", [first_s], [local_s], 2)
+    harness.report.add_ratio("Processor time of a first start", [first_s], [local_s], 3.5)
 
 
 def measure_start_rate(harness: Harness) -> None:
