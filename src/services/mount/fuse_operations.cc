@@ -25,7 +25,7 @@ FileSystem& get_file_system(fuse_req_t request) {
 // Replies with `error_number` and returns null if the layer is not served.
 std::shared_ptr<const ServedLayer> find_layer(fuse_req_t request, std::uint64_t number,
                                               int error_number) {
-  auto layer = get_file_system(request).layers.find_layer(number & ~(1ULL << 62));
+  auto layer = get_file_system(request).layers.find_layer(number);
   if (!layer) ::fuse_reply_err(request, error_number);
   return layer;
 }
@@ -39,8 +39,8 @@ struct stat build_attributes(fuse_ino_t inode_number, mode_t mode, std::uint64_t
   return status;
 }
 
-struct stat build_attributes(const ServedLayer& layer, std::uint64_t number) {
-  auto s = build_attributes(number, S_IFREG | S_IRUSR, layer.get_tree().get_image_bytes()); s.st_blocks = layer.get_tree().get_metadata().size() / 512; return s;
+struct stat build_attributes(const ServedLayer& layer) {
+  return build_attributes(layer.number, S_IFREG | S_IRUSR, layer.get_tree().get_image_bytes());
 }
 
 void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
@@ -58,9 +58,8 @@ void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
 void handle_lookup(fuse_req_t request, fuse_ino_t /*parent_number*/, const char* name) {
   const auto layer = find_layer(request, parse_integer<std::uint64_t>(name).value_or(0), ENOENT);
   if (!layer) return;
-  const auto number = std::stoull(name);
-  const fuse_entry_param entry{.ino = number,
-                               .attr = build_attributes(*layer, number),
+  const fuse_entry_param entry{.ino = layer->number,
+                               .attr = build_attributes(*layer),
                                .attr_timeout = kCacheTimeoutSeconds,
                                .entry_timeout = kCacheTimeoutSeconds};
   ::fuse_reply_entry(request, &entry);
@@ -71,7 +70,7 @@ void handle_getattr(fuse_req_t request, fuse_ino_t inode_number, fuse_file_info*
   if (inode_number != FUSE_ROOT_ID) {
     const auto layer = find_layer(request, inode_number, ESTALE);
     if (!layer) return;
-    status = build_attributes(*layer, inode_number);
+    status = build_attributes(*layer);
   }
   ::fuse_reply_attr(request, &status, kCacheTimeoutSeconds);
 }
@@ -176,16 +175,14 @@ void observe_miss(FileSystem& file_system, const LayerRead& read) {
 void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, off_t offset,
                  fuse_file_info* /*file*/) {
   const pid_t thread_id = ::fuse_req_ctx(request)->pid;
-  LayerRead read{request, find_layer(request, inode_number, ESTALE),
+  const LayerRead read{request, find_layer(request, inode_number, ESTALE),
                        static_cast<std::uint64_t>(offset), size, thread_id};
   if (!read.layer) return;
   FileSystem& file_system = get_file_system(request);
-  if (static FILE* log = getenv("K_TRACE") ? fopen(concatenate("/tmp/reads.", getpid()).c_str(), "w") : nullptr; log) { auto* f = read.layer->get_tree().find_file(offset / kBlockBytes); fprintf(log, "%ld %d %d %lu %ld %zu %ld %ld\n", read.arrival_time.time_since_epoch().count() / 1000, file_system.prefetcher.has_thread(thread_id), f != nullptr, inode_number, offset / 4096, size / 4096, f ? offset / 4096 - f->first_block : 0L, f ? (f->size + 4095) / 4096 : 0UL); fflush(log); }
   if (size >= kLongReadBytes) file_system.channel->request_worker();
   const LayerUser& any_user = read.layer->users.front();
   const MutableBytes buffer = read.get_buffer();
   if (any_user.tree->chain.read_cached({any_user.layer_index, read.offset, buffer})) {
-    if ((inode_number >> 62) && offset == 0) { char* b = (char*)buffer.data(); b[1024 + 80] |= 8; b[1024 + 86] = 1; auto* w = (std::uint32_t*)(b + 64); w[0] = read.layer->get_tree().get_metadata().size() / 4096 - 1; w[1] = 1; }
     read.reply_with_data(buffer);
   } else if (file_system.prefetcher.is_read_ahead(thread_id)) {
     // A prediction fetches nothing. The kernel repeats the request if a program needs the page.

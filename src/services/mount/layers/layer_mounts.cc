@@ -11,8 +11,6 @@
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 
-#include <cstring>
-#define KNOB(n, d) ([] { static const int v = getenv(n) ? atoi(getenv(n)) : d; return v; }())
 namespace rackpool::mount {
 namespace {
 
@@ -44,33 +42,12 @@ Status mount_through_loop_device(const fs::path& image, const fs::path& target) 
   return make_system_error(concatenate("mount ", image, " through a loop device"));
 }
 
-bool mount_with_local_metadata(const std::string& name, const fs::path& target) {
-  static const FileDescriptor ramfs = [] {
-    const FileDescriptor context(::fsopen("ramfs", 0));
-    ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
-    return FileDescriptor(::fsmount(context.get(), 0, 0));
-  }();
-  const std::string data = concatenate(kImagesName, '/', std::stoull(name) + (1ULL << 62));
-  const FileDescriptor image(::open((fs::path(kImagesName) / name).c_str(), O_RDONLY | O_DIRECT));
-  struct stat st{}; ::fstat(image.get(), &st); const std::size_t size = st.st_blocks * 512;
-  const FileDescriptor file(::openat(ramfs.get(), ".", O_TMPFILE | O_RDWR, 0600));
-  const auto buffer = std::make_unique_for_overwrite<char[]>(256 << 10);
-  char* b = buffer.get();
-  for (std::size_t offset = 4096; offset < size; offset += 256 << 10) {
-    const ssize_t part = std::min<std::size_t>(256 << 10, size - offset);
-    if (::pread(image.get(), b, part, offset) != part) return false;
-    if (::pwrite(file.get(), b, part, offset - 4096) != part) return false;
-  }
-  return ::mount(data.c_str(), target.c_str(), "erofs", kReadOnlyFlags, concatenate("directio,device=/proc/self/fd/", file.get()).c_str()) == 0;
-}
-
 // The working directory is MountOptions::directory of the host, and the root is the layer
 // namespace's.
 Status mount_layer(const std::string& name) {
   const fs::path image = fs::path(kImagesName) / name;
   const fs::path target = fs::path("/") / kLayersName / name;
   RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(target));
-  if (!is_mounted && KNOB("K_META", 0)) { if (mount_with_local_metadata(name, target)) return {}; return make_system_error("local metadata"); }
   // Without `directio`, the kernel would cache each byte for the image as well as for its file.
   if (is_mounted ||
       ::mount(image.c_str(), target.c_str(), "erofs", kReadOnlyFlags, "directio") == 0) {
