@@ -16,6 +16,7 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 sys.path += [str(SOURCE_DIRECTORY / "scripts"), str(SOURCE_DIRECTORY / "tests/system")]
 
 import idle_rack  # noqa: E402
+import waiting_starts  # noqa: E402
 from containerd_starts import measure_containerd_starts  # noqa: E402
 from crowded_node import measure_crowded_starts  # noqa: E402
 from harness import Harness, Report  # noqa: E402
@@ -40,6 +41,10 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "containerd": measure_containerd_starts,
     "crowded": measure_crowded_starts,
     "unusual": measure_unusual_starts,
+    "slow_loader": waiting_starts.measure_slow_loaders,
+    "slow_registry": waiting_starts.measure_slow_registry,
+    "outage": waiting_starts.measure_outages,
+    "cold_rack": waiting_starts.measure_cold_rack,
     "cold": idle_rack.measure_cold_starts,
     "load_tcp": lambda harness: measure_sustained_load(harness, "over TCP", "--transport=tcp"),
 }
