@@ -17,6 +17,10 @@ and the one-byte access check ignores both members: otherwise an image could ans
 an image chooses a URL, so it gets no credentials and no client certificate. Its policy is that of the registry, not
 of a mirror, since a mirror on loopback would permit plain HTTP to this machine's services.
 
+The catalog's index joined a digest and a repository without a separator, which was unambiguous for one digest length
+only. Half of a SHA-512 digest could move into the registry's name, and the lookup then read past a record's layers.
+Names of several parts use `make_name`, which includes each part's length.
+
 containerd has a new token cache for each pull, and so never shows a registry an old token. RackPool keeps tokens,
 and believed the Basic challenge that answered one. It now asks again without the token.
 
@@ -31,3 +35,4 @@ They have some wrong ACLs and capabilities. A flag in each record kept them in u
 | Use them only if the kernel has that very tree mounted, or if loading fails | Chosen: one file, and no pull can reach them |
 
 A tree that the previous release mounted from them keeps its files until it is unmounted, also for new containers.
+A tree's record alone does not show that it is mounted, since it survives a reboot: the keeper must exist too.

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "image/store_fixture.h"
+#include "services/image/catalog/catalog.h"
 #include "services/registry/base64.h"
 #include "services/registry/host_policy.h"
 
@@ -176,6 +177,51 @@ TEST_F(DescriptorTest, NegativeSizeIsTakenFromTheRegistry) {
     return true;
   }));
   EXPECT_EQ(get_store().list_images("a").value().at(0).compressed_bytes, layer_.blob.size());
+}
+
+TEST_F(DescriptorTest, StartRecordsTheUrlsOfItsOwnManifest) {
+  FileServer storage;
+  for (const std::string target : {"/expired", "/current"}) {
+    const auto reference = push_image("urls", [&](json& descriptor, const std::string& bytes) {
+      if (bytes == layer_.blob) descriptor["urls"] = json::array({storage.add_file(target, bytes)});
+      return bytes != layer_.blob;
+    });
+    ASSERT_THAT(get_store().pull({.tenant = "a", .reference = reference, .is_for_start = true}),
+                IsOk());
+    evict_all_pages();
+  }
+  storage.add_file("/expired", "");
+  EXPECT_THAT(verify_refetched_files(get_store().open_chain("a", layer_.diff_id).value(), layer_),
+              IsOk());
+}
+
+// A refetch is repeated only after an `io_error`.
+TEST_F(DescriptorTest, MissingUrlDoesNotHideAnOutageOfTheRegistry) {
+  MockServer failing_registry([](const MockRequest&) { return MockResponse{503}; });
+  registry::Descriptor blob{layer_.digest, layer_.blob.size()};
+  blob.urls = {"http://" + origin_.get_server().get_host() + "/absent"};
+  registry::Client client({.max_attempt_count = 1});
+  const Status status = client.stream_blob({failing_registry.get_host(), "app"}, {}, blob,
+                                           [](Bytes) { return Status{}; });
+  EXPECT_THAT(status, FailsWith(ErrorCode::io_error, "HTTP 503"));
+  EXPECT_THAT(status, FailsWith(ErrorCode::io_error, "HTTP 404"));
+}
+
+// The catalog opens no connection.
+TEST_F(DescriptorTest, Sha256DigestAndRegistryNameDoNotAliasASha512Digest) {
+  const auto make_record = [](std::string_view digest, std::string_view host_prefix) {
+    return ImageRecord{
+        .tenant = "a",
+        .reference = registry::Reference::parse(std::string(host_prefix) + "a.invalid/app").value(),
+        .layers = {{.blob = {ContentDigest::parse(digest).value()}}}};
+  };
+  Catalog catalog(directory_, client_);
+  const ImageRecord pulled = make_record(kSha512Example, "");
+  ASSERT_THAT(catalog.add_record(pulled), IsOk());
+  const std::string& hex = pulled.layers[0].blob.digest.to_hex();
+  const ImageRecord other = make_record("sha256:" + hex.substr(0, 64), hex.substr(64));
+  EXPECT_TRUE(catalog.find_pulled_layer(pulled, pulled.layers[0]));
+  EXPECT_FALSE(catalog.find_pulled_layer(other, other.layers[0]));
 }
 
 // These functions open no connection.

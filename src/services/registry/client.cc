@@ -69,7 +69,8 @@ struct Client::State {
     }
   }
 
-  // Reports the last endpoint's error, prefixed by `context` unless it came from the sink.
+  // Reports the errors of the registry and of `request.urls`, with the first code other than
+  // `not_found`, or else the last mirror's error. `context` precedes all but the sink's errors.
   Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
     RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry, request.urls));
     Error last_error{};
@@ -80,7 +81,13 @@ struct Client::State {
           fetch_with_retries(endpoint, request, has_retries ? options.max_attempt_count : 1);
       if (result) return {};
       if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
-      last_error = add_context(context, result.error().error);
+      const Error& error = result.error().error;
+      if (endpoint.descriptor_url) {
+        if (last_error.code == ErrorCode::not_found) last_error.code = error.code;
+        last_error.message += "; " + error.describe();
+      } else {
+        last_error = add_context(context, error);
+      }
     }
     return tl::unexpected(std::move(last_error));
   }

@@ -37,7 +37,8 @@ Digest hash_repository(const ImageRecord& record) {
 }
 
 Digest hash_blob(const ImageRecord& record, const ImageLayer& layer) {
-  return hash_text("blob " + layer.blob.digest.to_hex() + record.reference.repository.to_string());
+  return hash_text(
+      make_name("blob", {record.reference.repository.to_string(), layer.blob.digest.to_hex()}));
 }
 
 // Returns the digests under which the index holds the record.
@@ -243,10 +244,12 @@ RecordPointer Catalog::find_latest_of_registry(const ImageRecord& record) const 
 
 std::optional<ImageLayer> Catalog::find_pulled_layer(const ImageRecord& record,
                                                      const ImageLayer& layer) const {
-  const auto records = find_records(record.tenant, hash_blob(record, layer), 1);
-  if (records.empty()) return std::nullopt;
-  return *std::ranges::find(records[0]->layers, layer.blob.digest,
-                            [](const ImageLayer& other) { return other.blob.digest; });
+  for (const RecordPointer& pulled : find_records(record.tenant, hash_blob(record, layer), 1)) {
+    for (const ImageLayer& pulled_layer : pulled->layers) {
+      if (pulled_layer.blob.digest == layer.blob.digest) return pulled_layer;
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<RecordPointer> Catalog::list_records() const {

@@ -74,7 +74,8 @@ Result<ProvidedLayers> LayerProvider::provide_layers(const ProgressCallback& on_
   for (const ImageLayer& layer : record_.layers) {
     const auto& verified_layer = jobs_by_blob_.at(layer.blob.digest)->verified_layer;
     RACKPOOL_ASSERT(verified_layer && verified_layer->diff_id == layer.diff_id);
-    provided.layers.push_back(*verified_layer);
+    // The layer of an earlier pull has the `urls` of another manifest.
+    provided.layers.emplace_back(*verified_layer).blob = layer.blob;
   }
   compute_chain_ids(provided.layers);
   return provided;
