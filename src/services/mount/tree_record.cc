@@ -37,6 +37,7 @@ Status TreeRecord::write_key(const TreeKey& key) const {
 
 Result<TreeKey> TreeRecord::read_key() const {
   std::ifstream file(path_ / kKeyName);
+  if (!file) return make_system_error(concatenate("open ", path_ / kKeyName));
   std::uint32_t format_version = 0;
   std::string chain_id_text;
   std::size_t tenant_bytes = 0;
@@ -58,8 +59,10 @@ Status TreeRecord::write_layers(std::span<const LayerEntry> layers) const {
   return replace_file(path_ / kLayerListName, text, Durability::process_crash);
 }
 
-std::vector<LayerEntry> TreeRecord::read_layers() const {
+Result<std::vector<LayerEntry>> TreeRecord::read_layers() const {
   std::ifstream file(path_ / kLayerListName);
+  if (!file && errno != ENOENT)
+    return make_system_error(concatenate("open ", path_ / kLayerListName));
   std::vector<LayerEntry> layers;
   std::string rest_of_line;
   for (LayerEntry layer; std::getline(file >> layer.number >> layer.identity, rest_of_line);) {

@@ -39,7 +39,7 @@ class TreeRecord {
 
   // The top layer is first.
   [[nodiscard]] Status write_layers(std::span<const LayerEntry> layers) const;
-  [[nodiscard]] std::vector<LayerEntry> read_layers() const;
+  [[nodiscard]] Result<std::vector<LayerEntry>> read_layers() const;
 
   [[nodiscard]] Status set_has_snapshot(bool has_snapshot);
   [[nodiscard]] bool has_snapshot() const { return has_snapshot_; }

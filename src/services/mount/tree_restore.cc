@@ -7,17 +7,18 @@
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
+#include "services/mount/fuse/keeper.h"
 #include "services/mount/manifest_check.h"
 
 namespace rackpool::mount {
 namespace {
 
-Status restore_tree(image::Store& store, const std::filesystem::path& record_path,
+Status restore_tree(image::Store& store, const std::filesystem::path& record_path, bool has_keeper,
                     std::set<TreeKey>& restored_keys, RestoredTrees& restored) {
   RACKPOOL_ASSIGN(number, parse_integer<std::uint64_t>(record_path.filename().native()));
   const TreeRecord record(record_path);
-  const std::vector<LayerEntry> entries = record.read_layers();
   restored.end_number = std::max(restored.end_number, number + 1);
+  RACKPOOL_ASSIGN(entries, record.read_layers());
   for (const LayerEntry& entry : entries) {
     restored.end_number = std::max(restored.end_number, entry.number + 1);
   }
@@ -32,7 +33,8 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
     return std::ranges::equal(files.list_mounted_layers(), entries, {}, get_identity,
                               &LayerEntry::identity);
   };
-  RACKPOOL_ASSIGN(chain, open_checked_chain(store, key, is_mounted));
+  RACKPOOL_ASSIGN(chain,
+                  open_checked_chain(store, key, has_keeper ? is_mounted : image::TreePredicate()));
   Tree tree{number, key.tenant, std::move(chain)};
   const image::FileTree& files = tree.chain.get_tree();
   if (!is_mounted(files)) {
@@ -68,10 +70,22 @@ void discard_ambiguous_numbers(RestoredTrees& restored) {
 
 RestoredTrees restore_trees(image::Store& store,
                             const std::filesystem::directory_iterator& records) {
+  std::vector<std::filesystem::path> paths(records, {});
+  if (paths.empty()) return {};
+  // A chain that was attached again after a failed restore has two records. The later one is used.
+  std::ranges::sort(paths, std::greater(), [](const std::filesystem::path& path) {
+    return parse_integer<std::uint64_t>(path.filename().native()).value_or(0);
+  });
+  // Without a keeper, the kernel has lost every recorded mount.
+  const auto kept_mount = connect_to_keeper(paths[0].parent_path().parent_path());
+  const bool has_keeper = !kept_mount || kept_mount->has_value();
   RestoredTrees restored;
-  for (std::set<TreeKey> restored_keys; const std::filesystem::path& path : records) {
-    if (const Status status = restore_tree(store, path, restored_keys, restored); !status) {
-      spdlog::warn("dropping tree {}: {}", path.string(), status.error().describe());
+  for (std::set<TreeKey> restored_keys; const std::filesystem::path& path : paths) {
+    const Status status = restore_tree(store, path, has_keeper, restored_keys, restored);
+    if (status) continue;
+    spdlog::warn("cannot restore tree {}: {}", path.string(), status.error().describe());
+    if (has_error(status, ErrorCode::not_found) || has_error(status, ErrorCode::corrupt) ||
+        has_error(status, ErrorCode::invalid_argument)) {
       TreeRecord(path).remove();
     }
   }

@@ -14,7 +14,8 @@ struct RestoredTrees {
   std::uint64_t end_number = 0;
 };
 
-// Removes each record whose tree cannot be opened, or does not match its manifest.
+// Removes each record that is damaged, has no image, or does not match its manifest. After any
+// other error, the record stays for the next server.
 [[nodiscard]] RestoredTrees restore_trees(image::Store& store,
                                           const std::filesystem::directory_iterator& records);
 

@@ -1,0 +1,86 @@
+"""The trees that a node reopens at its start."""
+
+import ctypes
+import hashlib
+import os
+import signal
+
+import pytest
+
+from container_fixtures import create_registry, evict_pages, requires_containers  # noqa: F401
+from image_builder import build_image
+from rack_driver import wait_until
+from test_mount import find_keeper
+
+pytestmark = requires_containers
+
+
+def get_tree_table_path(rack, kind, image):
+    """`image` has one layer. The name follows make_name in pool_access.cc."""
+    text = "1 1 0 64 " + image.layers[0].diff_id.removeprefix("sha256:")
+    name = f"{kind}-{hashlib.sha256(text.encode()).hexdigest()}"
+    return rack.directory / "nodes/0/images/tables" / name
+
+
+def append_checksum(table):
+    compute_checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    compute_checksum.restype = ctypes.c_uint64
+    return table + compute_checksum(table, ctypes.c_size_t(len(table))).to_bytes(8, "little")
+
+
+def kill_node_and_keeper(rack):
+    rack.inject_fault("kill", 0)
+    os.kill(find_keeper(rack), signal.SIGKILL)
+    wait_until(lambda: not find_keeper(rack))
+
+
+def delete_tables(rack):
+    """Deletes them from the pool and from the disk of node 0, which has been killed."""
+    wait_until(lambda: "fenced node 0" in rack.read_log(1))
+    evict_pages(rack, keeps_values=False)
+    for path in (rack.directory / "nodes/0/images/tables").iterdir():
+        path.unlink()
+
+
+@pytest.mark.parametrize("is_mounted_again", [False, True])
+def test_mount_returns_after_a_start_that_could_not_load_its_tables(
+        make_rack, registry, is_mounted_again):
+    rack = make_rack(2, "64MiB")
+    image = registry.push_image("app", build_image([{"file": b"contents"}]))
+    root = rack.mount_image(image)
+    rack.inject_fault("kill", 0)
+    delete_tables(rack)
+    registry.stop_server()
+    rack.inject_fault("restart", 0)
+    assert not (root / "file").exists()
+    registry.start_server()
+    if is_mounted_again:
+        root = rack.mount_image(image)
+    rack.inject_fault("restart", 0)
+    assert (root / "file").read_bytes() == b"contents"
+    assert list(root.parent.iterdir()) == [root]
+
+
+def test_outdated_table_serves_a_tree_only_while_the_kernel_has_it_mounted(make_rack, registry):
+    rack = make_rack(2, "64MiB")
+    image = build_image([{"current": b"contents"}])
+    root = rack.mount_image(registry.push_image("app", image))
+    layer_list = root.parents[1] / "trees" / root.name / "layers"
+    identity = bytes.fromhex(layer_list.read_text().split()[1])
+    kill_node_and_keeper(rack)
+    # Another file name stands for a wrong ACL. The first half of the identity is the layer's UUID.
+    path = get_tree_table_path(rack, "erofs2", image)
+    table = path.read_bytes()[:-8].replace(b"current", b"earlier")
+    delete_tables(rack)
+    get_tree_table_path(rack, "erofs-tree", image).write_bytes(
+        append_checksum(table.replace(identity, identity[:16] + bytes(16))))
+
+    registry.stop_server()
+    rack.inject_fault("restart", 0)
+    assert list(root.iterdir()) == [root / "earlier"]
+    registry.start_server()
+    rack.inject_fault("restart", 0)
+    assert (root / "earlier").read_bytes() == b"contents"
+    kill_node_and_keeper(rack)
+    rack.inject_fault("restart", 0)
+    assert list(root.iterdir()) == [root / "current"]
