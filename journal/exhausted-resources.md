@@ -6,6 +6,17 @@ Near `pids.max`, some mounts held another tenant's layers. A thread of a layer l
 the exception went into a future that nobody read, and the pull copied an empty `optional`, whose heap bytes
 were those of an earlier pull. The same limit, or `vm.max_map_count`, could also end the node.
 
+Two tenants mounted new images while the node's `pids.max` was a few threads above its count:
+
+| Program | Mounts | With the other tenant's files | Node exits |
+|---|---|---|---|
+| 6075d56 | 1,200 | 0 | 122 |
+| 6075d56 with `MALLOC_ARENA_MAX=1` | 1,200 | 1 | 11 |
+| Now | 300 | 0 | 0 |
+| Now with `MALLOC_ARENA_MAX=1` | 900 | 0 | 0 |
+
+The leak needs the heap block of an earlier pull. Other heap contents gave requests for invalid digests, or a crash.
+
 ## Finding every such point
 
 `tests/resource_faults` is preloaded into a real node.
@@ -41,6 +52,10 @@ Waiting alone would deadlock under a fixed limit, because the waiting loads hold
 keeps 32 MiB of untouched address space. A failed allocation releases it, and loads and refetches fail until it
 can be mapped again. A cgroup's memory limit kills the process instead of failing a call; that is a crash like any other.
 
+The wait had no timeout at first. If mounted images, not loads, fill the limit, the node then hangs with any of its
+locks held. It now exits after 20 s, which the keeper and the rack treat as a kill. Until then, a thread that waits in
+a read section or in a renewal is a paused thread: the node is fenced, and no result is wrong.
+
 Initialising gRPC when the node starts did not help: it creates further threads and an epoll descriptor when the
 server is built. Those calls now wait too, but only inside `ResourceWaitScope`. Waiting for every thread could
 deadlock, since a load holds some threads while it needs more.
@@ -49,6 +64,12 @@ deadlock, since a load holds some threads while it needs more.
 
 Tables under 128 KiB are copied to the heap. At most 8,192 larger ones are mapped, and the rest are copied too.
 Copying all would make memory unreclaimable that the page cache holds now.
+With 700 mounted images of 102 layers, which have 72,201 tables, the node has 616 mappings.
+
+## Trees at the node's start
+
+A tree's record was deleted after any error, such as `EMFILE` or a registry outage after its tables were lost. Failing
+the start instead would let one image keep the node down. The record now stays, and the next start restores the tree.
 
 ## Assertions
 

@@ -174,9 +174,11 @@ def test_failure_at_every_point_of_a_cold_start(
 def test_failure_at_every_point_of_a_refetch(faults, make_rack, registry, name, outage_ms):
     """A read has no error that could name a cause, so it waits and returns the right bytes."""
     rack = make_rack(2, "64MiB")
-    rounds = [{} for _ in range(20)]
+    # The node's background threads reach new points too, so the number of rounds varies.
+    rounds = [{} for _ in range(60)]
     for tenant in TENANTS:
-        files = {str(index): generate_bytes(100_000, f"{tenant}{index}") for index in range(20)}
+        files = {str(index): generate_bytes(100_000, f"{tenant}{index}")
+                 for index in range(len(rounds))}
         image = registry.push_image(tenant, build_image([dict([file]) for file in files.items()]))
         root = rack.mount_image(image, tenant=tenant)
         for expected, (path, data) in zip(rounds, files.items()):
@@ -250,3 +252,16 @@ def test_mapping_count_does_not_grow_with_the_table_count(make_rack, registry):
     assert (root / "file7").read_bytes() == b"contents"
     assert len(list((rack.directory / "nodes/0/images/tables").iterdir())) == 200
     assert "/tables/" not in Path(f"/proc/{rack.get_node_status(0)['pid']}/maps").read_text()
+
+
+def test_node_exits_if_its_memory_stays_exhausted(faults, make_rack):
+    rack = make_rack(1)
+    pid = rack.get_node_status(0)["pid"]
+    rack.put_value("key", b"value")
+    with faults.exhaust_resource("memory", outage_ms=600_000):
+        with rack.spawn_command("get", "key") as command:
+            wait_until(lambda: not is_running(pid), timeout_s=60)
+    assert command.returncode != 0
+    assert "cannot allocate memory" in rack.read_log(0)
+    rack.inject_fault("restart", 0)
+    assert rack.get_value("key") == b"value"

@@ -1,15 +1,17 @@
 // The node's own definitions of libc functions, which wait for a resource instead of failing.
 //
 // Destructors, libc, gRPC and OpenSSL allocate where a failure can only end the process, so a small
-// allocation always waits. Its first failure releases the memory reserve, which lets it succeed and
-// makes layer loads end with an error. A large allocation has a size that an image or a request
-// chose, and does fail. journal/exhausted-resources.md has the alternatives.
+// allocation waits. Its first failure releases the memory reserve, which lets it succeed and makes
+// layer loads end with an error. A large allocation has a size that an image or a request chose,
+// and does fail. To the rack, a waiting thread is a paused one, which the protocol tolerates at any
+// instruction. journal/exhausted-resources.md has the alternatives.
 
 #include <dlfcn.h>
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -26,6 +28,14 @@ constexpr std::size_t kMaxRetriedBytes = 8 << 20;
 // Below the size of the buffers of a layer load, which fails instead of waiting for them.
 constexpr std::size_t kMaxRetriedMappingBytes = 256 << 10;
 constexpr std::chrono::microseconds kMaxRetryDelay = 50ms;
+// Loads have freed their memory by then. The thread may hold any lock, so only a restart helps.
+constexpr auto kAllocationTimeout = 20s;
+
+[[noreturn]] void exit_without_memory() {
+  constexpr std::string_view kMessage = "error: the node exits because it cannot allocate memory\n";
+  std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  ::_exit(EXIT_FAILURE);
+}
 
 // realloc returns null for a size of zero.
 bool is_small(std::size_t size) { return size != 0 && size <= kMaxRetriedBytes; }
@@ -43,9 +53,13 @@ auto call_with_retries(const char* name, const auto& should_retry, Arguments... 
 
 template <auto function, typename... Arguments>
 void* allocate_memory(const char* name, bool may_wait, Arguments... arguments) {
+  auto deadline = std::chrono::steady_clock::time_point::max();
   const auto should_retry = [&](const void* address) {
-    if ((address != nullptr && address != MAP_FAILED) || !may_wait) [[likely]]
+    if ((address != nullptr && address != MAP_FAILED) || !may_wait || errno != ENOMEM) [[likely]]
       return false;
+    const auto now = std::chrono::steady_clock::now();
+    deadline = std::min(deadline, now + kAllocationTimeout);
+    if (now > deadline) exit_without_memory();
     rackpool::release_memory_reserve();
     return true;
   };
