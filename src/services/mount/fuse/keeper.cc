@@ -43,14 +43,14 @@ struct KeeperMessage {
                 .msg_controllen = control.size()};
 };
 
-// Returns a new socket after `operation`, which is bind or connect, on the keeper's address. On a
-// failure it returns none, and errno says why.
-FileDescriptor open_socket(const fs::path& directory, decltype(&::connect) operation) {
-  const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+// Returns a new socket after `operation`, which is bind or connect, on `path`. On a failure it
+// returns none, and errno says why.
+FileDescriptor open_socket(const fs::path& path, decltype(&::connect) operation) {
+  const FileDescriptor parent(::open(path.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!parent) return {};
   // The directory's own path may exceed the 107 bytes of sun_path.
   sockaddr_un address{.sun_family = AF_UNIX};
-  concatenate("/proc/self/fd/", parent.get(), "/", kKeeperSocketName)
+  concatenate("/proc/self/fd/", parent.get(), "/", path.filename().native())
       .copy(address.sun_path, sizeof address.sun_path - 1);
   FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!socket || TEMP_FAILURE_RETRY(operation(socket.get(), reinterpret_cast<sockaddr*>(&address),
@@ -81,10 +81,12 @@ bool MountDescriptors::is_aborted() const {
 Result<Keeper> start_keeper(const fs::path& program, const fs::path& directory,
                             const MountDescriptors& descriptors,
                             const MountNamespaces& namespaces) {
-  ::unlink((directory / kKeeperSocketName).c_str());
-  const FileDescriptor listener = open_socket(directory, ::bind);
+  // A keeper that is being replaced stays reachable until its successor runs.
+  const fs::path new_path = directory / "new-keeper.sock";
+  ::unlink(new_path.c_str());
+  const FileDescriptor listener = open_socket(new_path, ::bind);
   if (!listener || ::listen(listener.get(), SOMAXCONN) != 0) {
-    return make_system_error(concatenate("listen on ", directory / kKeeperSocketName));
+    return make_system_error(concatenate("listen on ", new_path));
   }
   // The argument only identifies the process in a listing.
   RACKPOOL_ASSIGN(
@@ -93,11 +95,15 @@ Result<Keeper> start_keeper(const fs::path& program, const fs::path& directory,
                {.is_detached = true,
                 .descriptors = {listener.get(), descriptors.device.get(), descriptors.journal.get(),
                                 namespaces.layers.get(), namespaces.empty.get()}}));
-  return Keeper{pid, open_process(pid)};
+  Keeper keeper{pid, open_process(pid)};
+  if (::rename(new_path.c_str(), (directory / kKeeperSocketName).c_str()) == 0) return keeper;
+  auto error = make_system_error(concatenate("rename ", new_path));
+  stop_keeper(keeper);
+  return error;
 }
 
 Result<std::optional<KeptMount>> connect_to_keeper(const fs::path& directory) {
-  const FileDescriptor connection = open_socket(directory, ::connect);
+  const FileDescriptor connection = open_socket(directory / kKeeperSocketName, ::connect);
   if (!connection && (errno == ENOENT || errno == ECONNREFUSED)) return std::nullopt;
   if (!connection) return make_system_error(concatenate("connect to the keeper of ", directory));
   if (!wait_until_readable(connection, kKeeperTimeout)) {
