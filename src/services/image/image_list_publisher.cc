@@ -1,7 +1,5 @@
 #include "services/image/image_list_publisher.h"
 
-#include <algorithm>
-
 #include "core/base/errors.h"
 #include "services/image/protector.h"
 
@@ -37,11 +35,18 @@ Result<std::vector<ListedImage>> ImageListPublisher::list_images(
 Status ImageListPublisher::publish_images() {
   const std::lock_guard lock(publish_mutex_);
   const std::uint64_t change_count = chains_.count_changes() + context_.catalog.get_change_count();
-  if (std::exchange(published_change_count_, change_count) != change_count) {
+  if (published_change_count_ != change_count) {
     RACKPOOL_ASSIGN(images, list_images(ListScope::node));
-    std::vector<std::string> entries(images.size());
-    std::ranges::transform(images, entries.begin(), encode_listed_image);
+    auto previous_images = std::exchange(encoded_images_, {});
+    std::vector<std::string> entries;
+    for (const ListedImage& image : images) {
+      encoded_images_.insert(previous_images.extract({image.record, image.is_mounted}));
+      std::string& entry = encoded_images_[{image.record, image.is_mounted}];
+      if (entry.empty()) entry = encode_listed_image(image);
+      entries.push_back(entry);
+    }
     images_.set_entries(entries);
+    published_change_count_ = change_count;
   }
   return images_.publish_entries();
 }

@@ -21,6 +21,8 @@ class ImageListPublisher {
   OpenChainTable& chains_;
   std::mutex publish_mutex_;
   RackList images_;
+  // The entries of `images_`, by record and ListedImage::is_mounted.
+  std::map<std::pair<RecordPointer, bool>, std::string> encoded_images_;
   std::optional<std::uint64_t> published_change_count_;
 };
 

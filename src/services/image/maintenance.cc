@@ -38,14 +38,23 @@ void Maintenance::run_step() {
   if (std::exchange(trimmed_change_count_, count) != count) ::malloc_trim(0);
 }
 
+// An update takes time in proportion to all layers of the node and the rack, so a node with many
+// chains collects the changes of several steps. A load protects its pages for a whole interval.
 void Maintenance::update_protector() {
+  constexpr std::size_t kChainsPerStep = 256;
+  const std::size_t chain_count = protector_state_.second.size();
+  if (++steps_since_update_ <
+      std::min<std::size_t>(chain_count / kChainsPerStep, kStepsPerInterval / 2))
+    return;
   const std::uint64_t change_count = chains_.count_changes();
   const std::vector<ChainPointer> chains = chains_.list_chains();
   std::vector<bool> idle_flags(chains.size());
   std::transform(chains.begin(), chains.end(), idle_flags.begin(),
                  std::mem_fn(&detail::ChainState::is_idle));
   const std::pair state(change_count, std::move(idle_flags));
-  if (std::exchange(protector_state_, state) != state) protector_.set_chains(chains);
+  if (std::exchange(protector_state_, state) == state) return;
+  protector_.set_chains(chains);
+  steps_since_update_ = 0;
 }
 
 }  // namespace rackpool::image

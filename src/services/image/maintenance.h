@@ -39,6 +39,7 @@ class Maintenance {
   // The change count of `chains_`, and whether each was idle, when the protector last received
   // them.
   std::pair<std::uint64_t, std::vector<bool>> protector_state_;
+  std::size_t steps_since_update_ = 0;
   // The number of loads and record changes at the last malloc_trim.
   std::uint64_t trimmed_change_count_ = 0;
   std::jthread thread_;
