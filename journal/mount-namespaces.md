@@ -43,6 +43,11 @@ Its shim mounts the overlay in the host's namespace, and overlayfs takes no laye
 An unmount followed by `rmdir` leaves a moment in which a late overlay takes the empty directory for the
 layer. An `rmdir` from another namespace removes both at once, so a late overlay fails instead.
 
+The wrong guess was that containerd always asks again. To unpack a layer itself, it calls `Prepare`,
+downloads the layer, and then reads the lower directories without any mount. It skips an absent one, so a
+directory without a tar entry would silently get the wrong owner and mode. The layers under such a snapshot
+do not expire.
+
 ## `rackpool mount`
 
 Its path is still one mount of the host, instead of nine. A link into `/proc/PID/root` would need none,

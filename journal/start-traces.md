@@ -113,3 +113,21 @@ shrank by 1/61 for each update. And all replays of a node shared one queue.
 A mistake: the replay's threads now end with their queue, and the node recognised a replay's request by
 its thread. Requests that outlived their thread were fetched from the registry, which
 `test_replay_fetches_nothing_from_the_registry` caught. No program waits for such a request, so it fails.
+
+## Recordings that last ten minutes
+
+Each store is computed from the trace that its start replayed. One late miss of an old container
+therefore replaced a complete trace with an old one, and could bring a discarded trace back.
+
+| Option | Verdict |
+|---|---|
+| Apply the misses to the current trace | Two nodes that store in turn would each confirm their own candidates, so one scan would be replayed |
+| Never store after another start has | Of two simultaneous first starts, the shorter one would win |
+| Store then only if the update adds more blocks than the current trace has | Chosen. It costs one read of the trace for each store |
+
+A pull for a pod begins a recording too. If no container followed, that counted as an unused sample, and
+three such pulls discarded the trace. A recording without a container now stores nothing.
+
+The lookups needed two bounds. Each process that waits for containerd's overlay has an inotify instance,
+of which root has 128 by default, and 31 new snapshots had 31 such processes: now at most 8. And 600 files
+with long paths gave a list of 2.3 MB, which each start would look up outside its cgroup: now 1 MiB.

@@ -14,7 +14,7 @@ from container_fixtures import (  # noqa: F401
     compute_sha256, create_registry, generate_bytes, list_host_mounts, push_shell_image,
     receive_keeper_descriptors, requires_containers, run_shell, start_shell)
 from image_builder import list_program_entries
-from rack_driver import list_processes, wait_until
+from rack_driver import Rack, list_processes, wait_until
 from test_layer_mounts import mount_snapshot, unpack_image
 from test_mount import find_keeper
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
@@ -96,23 +96,32 @@ def test_first_mount_reads_no_mount_table_of_another_process(snapshots, registry
     assert "/dev/fuse" in log.read_text() and '"/proc/1/' not in log.read_text()
 
 
+def get_top_layer(mount):
+    return mount.options[-1].removeprefix("lowerdir=").split(":")[0]
+
+
 def test_layers_of_old_snapshots_leave_the_host_and_return_on_demand(snapshots, registry, tmp_path):
+    # containerd asks only once for the mounts of a layer that it downloads and unpacks.
+    unpacking = snapshots.get_mount("Prepare", "k8s.io/2/extract-local x",
+                                    unpack_image(snapshots, registry, {"base": b""}))
+    snapshots.restart_node()
     mounts = [
         snapshots.get_mount("View", name, unpack_image(snapshots, registry, {name: b""}, name))
         for name in map(str, range(RETAINED_LAYER_COUNT + 3))]
     with mount_snapshot(snapshots.get_mount("Mounts", "0"), tmp_path / "root") as root:
-        for name in map(str, range(3, len(mounts))):
+        for name in map(str, range(4, len(mounts))):
             snapshots.get_mount("Mounts", name)
         wait_until(lambda: len(list_host_mounts(snapshots.rack)) == RETAINED_LAYER_COUNT + 1, 60)
         assert os.listdir(root) == ["0"]
     # An empty mount point would give a late overlay a tree without the layer.
-    assert not os.path.exists(mounts[1].options[-1].removeprefix("lowerdir=").split(":")[0])
+    assert not os.path.exists(get_top_layer(mounts[1]))
+    assert os.listdir(get_top_layer(unpacking)) == ["base"]
     assert snapshots.get_mount("Mounts", "1") == mounts[1]
     with mount_snapshot(mounts[1], tmp_path / "root") as root:
         assert os.listdir(root) == ["1"]
 
 
-def test_keeper_without_namespaces_is_replaced_under_a_running_container(rack, registry):
+def test_keeper_without_namespaces_is_replaced_under_a_running_container(rack, registry, tmp_path):
     data = generate_bytes(1 << 20)
     image = push_shell_image(registry, {"data": data})
     container = start_shell(rack, image, "read line; sha256sum < /data")
@@ -127,6 +136,11 @@ def test_keeper_without_namespaces_is_replaced_under_a_running_container(rack, r
             [sys.executable, "-c", OLD_KEEPER_SOURCE, *map(str, inherited)], pass_fds=inherited)
     try:
         os.kill(find_keeper(rack), signal.SIGKILL)
+        # The first attempt cannot start a keeper.
+        for name in ("rackpool", "rackpool-node"):
+            shutil.copy(rack.program.with_name(name), tmp_path)
+        Rack(rack.directory, tmp_path / "rackpool").inject_fault("restart", 0, check=False)
+        assert "rackpool-mount-keeper: No such file" in rack.read_log(0)
         rack.inject_fault("restart", 0)
         assert old_keeper.wait(30) == -signal.SIGKILL
     finally:

@@ -100,3 +100,26 @@ def test_scan_of_the_whole_image_is_not_replayed(rack, registry):
     wait_until(lambda: rack.get_metrics(2)["rackpool_mount_stored_traces_total"] > 0)
     record_trace(rack, image)
     assert count_replayed_bytes(rack, image) < FILE_BYTES + SHELL_BYTES
+
+
+def test_late_miss_of_an_old_start_keeps_the_newer_trace(rack, registry):
+    image = push_shell_image(registry, {**FILES, "late": generate_bytes(8192)})
+    container = start_shell(rack, image, "read line; read line < /late; read line", node=2)
+    wait_until(lambda: rack.get_metrics(2)["rackpool_mount_stored_traces_total"] > 0)
+    record_trace(rack, image)
+    container.communicate(b"\n")
+    rack.run_command("remove", image, node=2)
+    # The recording holds the image's tables until it has ended.
+    wait_until(lambda: list(rack.directory.glob("nodes/2/images/tables/erofs*")) == [])
+    container = start_shell(rack, image, "read line", node=2)
+    wait_until(lambda: count_served_bytes(rack, 2) >= FILE_BYTES)
+    container.communicate(b"\n")
+
+
+def test_long_paths_give_a_bounded_list_of_lookups(rack, registry):
+    directory = "/".join(["d" * 200] * 19)
+    files = {f"{directory}/{index}": b"\n" * 4096 for index in range(600)}
+    run_shell(rack, push_shell_image(registry, files), f"cd {directory}; cat * > /dev/null")
+    [path_list] = wait_until(lambda: list(rack.directory.glob("nodes/0/mount/trees/*/paths")))
+    wait_until(lambda: path_list.stat().st_size > 1_000_000)
+    assert path_list.stat().st_size <= 1 << 20

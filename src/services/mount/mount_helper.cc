@@ -35,6 +35,10 @@ FileDescriptor MountHelper::start_unmount(std::vector<std::string> relative_path
 
 void MountHelper::start_lookups(const TreeLayout& tree,
                                 const std::filesystem::path& work_directory) {
+  // Each process takes an inotify instance. By default, root has 128, and containerd needs some.
+  constexpr std::size_t kMaxProcessCount = 8;
+  reap_processes();
+  if (pids_.size() >= kMaxProcessCount) return;
   const auto pid = spawn_process(make_command(kLookUpArgument, {tree.name, work_directory}),
                                  {.is_detached = true});
   if (pid) pids_.push_back(*pid);

@@ -85,21 +85,35 @@ class MountServer::State {
     return TreeMounts{attachment.layout, attachment.lower_names, std::move(tree_lock)};
   }
 
+  void prepare_start(const TreeKey& key) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = attachments_.find(key);
+    if (entry == attachments_.end()) return;
+    if (auto was_layer_cold = std::exchange(entry->second.was_layer_cold, std::nullopt)) {
+      file_system_.tracer.begin_recording(entry->second.tree, std::move(*was_layer_cold));
+    }
+  }
+
   void begin_start(const TreeKey& key, const fs::path& work_directory) {
+    prepare_start(key);
     const std::scoped_lock lock(mutex_);
     const auto entry = attachments_.find(key);
     if (entry == attachments_.end()) return;
     Attachment& attachment = entry->second;
     attachment.start_time = Clock::now();
     attachment.tree->chain.set_idle(false);
-    if (auto was_layer_cold = std::exchange(attachment.was_layer_cold, std::nullopt)) {
-      file_system_.tracer.begin_start(attachment.tree, std::move(*was_layer_cold));
-    }
+    file_system_.tracer.announce_container(attachment.tree->number);
     if (!work_directory.empty()) helper_.start_lookups(attachment.layout, work_directory);
+  }
+
+  void retain_host_layers(const TreeKey& key) {
+    const std::scoped_lock lock(mutex_);
+    retained_keys_.insert(key);
   }
 
   Status release(const TreeKey& key, Owner owner) {
     std::unique_lock lock(mutex_);
+    if (owner == Owner::snapshotter) retained_keys_.erase(key);
     const auto entry = attachments_.find(key);
     if (entry == attachments_.end()) return {};
     if (owner == Owner::snapshotter) {
@@ -166,6 +180,11 @@ class MountServer::State {
     Clock::time_point start_time;
     // When the idle timeout ends.
     Clock::time_point expiry_time;
+
+    // Returns `lower_names` without the marker.
+    std::span<const std::string> get_layer_names() const {
+      return std::span(lower_names).first(lower_names.size() - 1);
+    }
   };
   using Entry = std::map<TreeKey, Attachment>::iterator;
 
@@ -254,8 +273,8 @@ class MountServer::State {
 
   Status copy_layers_to_host(const TreeKey& key, Attachment& attachment) {
     const fs::path directory = attachment.layout.get_layers_directory();
-    const auto names = std::span(attachment.lower_names).first(attachment.lower_names.size() - 1);
-    for (const std::string& name : names) host_layers_.record_use(name);
+    const auto names = attachment.get_layer_names();
+    host_layers_.record_uses(names);
     RACKPOOL_TRY(
         copy_mounts_to_host(get_layer_namespace(), options_.directory, kLayersName, names));
     RACKPOOL_TRY(prepare_mount_point(directory / attachment.layout.get_marker_name()));
@@ -378,6 +397,7 @@ class MountServer::State {
       key = entry->first;
       close_tree_if_unused(entry);
       if (!attachments_.contains(key)) continue;
+      if (retained_keys_.contains(key)) host_layers_.record_uses(attachment.get_layer_names());
       attachment.tree->chain.set_idle(
           !attachment.has_container &&
           Clock::now() > attachment.start_time + kMaintenanceInterval &&
@@ -416,6 +436,8 @@ class MountServer::State {
   MountHelper helper_{options_, get_layer_namespace()};
   HostLayers host_layers_{options_.directory / kLayersName};
   std::map<TreeKey, Attachment> attachments_;
+  // From `retain_host_layers`.
+  std::set<TreeKey> retained_keys_;
   // Above the number of every tree and layer that this server has had.
   std::uint64_t end_number_ = FUSE_ROOT_ID + 1;
   std::jthread maintenance_thread_;
@@ -443,10 +465,16 @@ Result<TreeMounts> MountServer::attach(const TreeKey& key, Owner owner) {
   return state_->attach(key, owner);
 }
 
+void MountServer::prepare_start(const TreeKey& key) {
+  std::ignore = catch_exceptions([&] { state_->prepare_start(key); });
+}
+
 void MountServer::begin_start(const TreeKey& key, const fs::path& work_directory) {
   // A start does not need its trace.
   std::ignore = catch_exceptions([&] { state_->begin_start(key, work_directory); });
 }
+
+void MountServer::retain_host_layers(const TreeKey& key) { state_->retain_host_layers(key); }
 
 Status MountServer::release(const TreeKey& key, Owner owner) { return state_->release(key, owner); }
 

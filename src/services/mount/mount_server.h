@@ -80,9 +80,13 @@ class MountServer {
   //   snapshotter    The layers, in the host's namespace    Until `release`, and at least for
   //                  for a limited time (host_mounts.h)     MountOptions::idle_timeout
   [[nodiscard]] Result<TreeMounts> attach(const TreeKey& key, image::Owner owner);
-  // Announces a container of an attached tree. The first one replays and records the tree's trace.
+  // Replays the trace of an attached tree, unless that is done, for a container that may follow.
+  void prepare_start(const TreeKey& key);
+  // Does the same, and announces a container, whose misses may update the trace.
   // `work_directory`, unless it is empty, is that of an overlay which containerd will mount.
   void begin_start(const TreeKey& key, const std::filesystem::path& work_directory = {});
+  // Keeps the tree's layers in the host's namespace until the snapshotter's `release`.
+  void retain_host_layers(const TreeKey& key);
   // Ends the snapshotter's use of the tree or, for another owner, its idle timeout. Unmounts the
   // tree if nothing keeps it then. Uses are not counted.
   [[nodiscard]] Status release(const TreeKey& key, image::Owner owner);

@@ -120,7 +120,7 @@ std::shared_ptr<const Pull> ImagePuller::find_pull(
 void ImagePuller::prepare_start(const Pull& pull) const {
   const mount::TreeKey key{pull.tenant, pull.image->chain_id};
   if (pull.capacity_status && backend_.mount_server->attach(key, image::Owner::tag)) {
-    backend_.mount_server->begin_start(key);
+    backend_.mount_server->prepare_start(key);
   }
 }
 

@@ -20,10 +20,6 @@ std::string get_label(const api::CreateRequest& request, const char* name) {
   return label == request.labels().end() ? "" : label->second;
 }
 
-// containerd's key for unpacking a layer is "NAMESPACE/NUMBER/extract-UNIQUE CHAIN_ID". A pod's
-// annotations can put any label on its container's snapshot, but cannot choose that key.
-bool is_unpack_key(const std::string& key) { return key.find("/extract-") != std::string::npos; }
-
 std::optional<registry::Reference> parse_image_labels(const api::CreateRequest& request) {
   const auto reference = registry::Reference::parse(get_label(request, kImageLabel));
   const auto manifest_digest = registry::ContentDigest::parse(get_label(request, kManifestLabel));

@@ -307,7 +307,7 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name, boo
   if (chain) {
     const mount::TreeKey key{chain->tenant, chain->chain_id};
     RACKPOOL_ASSIGN(mounts, to_rpc_result(mount_server_.attach(key, image::Owner::snapshotter)));
-    if (kind == api::ACTIVE) {
+    if (kind == api::ACTIVE && !is_unpack_key(name)) {
       mount_server_.begin_start(key, is_new ? directory_.get_work_path(id) : "");
     }
     for (const std::string& lower_name : mounts.lower_names) {
@@ -403,6 +403,12 @@ void SnapshotStore::insert_record(Record record) {
   erase_record(name);
   const Record& stored = records_[name] = std::move(record);
   for (const auto& digest : list_index_digests(stored)) records_by_digest_.emplace(digest, &stored);
+  // containerd downloads a layer after Prepare. It then copies the attributes of directories from
+  // the lower layers, and silently skips one that is absent.
+  if (stored.has_mounted_chain() && is_unpack_key(name)) {
+    const OwnedChain chain = decode_chain(stored.mounted_chain());
+    mount_server_.retain_host_layers({chain.tenant, chain.chain_id});
+  }
 }
 
 void SnapshotStore::erase_record(const std::string& name) {

@@ -24,6 +24,12 @@ namespace rackpool::snapshotter {
 // The chain id that containerd requests a snapshot for.
 inline constexpr const char* kTargetLabel = "containerd.io/snapshot.ref";
 
+// containerd's key for unpacking a layer is "NAMESPACE/NUMBER/extract-UNIQUE CHAIN_ID". A pod's
+// annotations can put any label on its container's snapshot, but cannot choose that key.
+inline bool is_unpack_key(const std::string& key) {
+  return key.find("/extract-") != std::string::npos;
+}
+
 // A chain of an image that the snapshotter owns in the image store.
 struct OwnedChain {
   std::string tenant;

@@ -27,6 +27,9 @@ class HostLayers {
       : layers_directory_(std::move(layers_directory)) {}
 
   void record_use(const std::string& name) { use_times_[name] = std::chrono::steady_clock::now(); }
+  void record_uses(std::span<const std::string> names) {
+    for (const std::string& name : names) record_use(name);
+  }
   // Call it before the layer is unmounted in its own namespace. The removal of the last mount of a
   // layer waits for the server, so `remove_expired_layer` must never do that.
   void forget_layer(const std::string& name) { use_times_.erase(name); }

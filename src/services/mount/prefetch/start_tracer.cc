@@ -20,15 +20,20 @@ constexpr Duration kMaxQuietDuration = 2s;
 constexpr int kMaxQuietDurationCount = 100;
 // Bounds the memory of a recording.
 constexpr std::size_t kMaxMissCount = 4 * kMaxTraceRangeCount;
+// Bounds the lookups of each start, which run outside the container's cgroup.
+constexpr std::size_t kMaxPathListBytes = 1 << 20;
 
 void store_paths(const Prefetcher& prefetcher, const Tree& tree, const ReadTrace& trace) {
   std::vector<std::string> paths;
   const image::FileRecord* previous_file = nullptr;
-  for (const BlockRange& range : trace.replayed_ranges) {
+  for (std::size_t list_bytes = 0; const BlockRange& range : trace.replayed_ranges) {
     const image::LayerTree& layer = tree.chain.get_tree().layers[range.layer_index];
     const image::FileRecord* const file = layer.find_file(range.first_block);
-    if (file != nullptr && std::exchange(previous_file, file) != file)
-      paths.push_back(layer.get_path(*file));
+    if (file == nullptr || std::exchange(previous_file, file) == file) continue;
+    std::string path = layer.get_path(*file);
+    list_bytes += path.size() + 1;
+    if (list_bytes > kMaxPathListBytes) break;
+    paths.push_back(std::move(path));
   }
   // Without the list, a container only starts more slowly.
   std::ignore = write_path_list({prefetcher.get_directory(), std::to_string(tree.number)}, paths);
@@ -49,7 +54,8 @@ void prefetch_blocks(Prefetcher& prefetcher, const Tree& tree, std::span<const B
   prefetcher.prefetch_ranges(tree.number, file_ranges);
 }
 
-void StartTracer::begin_start(std::shared_ptr<const Tree> tree, std::vector<bool> was_layer_cold) {
+void StartTracer::begin_recording(std::shared_ptr<const Tree> tree,
+                                  std::vector<bool> was_layer_cold) {
   if (!prefetcher_.is_available()) return;
   const std::scoped_lock lock(mutex_);
   // A start at the thread limit proceeds without a trace.
@@ -62,9 +68,17 @@ void StartTracer::begin_start(std::shared_ptr<const Tree> tree, std::vector<bool
                                    .start = {.was_layer_cold = std::move(was_layer_cold),
                                              .time_s = static_cast<std::uint32_t>(::time(nullptr))},
                                    .end_time = Clock::now() + kTreeRecordingDuration};
-  schedule_store(recording, Clock::now() + kContainerRecordingDuration);
+  schedule_store(recording, recording.end_time);
   is_recording_ = true;
   replay_workers_.submit_task([this, tree = std::move(tree)] { replay_trace(*tree); });
+}
+
+void StartTracer::announce_container(std::uint64_t tree_number) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = recordings_.find(tree_number);
+  if (entry == recordings_.end() || std::exchange(entry->second.has_container, true)) return;
+  schedule_store(entry->second,
+                 std::min(entry->second.store_time, Clock::now() + kContainerRecordingDuration));
 }
 
 void StartTracer::end_recording(std::uint64_t tree_number) {
@@ -104,10 +118,12 @@ void StartTracer::replay_trace(const Tree& tree) {
   const image::StoredTrace stored = tree.chain.load_trace();
   const auto trace = std::make_shared<ReadTrace>(decode_trace(stored.bytes, tree.chain.get_tree()));
   if (stored.is_inherited) trace->update_time_s = 0;
+  auto stored_hash = std::make_shared<std::size_t>(std::hash<std::string>()(stored.bytes));
   std::unique_lock lock(mutex_);
   const auto entry = recordings_.find(tree.number);
   if (entry == recordings_.end()) return;
   entry->second.trace = trace;
+  entry->second.stored_hash = std::move(stored_hash);
   const StartObservation start = entry->second.start;
   if (entry->second.store_deadline)
     schedule_store(entry->second, Clock::now() + kFirstQuietDuration);
@@ -150,7 +166,8 @@ std::vector<StartTracer::Recording> StartTracer::take_due_recordings() {
     recording.store_time = recording.end_time;
     // A start without any miss is stored once, because it has read nothing of its sample.
     if (!recording.trace) continue;
-    const bool has_sample = !recording.was_stored && !recording.trace->replayed_ranges.empty();
+    const bool has_sample = recording.has_container && !recording.was_stored &&
+                            !recording.trace->replayed_ranges.empty();
     if (!has_sample && !recording.store_deadline) continue;
     due_recordings.push_back(recording);
     recording.was_stored = true;
@@ -177,7 +194,18 @@ void StartTracer::store_trace(Recording& recording) {
   const std::optional<ReadTrace> updated = update_trace(*recording.trace, start);
   if (!updated) return;
   store_paths(prefetcher_, *recording.tree, *updated);
-  if (chain.store_trace(encode_trace(*updated, files))) ++stored_trace_count_;
+  // `updated` would undo what other starts have stored since the replay, so it must add more.
+  const image::StoredTrace current = chain.load_trace();
+  if (!current.is_inherited && std::hash<std::string>()(current.bytes) != *recording.stored_hash &&
+      count_blocks(updated->replayed_ranges) <=
+          count_blocks(recording.trace->replayed_ranges) +
+              count_blocks(decode_trace(current.bytes, files).replayed_ranges)) {
+    return;
+  }
+  const std::string bytes = encode_trace(*updated, files);
+  if (!chain.store_trace(bytes)) return;
+  *recording.stored_hash = std::hash<std::string>()(bytes);
+  ++stored_trace_count_;
 }
 
 }  // namespace rackpool::mount

@@ -23,8 +23,10 @@ class StartTracer {
  public:
   explicit StartTracer(Prefetcher& prefetcher) : prefetcher_(prefetcher) {}
 
-  // Call it once `tree` is mounted. See StartObservation for `was_layer_cold`.
-  void begin_start(std::shared_ptr<const Tree> tree, std::vector<bool> was_layer_cold);
+  // Also replays the trace of `tree`, which is mounted. See StartObservation for `was_layer_cold`.
+  void begin_recording(std::shared_ptr<const Tree> tree, std::vector<bool> was_layer_cold);
+  // Only after this call does the absence of misses count against the tree's trace.
+  void announce_container(std::uint64_t tree_number);
   // Ends the recording of the tree, if there is one. Its misses are still stored.
   void end_recording(std::uint64_t tree_number);
 
@@ -47,6 +49,8 @@ class StartTracer {
     std::shared_ptr<const Tree> tree;
     // What was replayed. Null until it has been loaded.
     std::shared_ptr<const ReadTrace> trace;
+    // The hash of the bytes that were loaded, or stored last. It is set together with `trace`.
+    std::shared_ptr<std::size_t> stored_hash;
     StartObservation start;
     // For each element of `start.missed_ranges`.
     std::vector<RecordedContainer> containers;
@@ -56,6 +60,7 @@ class StartTracer {
     TimePoint store_time;
     // Set while there are misses that have not been stored.
     std::optional<TimePoint> store_deadline;
+    bool has_container = false;
     bool was_stored = false;
     // How long the container must miss nothing before a store. It doubles with each store.
     Duration quiet_duration{};
