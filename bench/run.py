@@ -18,8 +18,9 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from report.document import write_document
+from report.details import write_details
 from report.results import Json, get_result_path
+from report.summary import write_summary
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 # Seconds after which a benchmark is stopped, in the order of the run.
@@ -155,7 +156,7 @@ def parse_arguments() -> argparse.Namespace:
     mode.add_argument("--baseline", action="store_true",
                       help="build the commit in bench/BASELINE and measure that")
     mode.add_argument("--render-only", action="store_true",
-                      help="only write the document, from the stored results")
+                      help="only write the two pages, from the stored results")
     arguments = parser.parse_args()
     if unknown_topics := set(arguments.topics) - set(TIMEOUTS):
         parser.error(f"unknown topics: {', '.join(sorted(unknown_topics))}")
@@ -210,8 +211,9 @@ def main() -> int:
         failed_steps = [step for step in steps
                         if not run_step(step, build, deadline, results_directory)]
     finally:
-        write_document(list(TIMEOUTS), results_directory, output_root / "docs")
-        print(f"wrote {output_root / 'docs/performance.md'}")
+        write_details(list(TIMEOUTS), results_directory)
+        write_summary(results_directory, output_root / "docs/performance.md")
+        print(f"wrote {output_root / 'docs/performance.md'} and {results_directory / 'README.md'}")
     for step in failed_steps:
         print(f"failed or skipped: {step.topic} {step.variant}", file=sys.stderr)
     return 1 if failed_steps else 0

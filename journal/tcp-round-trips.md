@@ -263,3 +263,25 @@ benchmark as it is, since that change would favour RackPool.
 
 I first admitted a loopback peer by its user id, from the kernel's socket diagnostics. A review
 showed that a container in the host's network is root, and was admitted. Racks now always use TLS.
+
+## The last figures of plain TCP
+
+Measured at `ccf6010` on 8 virtual cores, before plain TCP was removed. `bench/results/tcp.json` then kept only
+the TLS columns of this run, with ratios computed from the rounded medians.
+
+Lookups over TCP, M/s:
+
+| Batch size | Runs | memcached | RackPool | Ratio | With TLS | TLS ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 15 | 0.06 (0.04 to 0.08) | 0.07 (0.06 to 0.08) | 1.09 | 0.06 (0.04 to 0.06) | 0.83 |
+| 4 | 15 | 0.24 (0.18 to 0.34) | 0.27 (0.2 to 0.33) | 1.11 | 0.21 (0.16 to 0.28) | 0.79 |
+| 16 | 15 | 0.73 (0.46 to 1.03) | 1.02 (0.74 to 1.29) | 1.4 | 0.77 (0.58 to 1.04) | 0.75 |
+| 64 | 15 | 0.93 (0.77 to 1.35) | 2.51 (2.14 to 3.17) | 2.7 | 2 (1.57 to 2.36) | 0.8 |
+| 256 | 15 | 1.21 (0.97 to 1.66) | 5.15 (4.2 to 6.31) | 4.25 | 3.27 (2.82 to 4.57) | 0.63 |
+
+Page reads over TCP, GB/s:
+
+| Client threads | Runs | Plain streams | RackPool | Ratio | With TLS | TLS ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 75 | 2.24 (1.81 to 3.56) | 1.96 (1.57 to 2.64) | 0.87 | 0.63 (0.46 to 0.98) | 0.32 |
+| 6 | 15 | 4.44 (3.99 to 4.9) | 3.99 (3.58 to 4.59) | 0.9 | 1.33 (1.19 to 1.57) | 0.33 |

@@ -134,7 +134,8 @@ def build_tables(reports: Reports) -> list[Json]:
     return [
         {"title": "Starts in every scenario",
          "note": "Latencies are p50 / p99 in ms, with the number of starts. `latency_750ns` has "
-                 "the latency profile at 750 ns. [Replay](replay.md) describes the workloads.",
+                 "the latency profile at 750 ns. [Replay](../../docs/replay.md) describes "
+                 "the workloads.",
          "columns": ["Scenario", "Warm", "`memcpy`", "Cold", "Dropped", "Failed", "Fetch ratio"],
          "rows": start_rows},
         {"title": "Index load and faults in every scenario",

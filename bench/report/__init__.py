@@ -1,1 +1,1 @@
-"""Writes docs/performance.md from the stored benchmark results."""
+"""Writes docs/performance.md and bench/results/README.md from the stored benchmark results."""

@@ -7,6 +7,9 @@ from typing import Any
 
 Json = dict[str, Any]
 
+# Stored results of these commits predate the segment heap.
+OUTDATED_COMMITS = {"547a371", "bfc18e2"}
+
 
 def get_result_path(directory: Path, topic: str, variant: str = "") -> Path:
     return directory / f"{topic}{'-' if variant else ''}{variant}.json"
@@ -17,6 +20,14 @@ def load_result(directory: Path, topic: str, variant: str = "") -> Json:
     path = get_result_path(directory, topic, variant)
     result: Json = json.loads(path.read_text()) if path.exists() else {}
     return result
+
+
+def get_commit(result: Json) -> str:
+    return str(result.get("run", {}).get("commit", "unknown"))
+
+
+def is_outdated(result: Json) -> bool:
+    return get_commit(result) in OUTDATED_COMMITS
 
 
 def format_cell(value: object) -> str:

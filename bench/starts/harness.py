@@ -1,4 +1,4 @@
-"""What the scenarios share: the registry, the images, new racks, the limit and the report."""
+"""What the scenarios share: the registry, the images, new racks, the peer and the report."""
 
 import itertools
 import json
@@ -46,7 +46,7 @@ class Report:
         self.write_file()
 
     def add_ratio(self, name: str, times_s: Sequence[float], peer_times_s: Sequence[float],
-                  max_ratio: float, peer: str = "the limit") -> None:
+                  max_ratio: float, peer: str = "cached local files") -> None:
         ratio = median(times_s) / median(peer_times_s)
         self.add_target(
             name, f"At most {max_ratio:g}x {peer}",
@@ -94,7 +94,7 @@ class Harness:
     @contextmanager
     def start_rack(self, images: Sequence[Image], *flags: str,
                    is_resident: bool = True) -> Iterator[Rack]:
-        """If `is_resident`, node 0 loads the images, and the limit's files are cached."""
+        """If `is_resident`, node 0 loads the images, and the local files are cached."""
         rack = Rack(self.state_directory / "rack", self.node_count, self.registry)
         image_bytes = max((image.contents.uncompressed_bytes for image in images), default=0)
         pool_bytes = image_bytes * 3 // 2 + (4 << 30)

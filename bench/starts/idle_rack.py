@@ -1,4 +1,4 @@
-"""Scenarios on a rack without other load. Each start alternates with one of the limit."""
+"""Scenarios on a rack without other load. Starts alternate with those on cached local files."""
 
 import os
 import re
@@ -39,7 +39,7 @@ def time_starts(harness: Harness, rack: Rack, image: Image, node: int,
 
 def time_first_and_second_starts(harness: Harness, rack: Rack, images: Sequence[Image],
                                  nodes: range) -> list[Sequence[float]]:
-    """Returns the seconds of first starts, of their limits, of second starts and of theirs."""
+    """Returns the seconds of first starts, of their peers, of second starts and of theirs."""
     rows = []
     for node in nodes:
         image = images[node % len(images)]
@@ -93,7 +93,8 @@ def measure_programs(harness: Harness) -> None:
         "Real programs",
         "Python imports pandas and SciPy, Java compiles and runs a source file, and PostgreSQL "
         "creates a database and answers a query. Each time ends when the container is gone.",
-        ["Program", "First in the rack", "First on a node", "Second", "Limit", "First/limit"], rows)
+        ["Program", "First in the rack", "First on a node", "Second", "Cached local files",
+         "First/local"], rows)
 
 
 def measure_walks(harness: Harness) -> None:
@@ -183,7 +184,7 @@ def measure_processor_time(harness: Harness) -> None:
 
 
 def measure_start_rate(harness: Harness) -> None:
-    """Each node starts and removes the image in a loop, and the limit has as many loops."""
+    """Each node starts and removes the image in a loop, and the peer has as many loops."""
     image, duration_s = harness.images[0], min(5, harness.duration_s)
     starts: dict[str, Start] = {}
 
@@ -210,7 +211,8 @@ def measure_start_rate(harness: Harness) -> None:
                   get_rate(start_and_remove)) for _ in range(harness.run_count)]
     local_rate, rate = (median(column) for column in zip(*rates))
     harness.report.add_target(
-        "Highest rate of first starts, each with the removal of its image", "Half of the limit's",
+        "Highest rate of first starts, each with the removal of its image",
+        "Half the rate on cached local files",
         f"{rate / local_rate:.2f}x: {rate:.0f}/s against {local_rate:.0f}/s",
         rate >= local_rate / 2, value=rate, unit="starts/s")
 

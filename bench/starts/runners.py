@@ -104,7 +104,7 @@ class Rack:
 
 @dataclass
 class LocalRunner:
-    """The limit. It runs with the settings of `rackpool run`, and its mount is not timed."""
+    """Runs on cached local files, with the settings of `rackpool run`. The mount is not timed."""
 
     directory: Path
     runtime_spec: dict[str, Any]

@@ -157,13 +157,13 @@ def measure_sustained_load(harness: Harness, name: str, *flags: str) -> None:
     ratios = [get_p99(run.first_s) / get_p99(run.local_s) for run in runs]
     harness.report.add_table(
         f"First starts under load and faults, {name}",
-        f"Each run offers {STARTS_PER_S:.1f} starts/s for {harness.duration_s:g} s to the limit "
-        "and then to the rack, both beside the index load. A time counts from "
+        f"Each run offers {STARTS_PER_S:.1f} starts/s for {harness.duration_s:g} s to cached "
+        "local files and then to the rack, both beside the index load. A time counts from "
         "the start's scheduled arrival. After each start its node removes the image, and a start "
         "counts only if its node read the working set from the pool. One node after another "
         f"is paused, killed or cut off for {FAULT_DURATION_S:g} s during a start of its own. That "
         "start is not timed; it fails if its node dies before the container exists.",
-        ["Starts", "Median", "p99", "Limit's median", "Limit's p99", "Ratio of p99", "M lookups/s",
+        ["Starts", "Median", "p99", "Local median", "Local p99", "Ratio of p99", "M lookups/s",
          "M updates/s", "Starts that survived their node's fault", "Steal time"],
         [[f"{len(run.first_s)} of {len(run.local_s)}",
           *(format_seconds(seconds) for times_s in (run.first_s, run.local_s)
@@ -173,7 +173,7 @@ def measure_sustained_load(harness: Harness, name: str, *flags: str) -> None:
          for run, ratio in zip(runs, ratios)])
     p99_s = median(get_p99(run.first_s) for run in runs)
     harness.report.add_target(
-        f"p99 of first starts under load and faults, {name}", "At most 2x the limit",
+        f"p99 of first starts under load and faults, {name}", "At most 2x cached local files",
         f"{median(ratios):.2f}x ({min(ratios):.2f}x to {max(ratios):.2f}x, n = {len(runs)}): "
         f"{format_seconds(p99_s)} against "
         f"{format_seconds(median(get_p99(run.local_s) for run in runs))}, beside "

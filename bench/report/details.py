@@ -1,4 +1,4 @@
-"""Assembles docs/performance.md."""
+"""Assembles bench/results/README.md, which has every target, table and plot."""
 
 import re
 import sys
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from report.plots import draw_plot
 from report.projection import format_projection
-from report.results import Json, format_cell, format_table, load_result
+from report.results import Json, format_cell, format_table, get_commit, is_outdated, load_result
 
 TITLES = {"replay": "Library reads, index load and faults", "page_cache": "Page cache and roofline",
           "space": "Space", "index": "Index", "starts": "Container starts",
@@ -17,24 +17,20 @@ TITLES = {"replay": "Library reads, index load and faults", "page_cache": "Page 
           "commands": "Daemons and commands", "scale": "Fill, failures and costs at scale"}
 
 NOTES = {
-    "starts": "A real container reads 384 MB of a 6 GB image. The limit is the same container on "
-              "overlayfs over cached local files ([method](../bench/README.md#container-starts)).",
+    "starts": "A real container reads 384 MB of a 6 GB image. Its peer is the same container on "
+              "overlayfs over cached local files ([method](../README.md#container-starts)).",
     "replay": "A start here is a read through the library, without a container or a mount. Its "
               "`memcpy` peer also verifies the bytes.",
     "index": "RackPool's and Boost's batches prefetch. Those of libcuckoo and of liburcu's "
              "`cds_lfht` are plain loops.",
+    "tcp": "RackPool uses TLS, and its peers are unencrypted.",
     "images": "The registry is on loopback, unless a row gives its speed."}
 
 INTRODUCTION = """\
-# Performance
+# All benchmark results
 
-`bench/run.py` measures every figure here and writes this page; [its README](../bench/README.md)
-has the options. The raw results are in `bench/results/`.
-
-The fabric is simulated: nodes are processes on one machine, and each reaches the pool through a
-private cache in software. Checksums are on, every answer is checked, and each peer runs in the same
-run. Tundra's load is all of this at once on 32 nodes: 11.1 starts/s that each read 384 MB of a 6 GB
-image, 20M lookups/s, and 2M updates and frees/s."""
+`bench/run.py` writes this page from the JSON files beside it.
+[Performance](../../docs/performance.md) has the main figures and the method."""
 
 
 def format_value(target: Json | None) -> str:
@@ -61,9 +57,9 @@ def format_result_table(table: Json) -> str:
                                      format_table(table["columns"], table["rows"])]))
 
 
-def format_plot(plot: Json, topic: str, docs_directory: Path) -> str:
+def format_plot(plot: Json, topic: str, results_directory: Path) -> str:
     path = f"plots/{topic}_{re.sub(r'[^a-z0-9]+', '_', plot['name'].lower())}.png"
-    draw_plot(plot, docs_directory / path)
+    draw_plot(plot, results_directory / path)
     return f"![{plot['title']}]({path})"
 
 
@@ -75,22 +71,26 @@ def format_runs(results: dict[str, Json]) -> str:
     return format_table(["Benchmark", "Commit", "Date", "Machine", "Seconds", "Failures"], rows)
 
 
-def list_blocks(topics: list[str], results_directory: Path,
-                docs_directory: Path) -> Iterator[str | Callable[[], str]]:
+def list_blocks(topics: list[str], results_directory: Path) -> Iterator[str | Callable[[], str]]:
     results = {(topic, variant): load_result(results_directory, topic, variant)
                for topic in topics for variant in ("", "soak", "baseline")}
     yield INTRODUCTION
     yield "## Targets"
     verdicts = [bool(target.get("is_met")) for (_, variant), result in results.items()
-                if variant != "baseline" for target in result.get("targets", [])]
-    yield (f"{sum(verdicts)} of {len(verdicts)} targets are met. Where the commit in "
+                if variant != "baseline" and not is_outdated(result)
+                for target in result.get("targets", [])]
+    yield (f"{sum(verdicts)} of {len(verdicts)} current targets are met. Where the commit in "
            "`bench/BASELINE` can run a benchmark, the last two columns compare with it.")
     for topic in topics:
         yield f"### {TITLES[topic]}"
         if not results[topic, ""].get("targets"):
             yield "Not measured."
-        elif commit := results[topic, ""].get("run", {}).get("commit"):
+        else:
+            commit = get_commit(results[topic, ""])
             yield f"Measured at commit `{commit}`. {NOTES.get(topic, '')}".strip()
+        for variant, subject in (("", "This topic's figures"), ("soak", "The long run's figures")):
+            if is_outdated(results[topic, variant]):
+                yield f"**{subject} predate the segment heap, and do not describe this release.**"
         yield partial(format_targets, [results[topic, ""], results[topic, "soak"]],
                       results[topic, "baseline"])
     for topic in topics:
@@ -98,7 +98,7 @@ def list_blocks(topics: list[str], results_directory: Path,
         if result.get("tables") or result.get("plots"):
             yield f"## {TITLES[topic]}: details"
         for plot in result.get("plots", []):
-            yield partial(format_plot, plot, topic, docs_directory)
+            yield partial(format_plot, plot, topic, results_directory)
         for table in result.get("tables", []):
             yield partial(format_result_table, table)
         for table in results[topic, "soak"].get("tables", []):
@@ -120,8 +120,8 @@ def render_block(block: str | Callable[[], str]) -> str:
         return f"**This part of the results is malformed: {error!r}.**"
 
 
-def write_document(topics: list[str], results_directory: Path, docs_directory: Path) -> None:
-    blocks = map(render_block, list_blocks(topics, results_directory, docs_directory))
+def write_details(topics: list[str], results_directory: Path) -> None:
+    blocks = map(render_block, list_blocks(topics, results_directory))
     text = "\n\n".join(filter(None, blocks)) + "\n"
-    docs_directory.mkdir(parents=True, exist_ok=True)
-    (docs_directory / "performance.md").write_text(text)
+    results_directory.mkdir(parents=True, exist_ok=True)
+    (results_directory / "README.md").write_text(text)
