@@ -120,3 +120,13 @@ node's put took 3.7 us either way.
 A joining node took page faults on the request lines and its ring after it had loaded its first lease,
 on pages that hundreds of other processes fault at the same time. It now takes them before. Whether that
 was the cause of the false fences at 1,000 nodes is not known: a run with 250 nodes had none before.
+
+## Speed at the release 6075d56
+
+These are medians of three runs on a shared file, with 32 idle virtual cores.
+
+| What | Target | Measured | Command |
+|---|---|---|---|
+| One publish | Under 3 us | 2.5 us | `native_benchmark` |
+| Publishes in batches of 32 | 10M/s | 7.4M/s | `native_benchmark` |
+| Tundra's load on 32 nodes | All of it, with 2 cores in the pool process | 80% of it, with 1 core | `rackpool replay --transport native` |

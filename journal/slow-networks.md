@@ -84,7 +84,7 @@ three alternating cold starts took 12.1, 12.1 and 11.9 s before, and 5.1, 5.1 an
 
 ## Separate machines
 
-The flags and fault schedules of [docs/tcp.md](../docs/tcp.md). These are all the runs, in order. The two commits
+The flags and fault schedules of [the summary below](#summary-of-the-runs-before-the-release-at-6075d56). These are all the runs, in order. The two commits
 differ in the download's progress reports and in how the revocation handler is installed; neither affects a checked history over TCP.
 
 | Commit | Run | Packets/s, steal | False fences | Slowest fence, recovery | Result |
@@ -235,3 +235,23 @@ waits somewhere or the pool has too few segments. Its saved values are sealed as
 20,500 round trips.
 
 **The change has not been run at 1,000 nodes.** Only the simulator has exercised it.
+
+## Summary of the runs before the release at 6075d56
+
+Two tests cut off a quarter of 1,000 nodes twice, first in both directions and then in one, and
+check the history of all calls. Both use TLS, adversarial caches, `--index-capacity 300000`,
+`--tick-interval 100ms`, a 4 GiB pool and `--operations-per-s 2000`.
+
+| | `bench/network/slow_network.py` | Separate machines |
+|---|---|---|
+| Hardware | One 8-core virtual machine, with a link of 24,000 packets a second | An 8-core virtual machine for the pool and 32 of 2 cores, joined by a user-space tunnel with 3 ms a round trip |
+| Runs that passed every check, with no healthy node fenced | 30 of 30 | 3 of 3 |
+| A run's slowest fence: median; worst | 1,171 ms; 1,408 ms | 976 ms; 1,102 ms |
+| A run's slowest rollback: median; worst | 1,286 ms; 1,578 ms | 1,188 ms; 1,254 ms |
+
+Both times count from the failure.
+
+- A sudden slowdown can fence the few nodes that are in a long section. With the packet rate halved for 2 s in every 5 s,
+  two runs of `slow_network.py` fenced 2 and 5 of 1,000 healthy nodes.
+- Pacing cannot absorb an extreme overload. With 20M lookups and 2M updates a second offered to the separate machines,
+  one run fenced 52 healthy nodes, and some calls took over 20 s. No answer was wrong.

@@ -260,7 +260,7 @@ under the sanitizer, and 900 stopped and 900 running ones gave no late store.
 
 ## The check of `5442302`
 
-Each command ran once; [the list of runs](#all-runs-of-5442302) and [simulator.md](../docs/simulator.md#results) have the figures.
+Each command ran once; [the list of runs](#all-runs-of-5442302) and [simulator.md](simulator.md) have the figures.
 The nine runs of `rackpool torture` passed. The audits of the bulk runs logged up to 301 `corrupt` values, of which only the
 sampled keys are judged. Both runs of `slow_network.py` failed `false_fence`, and no other check.
 
@@ -413,12 +413,12 @@ The last three runs had 16 cores, beside another such run. At 9,000 packets a se
 
 In the first two runs, each of the three fenced nodes had just held a read section of several round trips, and rejoined. In the second run, the link slowed
 to about 0.4 s a round trip, and both sections lasted at least 1.2 s, which is beyond the
-[limit of a section](../docs/promises.md#limits). In the first, the pool process took up to 0.3 s to answer even over loopback; steal
+[limit of a section](../docs/promises.md#deadlines). In the first, the pool process took up to 0.3 s to answer even over loopback; steal
 time is the inferred cause.
 
 ### What these runs do not cover
 
 - The longest lasted 90 s. The runs of 10 minutes above were not repeated on this commit.
 - Over TCP one machine serves 0.4 to 3.2% of the offered bulk lookups, so those rows check
-  overload, not 20M lookups/s. [tcp.md](../docs/tcp.md) has the runs on separate machines.
-- Like `up`, the runs populate their pool. They do not cover the [first touch of a sparse pool file](../docs/promises.md#limits).
+  overload, not 20M lookups/s. [slow-networks.md](slow-networks.md) has the runs on separate machines.
+- Like `up`, the runs populate their pool. They do not cover the [first touch of a sparse pool file](../docs/promises.md#deadlines).

@@ -1,4 +1,4 @@
-# Example Prometheus alerts. operations.md says what to do about each one.
+# Example Prometheus alerts. monitoring.md says what to do about each one.
 # Every node reports the rackpool_pool_* metrics, so scrape each rack as a job of its own.
 groups:
   - name: rackpool

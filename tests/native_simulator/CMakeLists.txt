@@ -1,4 +1,4 @@
-# The native back end's own code on simulated hosts; see docs/native.md.
+# The native back end's own code on simulated hosts; see docs/fabric.md.
 
 # It runs on one system thread, so the thread sanitizer has nothing to find.
 if(RACKPOOL_SANITIZER MATCHES thread)

@@ -1,4 +1,4 @@
-// rackpool-native-simulator; see docs/native.md.
+// rackpool-native-simulator; see docs/testing.md.
 #include <CLI/CLI.hpp>
 #include <iostream>
 

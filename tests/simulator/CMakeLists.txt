@@ -1,4 +1,4 @@
-# The deterministic simulator; see docs/simulator.md.
+# The deterministic simulator; see README.md.
 
 # It runs on one system thread, so the thread sanitizer has nothing to find.
 if(RACKPOOL_SANITIZER MATCHES thread)

@@ -1,4 +1,4 @@
-// rackpool-simulator: see docs/simulator.md.
+// rackpool-simulator: see README.md.
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <iostream>

@@ -197,7 +197,7 @@ class Containerd:
             self.runtime.call_method("RemovePodSandbox", "Id", id=pod.id)
 
     def remove_pods_and_images(self) -> None:
-        """Does what "Emptying containerd" in docs/containerd.md does."""
+        """Does what "Emptying containerd" in docs/kubernetes.md does."""
         self.remove_pods()
         self.run_ctr("images", "remove", "--sync", *self.run_ctr("images", "list", "-q").split())
 

@@ -76,7 +76,7 @@ def test_metrics_port_in_use_fails_up(create_rack):
 def test_alerts_are_valid_and_documented(rack):
     subprocess.run(["promtool", "check", "rules", PACKAGING / "alerts.yml"], check=True)
     alerts = (PACKAGING / "alerts.yml").read_text()
-    manual = (SOURCE_DIRECTORY / "docs/operations.md").read_text()
+    manual = (SOURCE_DIRECTORY / "docs/monitoring.md").read_text()
     metric_names = {name.partition("{")[0] for name in rack.get_metrics()}
     assert set(re.findall(r"rackpool_\w+(?![\w*])", alerts)) <= metric_names
     assert [name for name in re.findall(r"alert: (\w+)", alerts) if name not in manual] == []

@@ -1,10 +1,10 @@
-"""docs/promises.md names only tests, models and mutants that exist."""
+"""The tables of evidence name only tests, models and mutants that exist."""
 
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PAGE = (ROOT / "docs/promises.md").read_text()
+PAGE = (ROOT / "docs/testing.md").read_text() + (ROOT / "tests/README.md").read_text()
 
 
 def find_in_sources(directory, pattern):

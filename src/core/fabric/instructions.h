@@ -1,5 +1,5 @@
 // The x86-64 instructions with which the native back end accesses memory that other hosts share
-// without coherence. docs/native.md gives the guarantee that each relies on.
+// without coherence. docs/fabric.md gives the guarantee that each relies on.
 //
 // Every store is non-temporal, so a correct process never has a dirty line in the pool. The
 // simulator defines these functions over a model of each host's cache and write-combining buffers.

@@ -1,4 +1,4 @@
-// The definitions of the daemon's metrics. docs/operations.md lists them.
+// The definitions of the daemon's metrics. docs/monitoring.md lists them.
 #pragma once
 
 #include "rackpool/node.h"

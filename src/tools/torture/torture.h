@@ -1,5 +1,5 @@
 // Qualifies a rack: runs node processes under load and faults, records what their clients sent and
-// got, and checks that history against each promise. docs/torture.md describes it.
+// got, and checks that history against each promise. tests/torture/README.md describes it.
 #pragma once
 
 #include <filesystem>

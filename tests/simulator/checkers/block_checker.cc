@@ -3,7 +3,7 @@
 namespace rackpool::simulation {
 namespace {
 
-// The format of a slot, as docs/pool-format.md gives it.
+// The format of a slot, as docs/formats.md gives it.
 bool is_tentative(std::uint64_t word) { return (word >> 47 & 1) != 0; }
 bool is_marker(std::uint64_t word) { return (word >> 44 & 0xf) == 0xb; }
 std::uint64_t decode_offset(std::uint64_t word) { return (word & 0x3f'ffff'ffff) * kLineBytes; }
