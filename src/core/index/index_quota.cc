@@ -41,15 +41,17 @@ std::uint64_t IndexQuota::hash_tenant(std::string_view tenant) const {
   return hash_text(tenant, layout_.parameters.hash_seed) | 1;
 }
 
-bool IndexQuota::admit_insert(const Probe& probe) {
+bool IndexQuota::admit_insert(const Probe& probe, Slot object) {
   if (layout_.parameters.tenant_quota_percent == 100) return true;
   for (const std::atomic<std::uint64_t>& entry : exhausted_hashes_) {
     const std::uint64_t hash = entry.load(std::memory_order_relaxed);
     if (hash == 0) break;
     if (hash == hash_tenant(probe.key.tenant)) return false;
   }
-  // The key's hash replaces a counter that all of the node's threads would write.
-  if (reduce_to_range(mix_bits(probe.hash), sample_interval_) == 0) needs_sample_.store(true);
+  // A hash replaces a counter that all of the node's threads would write. It covers the block's
+  // offset, or a tenant could learn which keys to avoid.
+  if (reduce_to_range(mix_bits(probe.hash ^ object.get_word()), sample_interval_) == 0)
+    needs_sample_.store(true);
   return true;
 }
 

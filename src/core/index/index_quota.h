@@ -19,8 +19,9 @@ class IndexQuota {
 
   // How many values one tenant may have.
   [[nodiscard]] std::uint64_t get_max_key_count() const { return max_key_count_; }
-  // Returns whether the latest sample permits a new value under `probe`. It takes no round trip.
-  [[nodiscard]] bool admit_insert(const Probe& probe);
+  // Returns whether the latest sample permits `object` as a new value under `probe`. It takes no
+  // round trip.
+  [[nodiscard]] bool admit_insert(const Probe& probe, Slot object);
   // Whether this node has taken no sample, or has admitted many inserts since the last.
   [[nodiscard]] bool needs_sample() const { return needs_sample_.load(std::memory_order_relaxed); }
   // It needs no read section: a block that is reused meanwhile only miscounts one key.

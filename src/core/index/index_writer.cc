@@ -318,7 +318,7 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
   };
   const BucketOccupancy& bucket = get_rank(second) > get_rank(first) ? second : first;
 
-  const bool is_admitted = !is_value || quota_.admit_insert(probe);
+  const bool is_admitted = !is_value || quota_.admit_insert(probe, attempt.commit->object);
   if (!is_admitted || bucket.count_usable() == 0) {
     if (may_be_lost(port_, layout_, probe, words)) return Outcome::lost;
     return is_admitted ? Outcome::index_full : Outcome::over_quota;

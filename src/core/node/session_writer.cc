@@ -244,7 +244,7 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
     Commit& commit = publish.commit;
     if (commit.outcome == Outcome::retry ||
         (commit.outcome == Outcome::over_quota &&
-         (!has_sampled_index_ || member_.index_quota.admit_insert(commit.probe)))) {
+         (!has_sampled_index_ || member_.index_quota.admit_insert(commit.probe, commit.object)))) {
       commit_one(commit);
     }
     Result<Version>& result = publish.write->result;
