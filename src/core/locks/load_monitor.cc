@@ -16,6 +16,9 @@ constexpr Duration kSlowLoaderMemory = 3s;
 constexpr Duration kWindowDuration = 600ms;
 constexpr Duration kShortWindowDuration = 40ms;
 constexpr std::int64_t kMinWindowStepCount = 6;
+// A gap between two steps that exceeds this and four intervals restarts a window, because the
+// holder may have recovered since.
+constexpr Duration kMaxWindowGap = 200ms;
 constexpr Duration kSpinDuration = 80ms;
 // Shorter round trips do not limit a load.
 constexpr Duration kFastRoundTrip = 200us;
@@ -177,7 +180,7 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
     return now - entry.second.step_time > kSlowLoaderMemory;
   });
   auto& [window, step_time, slow_time] = holders_[incarnation];
-  step_time = now;
+  if (now - std::exchange(step_time, now) > std::max(kMaxWindowGap, 4 * interval_)) window = {};
   window.own_credit += own_credit;
   window.holder_credit += holder_credit;
   const bool was_slow = slow_time && now - *slow_time < kSlowLoaderMemory;

@@ -19,7 +19,7 @@ constexpr std::size_t kPageCount = 1024;
 constexpr std::size_t kPageBytes = 64;
 constexpr Duration kMaxWait = 2s;
 
-enum class Scenario { slow_link, starved_processor, slow_source, slow_rack };
+enum class Scenario { slow_link, starved_processor, slow_source, slow_rack, earlier_pause };
 
 // Like an image's layer, the whole source is loaded under one lock.
 class SlowLoaderRun {
@@ -31,7 +31,7 @@ class SlowLoaderRun {
     world_.pages.add_source("", "layer", kPageCount * kPageBytes);
     for (std::uint32_t id = 0; id < kNodeCount; ++id) rack_.start_node(NodeId{id});
     world_.scheduler.sleep_for(200ms);
-    inject_delays();
+    scenario_ == Scenario::earlier_pause ? wait_for_paused_loader() : inject_delays();
     for (std::uint32_t id = 0; id < kNodeCount; ++id) {
       rack_.start_application_task(rack_.get_process(NodeId{id}), "reader",
                                    [this](Node& node) { read_source(node); });
@@ -53,6 +53,26 @@ class SlowLoaderRun {
   }
 
  private:
+  // The wait ends just before it would prove node 0 slow.
+  void wait_for_paused_loader() {
+    const auto start_reader = [this](std::uint32_t id) -> const Task& {
+      return rack_.start_application_task(
+          rack_.get_process(NodeId{id}), "reader", [this](Node& node) {
+            Session session = node.open_session().value();
+            const auto lock =
+                page_cache::acquire_load_lock(session, {"", "earlier"}, {.timeout = 560ms});
+            if (lock) world_.scheduler.sleep_for(20ms);
+          });
+    };
+    Process& process = rack_.get_process(NodeId{0}).process;
+    start_reader(0);
+    world_.scheduler.sleep_for(10ms);
+    process.is_paused = true;
+    world_.scheduler.join_task(start_reader(1));
+    world_.scheduler.resume_process(process);
+    world_.scheduler.sleep_for(500ms);
+  }
+
   void inject_delays() {
     const Duration delay =
         scenario_ == Scenario::slow_source ? 1ms : world_.random.draw_logarithmic(1ms, 50ms);
@@ -112,8 +132,9 @@ std::vector<FailedCase> list_failures(Scenario scenario, const char* mutant) {
 }
 
 TEST(SlowLoader, IsTakenOverOnlyByAFasterNode) {
-  for (const Scenario scenario : {Scenario::slow_link, Scenario::starved_processor,
-                                  Scenario::slow_source, Scenario::slow_rack}) {
+  for (const Scenario scenario :
+       {Scenario::slow_link, Scenario::starved_processor, Scenario::slow_source,
+        Scenario::slow_rack, Scenario::earlier_pause}) {
     for (const FailedCase& failure : list_failures(scenario, nullptr)) {
       ADD_FAILURE() << "scenario " << to_integer(scenario) << ", seed " << failure.case_index
                     << ": " << failure.violation.message;
