@@ -180,6 +180,15 @@ TEST_F(HistoryTest, AcceptsOverlappingLoadsOnlySoonAfterALoaderWasSlowed) {
   expect_violation(Check::single_flight);
 }
 
+TEST_F(HistoryTest, AcceptsTheTakeoverOfALoadOnlyIfItWasStarved) {
+  add_record(RecordKind::page_load, 0, 600, 0).expected = 4096;
+  add_record(RecordKind::page_load, 300, 302, 1).expected = 4096;
+  expect_no_violation();
+  add_record(RecordKind::page_load, 1000, 1400, 0).expected = 4096;
+  add_record(RecordKind::page_load, 1300, 1302, 1).expected = 4096;
+  expect_violation(Check::single_flight);
+}
+
 TEST_F(HistoryTest, ReportsEachWrongOutcomeUnderItsCheck) {
   const std::vector<std::tuple<RecordKind, Outcome, Check>> cases{
       {RecordKind::read, Outcome::wrong_bytes, Check::value_bytes},

@@ -46,6 +46,9 @@ Timestamp Timeline::get_revocation_time(Incarnation incarnation) const {
 bool Timeline::is_takeover_possible(const Record& load) const {
   // For how long a node remembers that another was slow.
   constexpr Duration kSlowLoaderMemory = std::chrono::seconds(3);
+  // A recorded load only generates its bytes, which takes under 5 ms with a processor.
+  constexpr Duration kStarvedLoadDuration = std::chrono::milliseconds(500);
+  if (Duration(load.end - load.start) > kStarvedLoadDuration) return true;
   return std::ranges::any_of(faults_, [&](const Fault& fault) {
     const bool slows_node = fault.kind == FaultKind::pause || fault.kind == FaultKind::stall ||
                             fault.kind == FaultKind::delay || fault.kind >= FaultKind::external;

@@ -56,7 +56,8 @@ class Timeline {
   // Whether the writer had issued wild stores by `time`, while the value of `write` was in its
   // fault box. Nothing else may damage a value.
   [[nodiscard]] bool is_damage_possible(const Record& write, Timestamp time) const;
-  // Whether a fault slowed the node of `load` so recently that a waiter may take that load over.
+  // Whether a waiter may take `load` over: a fault has recently slowed its node, or its duration
+  // proves that its thread was starved.
   [[nodiscard]] bool is_takeover_possible(const Record& load) const;
 
   [[nodiscard]] const auto& get_incarnations() const { return incarnations_; }
