@@ -39,6 +39,7 @@ PoolRange Heap::reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uin
       layout_.get_segment_offset(segment->id) + segment->cursor,
       std::min(max_bytes, layout_.geometry.get_segment_bytes() - segment->cursor)};
   segment->cursor += range.size;
+  record_activity();
   if (segment->cursor > segment->window_end) extend_window(*segment);
   return range;
 }
@@ -73,27 +74,36 @@ void Heap::record_activity() {
   if (!needs_sealing() && !needs_sealing_.exchange(true)) on_activity_();
 }
 
-Heap::SealResult Heap::seal(bool closes_all, int extra_idle_count) {
+Heap::SealResult Heap::seal(bool closes_all, TimePoint now, Duration idle_timeout) {
   needs_sealing_.store(false);
-  const std::vector<OpenSegment> segments = fix_prefixes(closes_all, extra_idle_count);
+  const std::vector<OpenSegment> segments = fix_prefixes(closes_all, now, idle_timeout);
   collect_reports();
   write_fillers();
   SealResult result{.discarded_count = std::exchange(report_.discarded_count, 0)};
   change_permissions(segments, result.due);
   std::ranges::copy(table_.add_garbage(sum_garbage()), std::back_inserter(result.due));
   const std::lock_guard lock(segments_mutex_);
-  if (!segments_.empty()) needs_sealing_.store(true);
+  for (const OpenSegment& segment : segments_) {
+    if (segment.is_retained(now - idle_timeout)) {
+      result.append_time = segment.append_time;
+    } else {
+      needs_sealing_.store(true);
+    }
+  }
   return result;
 }
 
-std::vector<Heap::OpenSegment> Heap::fix_prefixes(bool closes_all, int extra_idle_count) {
+std::vector<Heap::OpenSegment> Heap::fix_prefixes(bool closes_all, TimePoint now,
+                                                  Duration idle_timeout) {
   const std::lock_guard lock(segments_mutex_);
   for (OpenSegment& segment : segments_) {
     const bool is_idle = segment.cursor == segment.permission.sealed_bytes;
     segment.idle_count = is_idle ? segment.idle_count + 1 : 0;
-    const int max_idle_count =
-        kMaxIdleCount + (segment.get_kind() == ObjectKind::value ? extra_idle_count : 0);
-    if (closes_all || segment.idle_count >= max_idle_count) segment.is_current = false;
+    if (!is_idle) segment.append_time = now;
+    if (closes_all ||
+        (segment.idle_count >= kMaxIdleCount && !segment.is_retained(now - idle_timeout))) {
+      segment.is_current = false;
+    }
     const std::uint64_t end = round_up(segment.cursor, kSealBytes);
     report_.add_gap(
         layout_, segment.get_kind(),

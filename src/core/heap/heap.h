@@ -100,6 +100,8 @@ class Heap {
     // Segments that should be cleaned now.
     std::vector<SegmentId> due;
     std::uint64_t discarded_count = 0;
+    // Set if the value segment stays open for `idle_timeout` after this time.
+    std::optional<TimePoint> append_time;
   };
 
   // `on_activity` is called when `needs_sealing` becomes true, and must not block.
@@ -112,9 +114,9 @@ class Heap {
 
   [[nodiscard]] bool needs_sealing() const { return needs_sealing_.load(); }
   // Seals all that is written, reports the garbage, and closes the segments that are full or idle,
-  // or all of them. A value segment may be idle for `extra_idle_count` more sealings than others.
-  // One thread calls it at a time.
-  [[nodiscard]] SealResult seal(bool closes_all, int extra_idle_count);
+  // or all of them. The value segment stays open for `idle_timeout` after its last append, and
+  // needs no sealing meanwhile. One thread calls it at a time.
+  [[nodiscard]] SealResult seal(bool closes_all, TimePoint now, Duration idle_timeout);
   // Calls `action(is_settled)` while no session can append or begin a commit. The heap is settled
   // if it has no open segment, no unreported garbage and no commit in progress.
   void run_exclusively(const std::function<void(bool is_settled)>& action);
@@ -129,8 +131,14 @@ class Heap {
     std::uint64_t window_end = 0;
     // The number of consecutive sealings that found nothing appended.
     int idle_count = 0;
+    // Of the latest sealing that found something appended.
+    std::optional<TimePoint> append_time;
     // Cleared for good once the segment takes no more blocks.
     bool is_current = true;
+
+    [[nodiscard]] bool is_retained(TimePoint min_append_time) const {
+      return is_current && get_kind() == ObjectKind::value && append_time > min_append_time;
+    }
   };
 
   OpenSegment* find_current_segment(ObjectKind kind, std::uint64_t bytes);
@@ -143,7 +151,7 @@ class Heap {
   [[nodiscard]] std::optional<std::uint64_t> find_uncommitted(SegmentId segment) const;
   void record_activity();
   // Rounds each cursor up to the next sealed prefix, and returns copies of the segments.
-  std::vector<OpenSegment> fix_prefixes(bool closes_all, int extra_idle_count);
+  std::vector<OpenSegment> fix_prefixes(bool closes_all, TimePoint now, Duration idle_timeout);
   void collect_reports();
   void write_fillers();
   // Returns the garbage of `report_`, with one entry per segment and kind.

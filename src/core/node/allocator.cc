@@ -80,7 +80,7 @@ Status Allocator::ensure_capacity(AllocationRequest request) {
     if (awaits_cleaning) priority.emplace(signals_, Signal::value_priority);
     if (awaits_cleaning || membership_.is_grace_period_stalled()) no_progress_duration = {};
     if (wait_duration >= total_timeout || no_progress_duration >= no_progress_timeout_) {
-      last_refusal_ = {request.kind, shortage, runtime_.get_time(),
+      last_refusal_ = {request.kind, shortage, membership_.get_sections().get_node_epoch(),
                        signals_.load_value(Signal::reclamation)};
       return refuse_allocation(request, shortage);
     }
@@ -216,7 +216,8 @@ bool Allocator::is_reclamation_blocked() {
 // wait again only after a claim has succeeded.
 bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
   return last_refusal_ && last_refusal_->kind == kind && last_refusal_->shortage == shortage &&
-         runtime_.get_time() - last_refusal_->time < layout_.parameters.renew_deadline &&
+         std::cmp_less(count_lag(last_refusal_->epoch, membership_.get_sections().get_node_epoch()),
+                       layout_.parameters.renew_deadline / layout_.parameters.tick_interval) &&
          (kind == ObjectKind::page ||
           last_refusal_->reclamation_count == signals_.load_value(Signal::reclamation));
 }

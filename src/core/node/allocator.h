@@ -80,7 +80,8 @@ class Allocator {
   struct Refusal {
     ObjectKind kind;
     Shortage shortage;
-    TimePoint time;
+    // Not a time, because other nodes report their unlinks for a number of ticks.
+    Epoch epoch;
     std::uint64_t reclamation_count;
   };
 

@@ -129,6 +129,8 @@ Duration AuditJob::continue_audit() {
     sealing_deadline_ = runtime_.get_time() + kSealingWaitCount * sealing_interval;
   }
   const TimePoint start = runtime_.get_time();
+  // Unscanned segments would pile up behind the last wait, and allocations would evict pages.
+  if (is_scan_complete_ && table_.has_unscanned()) next_audit_time_ = start;
   if (start < next_audit_time_) return next_audit_time_ - start;
   if (sealing_deadline_ && !audit_->poll_open_segments() && start < *sealing_deadline_)
     return sealing_interval;

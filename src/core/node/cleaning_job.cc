@@ -105,7 +105,8 @@ Duration CleaningJob::run_step() {
   port_.register_thread();
   free_expired();
   const bool has_more_due = clean_due_segment();
-  const bool has_more_demand = clean_for_demand(cleaner_);
+  // Its wait for admission would delay each due segment.
+  const bool has_more_demand = admitted_.empty() && clean_for_demand(cleaner_);
   const Duration idle_timeout = 2 * get_sealing_interval(layout_);
   const bool has_destination = close_destinations(idle_timeout);
   const Duration retry_delay = enqueue_retries();

@@ -101,6 +101,7 @@ void Member::execute_renewal(std::span<WordOperation> renewal) {
   signals.poll(renewal_operations_);
   std::copy_n(renewal_operations_.begin(), renewal.size(), renewal.begin());
   if (segments.has_unscanned() || audit.lacks_thread()) audit.wake();
+  if (signals.get_increase(Signal::pressure) != 0) sealing.handle_pressure();
 }
 
 void Member::handle_fences(std::span<const ExpiredLease> leases) {

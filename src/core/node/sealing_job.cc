@@ -3,6 +3,22 @@
 #include "core/membership/lease_timing.h"
 
 namespace rackpool {
+namespace {
+
+// Closing a segment and claiming the next take more round trips than the put between them, and the
+// nodes of a large remote rack pause for up to two leases between calls. So they keep their
+// segments, unless an allocation waits or that could take over two thirds of a tenant's quota. See
+// journal/slow-networks.md.
+Duration compute_max_idle_timeout(const Port& port, const Layout& layout) {
+  const PoolParameters& parameters = layout.parameters;
+  const std::uint64_t quota_segment_count =
+      layout.geometry.segment_count * parameters.tenant_quota_percent / 100;
+  const bool keeps_segment = LeaseTiming(parameters, port.has_network_latency()).defers_renewal &&
+                             parameters.node_count <= quota_segment_count * 2 / 3;
+  return keeps_segment ? 3 * parameters.lease_duration : Duration::zero();
+}
+
+}  // namespace
 
 SealingJob::SealingJob(Port& port, const Layout& layout, Runtime& runtime,
                        const SignalBoard& signals, Heap& heap, SharedCounters& counters)
@@ -12,6 +28,7 @@ SealingJob::SealingJob(Port& port, const Layout& layout, Runtime& runtime,
       signals_(signals),
       heap_(heap),
       counters_(counters),
+      max_idle_timeout_(compute_max_idle_timeout(port, layout)),
       worker_(runtime) {}
 
 void SealingJob::start(DueSegmentHandler on_segments_due) {
@@ -24,36 +41,35 @@ void SealingJob::request_sealing() {
   worker_.wake();
 }
 
-// Closing a segment and claiming the next take more round trips than the put between them, and the
-// nodes of a large remote rack pause for up to two leases between calls. So they keep their
-// segments, unless an allocation waits or that could take over two thirds of a tenant's quota. See
-// journal/slow-networks.md.
-int SealingJob::compute_extra_idle_count() const {
-  const PoolParameters& parameters = layout_.parameters;
-  const std::uint64_t quota_segment_count =
-      layout_.geometry.segment_count * parameters.tenant_quota_percent / 100;
-  if (!LeaseTiming(parameters, port_.has_network_latency()).defers_renewal ||
-      parameters.node_count > quota_segment_count * 2 / 3 ||
-      signals_.was_raised_within(Signal::pressure,
-                                 parameters.lease_duration / parameters.tick_interval)) {
-    return 0;
-  }
-  return static_cast<int>(3 * parameters.lease_duration / get_sealing_interval(layout_));
+void SealingJob::handle_pressure() {
+  if (max_idle_timeout_ != Duration::zero()) worker_.wake();
+}
+
+Duration SealingJob::get_idle_timeout() const {
+  const std::uint64_t tick_count =
+      layout_.parameters.lease_duration / layout_.parameters.tick_interval;
+  return signals_.was_raised_within(Signal::pressure, tick_count) ? Duration::zero()
+                                                                  : max_idle_timeout_;
 }
 
 void SealingJob::seal_heap(bool closes_all) {
-  const Heap::SealResult result = heap_.seal(closes_all, compute_extra_idle_count());
+  const Heap::SealResult result = heap_.seal(closes_all, runtime_.get_time(), get_idle_timeout());
+  append_time_ = result.append_time;
   counters_.freed_block_count.fetch_add(result.discarded_count, std::memory_order_relaxed);
   on_segments_due_(result.due);
 }
 
 Duration SealingJob::run_step() {
-  if (!heap_.needs_sealing()) {
+  const TimePoint now = runtime_.get_time();
+  // Bounded, because a clock that is slow when a sleep begins lengthens all of it.
+  const Duration closing_delay = append_time_ ? std::min(*append_time_ + get_idle_timeout() - now,
+                                                         layout_.parameters.renew_deadline / 2)
+                                              : Worker::kUntilWoken;
+  if (!heap_.needs_sealing() && closing_delay > Duration::zero()) {
     next_time_.reset();
-    return Worker::kUntilWoken;
+    return closing_delay;
   }
   const Duration interval = get_sealing_interval(layout_);
-  const TimePoint now = runtime_.get_time();
   if (!next_time_) next_time_ = now + interval;
   if (!is_requested_.exchange(false) && now < *next_time_) return *next_time_ - now;
   next_time_ = now + interval;

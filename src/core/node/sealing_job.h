@@ -20,13 +20,15 @@ class SealingJob {
   void wake() { worker_.wake(); }
   // Thread-safe. Seals without waiting for the end of the interval, which reports the garbage.
   void request_sealing();
+  // Thread-safe. Some allocation in the rack waits, so an idle segment must be closed.
+  void handle_pressure();
   // For the job's thread, or after `stop`.
   void seal_heap(bool closes_all);
 
  private:
   Duration run_step();
   // As for Heap::seal.
-  [[nodiscard]] int compute_extra_idle_count() const;
+  [[nodiscard]] Duration get_idle_timeout() const;
 
   Port& port_;
   const Layout& layout_;
@@ -34,9 +36,12 @@ class SealingJob {
   const SignalBoard& signals_;
   Heap& heap_;
   SharedCounters& counters_;
+  const Duration max_idle_timeout_;
   DueSegmentHandler on_segments_due_;
   std::atomic<bool> is_requested_{false};
   std::optional<TimePoint> next_time_;
+  // Of the latest Heap::SealResult.
+  std::optional<TimePoint> append_time_;
   Worker worker_;
 };
 

@@ -46,6 +46,9 @@ class Scenario {
   }
   void sleep_for(Duration duration) { world_.scheduler.sleep_for(duration); }
   [[nodiscard]] Duration get_time() const { return world_.scheduler.get_time(); }
+  void set_clock_rate(std::uint32_t id, int percent) {
+    rack_.get_process(NodeId{id}).runtime.set_clock_rate(percent);
+  }
   void pause_node(std::uint32_t id) { rack_.get_process(NodeId{id}).process.is_paused = true; }
   void resume_node(std::uint32_t id) {
     world_.scheduler.resume_process(rack_.get_process(NodeId{id}).process);
@@ -141,6 +144,21 @@ TEST(Audit, DoesNotDelayATakeoverOnACongestedLink) {
     scenario.require_condition(
         get_node_id(scenario.list_used_segments().at(0).permission.owner) != NodeId{1},
         "node 1 still owns its segment 200 ms after its detachment");
+  });
+}
+
+TEST(Audit, KeepsUpWithFailuresInQuickSuccession) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client&, Member& member) {
+      for (std::uint32_t id = 0; id < kSegmentCount; ++id) {
+        member.segments.request_audit({{Segment{SegmentId{id}}}});
+        scenario.sleep_for(20ms);
+        const auto unscanned_count = std::ranges::count_if(
+            scenario.list_used_segments(),
+            [](const Segment& segment) { return has_label(segment.permission, kUnscannedLabel); });
+        scenario.require_condition(unscanned_count <= 2, "over 2 segments wait for an audit");
+      }
+    });
   });
 }
 
@@ -249,9 +267,15 @@ TEST(Cleaning, PausesOnceForManyDueSegmentsOnACongestedLink) {
             page_cache::insert_page(client.get_session(), {"a", std::to_string(index)}, page);
       saturate_pacer(client);
       scenario.require_condition(scenario.list_used_segments().size() == 8, "a page is missing");
+      // As a waiting allocation does.
+      scenario.start_client(0, [&](Client&, Member& member) {
+        for (; !scenario.list_used_segments().empty(); scenario.sleep_for(100ms))
+          member.cleaning.request_space({.is_for_values = true, .is_waiting = true});
+      });
+      const Duration start_time = scenario.get_time();
       std::ignore = page_cache::evict_all_pages(client.get_session());
+      scenario.sleep_for(std::min<Duration>(2500ms, start_time + 4500ms - scenario.get_time()));
     });
-    scenario.sleep_for(2500ms);
     scenario.require_condition(scenario.list_used_segments().empty(), "a segment is not free");
   });
 }
@@ -268,12 +292,36 @@ TEST(Allocation, CountsPausesTowardsItsTimeoutOnACongestedLink) {
   });
 }
 
+TEST(Allocation, DoesNotRepeatAnOldRefusalAfterItsClockHasStopped) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(1, [&](Client& client, Member&) {
+      KeyIndex key = 0;
+      while (client.put_value(key, kLargeValueBytes)) ++key;
+      scenario.set_clock_rate(1, 0);
+      scenario.sleep_for(3s);
+      scenario.set_clock_rate(1, 100);
+      scenario.run_client(0, [](Client& eraser, Member&) { eraser.erase_value(0); });
+      scenario.require_condition(client.put_value(key, kLargeValueBytes),
+                                 "the value was refused after an erase");
+    });
+  });
+}
+
 TEST(Allocation, KeepsAnIdleSegmentOpenInALargeRemoteRack) {
   const auto script = [](Scenario& scenario) {
-    scenario.run_client(0, [&](Client& client, Member&) {
+    scenario.run_client(0, [&](Client& client, Member& writer) {
       const auto is_open = [&] { return !scenario.list_used_segments().at(0).is_closed(); };
-      client.put_value(0, 100);
-      scenario.sleep_for(4s);
+      for (std::uint64_t sealed_bytes = 0; const KeyIndex key : {0, 1}) {
+        client.put_value(key + 2, 100);
+        scenario.sleep_for(100ms);
+        const Permission permission = scenario.list_used_segments().at(0).permission;
+        scenario.require_condition(
+            std::exchange(sealed_bytes, permission.sealed_bytes) < permission.sealed_bytes,
+            "the value is unsealed after 100 ms");
+        scenario.require_condition(!writer.heap.needs_sealing(),
+                                   "the sealing thread keeps waking for an idle segment");
+        scenario.sleep_for(4s);
+      }
       scenario.require_condition(is_open(), "the segment was closed within the longest pause");
       scenario.sleep_for(3s);
       scenario.require_condition(!is_open(), "the idle segment stays open");
