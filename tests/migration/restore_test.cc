@@ -2,7 +2,11 @@
 #include <fstream>
 #include <map>
 #include <random>
+#include <set>
 
+#include "core/fabric/pool_file/pool_file.h"
+#include "core/index/object_format.h"
+#include "core/index/slot.h"
 #include "core/rack_fixture.h"
 #include "rackpool/page_cache.h"
 
@@ -11,6 +15,48 @@ namespace {
 
 constexpr int kKeyCount = 1500;
 constexpr std::size_t kPageBytes = 4096;
+
+// Returns the committed slots by their offset.
+std::map<PoolOffset, Slot> read_slots(const PoolFile& file, const Layout& layout) {
+  std::vector<std::uint64_t> words((layout.index.get_end_offset() - layout.index.offset) /
+                                   kWordBytes);
+  get_or_throw(file.read_words(layout.index.offset, words));
+  std::map<PoolOffset, Slot> slots;
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    if (const Slot slot(words[index]); slot.is_committed())
+      slots[layout.index.offset + index * kWordBytes] = slot;
+  }
+  return slots;
+}
+
+std::set<SegmentId> list_unreferenced_segments(const PoolFile& file, const Layout& layout) {
+  std::set<SegmentId> segments;
+  for (std::uint32_t id = 0; id < layout.geometry.segment_count; ++id)
+    segments.insert(SegmentId{id});
+  for (const auto& [offset, slot] : read_slots(file, layout))
+    segments.erase(layout.get_segment_id(slot.get_offset()));
+  return segments;
+}
+
+// Moves one value to the start of each free segment, as if an old slot referenced it there.
+// Unless `leaves_gap`, all free space then follows the last value of its segment.
+void reference_all_segments(const PoolFile& file, const Layout& layout, bool leaves_gap) {
+  std::map<PoolOffset, Slot> slots = read_slots(file, layout);
+  const PoolFileLayout positions(layout.geometry);
+  for (const SegmentId segment : list_unreferenced_segments(file, layout)) {
+    const auto [first, last] = std::ranges::minmax_element(
+        slots, {}, [](const auto& pair) { return pair.second.get_offset(); });
+    const auto entry = slots.extract(leaves_gap ? first : last);
+    const Slot slot = entry.mapped();
+    const PoolOffset offset = layout.get_segment_offset(segment);
+    std::vector<std::byte> block(slot.get_block_bytes());
+    get_or_throw(file.read_bytes(positions.get_position(slot.get_offset()), block));
+    relocate_object(block, slot.get_offset(), offset);
+    get_or_throw(file.write_bytes(positions.get_position(offset), block));
+    const std::uint64_t word = Slot(slot.get_tag(), offset, slot.get_size_class()).get_word();
+    get_or_throw(file.write_words(entry.key(), {&word, 1}));
+  }
+}
 
 class RestoreTest : public test::RackFixture, public testing::WithParamInterface<unsigned> {
  protected:
@@ -40,13 +86,17 @@ class RestoreTest : public test::RackFixture, public testing::WithParamInterface
     return bytes;
   }
 
-  // Each page comes from a random one of several copies, which were made while the pool was in use.
-  void write_torn_pool() {
+  void create_small_rack() {
     create_rack({.pool_bytes = 2 * test::kMebibyte,
                  .application_count = 1,
                  .index_capacity = 4000,
                  .lock_capacity = 16,
                  .segment_bytes = 64 << 10});
+  }
+
+  // Each page comes from a random one of several copies, which were made while the pool was in use.
+  void write_torn_pool() {
+    create_small_rack();
     std::vector<std::string> copies;
     {
       Node node = join_node(0);
@@ -96,6 +146,29 @@ TEST_P(RestoreTest, IntactValuesSurviveLaterWritesAndStayErased) {
     get_or_throw(session.erase({"a", std::to_string(kKeyCount + count)}));
   }
   expect_all_free();
+}
+
+TEST_P(RestoreTest, EmptiesOneSegmentIfSlotsReferenceAll) {
+  create_small_rack();
+  std::map<int, std::string> values;
+  {
+    Node node = join_node(0);
+    Session session = get_or_throw(node.open_session());
+    for (int index = 0; index < 50; ++index) put_value(session, index);
+    values = read_intact_values(session);
+  }
+  {
+    const PoolFile file = get_or_throw(PoolFile::open(path_));
+    const Layout layout = get_or_throw(Layout::parse(file.get_geometry()));
+    reference_all_segments(file, layout, GetParam() % 2 == 0);
+    ASSERT_THAT(list_unreferenced_segments(file, layout), testing::IsEmpty());
+    ASSERT_THAT(restore_pool(path_), IsOk());
+    EXPECT_THAT(list_unreferenced_segments(file, layout), testing::SizeIs(1));
+  }
+  Node node = join_node(1);
+  Session session = get_or_throw(node.open_session());
+  for (int count = 0; count < 10'000; ++count) put_value(session, kKeyCount + count % 100);
+  EXPECT_TRUE(read_intact_values(session) == values);
 }
 
 INSTANTIATE_TEST_SUITE_P(, RestoreTest, testing::Range(0U, 4U));

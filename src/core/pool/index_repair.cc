@@ -137,20 +137,28 @@ class IndexRepair {
   }
 
   // Old slots can reference every segment that was free, and cleaning needs one as a destination.
-  // Moves the values of the emptiest segment into the gaps between the other values.
+  // Moves the values of the emptiest segment into the gaps around the other values.
   Status evacuate_one_segment() {
     const std::size_t source = std::ranges::min_element(value_bytes_) - value_bytes_.begin();
     std::ranges::sort(values_, {}, [&](const Reference& value) {
       return std::pair(get_segment_index(value.slot) == source, value.slot.get_offset());
     });
     PoolOffset gap{};
+    // Of the segment that `gap` is in.
+    PoolOffset segment_end{};
     for (std::size_t index = 0; value_bytes_[source] != 0;) {
       const Slot next = values_[index].slot;
-      if (get_segment_index(next) == source) break;
-      gap = std::max(gap, layout_.get_segment_offset(layout_.get_segment_id(next.get_offset())));
+      const bool is_last_gap = get_segment_index(next) == source;
       const auto [slot_offset, slot] = values_.back();
-      if (gap + slot.get_block_bytes() > next.get_offset()) {
-        gap = next.get_offset() + next.get_block_bytes();
+      if (gap + slot.get_block_bytes() >
+          (is_last_gap ? segment_end : std::min(segment_end, next.get_offset()))) {
+        if (is_last_gap) break;
+        if (next.get_offset() >= segment_end) {
+          gap = layout_.get_segment_offset(layout_.get_segment_id(next.get_offset()));
+          segment_end = gap + layout_.geometry.get_segment_bytes();
+          continue;
+        }
+        gap = std::max(gap, next.get_offset() + next.get_block_bytes());
         ++index;
         continue;
       }
