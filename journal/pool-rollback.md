@@ -40,6 +40,12 @@ stopped file and ends on a running one is thus refused. The segments are left ou
 their objects have checksums of their own. At first every open verified it, and `StrayStoreTest` showed that one stray store
 after the last leave then took the whole pool out of service. It is now verified only after a reboot, a copy or a move.
 
+With 1.6 GB of index on tmpfs, on a busy machine, `down` took 0.71 s and the first `up` with a new boot id 0.73 s
+(medians of four and three runs). Both are linear in the index. At first each daemon repeated the launcher's verification,
+inside its start timeout of 20 s. A verification is now recorded in `/dev/shm`, under another name than the witness, so
+that inspecting a stopped copy cannot vouch for a file that lost writes. The two marks are compared even where the
+checksum is skipped: an interrupted copy onto the original path was accepted without that.
+
 ## A new /dev/shm in the same boot
 
 A restarted container has the boot id of its host, and no volatile witness. A file that had lost writes was served.
@@ -76,7 +82,8 @@ format 3, old and new objects of equal size in one segment cancel out.
 Restore used to trust the segment words and the index. In a torn file a segment could be free while slots referenced it,
 and a key could have a slot in each of its buckets. It now keeps only slots whose objects verify, derives the segment
 words from them as the conversion of format 2 does, and zeroes the other control words. Old slots may reference every
-segment, which would leave the cleaner without a destination, so it then empties one into the gaps of the others.
+segment, which would leave the cleaner without a destination, so it then empties one into the gaps of the others. The first
+version ignored the gap after a segment's last value, and left a 2 MiB pool with 50 small values full.
 
 `rackpool restore` marks the file as unusable, gives it a new id, revokes every port and then clears the mark, so an
 interrupted restore serves nothing. Adding a constant to the token counters would repeat tokens when one copy is restored

@@ -1,11 +1,15 @@
 """Pool files and exports across a new boot id, a new /dev/shm, a copy and torn pages."""
 
 import os
+import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
+from container_fixtures import (  # noqa: F401
+    create_registry, push_shell_image, requires_containers, run_shell)
 from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, Rack, is_running, needs_root,
                          wait_until)
 from stored_files import (FIXTURE_DIRECTORY, Machine, copy_file, make_values, start_rack,
@@ -42,9 +46,13 @@ def stop_rack(rack):
     rack.run_command("down", reap_timeout=0)
 
 
-def kill_rack(rack):
+def list_process_ids(rack):
     status = rack.get_status()
-    pids = [entry["pid"] for entry in (status["pool"], *status["nodes"]) if entry.get("pid")]
+    return [entry["pid"] for entry in (status["pool"], *status["nodes"]) if entry.get("pid")]
+
+
+def kill_rack(rack):
+    pids = list_process_ids(rack)
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not any(map(is_running, pids)))
@@ -170,6 +178,51 @@ def test_torn_file_is_refused_until_it_is_restored(create_machine_rack, tmp_path
         tear_file(tmp_path / "torn", tmp_path / "live-copy", seed)
         expect_refusal(rack, tmp_path / "torn", transport, "is torn")
     expect_usable_after_restore(rack, tmp_path / "torn", transport, token)
+
+
+def test_interrupted_copy_onto_the_original_path_is_refused(create_machine_rack, tmp_path):
+    first, second = create_machine_rack(), create_machine_rack()
+    write_values(start_rack(first, tmp_path / "pool", "file"), 0)
+    stop_rack(first)
+    copy_file(tmp_path / "pool", tmp_path / "copy")
+    write_values(start_rack(second, tmp_path / "copy", "file"), 1)
+    stop_rack(second)
+    with (tmp_path / "pool").open("r+b") as file:
+        file.write((tmp_path / "copy").read_bytes()[:-(16 << 20)])
+    expect_refusal(first, tmp_path / "pool", "file", "is torn")
+
+
+@for_each_transport
+def test_daemons_do_not_repeat_the_verification_after_a_reboot(create_machine_rack, tmp_path,
+                                                               transport):
+    """Their start has a timeout, which the index of a large pool would exceed."""
+    index_capacity = 2_000_000
+    for _ in range(2):
+        rack = create_machine_rack().start_nodes(
+            2, "16MiB", None, pool_file=tmp_path / "pool", transport=transport,
+            index_capacity=index_capacity)
+        read_byte_counts = [int(re.search(r"rchar: (\d+)", Path(f"/proc/{pid}/io").read_text())[1])
+                            for pid in list_process_ids(rack)]
+        stop_rack(rack)
+        assert max(read_byte_counts) < 8 * index_capacity
+
+
+@requires_containers
+@for_each_transport
+def test_image_runs_after_a_reboot_and_after_a_restore(create_machine_rack, registry, tmp_path,
+                                                       transport):
+    image, script = push_shell_image(registry), "sha256sum /bin/* /etc/*"
+    rack = start_rack(create_machine_rack(), tmp_path / "pool", transport)
+    write_values(rack, 0)
+    copy_file(tmp_path / "pool", tmp_path / "live-copy")
+    expected = run_shell(rack, image, script)
+    stop_rack(rack)
+    copy_file(tmp_path / "pool", tmp_path / "torn")
+    tear_file(tmp_path / "torn", tmp_path / "live-copy", 0)
+    rack.run_command("restore", tmp_path / "torn")
+    for name in ("pool", "torn"):
+        rack = start_rack(create_machine_rack(), tmp_path / name, transport)
+        assert run_shell(rack, image, script, node=1) == expected
 
 
 @for_each_transport

@@ -100,9 +100,8 @@ void remove_obsolete_witnesses(const fs::path& directory) {
 }
 
 // Creates the witness if necessary. Its description has a lock that prevents its removal.
-Result<FileDescriptor> open_volatile_witness(const PoolFile& file) {
+Result<FileDescriptor> open_volatile_witness(const PoolFile& file, std::uint64_t name) {
   RACKPOOL_TRY(create_volatile_directory());
-  const std::uint64_t name = read_progress(file).name;
   const fs::path path = get_volatile_path(name);
   const std::string contents = std::string(reinterpret_cast<const char*>(&name), sizeof name) +
                                get_real_path(file).native() + '\0';
@@ -145,7 +144,13 @@ Result<bool> ProgressWitness::is_volatile_witness_lost(const PoolFile& file) {
 }
 
 bool ProgressWitness::is_witnessed_path(const PoolFile& file) {
-  return read_pool_path(get_volatile_path(read_progress(file).name)) == get_real_path(file);
+  return read_pool_path(get_volatile_path(read_progress(file).name)) == get_real_path(file) ||
+         read_pool_path(get_volatile_path(file.get_geometry().pool_id)) == get_real_path(file);
+}
+
+// The pool id alone is the name of no volatile witness, since a lineage is not 0.
+void ProgressWitness::record_verified_path(const PoolFile& file) {
+  std::ignore = open_volatile_witness(file, file.get_geometry().pool_id);
 }
 
 bool ProgressWitness::is_unchanged_since_persisted(const PoolFile& file) {
@@ -156,7 +161,7 @@ bool ProgressWitness::is_unchanged_since_persisted(const PoolFile& file) {
 
 Status ProgressWitness::create_volatile_witness(const PoolFile& file) {
   RACKPOOL_ASSIGN(is_lost, is_volatile_witness_lost(file));
-  if (is_lost) RACKPOOL_TRY(open_volatile_witness(file));
+  if (is_lost) RACKPOOL_TRY(open_volatile_witness(file, read_progress(file).name));
   return {};
 }
 
@@ -166,7 +171,7 @@ Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& f
   const bool is_new_pool =
       progress.lineage.compare_exchange_strong(unused, get_system_runtime().get_random() | 1);
   // The mapping keeps the lock.
-  RACKPOOL_ASSIGN(witness, open_volatile_witness(file));
+  RACKPOOL_ASSIGN(witness, open_volatile_witness(file, read_progress(file).name));
   if (is_new_pool) {
     remove_obsolete_witnesses(get_volatile_directory());
     // A file that lost its lineage would pass for a new pool.

@@ -139,11 +139,15 @@ Status PoolFile::verify_checksum() const {
   RACKPOOL_ASSIGN(mark, read_mark(*this));
   RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
   if (!has_checksum(mark, in_use_mark)) return {};
-  // The original file cannot be torn, and the nodes repair a stray store into it.
-  if (mark.boot_id == BootId{} && ProgressWitness::is_witnessed_path(*this)) return {};
-  RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
   RACKPOOL_ASSIGN(trailer_mark, read_mark(*this, PoolFileLayout(geometry_).trailer));
-  if (checksum == mark.checksum && checksum == trailer_mark.checksum) return {};
+  // The original file cannot be torn, and the nodes repair a stray store into it. An interrupted
+  // copy onto it leaves two different marks.
+  if (mark == trailer_mark && ProgressWitness::is_witnessed_path(*this)) return {};
+  RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
+  if (checksum == mark.checksum && checksum == trailer_mark.checksum) {
+    ProgressWitness::record_verified_path(*this);
+    return {};
+  }
   // A writer has started meanwhile, after a verification of its own.
   if (read_mark(*this).value_or(mark) != mark) return {};
   return make_restorable_error(
