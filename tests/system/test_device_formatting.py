@@ -53,4 +53,13 @@ def test_device_is_formatted_by_one_host_and_not_after_it_lost_its_memory(tmp_pa
                 first.run_command(*START_POOL)
         assert not any(read_device(tmp_path, header_offset, 2 << 20))
         first.run_command(RACKPOOL, "down")
+
+        # Only its own host can tell a formatter that was killed from one that is paused.
+        old_line = read_device(tmp_path, 16 << 20, 64)
+        formatter = first.call_agent("guest-exec", {"path": str(RACKPOOL), "arg": START_POOL[1:]})
+        wait_until(lambda: read_device(tmp_path, 16 << 20, 64) != old_line, 300, interval_s=0.001)
+        first.run_command("sh", "-c", f"kill -KILL {formatter['pid']}")
+        assert not any(read_device(tmp_path, header_offset, 8))
+        with pytest.raises(RuntimeError, match="never formatted completely"):
+            second.run_command(*START_POOL)
         first.run_command(*START_POOL)

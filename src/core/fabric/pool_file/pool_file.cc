@@ -9,8 +9,8 @@
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
-#include "core/base/runtime.h"
 #include "core/fabric/link.h"
+#include "core/fabric/pool_file/formatting_claim.h"
 
 namespace rackpool {
 namespace {
@@ -93,34 +93,17 @@ Status size_file(int descriptor, const PoolFileLayout& layout, const WordFill& f
   return make_system_error(concatenate("cannot initialise ", fill.bytes, " bytes of the pool"));
 }
 
-// Admits at most one caller on any host, with loads and stores only: the fast path of Lamport's
-// mutual exclusion. Its two lines lie in the header's page, where a pool never uses or clears them,
-// so a caller that was paused cannot pass later. Callers that contend may all lose.
-bool try_claim_formatting(const DaxDevice& device) {
-  constexpr std::uint64_t kCandidatePosition = kHeaderBytes - 2 * kLineBytes;
-  constexpr std::uint64_t kGatePosition = kHeaderBytes - kLineBytes;
-  const std::uint64_t nonce = get_system_runtime().get_random() | 1;
-  const auto store_nonce = [&](std::uint64_t position) {
-    return device.write_bytes(position, std::as_bytes(std::span(&nonce, 1)));
-  };
-  const auto has_word = [&](std::uint64_t position, std::uint64_t expected) {
-    std::uint64_t word = 0;
-    return device.read_bytes(position, std::as_writable_bytes(std::span(&word, 1))) &&
-           word == expected;
-  };
-  return store_nonce(kCandidatePosition) && has_word(kGatePosition, 0) &&
-         store_nonce(kGatePosition) && has_word(kCandidatePosition, nonce);
-}
-
 // Zeroes all before the segments, if the device is large enough and does not start with data.
 Status clear_device(const std::filesystem::path& path, const Storage& storage,
-                    const Geometry& geometry) {
+                    const Geometry& geometry, const FormattingClaim& claim) {
   const PoolFileLayout layout(geometry);
   // Wide enough for the superblock of any file system.
   std::vector<std::byte> start(kHugePageBytes);
   if (!get_checked(storage.device).read_bytes(0, start))
     return make_system_error(concatenate("cannot map ", path));
-  if (start != std::vector<std::byte>(start.size())) {
+  const bool is_resumed =
+      claim.is_held() && std::memcmp(start.data(), &PoolHeader::kMagic, kWordBytes) != 0;
+  if (!is_resumed && start != std::vector<std::byte>(start.size())) {
     return make_error(ErrorCode::conflict,
                       concatenate(path, " holds data; zero its first 2 MiB to give it up"));
   }
@@ -134,7 +117,7 @@ Status clear_device(const std::filesystem::path& path, const Storage& storage,
         concatenate("segment_bytes is ", geometry.get_segment_bytes(), ", but ", path,
                     " has an alignment of ", get_checked(storage.device).get_page_bytes()));
   }
-  if (!try_claim_formatting(get_checked(storage.device)))
+  if (!is_resumed && !claim.try_acquire())
     return make_error(ErrorCode::conflict, concatenate("another process is formatting ", path));
   return write_words(storage, kHeaderBytes,
                      layout.get_position(geometry.get_segment_offset(SegmentId{0})) - kHeaderBytes,
@@ -254,8 +237,9 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
   if (std::error_code error; geometry.is_native != 0 && is_character_file(path, error)) {
     const FileDescriptor device(::open(path.c_str(), O_RDWR | O_CLOEXEC));
     RACKPOOL_ASSIGN(storage, Storage::open(path, device.get()));
-    RACKPOOL_TRY(clear_device(path, storage, geometry));
-    return format_storage(storage, geometry, fill);
+    RACKPOOL_ASSIGN(claim, FormattingClaim::open(get_checked(storage.device), device.get()));
+    RACKPOOL_TRY(clear_device(path, storage, geometry, claim));
+    return format_storage(storage, geometry, fill).map([&] { claim.release(); });
   }
   const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));

@@ -1,0 +1,31 @@
+// Admits one formatter of a DAX device among all hosts, with loads and stores only. Its words lie
+// in the last lines of the header's page. See journal/device-formatting.md.
+#pragma once
+
+#include "core/fabric/pool_file/dax_device.h"
+
+namespace rackpool {
+
+class FormattingClaim {
+ public:
+  // Waits for the other formatters on this host, and excludes them until `descriptor` is closed.
+  [[nodiscard]] static Result<FormattingClaim> open(const DaxDevice& device, int descriptor);
+
+  // Succeeds at most once on any host, until the device is zeroed.
+  [[nodiscard]] bool try_acquire() const;
+  // Whether a process has acquired the claim during this boot of this host, and not released it.
+  [[nodiscard]] bool is_held() const;
+  void release() const;
+
+ private:
+  FormattingClaim(const DaxDevice& device, std::uint64_t host_token)
+      : device_(device), host_token_(host_token) {}
+
+  [[nodiscard]] bool store_word(std::uint64_t position, std::uint64_t word) const;
+  [[nodiscard]] bool has_word(std::uint64_t position, std::uint64_t expected) const;
+
+  DaxDevice device_;
+  std::uint64_t host_token_;
+};
+
+}  // namespace rackpool
