@@ -1,5 +1,7 @@
 #include "tools/rack/teardown.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <csignal>
 #include <thread>
@@ -116,6 +118,11 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   layouts.push_back(rack.get_pool_process());
   const std::span nodes = std::span(layouts).first(layouts.size() - 1);
   RACKPOOL_ASSIGN(processes, find_processes(layouts));
+  // The last writer synchronises the file at its exit. SIGKILL does not interrupt that, so with
+  // many dirty pages it would exceed kSignalTimeout.
+  ::fdatasync(
+      FileDescriptor(::open((rack.directory / "pool").c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC))
+          .get());
   // Nodes need the pool process in order to leave.
   RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
   RACKPOOL_TRY(terminate_processes(nodes));
