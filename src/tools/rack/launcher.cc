@@ -1,5 +1,8 @@
 #include "tools/rack/launcher.h"
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <fstream>
 #include <iostream>
 
@@ -172,6 +175,20 @@ Status check_device_has_pool(const fs::path& device) {
                                 "while hosts may map it; run 'rackpool down' on every host first"));
 }
 
+// A service can start before its device exists or its file system is mounted. A new file at that
+// path would be a second pool, without the saved values and with the same fencing tokens.
+Status check_pool_file_is_new(const RackLayout& rack, const fs::path& path, bool is_restart) {
+  struct statfs file_system = {};
+  const bool is_in_memory =
+      ::statfs(path.parent_path().c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+  if (std::error_code error; fs::equivalent(path.parent_path(), "/dev", error))
+    return make_error(ErrorCode::not_found, concatenate("device ", path, " is missing"));
+  if (!is_restart || is_in_memory || get_published_pool_file(rack) != path) return {};
+  return make_error(ErrorCode::not_found,
+                    concatenate("pool file ", path, " is missing, although this rack has used it; ",
+                                "mount its file system, or run 'rackpool down' to give it up"));
+}
+
 // `is_restart` says that the rack directory's pool has been in use since the last `down`.
 Status provide_pool(const RackLayout& rack, const Settings& settings, bool is_restart) {
   PoolOptions options = settings.pool;
@@ -183,7 +200,10 @@ Status provide_pool(const RackLayout& rack, const Settings& settings, bool is_re
     RACKPOOL_TRY(remove_memory_pool(rack.directory));
     return create_memory_pool(rack.directory, options);
   }
-  if (!fs::exists(settings.pool_file)) RACKPOOL_TRY(create_pool(settings.pool_file, options));
+  if (!fs::exists(settings.pool_file)) {
+    RACKPOOL_TRY(check_pool_file_is_new(rack, settings.pool_file, is_restart));
+    RACKPOOL_TRY(create_pool(settings.pool_file, options));
+  }
   if (options.is_native && fs::is_character_file(settings.pool_file)) {
     // fs::equivalent does not support devices.
     if (std::error_code error; is_restart && fs::canonical(rack.directory / "pool", error) ==
@@ -228,13 +248,14 @@ Status start_all_processes(const RackLayout& rack, Settings settings, bool is_re
   return spawn_nodes(rack, node_ids, daemon::JoinState::joined);
 }
 
-Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode mode) {
+Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode mode,
+                           bool has_kept_pool) {
   const ProcessLayout layout = rack.get_pool_process();
   RACKPOOL_TRY(check_not_running(layout, "the pool process"));
   if (!settings.pool_file.empty() || !fs::exists(rack.directory / "pool")) {
     if (!settings.is_native()) settings.transport = daemon::Transport::tcp;
     const bool is_restart =
-        fs::exists(layout.get_settings_file()) || !list_local_nodes(rack).empty();
+        has_kept_pool || fs::exists(layout.get_settings_file()) || !list_local_nodes(rack).empty();
     RACKPOOL_TRY(provide_pool(rack, settings, is_restart));
   }
   // The pool process would convert it too, but a large index takes longer than kStartTimeout.
@@ -269,13 +290,18 @@ Status check_node_settings(const RackLayout& rack, const Settings& settings) {
   return daemon::make_unknown_node_error(NodeId{settings.node_id}, status->options.node_count);
 }
 
+// True also for a link whose target is missing.
+bool has_pool_entry(const RackLayout& rack) {
+  std::error_code error;
+  return fs::exists(fs::symlink_status(rack.directory / "pool", error));
+}
+
 }  // namespace
 
 Status start_rack(const RackLayout& rack, const Settings& settings) {
-  std::error_code error;
-  const bool has_pool_entry = fs::exists(fs::symlink_status(rack.directory / "pool", error));
-  const bool has_kept_pool = has_pool_entry && is_stopped_rack(rack);
-  if (has_pool_entry && !has_kept_pool && !has_rack_files(rack) && settings.pool_file.empty()) {
+  const bool has_kept_pool = has_pool_entry(rack) && is_stopped_rack(rack);
+  if (has_pool_entry(rack) && !has_kept_pool && !has_rack_files(rack) &&
+      settings.pool_file.empty()) {
     return make_error(ErrorCode::conflict,
                       concatenate((rack.directory / "pool").native(), " already exists"));
   }
@@ -313,10 +339,14 @@ Status start_pool_process(const RackLayout& rack, Settings settings, StartMode m
     return make_error(ErrorCode::invalid_argument, "--listen: port 0 requires --detach");
   }
   RACKPOOL_TRY(check_listen_settings(settings));
+  const bool has_kept_pool = has_pool_entry(rack) && is_stopped_rack(rack);
   RACKPOOL_ASSIGN(lock, create_rack_files(rack, /*may_exist=*/true));
-  const bool is_new_rack = !fs::exists(rack.directory / "pool") && list_local_nodes(rack).empty();
-  Status status = launch_pool_process(rack, settings, mode);
-  if (!status && is_new_rack) std::ignore = stop_locked_rack(rack, lock);
+  const bool is_unused = (has_kept_pool || !has_pool_entry(rack)) &&
+                         list_local_nodes(rack).empty() &&
+                         !find_process_id(rack.get_pool_process());
+  Status status = launch_pool_process(rack, settings, mode, has_kept_pool);
+  if (!status && is_unused)
+    std::ignore = stop_locked_rack(rack, lock, {.keeps_pool = has_kept_pool});
   return status;
 }
 

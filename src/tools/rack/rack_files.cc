@@ -178,6 +178,11 @@ Status publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
   return publish_path(rack, kPoolName, pool_file);
 }
 
+fs::path get_published_pool_file(const RackLayout& rack) {
+  std::error_code error;
+  return fs::read_symlink(rack.get_nodes_directory() / kPoolName, error);
+}
+
 Status publish_pool_address(const RackLayout& rack, std::string_view address,
                             const fs::path& credentials_directory) {
   if (!credentials_directory.empty()) {

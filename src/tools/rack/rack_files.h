@@ -24,6 +24,8 @@ namespace rackpool::rack {
 // Both record the pool's location in the rack directory, where the library reads it.
 [[nodiscard]] Status publish_pool_file(const daemon::RackLayout& rack,
                                        const std::filesystem::path& pool_file);
+// Returns an empty path if there is none.
+[[nodiscard]] std::filesystem::path get_published_pool_file(const daemon::RackLayout& rack);
 [[nodiscard]] Status publish_pool_address(const daemon::RackLayout& rack, std::string_view address,
                                           const std::filesystem::path& credentials_directory);
 

@@ -1,0 +1,61 @@
+"""A service that starts before its device or file system exists creates no empty pool."""
+
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from rack_driver import EXIT_NOT_FOUND, Rack, needs_root
+from stored_files import Machine
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def disk_directory():
+    """Unlike /tmp, /var/tmp is never in memory."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
+        yield Path(directory)
+
+
+@pytest.mark.parametrize("command", [("up",), ("pool", "--detach", "--listen=127.0.0.1:0")],
+                         ids=["up", "pool"])
+def test_restart_waits_for_a_missing_pool_file(disk_directory, create_rack, command):
+    rack, pool_file = create_rack(), disk_directory / "pool"
+    options = {"pool_file": pool_file, "nodes": 1, "pool_size": "16MiB", "transport": "tcp"}
+    rack.run_command("up", **options)
+    rack.put_value("key", b"saved")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    pool_file.rename(disk_directory / "unmounted")
+    for _ in range(2):
+        rack.expect_error(EXIT_NOT_FOUND, "is missing", *command, **options)
+    (disk_directory / "unmounted").rename(pool_file)
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    rack.run_command("up", **options)
+    assert rack.get_value("key") == b"saved"
+
+
+def test_restart_replaces_a_missing_pool_file_in_memory(create_rack):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        rack, pool_file = create_rack(), Path(directory, "pool")
+        for _ in range(2):
+            rack.start_nodes(1, "16MiB", pool_file=pool_file)
+            assert rack.run_command("get", "key", check=False).returncode == EXIT_NOT_FOUND
+            rack.put_value("key", b"volatile")
+            rack.run_command("down", "--keep-pool", reap_timeout=0)
+            pool_file.unlink()
+
+
+def test_missing_device_is_not_replaced_by_a_file(create_rack, tmp_path):
+    machine = Machine(tmp_path / "machine")
+    rack = Rack(create_rack().directory, machine.program)
+    try:
+        subprocess.run(["nsenter", "--mount", f"--target={machine.process.pid}", "sh", "-ec",
+                        "mount -t tmpfs none /dev; mkdir /dev/shm; touch /dev/null"], check=True)
+        rack.expect_error(EXIT_NOT_FOUND, "is missing", "pool", "--detach", "--standby",
+                          pool_file="/dev/dax0.0", nodes=2, pool_size="16MiB")
+        assert not Path(f"/proc/{machine.process.pid}/root/dev/dax0.0").exists()
+    finally:
+        rack.run_command("down", reap_timeout=0)
+        machine.close()
