@@ -16,7 +16,8 @@ class ChildProcess {
   explicit ChildProcess(const std::function<int()>& body) : process_id_(fork()) {
     if (process_id_ != 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    _exit(body());
+    // The parent may have been killed before that call. In a new pid namespace its id is 0.
+    _exit(getppid() == parent_id_ || getppid() == 0 ? body() : 1);
   }
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
@@ -38,6 +39,7 @@ class ChildProcess {
   }
 
  private:
+  const pid_t parent_id_ = getpid();
   pid_t process_id_;
 };
 

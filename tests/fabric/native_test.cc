@@ -1,11 +1,13 @@
 // The native back end on a shared file, with real processes. This host is coherent, so these tests
 // show function only; tests/native_simulator checks the flushes and fences.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 #include <list>
 #include <thread>
 
+#include "core/base/file_descriptor.h"
 #include "core/fabric/native/mailbox_server.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
@@ -49,6 +51,14 @@ class OtherHost final : public Host {
 
 class NativeTest : public testing::Test {
  protected:
+  // A pool process dies after its parent, and could create a file while `pool_` is being removed.
+  void TearDown() override {
+    char byte = 0;
+    if (server_pipe_) {
+      EXPECT_EQ(TEMP_FAILURE_RETRY(read(server_pipe_.get(), &byte, 1)), 0);
+    }
+  }
+
   [[nodiscard]] Result<std::unique_ptr<MailboxServer>> start_server() const {
     return open_system_host(pool_.get_path()).and_then(MailboxServer::start);
   }
@@ -57,7 +67,11 @@ class NativeTest : public testing::Test {
   }
   // Starts pool processes that are each killed after a random time around `mean_lifetime`. It must
   // be called while this process has one thread.
-  [[nodiscard]] std::unique_ptr<ChildProcess> spawn_servers(Duration mean_lifetime) const {
+  [[nodiscard]] std::unique_ptr<ChildProcess> spawn_servers(Duration mean_lifetime) {
+    std::array<int, 2> descriptors{-1, -1};
+    EXPECT_EQ(pipe2(descriptors.data(), O_CLOEXEC), 0);
+    server_pipe_ = FileDescriptor(descriptors[0]);
+    const FileDescriptor inherited_end(descriptors[1]);
     return std::make_unique<ChildProcess>([=, this] {
       for (std::uint64_t index = 1;; ++index) {
         ChildProcess([&] {
@@ -75,6 +89,8 @@ class NativeTest : public testing::Test {
   const TemporaryPool pool_{geometry_};
   Runtime& runtime_ = get_system_runtime();
   const std::shared_ptr<Fabric> fabric_ = pool_.open_pool().value();
+  // Reaches its end when all processes of `spawn_servers` have exited.
+  FileDescriptor server_pipe_;
 };
 
 TEST_F(NativeTest, KilledPoolProcessLosesAndRepeatsNoOperation) {
