@@ -14,6 +14,7 @@ from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, Rack, is_runn
                          wait_until)
 from stored_files import (FIXTURE_DIRECTORY, Machine, copy_file, make_values, start_rack,
                           take_token, tear_file, write_values)
+from test_snapshot_service import Snapshots
 
 pytestmark = needs_root
 
@@ -223,6 +224,24 @@ def test_image_runs_after_a_reboot_and_after_a_restore(create_machine_rack, regi
     for name in ("pool", "torn"):
         rack = start_rack(create_machine_rack(), tmp_path / name, transport)
         assert run_shell(rack, image, script, node=1) == expected
+
+
+@requires_containers
+def test_snapshots_survive_a_reboot(create_machine_rack, tmp_path):
+    rack = start_rack(create_machine_rack(), tmp_path / "pool", "file")
+    snapshots = Snapshots(rack)
+    with snapshots.channel:
+        Path(snapshots.get_mount("Prepare", "key").source, "file").write_text("saved")
+        snapshots.commit_snapshot("layer", "key", color="red")
+        snapshots.get_mount("Prepare", "active", "layer")
+        expected = snapshots.list_snapshots()
+    stop_rack(rack)
+    rack.program = create_machine_rack().program
+    snapshots = Snapshots(start_rack(rack, tmp_path / "pool", "file"))
+    with snapshots.channel:
+        assert snapshots.list_snapshots() == expected
+        view = snapshots.get_mount("View", "view", "layer")
+        assert Path(view.source, "file").read_text() == "saved"
 
 
 @for_each_transport
