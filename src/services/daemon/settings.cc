@@ -83,7 +83,7 @@ void add_pool_fields(std::vector<SettingField>& fields, Settings& settings) {
        {"pool.round_trip_latency", &pool.round_trip_latency, "--round-trip-latency", kScopes,
         "Latency profile: the cost of each round trip to the pool, such as 750ns"},
        {"pool.tenant_quota_percent", &pool.tenant_quota_percent, "--tenant-quota-percent", kScopes,
-        "Share of the pool for one tenant's values, and for its protected pages; 100: no limit"},
+        "Share of the pool for one tenant's values, keys and protected pages; 100: no limit"},
        {"pool.file", &settings.pool_file, "--pool-file", kScopes | kNodeScope,
         "The pool's file or DAX device, which is reused if it exists and which 'down' keeps"}});
 }
@@ -117,29 +117,28 @@ void add_failover_fields(std::vector<SettingField>& fields, Settings& settings) 
 
 void add_node_fields(std::vector<SettingField>& fields, Settings& settings) {
   constexpr unsigned kScopes = kUpScope | kNodeScope;
-  fields.insert(
-      fields.end(),
-      {{"node.id", &settings.node_id},
-       {"node.cache_size", SizeTarget{&settings.cache_bytes}, "--cache-size", kScopes,
-        "Capacity of a node's simulated cache; a power of two (default: 1MiB)"},
-       {"node.log_level", &settings.log_level, "--log-level", kScopes,
-        "Least severe level that is logged (default: info)"},
-       {"metrics.listen", &settings.metrics_address, "--metrics-listen", kScopes,
-        "HOST:PORT of the Prometheus endpoint, or 'off' (default: a free loopback port)"},
-       {"images.retry_timeout", &settings.image_retry_timeout, "--retry-timeout", kScopes,
-        "How long an image read waits for the pool or the registry before EIO (default: 120s)"},
-       {"images.idle_timeout", &settings.mount_idle_timeout},
-       {"images.fsdax_device", &settings.fsdax_device, "--fsdax-device", kNodeScope,
-        "A block device with the memory of a native pool, which containers then map"},
-       {"snapshotter.containerd_socket", &settings.snapshotter.containerd_socket},
-       {"snapshotter.tenant", &settings.snapshotter.tenant},
-       {"snapshotter.tenant_from_namespace", &settings.snapshotter.tenant_from_namespace},
-       {"snapshotter.auth_file", &settings.snapshotter.auth_file},
-       {"registry.connect_timeout", &settings.registry.connect_timeout},
-       {"registry.stall_timeout", &settings.registry.stall_timeout},
-       {"registry.max_attempts", &settings.registry.max_attempt_count},
-       {"registry.retry_delay", &settings.registry.retry_delay},
-       {"registry.certificates_directory", &settings.registry.certificates_directory}});
+  fields.insert(fields.end(),
+                {{"node.id", &settings.node_id},
+                 {"node.cache_size", SizeTarget{&settings.cache_bytes}, "--cache-size", kScopes,
+                  "Capacity of a node's simulated cache; a power of two (default: 1MiB)"},
+                 {"node.log_level", &settings.log_level, "--log-level", kScopes,
+                  "Least severe level that is logged (default: info)"},
+                 {"metrics.listen", &settings.metrics_address, "--metrics-listen", kScopes,
+                  "HOST:PORT of the Prometheus endpoint, or 'off' (default: a free loopback port)"},
+                 {"images.retry_timeout", &settings.image_retry_timeout, "--retry-timeout", kScopes,
+                  "How long an image read waits for a registry before EIO (default: 120s)"},
+                 {"images.idle_timeout", &settings.mount_idle_timeout},
+                 {"images.fsdax_device", &settings.fsdax_device, "--fsdax-device", kNodeScope,
+                  "A block device with the memory of a native pool, which containers then map"},
+                 {"snapshotter.containerd_socket", &settings.snapshotter.containerd_socket},
+                 {"snapshotter.tenant", &settings.snapshotter.tenant},
+                 {"snapshotter.tenant_from_namespace", &settings.snapshotter.tenant_from_namespace},
+                 {"snapshotter.auth_file", &settings.snapshotter.auth_file},
+                 {"registry.connect_timeout", &settings.registry.connect_timeout},
+                 {"registry.stall_timeout", &settings.registry.stall_timeout},
+                 {"registry.max_attempts", &settings.registry.max_attempt_count},
+                 {"registry.retry_delay", &settings.registry.retry_delay},
+                 {"registry.certificates_directory", &settings.registry.certificates_directory}});
 }
 
 }  // namespace
