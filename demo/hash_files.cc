@@ -15,7 +15,13 @@
 
 namespace {
 
-int print_digest(const char* path, const struct stat* status, int type, FTW* /*position*/) {
+int print_digest(const char* path, const struct stat* status, int type, FTW* position) {
+  // FTW_MOUNT would skip every file, because a file has the st_dev of its layer.
+  if (struct statx attributes{};
+      position->level > 0 && ::statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, 0, &attributes) == 0 &&
+      (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+    return FTW_SKIP_SUBTREE;
+  }
   if (type == FTW_DNR || type == FTW_NS) ::err(1, "%s", path);
   if (!S_ISREG(status->st_mode)) return 0;
   const int file = ::open(path, O_RDONLY);
@@ -40,7 +46,7 @@ int print_digest(const char* path, const struct stat* status, int type, FTW* /*p
 int main(int argument_count, char** /*arguments*/) {
   std::printf("started%c", '\0');
   std::fflush(stdout);
-  if (argument_count == 1 && ::nftw("/", print_digest, 256, FTW_PHYS | FTW_MOUNT) != 0) {
+  if (argument_count == 1 && ::nftw("/", print_digest, 256, FTW_PHYS | FTW_ACTIONRETVAL) != 0) {
     ::err(1, "walk /");
   }
   return 0;
