@@ -70,3 +70,11 @@ The wrong guess was that mounts were the only cost. Each pull through containerd
 snapshot records twice for each layer, and once more to find unused images. The index does not explain the
 gain of the second start, so part of that row is the machine's load. What remains is about containerd's
 own slowdown: the host had 288 mounts with RackPool, and 222 with overlayfs.
+
+## Background work of a crowded node
+
+With 2,000 mounted images of 8 layers, an idle node uses 6% of a core. With one first start a second it
+used 21%, 21% and 18%. Of that, 33% encoded every entry of the image list again, and 28% rebuilt and
+assigned the protector's layers. The list now keeps its encoded entries, and a node with many chains gives
+the protector its changes at most every fifth step. Together they give 11%, 10% and 8%, in alternating
+runs of 10 s on a busy machine. Both updates still take time in proportion to the number of images.
