@@ -86,17 +86,25 @@ Status PagePinner::pin_ranges(std::span<const SealedRange> ranges, std::span<con
     return member.segments.load_state(SegmentId{range.segment_index}).get_page_generation() ==
            range.generation;
   };
-  RACKPOOL_TRY(pin_segments(ranges));
-  if (RACKPOOL_MUTANT(skip_witness_lookup) && std::ranges::all_of(ranges, has_generation))
-    return member.check_attached();
-  for (std::size_t index = 0; index < ranges.size(); ++index) {
+  const auto find_witness = [&](std::size_t index) -> Result<bool> {
     Lookup lookup{witnesses[index]};
     FoundObject found{};
     RACKPOOL_TRY(state.look_up(ObjectKind::page, {&lookup, 1}, {&found, 1}));
-    if (!lookup.result ||
-        member.layout.get_segment_id(found.slot.get_offset()) !=
-            SegmentId{ranges[index].segment_index} ||
-        !has_generation(ranges[index])) {
+    return lookup.result && member.layout.get_segment_id(found.slot.get_offset()) ==
+                                SegmentId{ranges[index].segment_index};
+  };
+  RACKPOOL_TRY(pin_segments(ranges));
+  if (RACKPOOL_MUTANT(skip_witness_lookup) && std::ranges::all_of(ranges, has_generation))
+    return member.check_attached();
+  if (RACKPOOL_MUTANT(load_generation_before_lookup) && has_generation(ranges[0])) {
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      if (find_witness(0).value_or(false)) return member.check_attached();
+      member.runtime.sleep_for(member.layout.parameters.renew_deadline / 4);
+    }
+  }
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    RACKPOOL_ASSIGN(has_witness, find_witness(index));
+    if (!has_witness || !has_generation(ranges[index])) {
       RACKPOOL_TRY(member.check_attached());
       return make_error(ErrorCode::not_found, "a verified page is no longer in the pool");
     }
