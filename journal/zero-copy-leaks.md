@@ -35,3 +35,18 @@ After a loss of memory, the node joined the new pool and kept its mounts. An ope
 So the node polls the device's header, loads the `error` table, and kills each process that maps a DAX file whose read fails. It
 kills its own containers too, since a copy-up hides a mapped file's attributes. The check also runs inside each join, before the node
 can write. A host without a running node cannot do any of this, which is why a device is never formatted again automatically.
+
+## Faults in the first fix
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A process on a `rackpool mount` kept mapping the next pool | Its main thread had exited, so `/proc/PID/map_files` was empty | The first thread that lists any mapping counts |
+| After a lost pool, one tenant's pipe blocked every start on its node. It could block `rackpool down` too | Both dropped the last reference to each layer themselves | A child holds an `O_PATH` descriptor of each mount, and exits last |
+| A later restart of the node killed healthy containers | A revoked device outlasted `down`, and the marker that records the kill had no directory | The directory is created |
+| A starting node could take another pool's new or removed device for lost | A missing table looked like a revoked one | Such a device is skipped |
+
+One child holds all layers, so after `down` a pipe can retain the pins of all of them. A child for each would mean thousands of
+processes. One recursive `open_tree` clone cannot replace the descriptors: removing a mount point detaches its copies too.
+
+The mutant that loads the generation before the witness was first caught once in 4,700 seeds (7 searches), too rarely for a search
+of 10,000. It now repeats its lookup while the segment is reused, and is caught once in 1,200 (8 searches).

@@ -54,6 +54,20 @@ class DaxHost(Host):
         path = self.shared_directory / name
         return path.read_text() if path.exists() else ""
 
+    def splice_file_into_pipe(self, job_name):
+        """The job holds the pipe, and prints its digest once /run/`job_name`/read exists."""
+        volume = f"/run/{job_name}"
+        self.run_script(f"mkdir {volume}; mkfifo {volume}/fifo")
+        self.start_job(job_name, f"exec <>{volume}/fifo; until [ -e {volume}/read ]; do sleep 0.5; "
+                                 f"done; head -c {len(FILE_BYTES)} | sha256sum")
+        self.run_script(f"{RACKPOOL} run --node 0 -v {volume}:/volume {self.image} -- "
+                        "hold_mapping /file /volume/fifo")
+
+    def is_unmount_waiting_for_page(self):
+        return "dax_break_layout" in self.run_script(
+            "for pid in $(pidof rackpool-mount-keeper); do grep -qe --unmount /proc/$pid/cmdline "
+            "&& cat /proc/$pid/task/*/stack || true; done")
+
 
 @pytest.fixture(scope="module")
 def booted_host(tmp_path_factory):
@@ -79,7 +93,7 @@ def booted_host(tmp_path_factory):
 def host(booted_host):
     booted_host.format_device()
     yield booted_host
-    print(booted_host.run_script(f"cat /run/rackpool/nodes/*/process.log; {RACKPOOL} down; "
+    print(booted_host.run_script(f"cat /run/rackpool/nodes/*/process.log || true; {RACKPOOL} down; "
                                  "rm -rf /run/rackpool /shared/*.exit"))
     booted_host.kill_pool_process()
 
@@ -91,9 +105,10 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
     assert host.get_pinned_bytes() > 0
     host.start_job("container", f"{RACKPOOL} run --node 0 {host.image} -- hold_mapping /file")
     host.start_job("process", f"/shared/hold_mapping {root}/file")
+    host.start_job("thread", f"EXIT_MAIN_THREAD=1 /shared/hold_mapping {root}/file")
     host.start_job("reader", f"rm -f /run/read; exec <{root}/file; echo opened; "
                              "until [ -e /run/read ]; do sleep 0.5; done; sha256sum")
-    for name in ("container", "process", "reader"):
+    for name in ("container", "process", "thread", "reader"):
         wait_until(lambda: host.read_job_file(f"{name}.log"), TIMEOUT_S)
 
     if node_state != "running":
@@ -107,19 +122,16 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
 
     wait_until(lambda: host.read_job_file("reader.exit"), TIMEOUT_S)
     assert "Input/output error" in host.read_job_file("reader.log")
-    for name in ("container", "process"):
+    for name in ("container", "process", "thread"):
         wait_until(lambda: host.read_job_file(f"{name}.exit") == "137\n", TIMEOUT_S)
     assert host.hash_file_in_container() == FILE_DIGEST
 
 
 def test_pages_stay_pinned_while_a_pipe_references_them(host):
     host.start_node()
-    host.run_script("mkdir /run/volume; mkfifo /run/volume/fifo")
-    host.start_job("pipe", "exec <>/run/volume/fifo; until [ -e /run/volume/read ]; do sleep 0.5; "
-                           f"done; head -c {len(FILE_BYTES)} | sha256sum")
-    host.run_script(f"{RACKPOOL} run --node 0 -v /run/volume:/volume {host.image} -- "
-                    f"hold_mapping /file /volume/fifo; {RACKPOOL} remove --node 0 {host.image}")
-    wait_until(lambda: "dax=always" not in host.run_script("cat /proc/mounts"), TIMEOUT_S)
+    host.splice_file_into_pipe("pipe")
+    host.run_script(f"{RACKPOOL} remove --node 0 {host.image}")
+    wait_until(host.is_unmount_waiting_for_page, TIMEOUT_S)
     time.sleep(3)
     assert host.get_pinned_bytes() > 0
 
@@ -127,10 +139,46 @@ def test_pages_stay_pinned_while_a_pipe_references_them(host):
     assert host.hash_file_in_container() == FILE_DIGEST
     host.stop_node("KILL")
     host.start_node()
-    host.run_script(f"{RACKPOOL} remove --node 0 {host.image}; touch /run/volume/read")
+    host.run_script(f"{RACKPOOL} remove --node 0 {host.image}; touch /run/pipe/read")
     host.wait_for_job("pipe")
     assert host.read_job_file("pipe.log").startswith(FILE_DIGEST)
     wait_until(lambda: host.get_pinned_bytes() == 0, TIMEOUT_S)
+
+
+def test_pipe_delays_neither_recovery_from_a_lost_pool_nor_down(host):
+    host.start_node()
+    host.splice_file_into_pipe("lost_pipe")
+    host.kill_pool_process()
+    host.format_device()
+    wait_until(lambda: host.get_status()["nodes"][0]["state"] == "live", TIMEOUT_S)
+    assert host.hash_file_in_container() == FILE_DIGEST
+
+    # The pipe retains a revoked device. That must not make a later restart kill containers.
+    host.run_script(f"{RACKPOOL} down")
+    host.start_node()
+    host.start_job("container", f"{RACKPOOL} run --node 0 {host.image} -- hold_mapping /file")
+    wait_until(lambda: host.read_job_file("container.log").endswith("mapped\n"), TIMEOUT_S)
+    host.stop_node("TERM")
+    host.start_node()
+    assert host.run_script("sha256sum /proc/$(pidof hold_mapping)/root/file")[:64] == FILE_DIGEST
+
+    host.splice_file_into_pipe("down_pipe")
+    host.run_script(f"{RACKPOOL} down")
+    assert host.server.get_pinned_bytes() > 0
+    host.run_script("touch /run/lost_pipe/read /run/down_pipe/read")
+    host.wait_for_job("lost_pipe")
+    host.wait_for_job("down_pipe")
+    assert host.read_job_file("down_pipe.log").startswith(FILE_DIGEST)
+
+
+def test_fsdax_device_without_the_pool_header_gets_the_ordinary_mount(host):
+    host.run_script(
+        r"printf '0 8 linear /dev/pmem1 400000\n8 300000 linear /dev/pmem1 8\n' | "
+        "dmsetup create --noudevsync other; dmsetup mknodes other; "
+        f"{NODE_COMMAND} --fsdax-device /dev/mapper/other")
+    assert host.hash_file_in_container() == FILE_DIGEST
+    assert host.read_dax_counters(0)["targets"] == 0
+    assert "holds another pool" in host.run_script("cat /run/rackpool/nodes/0/process.log")
 
 
 def test_kernel_that_ignores_page_references_gets_the_ordinary_mount(host):

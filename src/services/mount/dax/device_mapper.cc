@@ -136,7 +136,7 @@ Result<DeviceTable> DeviceMapper::read_table(std::string_view name) const {
   Result<Reply> reply = send_command(DM_TABLE_STATUS, name, DM_STATUS_TABLE_FLAG);
   if (has_error(reply, ErrorCode::not_found)) return DeviceTable{};
   RACKPOOL_TRY(reply);
-  DeviceTable table;
+  DeviceTable table{.has_targets = reply->header.target_count != 0};
   for (std::size_t index = 0, offset = 0; index < reply->header.target_count; ++index) {
     const auto target = read_record<dm_target_spec>(reply->data, offset);
     std::istringstream parameters(&reply->data[offset + sizeof target]);

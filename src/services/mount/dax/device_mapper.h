@@ -27,6 +27,7 @@ struct OpenDevice {
 };
 
 struct DeviceTable {
+  bool has_targets = false;
   // Zero if the device has no extents, as after `revoke_device`.
   dev_t underlying_device = 0;
   // Of each extent.

@@ -42,7 +42,18 @@ bool is_revoked_file(const fs::path& path) {
   }
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   char byte = 0;
-  return file && ::read(file.get(), &byte, 1) < 0;
+  return file ? ::read(file.get(), &byte, 1) < 0 : errno == EIO;
+}
+
+// A main thread that has exited lists no mappings, so this uses the first thread that lists any.
+bool maps_revoked_file(const fs::path& process_directory) {
+  bool has_revoked_file = false;
+  has_entry(process_directory / "task", [&](const fs::path& thread_directory) {
+    const fs::path mappings = "/proc" / thread_directory.filename() / "map_files";
+    has_revoked_file = has_entry(mappings, is_revoked_file);
+    return has_revoked_file || has_entry(mappings, [](const fs::path&) { return true; });
+  });
+  return has_revoked_file;
 }
 
 // Only the end of a process removes its page table entries. One may fork during a pass, so the
@@ -51,7 +62,7 @@ std::size_t kill_mapping_processes() {
   std::set<fs::path> killed_processes;
   const auto kill_if_mapping = [&](const fs::path& directory) {
     const FileDescriptor process(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC));
-    if (has_entry(directory / "map_files", is_revoked_file)) {
+    if (maps_revoked_file(directory)) {
       ::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
       killed_processes.insert(directory);
     }
@@ -114,6 +125,9 @@ Status PoolLossMonitor::revoke_lost_devices() {
     std::uint32_t node_id = 0;
     (std::istringstream(name) >> device_pool_id).ignore() >> node_id;
     RACKPOOL_ASSIGN(table, mapper.read_table(name));
+    // It has been removed, or its creator has yet to check its pool, which may be on another
+    // device.
+    if (!table.has_targets) return {};
     RACKPOOL_ASSIGN(is_lost, is_pool_lost(device_pool_id, table.underlying_device));
     if (!is_lost) return {};
     ++revoked_count;
@@ -135,6 +149,8 @@ Status PoolLossMonitor::revoke_lost_devices() {
     options_.kill_containers();
     // This aborts the FUSE connection, so that the mount server replaces all its mounts.
     ::umount2((options_.mount_directory / kImagesName).c_str(), MNT_FORCE | MNT_DETACH);
+    // A revoked device can outlast `rackpool down`, which removes the directory.
+    ::mkdir(options_.mount_directory.c_str(), 0700);
     const std::ofstream file(marker);
   }
   if (status) checked_pool_id_ = pool_id;

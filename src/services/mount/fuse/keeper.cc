@@ -161,7 +161,7 @@ Status remove_mount(const fs::path& directory) {
   ::unlink((directory / kLoopMarkerName).c_str());
   // Version 0.1.0 had its FUSE mount here.
   ::umount2((directory / kRootsName).c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
-  RACKPOOL_TRY(remove_mount_points(directory, list_mount_points(directory)));
+  RACKPOOL_TRY(remove_all_mount_points(directory));
   return mount ? empty_layer_namespace(mount->namespaces.layers) : Status{};
 }
 

@@ -5,11 +5,15 @@
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <fstream>
 
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
+#include "core/base/waiting.h"
+#include "services/mount/dax/device_mapper.h"
+#include "services/support/process.h"
 
 namespace rackpool::mount {
 namespace {
@@ -19,6 +23,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMountThreadCount = 4;
 // An unmount sleeps for an RCU grace period.
 constexpr std::size_t kUnmountThreadCount = 32;
+constexpr auto kHolderExitTimeout = std::chrono::seconds(2);
 // overlayfs applies its own flags, so containers keep setuid programs and devices.
 constexpr unsigned long kReadOnlyFlags = MS_RDONLY | MS_NOSUID | MS_NODEV;
 
@@ -141,10 +146,35 @@ Status remove_mount_points(const fs::path& directory, std::span<const std::strin
   });
 }
 
+// Dropping the last reference to a DAX mount waits uninterruptibly for any page that a container's
+// pipe references. So a child holds those references, and this process only detaches the mounts.
+Status remove_all_mount_points(const fs::path& directory) {
+  const std::vector<std::string> paths = list_mount_points(directory);
+  const auto dax_devices = DeviceMapper::open_all().and_then(&DeviceMapper::list_devices);
+  if (!dax_devices || dax_devices->empty()) return remove_mount_points(directory, paths);
+  std::array<int, 2> pipe_ends{};
+  if (::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_system_error("create a pipe");
+  raise_descriptor_limit();
+  std::vector<int> descriptors{pipe_ends[0]};
+  for (const std::string& path : paths)
+    descriptors.push_back(::open((directory / path).c_str(), O_PATH | O_CLOEXEC));
+  const pid_t holder_pid = ::fork();
+  if (char byte = 0; holder_pid == 0) {
+    close_descriptors_except(std::move(descriptors));
+    ::_exit(TEMP_FAILURE_RETRY(::read(pipe_ends[0], &byte, 1)));
+  }
+  Status status = holder_pid < 0 ? make_system_error("start a process to unmount") : Status{};
+  std::ranges::for_each(descriptors, ::close);
+  if (status) status = remove_mount_points(directory, paths);
+  ::close(pipe_ends[1]);
+  if (holder_pid > 0 && wait_until_readable(open_process(holder_pid), kHolderExitTimeout))
+    ::waitpid(holder_pid, nullptr, 0);
+  return status;
+}
+
 Status empty_layer_namespace(const FileDescriptor& layer_namespace) {
   if (!layer_namespace) return {};
-  return run_in_namespace(layer_namespace,
-                          [] { return remove_mount_points("/", list_mount_points("/")); });
+  return run_in_namespace(layer_namespace, [] { return remove_all_mount_points("/"); });
 }
 
 }  // namespace rackpool::mount

@@ -43,7 +43,10 @@ inline constexpr const char* kInodeOption = "xino=off";
 [[nodiscard]] Status remove_mount_points(const std::filesystem::path& directory,
                                          std::span<const std::string> relative_paths);
 
-// Does that for all layers and roots of `layer_namespace`, if that is open.
+// Does that for all layers and roots. No container can make it wait indefinitely.
+[[nodiscard]] Status remove_all_mount_points(const std::filesystem::path& directory);
+
+// The same in `layer_namespace`, if that is open.
 [[nodiscard]] Status empty_layer_namespace(const FileDescriptor& layer_namespace);
 
 }  // namespace rackpool::mount
