@@ -122,3 +122,10 @@ mounted now.
 Each claim in a full pool used to rank every segment, which took 50 ms at 262,144 segments. The same
 rank is now applied to 512 sampled segments, and yields one victim. Pools of up to 512 segments are
 still ranked whole. [segments.md](segments.md) has the hit ratios of both.
+
+## A load that is faster than its sealing
+
+`PagesOfAnOpenChainSurviveAScan` failed in bursts, in about 6 of 100 runs. The first guesses were a false fence and a stalled
+disk. Printing the candidates of each eviction showed only the four protected segments: the scan's segments were all
+still open, probably because it had filled the 48 MiB pool within one sealing interval. An eviction for pages now
+waits while more page segments are about to be closed than are closed.

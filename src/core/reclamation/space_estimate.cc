@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "core/reclamation/segment_cleaner.h"
 
@@ -22,6 +23,16 @@ double get_garbage_share(const SegmentState& state) {
   return state.get_live_bytes() == 0
              ? 1
              : static_cast<double>(state.garbage_bytes) / state.permission.sealed_bytes;
+}
+
+// A node appends to one page segment. Its other open ones are full, and its next sealing closes
+// them.
+std::size_t count_closing_page_segments(std::span<const SegmentState> sample) {
+  std::set<Incarnation> owners;
+  return std::ranges::count_if(sample, [&](const SegmentState& state) {
+    return state.permission.is_writable && state.get_kind() == ObjectKind::page &&
+           !owners.insert(state.permission.owner).second;
+  });
 }
 
 }  // namespace
@@ -161,8 +172,11 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
   // Where values leave little space, keeping the target free would evict every page.
   const double cache_count = available_count + static_cast<double>(pages.size());
   const double limit = std::floor(demand.is_waiting ? cache_count / 2 + 1 : cache_count / 3);
-  if (!pages.empty() && available_count < std::min(target_count, limit))
+  if (!pages.empty() && available_count < std::min(target_count, limit)) {
+    // A fast load can fill a small pool between two sealings. Its own pages must compete too.
+    if (!demand.is_for_values && count_closing_page_segments(sample_) > pages.size()) return {};
     return {usage.choose_coldest(pages)};
+  }
 
   if (!demand.is_for_values || !has_destination) return {};
   const bool needs_headroom =
