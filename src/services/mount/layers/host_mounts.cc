@@ -37,11 +37,25 @@ Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path
       const fs::path path = fs::path(subdirectory) / name;
       if (host_device != 0 && host_device == get_device(path)) continue;
       RACKPOOL_ASSIGN(clone, clone_mount(path));
-      clones[directory / path] = std::move(clone);
+      clones[(directory / path).concat(".new")] = std::move(clone);
     }
     return {};
   }));
-  return attach_mounts(clones);
+  if (clones.empty()) return {};
+  RACKPOOL_TRY(attach_mounts(clones));
+  // A late overlay would take an empty mount point for the layer, so each gets its name only now.
+  // Only another namespace may rename a mount point.
+  const FileDescriptor parent(::open((directory / subdirectory).c_str(), O_PATH | O_CLOEXEC));
+  if (!parent) return make_system_error(concatenate("open ", directory / subdirectory));
+  return run_in_namespace(layer_namespace, [&]() -> Status {
+    for (const auto& [path, clone] : clones) {
+      if (::renameat(parent.get(), path.filename().c_str(), parent.get(), path.stem().c_str()) !=
+          0) {
+        return make_system_error(concatenate("rename ", path));
+      }
+    }
+    return {};
+  });
 }
 
 bool HostLayers::remove_expired_layer(const FileDescriptor& other_namespace) {
