@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "benchmark.h"
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/node/session_state.h"
 
@@ -36,7 +37,7 @@ void SingleNodeRack::read_range(PageReader& reader, std::uint64_t seed, std::uin
                                 std::uint64_t size) {
   for (const std::uint64_t end = offset + size; offset < end; offset += kPartBytes) {
     const MutableBytes output(buffer_.data(), std::min(kPartBytes, end - offset));
-    get_or_throw(reader.read(*session_, offset, output));
+    get_or_throw(reader.read(get_checked(session_), offset, output));
     check_layer_bytes(seed, offset, output);
   }
 }
@@ -46,7 +47,10 @@ PoolStatus SingleNodeRack::get_status() const {
 }
 
 std::uint64_t SingleNodeRack::get_round_trip_count() {
-  return detail::Access::get_state(*session_).get_member().port.get_counters().round_trip_count;
+  return detail::Access::get_state(get_checked(session_))
+      .get_member()
+      .port.get_counters()
+      .round_trip_count;
 }
 
 void add_table(Json& result, std::string_view title, std::string_view note,

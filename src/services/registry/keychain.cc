@@ -68,16 +68,16 @@ std::string find_helper_name(const Json& config, std::string_view registry) {
 }  // namespace
 
 Result<Credentials> decode_auth_field(std::string_view auth) {
-  const auto decoded = decode_base64(trim_whitespace(auth));
-  const std::size_t colon = decoded ? decoded->find(':') : std::string::npos;
+  const std::string decoded = decode_base64(trim_whitespace(auth)).value_or("");
+  const std::size_t colon = decoded.find(':');
   if (colon == std::string::npos) {
     return make_error(ErrorCode::invalid_argument,
                       "the auth field is not the base64 encoding of USERNAME:PASSWORD");
   }
-  std::string password = decoded->substr(colon + 1);
+  std::string password = decoded.substr(colon + 1);
   // `echo USERNAME:PASSWORD | base64` encodes a line end, which Basic authentication forbids.
   password.erase(password.find_last_not_of("\r\n") + 1);
-  return Credentials{decoded->substr(0, colon), std::move(password)};
+  return Credentials{decoded.substr(0, colon), std::move(password)};
 }
 
 Result<Keychain> Keychain::load(const std::filesystem::path& path, std::string_view registry) {

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <map>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "services/image/storage/pool_access.h"
 
@@ -38,7 +39,8 @@ class SharedCalls {
         return result;
       }
       RACKPOOL_TRY(wait_for_call(*call, options));
-      if (call->result && call->start_time >= options.earliest_start_time) return *call->result;
+      if (call->result && call->start_time >= options.earliest_start_time)
+        return get_checked(call->result);
     }
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "rackpool/node.h"
 #include "tools/rack/launcher.h"
@@ -48,7 +49,7 @@ Status check_node_ids(const RunOptions& options, const PoolStatus& status) {
 
 Result<std::unique_ptr<MachineRun>> MachineRun::create(const RunOptions& options,
                                                        bool is_reference) {
-  RACKPOOL_ASSIGN(inspector, Inspector::open(*options.location));
+  RACKPOOL_ASSIGN(inspector, Inspector::open(get_checked(options.location)));
   RACKPOOL_ASSIGN(status, inspector.get_status());
   RACKPOOL_TRY(check_node_ids(options, status));
   if (is_reference) RACKPOOL_TRY(check_pool_is_unused(inspector));
@@ -74,11 +75,11 @@ MachineRun::MachineRun(RunOptions options, Inspector inspector, const PoolStatus
                        HistoryWriter history, Supervisor supervisor, bool is_reference)
     : options_(std::move(options)),
       is_reference_(is_reference),
-      workload_(make_workload(*options_.location, options_.load, status.options)),
+      workload_(make_workload(get_checked(options_.location), options_.load, status.options)),
       inspector_(std::move(inspector)),
       history_(std::move(history)),
       supervisor_(std::move(supervisor)),
-      observer_(*options_.location, history_, is_reference, status),
+      observer_(get_checked(options_.location), history_, is_reference, status),
       injector_(supervisor_, inspector_, history_) {}
 
 Status MachineRun::run_whole_rack(const LiveChecker& checker) {
@@ -112,7 +113,7 @@ Status MachineRun::run_part_of_rack() {
   RACKPOOL_TRY(remove_nodes());
   if (!is_reference_) return {};
   // The last nodes may have failed instead of leaving, with no node left to fence them.
-  Result<Node> fencing_node = Node::join({.location = *options_.location});
+  Result<Node> fencing_node = Node::join({.location = get_checked(options_.location)});
   RACKPOOL_TRY(fencing_node);
   // A node that is only absent because of a fault is back before this.
   const std::int64_t quiet_ns = 3 * workload_.lease_duration_ns;
@@ -138,8 +139,8 @@ Status MachineRun::start_nodes() {
 
 Status MachineRun::inject_faults() {
   const auto restart_pool = [this]() -> Status {
-    RACKPOOL_TRY(rack::restart_pool_process({options_.location->rack_directory}));
-    RACKPOOL_ASSIGN(inspector, Inspector::open(*options_.location));
+    RACKPOOL_TRY(rack::restart_pool_process({get_checked(options_.location).rack_directory}));
+    RACKPOOL_ASSIGN(inspector, Inspector::open(get_checked(options_.location)));
     inspector_ = std::move(inspector);
     return {};
   };
