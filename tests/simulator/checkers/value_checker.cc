@@ -211,8 +211,10 @@ void ValueChecker::mark_damaged(ValueId value) {
 
 ValueId ValueChecker::get_pending_value(std::uint64_t offset) {
   const std::vector<PendingValue>& pending = pending_values_[&scheduler_.get_current_task()];
-  const auto found = std::ranges::find(pending, offset, &PendingValue::offset);
-  return found == pending.end() ? kNoValue : found->value;
+  // A batch that waits for space can get the block of one of its earlier writes.
+  const auto found =
+      std::ranges::find(pending.rbegin(), pending.rend(), offset, &PendingValue::offset);
+  return found == pending.rend() ? kNoValue : found->value;
 }
 
 void ValueChecker::handle_event(std::string_view name, const EventArguments& arguments) {
