@@ -268,14 +268,12 @@ void TransactionTable::count_overwrites(std::span<const std::uint64_t> key_hashe
 // The complement keeps the word of a new pool, zero, from pausing the first epochs.
 void TransactionTable::pause_transactions(Epoch epoch) const {
   RACKPOOL_EVENT(transactions_paused);
-  store_pause_word(~to_integer(epoch));
+  const PoolOffset offset = get_control_offset(layout_, 0);
+  std::ignore = port_.compare_exchange(offset, port_.load_word(offset), ~to_integer(epoch));
 }
 
-void TransactionTable::resume_transactions() const { store_pause_word(0); }
-
-void TransactionTable::store_pause_word(std::uint64_t word) const {
-  const PoolOffset offset = get_control_offset(layout_, 0);
-  static_cast<void>(port_.compare_exchange(offset, port_.load_word(offset), word));
+void TransactionTable::resume_transactions(Epoch epoch) const {
+  std::ignore = port_.compare_exchange(get_control_offset(layout_, 0), ~to_integer(epoch), 0);
 }
 
 bool Transaction::is_paused(std::uint64_t pause_word, Epoch epoch) const {

@@ -64,7 +64,8 @@ class TransactionTable {
   // Keeps new transactions from starting while their epoch is near `epoch`, or until the
   // resumption. It affects only progress.
   void pause_transactions(Epoch epoch) const;
-  void resume_transactions() const;
+  // Does nothing if another batch has since paused them for another epoch.
+  void resume_transactions(Epoch epoch) const;
 
  private:
   friend class Transaction;
@@ -80,7 +81,6 @@ class TransactionTable {
   // Both take a range of descriptor indexes.
   [[nodiscard]] ArenaVector<Orphan> find_orphans(std::uint64_t begin, std::uint64_t end) const;
   void recover_descriptors(std::uint64_t begin, std::uint64_t end) const;
-  void store_pause_word(std::uint64_t word) const;
 
   Port& port_;
   const Layout& layout_;

@@ -114,11 +114,11 @@ void SessionState::repeat_batch(std::span<Lookup> lookups) {
                   std::byte{0});
     }
     const bool is_paused = pass_count >= first_paused_pass;
+    const Epoch pause_epoch = member_->membership.get_sections().get_node_epoch();
     const TransactionTrace& pass = reader_.get_trace();
     {
       const SectionGuard section(sections_);
-      if (is_paused)
-        transactions.pause_transactions(member_->membership.get_sections().get_node_epoch());
+      if (is_paused) transactions.pause_transactions(pause_epoch);
       reader_.look_up_and_trace(lookups, sections_.get_epoch());
       // A pause does not end the transaction of a dead writer.
       if (is_paused && pass.pending_slot)
@@ -128,7 +128,7 @@ void SessionState::repeat_batch(std::span<Lookup> lookups) {
     reader_.report_failures();
     known_counts_ = pass.counts;
     if (!validator.validate_pass(pass) && member_->port.confirm_round_trips()) continue;
-    if (is_paused) transactions.resume_transactions();
+    if (is_paused) transactions.resume_transactions(pause_epoch);
     return;
   }
 }
