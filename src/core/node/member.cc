@@ -123,10 +123,11 @@ void Member::report_logged_fences() {
 
 void Member::leave() {
   port.register_thread();
+  // First, because it can take a whole pause, in which this node may still fence others.
+  cleaning.stop();
   recovery.stop();
   audit.stop();
   sealing.stop();
-  cleaning.stop();
   {
     const std::unique_lock claim_lock = allocator.block_claims();
     sealing.seal_heap(true);

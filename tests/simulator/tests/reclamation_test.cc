@@ -2,6 +2,7 @@
 // reaches.
 #include <gtest/gtest.h>
 
+#include "core/index/transaction_table.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "simulator/campaign.h"
@@ -49,6 +50,7 @@ class Scenario {
   void set_clock_rate(std::uint32_t id, int percent) {
     rack_.get_process(NodeId{id}).runtime.set_clock_rate(percent);
   }
+  void request_leave(std::uint32_t id) { rack_.request_leave(NodeId{id}); }
   void pause_node(std::uint32_t id) { rack_.get_process(NodeId{id}).process.is_paused = true; }
   void resume_node(std::uint32_t id) {
     world_.scheduler.resume_process(rack_.get_process(NodeId{id}).process);
@@ -136,6 +138,26 @@ TEST(Audit, DoesNotDelayATakeoverOnACongestedLink) {
       member.audit.request_work(PendingRecoveryWork::unknown);
     });
     scenario.sleep_for(10ms);
+    scenario.run_client(1, [&](Client& client, Member& member) {
+      client.put_value(0, 100);
+      member.port.detach();
+    });
+    scenario.sleep_for(200ms);
+    scenario.require_condition(
+        get_node_id(scenario.list_used_segments().at(0).permission.owner) != NodeId{1},
+        "node 1 still owns its segment 200 ms after its detachment");
+  });
+}
+
+TEST(Audit, TakesOverSegmentsWhileItsLeavingNodeWaitsForTheCleaner) {
+  expect_no_violation(kCongestedLinks, [](Scenario& scenario) {
+    scenario.run_client(0, [](Client& client, Member& member) {
+      saturate_pacer(client);
+      member.cleaning.request_space({});
+    });
+    scenario.sleep_for(10ms);
+    scenario.request_leave(0);
+    scenario.sleep_for(50ms);
     scenario.run_client(1, [&](Client& client, Member& member) {
       client.put_value(0, 100);
       member.port.detach();
@@ -331,6 +353,28 @@ TEST(Allocation, KeepsAnIdleSegmentOpenInALargeRemoteRack) {
           1, [](Client&, Member& member) { member.signals.raise_once_per_tick(Signal::pressure); });
       scenario.sleep_for(200ms);
       scenario.require_condition(!is_open(), "the segment stays open under pressure");
+    });
+  };
+  expect_no_violation({.is_remote = true}, script, /*node_count=*/100, /*segment_count=*/200);
+}
+
+TEST(TransactionPause, OutlastsTheResumptionByAnEarlierBatch) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      const TransactionTable table(member.port, member.layout);
+      const Epoch epoch = member.membership.get_sections().get_node_epoch();
+      table.pause_transactions(epoch);
+      table.pause_transactions(epoch + 1);
+      table.resume_transactions(epoch);
+      const Task& task = scenario.start_client(1, [](Client& writer, Member&) {
+        writer.put_atomic(std::array<KeyIndex, 2>{0, 1}, 100, 0);
+      });
+      scenario.sleep_for(100ms);
+      scenario.require_condition(!task.is_finished, "the later pause has ended");
+      table.resume_transactions(epoch + 1);
+      scenario.sleep_for(100ms);
+      scenario.require_condition(task.is_finished && client.get_value(1),
+                                 "the pause has not ended");
     });
   };
   expect_no_violation({.is_remote = true}, script, /*node_count=*/100, /*segment_count=*/200);
