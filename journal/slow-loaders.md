@@ -74,3 +74,8 @@ and 6.3 s, against 8.1 s for one node. Separate machines were not measured.
 
 With all changes, 32 TCP nodes started six uncompressed images of 64 MiB in 19.9 s with 68 s of processor time. 6075d56
 took 33.8 s and 143 s.
+
+## Resetting the stall timer
+
+`is_reclamation_blocked` can refuse pages after two brief stalls on a busy machine. Ending its series at each healthy
+observation was tried, and fails `NodeThatStallsTheGracePeriodDelaysALoadByAtMostTwoSeconds`. It was not kept.

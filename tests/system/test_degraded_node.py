@@ -137,3 +137,20 @@ def test_containerd_starts_pods_during_an_outage(cluster):
     wait_for_rejoin(rack)
     run_image(3)
     assert rack.get_metrics()[POOL_LAYERS] == 1
+
+
+@pytest.mark.parametrize("is_pulled_in_outage", [False, True])
+def test_digest_grants_another_tenant_nothing_during_an_outage(make_rack, registry,
+                                                               is_pulled_in_outage):
+    rack = make_rack(nodes=2)
+    private_image = push_shell_image(registry, DATA_LAYER, name="private")
+    claiming_image = push_shell_image(registry, DATA_LAYER, name="claiming")
+    if not is_pulled_in_outage:
+        rack.run_command("pull", private_image, tenant="owner")
+    with inject_outage(rack, "cut"):
+        assert run_shell(rack, private_image, "sha256sum /data",
+                         tenant="owner")[:64] == compute_sha256(DATA)
+        registry.get_blob_path(DATA_LAYER.digest).unlink()
+        mount = rack.spawn_command("mount", claiming_image, tenant="other")
+        output, errors = mount.communicate()
+        assert mount.returncode != 0 and output == b"" and b"404" in errors
