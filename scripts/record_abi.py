@@ -34,7 +34,7 @@ def describe_layout() -> str:
             entries.add("\n".join(lines))
     declarations = run_clang("-fsyntax-only", "-Xclang", "-ast-print",
                              "-Xclang", "-ast-dump-filter=rackpool")
-    for enumeration in re.findall(r"\benum [^;{(]*\{[^}]*\}", declarations):
+    for enumeration in re.findall(r"\benum [^;{(\n]*\{[^}]*\}", declarations):
         entries.add(re.sub(r"\n +", "\n  ", enumeration))
     return "\n\n".join(sorted(entries)) + "\n"
 
