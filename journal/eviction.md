@@ -128,4 +128,5 @@ still ranked whole. [segments.md](segments.md) has the hit ratios of both.
 `PagesOfAnOpenChainSurviveAScan` failed in bursts, in about 6 of 100 runs. The first guesses were a false fence and a stalled
 disk. Printing the candidates of each eviction showed only the four protected segments: the scan's segments were all
 still open, probably because it had filled the 48 MiB pool within one sealing interval. An eviction for pages now
-waits while more page segments are about to be closed than are closed.
+waits while its own node is about to close more page segments than the pool has closed ones. Counting the open segments of
+every node was wrong: those of a quarantined node stay open until its host is confirmed off, which blocked eviction as long.

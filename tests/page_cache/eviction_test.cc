@@ -1,5 +1,7 @@
 #include "core/fabric/link.h"
 #include "core/layout/layout.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "page_cache/page_fixture.h"
 
 namespace rackpool::test {
@@ -64,6 +66,18 @@ TEST_F(EvictionTest, ScanOfThreePoolsLeavesTheHotSet) {
   EXPECT_EQ(CountingSource("scan", 3 * kPoolBytes).read_all(sessions_[1]), 3 * kPoolBytes);
   EXPECT_LE(hot_source.read_all(sessions_[1]), kPoolBytes / 2 / 10);
   expect_consistent();
+}
+
+// The segments of a quarantined node stay open until its host confirms that it cannot write.
+TEST_F(EvictionTest, OpenSegmentsOfAnotherNodeDoNotBlockEviction) {
+  SegmentTable& table = detail::Access::get_state(sessions_[0]).get_member().segments;
+  std::vector<SegmentState> sample = table.load_sample(0);
+  for (std::size_t count = 0; count < sample.size() * 5 / 8; ++count)
+    ASSERT_TRUE(table.open_segment(sample, get_label(ObjectKind::page), 1, true));
+  CountingSource("scan", kPoolBytes / 2).read_all(sessions_[1]);
+  CountingSource source("new", 2 * kMebibyte);
+  EXPECT_TRUE(wait_until([&] { return source.read_all(sessions_[1]) == 0; }));
+  EXPECT_GT(nodes_[1].get_counters().evicted_bytes, 0);
 }
 
 TEST_F(EvictionTest, OnlyASecondPassCountsAsHits) {

@@ -201,7 +201,8 @@ bool CleaningJob::clean_for_demand(Cleaner& cleaner) {
     on_malformed_segment_();
   }
   const SpaceEstimate::Victim victim = estimate.choose_victim(
-      demand, page_usage_, [&](const SegmentState& state) { return is_claimed(cleaner, state); },
+      port_.get_incarnation(), demand, page_usage_,
+      [&](const SegmentState& state) { return is_claimed(cleaner, state); },
       cleaner.segments.get_destination_bytes());
   const SegmentCleaner::Outcome outcome = victim.segment != nullptr
                                               ? clean_segment(cleaner, *victim.segment)

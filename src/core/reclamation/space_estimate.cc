@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "core/reclamation/segment_cleaner.h"
 
@@ -27,12 +26,12 @@ double get_garbage_share(const SegmentState& state) {
 
 // A node appends to one page segment. Its other open ones are full, and its next sealing closes
 // them.
-std::size_t count_closing_page_segments(std::span<const SegmentState> sample) {
-  std::set<Incarnation> owners;
-  return std::ranges::count_if(sample, [&](const SegmentState& state) {
-    return state.permission.is_writable && state.get_kind() == ObjectKind::page &&
-           !owners.insert(state.permission.owner).second;
+std::size_t count_closing_page_segments(std::span<const SegmentState> sample, Incarnation owner) {
+  const std::size_t open_count = std::ranges::count_if(sample, [&](const SegmentState& state) {
+    return state.permission.is_writable && state.permission.owner == owner &&
+           state.get_kind() == ObjectKind::page;
   });
+  return open_count == 0 ? 0 : open_count - 1;
 }
 
 }  // namespace
@@ -133,7 +132,7 @@ bool SpaceEstimate::is_fragmented(std::uint64_t block_bytes) const {
 }
 
 SpaceEstimate::Victim SpaceEstimate::choose_victim(
-    SpaceDemand demand, const PageUsage& usage,
+    Incarnation requester, SpaceDemand demand, const PageUsage& usage,
     const std::function<bool(const SegmentState&)>& is_claimed,
     std::uint64_t destination_bytes) const {
   // What other cleaners are about to free.
@@ -174,7 +173,9 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
   const double limit = std::floor(demand.is_waiting ? cache_count / 2 + 1 : cache_count / 3);
   if (!pages.empty() && available_count < std::min(target_count, limit)) {
     // A fast load can fill a small pool between two sealings. Its own pages must compete too.
-    if (!demand.is_for_values && count_closing_page_segments(sample_) > pages.size()) return {};
+    // The segments of another node do not count: it may be paused or quarantined.
+    if (!demand.is_for_values && count_closing_page_segments(sample_, requester) > pages.size())
+      return {};
     return {usage.choose_coldest(pages)};
   }
 

@@ -75,7 +75,8 @@ class SpaceEstimate {
 
   // `is_claimed` says whether another cleaner is at work on a segment. `destination_bytes` is the
   // room that this cleaner has for copies.
-  [[nodiscard]] Victim choose_victim(SpaceDemand demand, const PageUsage& usage,
+  [[nodiscard]] Victim choose_victim(Incarnation requester, SpaceDemand demand,
+                                     const PageUsage& usage,
                                      const std::function<bool(const SegmentState&)>& is_claimed,
                                      std::uint64_t destination_bytes) const;
 
