@@ -28,10 +28,15 @@ class Worker {
   void wake() { event_.notify_all(); }
   [[nodiscard]] bool is_stopping() const { return is_stopping_.load(); }
 
-  // Waits for the current step to return.
-  void stop() {
+  // Makes the thread exit after the current step. A step may call it.
+  void request_stop() {
     is_stopping_.store(true);
     wake();
+  }
+
+  // Waits for the current step to return.
+  void stop() {
+    request_stop();
     thread_.reset();
   }
 

@@ -68,7 +68,8 @@ bool HostSupervisor::run_agent(const std::string& host_name) const {
 
 Duration HostSupervisor::poll_hosts() {
   if (fencer_ && !fabric_->check_pool()) fencer_.reset();
-  if (!fencer_ && has_error(open_fencer(), ErrorCode::invalid_argument)) return Worker::kUntilWoken;
+  // Only a native pool has a host table.
+  if (!fencer_ && has_error(open_fencer(), ErrorCode::invalid_argument)) worker_.request_stop();
   std::vector<SilentHost> hosts = fencer_ ? fencer_->poll_hosts() : std::vector<SilentHost>();
   for (const SilentHost& host : hosts) {
     if (std::ranges::count(silent_hosts_, host) == 0) log_(describe_silent_host(host));
