@@ -6,7 +6,7 @@
 
 #include "rackpool/pool.h"
 #include "services/hosts/host_pins.h"
-#include "services/mount/dax/device_mapper.h"
+#include "services/mount/layers/device_mapper.h"
 #include "tools/cli/command.h"
 
 namespace rackpool::cli {

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "core/fabric/native/device_alias.h"
-#include "services/mount/dax/device_mapper.h"
+#include "services/mount/layers/device_mapper.h"
 
 namespace rackpool::mount {
 

@@ -14,7 +14,7 @@
 
 #include "core/page_cache/alias_flusher.h"
 #include "services/image/store.h"
-#include "services/mount/dax/device_mapper.h"
+#include "services/mount/layers/device_mapper.h"
 
 namespace rackpool::mount {
 

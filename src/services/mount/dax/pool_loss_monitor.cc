@@ -13,7 +13,7 @@
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "core/fabric/native/device_alias.h"
-#include "services/mount/dax/device_mapper.h"
+#include "services/mount/layers/device_mapper.h"
 #include "services/mount/layers/mount_layout.h"
 
 namespace rackpool::mount {

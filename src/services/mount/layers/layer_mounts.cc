@@ -12,7 +12,7 @@
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "core/base/waiting.h"
-#include "services/mount/dax/device_mapper.h"
+#include "services/mount/layers/device_mapper.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {

@@ -1,4 +1,4 @@
-#include "services/mount/dax/device_mapper.h"
+#include "services/mount/layers/device_mapper.h"
 
 #include <fcntl.h>
 #include <linux/dm-ioctl.h>
