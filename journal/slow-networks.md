@@ -234,7 +234,7 @@ free, each claim also woke the node's cleaner. Together they took up to 2,200 sa
 waits somewhere or the pool has too few segments. Its saved values are sealed as before. By the table, that should remove up to 7,900 of the
 20,500 round trips.
 
-**The change has not been run at 1,000 nodes.** Only the simulator has exercised it.
+[large-rack-campaigns.md](large-rack-campaigns.md) has the runs of this change at 1,000 nodes.
 
 ## Summary of the runs before the release at 6075d56
 
