@@ -124,3 +124,9 @@ without values, so the loss of a bucket's only value looked valid. It now restar
 A value's word that becomes the exact tentative word of its own object is still undetected until its segment has been
 closed. The checksum cannot decide that case: an erase whose checksum update is late, followed by an insert of the same
 key, looks the same.
+
+## A duplicate that is being replaced
+
+`StraySlotTest` failed in about 1 of 300 runs when the stray word copied a page's slot. A lookup or `check` loaded the
+bucket, the cleaner replaced both copies with `kLostSlot`, and the search for the duplicate then found none. Both now
+count the replacement as evidence. That case then passed 3,520 runs.

@@ -1,5 +1,7 @@
 #include "core/index/bucket_check.h"
 
+#include <algorithm>
+
 #include "core/heap/segment_state.h"
 #include "core/index/object_reader.h"
 #include "core/index/transaction_table.h"
@@ -46,6 +48,18 @@ bool has_other_slot(Port& port, const Layout& layout, const Probe& probe, PoolOf
   return false;
 }
 
+// A cleaner replaces both slots of a duplicated page with kLostSlot, one after the other. A reader
+// that loaded `slot` earlier then finds no duplicate, but one of the replacements.
+bool was_duplicate_page(Port& port, const Layout& layout, Slot slot) {
+  if (slot.is_tentative() || slot.get_kind() != ObjectKind::page) return false;
+  PrefixBuffer buffer;
+  const std::optional<IdentifiedObject> object = load_identity(port, layout, slot, buffer);
+  if (!object) return false;
+  std::array<std::uint64_t, kPairSlotCount> words;
+  port.load_word_lines(object->probe.buckets.lines, words);
+  return std::ranges::find(words, kLostSlot.get_word()) != words.end();
+}
+
 }  // namespace
 
 bool is_bucket_damaged(Port& port, const Layout& layout, PoolOffset bucket, BucketWords words,
@@ -62,7 +76,8 @@ bool is_bucket_damaged(Port& port, const Layout& layout, PoolOffset bucket, Buck
     }
     if (!is_well_formed_slot(layout, offset, slot.get_word())) return true;
     if (slot.is_empty() || slot.is_destroyed() || !port.exposes_control_words()) continue;
-    if (has_invalid_reference(port, layout, offset, slot)) return true;
+    if (has_invalid_reference(port, layout, offset, slot) || was_duplicate_page(port, layout, slot))
+      return true;
   }
   return false;
 }

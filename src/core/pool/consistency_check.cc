@@ -132,8 +132,10 @@ class Checker {
     }
   }
 
+  // A damaged slot that has become kLostSlot meanwhile still has its problem.
   bool is_linked(const Reference& reference) {
-    return port_.load_word(reference.slot_offset) == reference.slot.get_word();
+    const std::uint64_t word = port_.load_word(reference.slot_offset);
+    return word == reference.slot.get_word() || word == kLostSlot.get_word();
   }
 
   // Each step takes one round trip, and passes on the objects that have no problem so far.
