@@ -2,6 +2,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <climits>
 #include <fstream>
 #include <set>
 
@@ -97,7 +98,16 @@ std::string read_first_line(const std::filesystem::path& path) {
   return line;
 }
 
-std::string read_host_name() { return read_first_line("/proc/sys/kernel/hostname"); }
+// The name is part of the identity under which this process attaches and pins, so a later rename of
+// the host must not change it.
+std::string read_host_name() {
+  static const auto name = [] {
+    std::array<char, HOST_NAME_MAX + 1> buffer{};
+    ::gethostname(buffer.data(), buffer.size());
+    return buffer;
+  }();
+  return name.data();
+}
 
 // Machines that were installed from one image can share their name and their machine id, so the
 // token is created on first use. It is empty if this user can neither read nor create it.
