@@ -37,3 +37,52 @@ is what a node does only once: opening its store, mounting FUSE and starting its
 
 Under load the median is already 3x the limit. A start costs 1.27 processor seconds, so 11.1 starts/s take
 14 of the 32 cores, beside the index load and the removal of each image.
+
+## 6075d56 against 6b03c80
+
+The two commits ran alternately, three times each, on one new virtual machine with 32 cores, both under the
+harness of 6b03c80. The first run of 6075d56 also touched 80 GiB of memory and built the images. No run was
+repeated or omitted. Each load lasted 30 s with the same arrival times, and all of its 333 starts counted.
+
+| Commit | Run | Median | p99 | Local median | Local p99 | Ratio of p99 | M lookups/s | Starts that survived their node's fault | Steal time |
+|---|---|---|---|---|---|---|---|---|---|
+| 6075d56 | 1 | 1.11 s | 4.34 s | 256 ms | 354 ms | 12.26x | 16.0 | 3 of 5 | 24.77 s |
+| 6075d56 | 2 | 743 ms | 1.60 s | 254 ms | 393 ms | 4.06x | 19.0 | 3 of 4 | 3.09 s |
+| 6075d56 | 3 | 791 ms | 1.21 s | 255 ms | 377 ms | 3.22x | 18.1 | 4 of 4 | 6.49 s |
+| 6b03c80 | 1 | 1.01 s | 1.57 s | 277 ms | 364 ms | 4.32x | 18.2 | 3 of 4 | 29.03 s |
+| 6b03c80 | 2 | 495 ms | 749 ms | 231 ms | 311 ms | 2.41x | 19.5 | 4 of 4 | 670 ms |
+| 6b03c80 | 3 | 1.19 s | 2.15 s | 262 ms | 347 ms | 6.18x | 14.3 | 3 of 3 | 80.52 s |
+| 6b03c80, native | 1 | 1.17 s | 2.49 s | 302 ms | 504 ms | 4.94x | 8.3 | 3 of 4 | 57.05 s |
+| 6b03c80, native | 2 | 486 ms | 820 ms | 238 ms | 344 ms | 2.38x | 13.2 | 4 of 4 | 1.15 s |
+| 6b03c80, native | 3 | 778 ms | 1.58 s | 256 ms | 329 ms | 4.79x | 10.6 | 2 of 3 | 36.57 s |
+
+These runs show no gain under load: the median ratio is 4.06x at 6075d56 and 4.32x at 6b03c80, and the ranges
+overlap. On both back ends the p99 of 6b03c80 rises with the steal time, and it misses 2x even in the runs with
+almost none. Whether the host's other guests or the load itself caused the steal time was not determined. On the
+native back end the index load reached only 8.3M to 13.2M of the 20M lookups/s offered, which was not profiled.
+
+On an idle rack both starts are faster in every run. Each time is the median over 31 nodes.
+
+| Commit | Run | First start | Local | Ratio | Second start | Local | Ratio |
+|---|---|---|---|---|---|---|---|
+| 6075d56 | 1 | 387 ms | 216 ms | 1.80x | 289 ms | 217 ms | 1.33x |
+| 6075d56 | 2 | 353 ms | 198 ms | 1.78x | 252 ms | 196 ms | 1.29x |
+| 6075d56 | 3 | 370 ms | 210 ms | 1.76x | 281 ms | 219 ms | 1.28x |
+| 6b03c80 | 1 | 279 ms | 215 ms | 1.30x | 235 ms | 209 ms | 1.12x |
+| 6b03c80 | 2 | 242 ms | 187 ms | 1.29x | 212 ms | 192 ms | 1.10x |
+| 6b03c80 | 3 | 283 ms | 222 ms | 1.27x | 243 ms | 210 ms | 1.15x |
+
+The scenarios `containerd` and `processor` ran once, after run 1 of 6b03c80, `unusual` after run 2, and
+`unrecorded` and `memory` after run 3. [All results](../bench/results/README.md) has their figures. Three are
+worse than those of a79cfd0, which come from another virtual machine:
+
+| What | a79cfd0 | 6b03c80 |
+|---|---|---|
+| Processor time of a first start | 1.27 s, 5.19x | 1.43 s, 6.47x |
+| The rack's first start of a resident image | 822 ms, 3.85x | 927 ms, 4.00x |
+| containerd's pull, without the start | 63 ms | 95 ms |
+
+All three followed loads with much steal time, and their own was not recorded. Processor time is all time
+that is not idle, so it includes steal time.
+
+The target for a first start was 1.25x at a79cfd0 and is now 1.3x. The measured 1.29x meets only the latter.

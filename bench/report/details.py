@@ -41,8 +41,8 @@ def format_value(target: Json | None) -> str:
 
 def format_targets(results: list[Json], baseline: Json) -> str:
     baseline_targets = {target["name"]: target for target in baseline.get("targets", [])}
-    rows = [[target["name"], target["target"], target["measured"],
-             "met" if target["is_met"] else "**missed**",
+    rows = [[target["name"] + (f" (at `{target['commit']}`)" if "commit" in target else ""),
+             target["target"], target["measured"], "met" if target["is_met"] else "**missed**",
              *([format_value(target), format_value(baseline_targets.get(target["name"]))]
                if baseline_targets else [])]
             for result in results for target in result.get("targets", [])]

@@ -79,7 +79,7 @@ def list_target_rows(result: Json, selections: dict[str, str]) -> Iterator[list[
         for target in targets:
             yield [label, remove_time_ranges(target["measured"]),
                    f"{target['target']}: {'met' if target['is_met'] else '**missed**'}",
-                   f"`{get_commit(result)}`"]
+                   f"`{target.get('commit', get_commit(result))}`"]
 
 
 def format_pull_comparison(starts_result: Json) -> str:
