@@ -88,3 +88,9 @@ that ranged from 822 to 1,185 ms.
 
 tl::expected 1.0 has no assertion hook, so `Result` derives from it and checks `*` and `->`. The results of `map`
 and `map_error`, and expected values with other error types, stay unchecked.
+
+## Worker stacks and the reserve
+
+`test_real_memory_limit` ended the node in 4 of 48 runs on a busy machine. A worker pool tries to add a thread for each
+task, so its stacks could take the reserve as soon as that was released. A pool that has a thread now adds none
+without the reserve, and 72 of 72 runs passed. Other threads can still take a part of it.
