@@ -86,3 +86,10 @@ runs do not show that the earlier overload failures are fixed.
 - **Seed 180342025 (D):** a closed value segment stays allocated in an empty pool. Its last event is an abandoned cleaning. Not diagnosed.
 - Seeds 170000643 and 170060989 (C, 100 nodes): several fencing nodes fail in a row within one lease of 200 ms, and a takeover is late.
 - Seed 170010186 (C, 100 nodes): a reader on a congested link pauses at each poll of a load lock, and takes over ten leases.
+
+## Rejoins and file locks
+
+`torture` on 1,000 nodes of a mapped file fenced healthy nodes in two of three runs with seed 831085537, while 6075d56 passed
+its one run. A profile showed the supervisors spinning in `locks_remove_posix`: each close of the pool file scans all its
+locks, and a node now holds one more lock and opens the file once more for each join. The longest delay between attempts
+now grows with the node count, to 625 ms at 1,000 nodes, and three of three runs passed. Not tried: fewer opens for each join.
