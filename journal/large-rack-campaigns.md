@@ -92,4 +92,6 @@ runs do not show that the earlier overload failures are fixed.
 `torture` on 1,000 nodes of a mapped file fenced healthy nodes in two of three runs with seed 831085537, while 6075d56 passed
 its one run. A profile showed the supervisors spinning in `locks_remove_posix`: each close of the pool file scans all its
 locks, and a node now holds one more lock and opens the file once more for each join. The longest delay between attempts
-now grows with the node count, to 625 ms at 1,000 nodes, and three of three runs passed. Not tried: fewer opens for each join.
+now grows with the node count, to 625 ms at 1,000 nodes, and three of three runs passed.
+A fourth run, with seed 1813079790, still fenced 37. A join now also releases the mark lock at once, and skips the
+conversion checks of a file that has a writer, which saves four opens.

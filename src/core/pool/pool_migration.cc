@@ -289,6 +289,8 @@ Status convert_pool_file(const PoolFile& file) {
 }
 
 Status migrate_pool(const fs::path& path) {
+  // A rejoin opens the file as seldom as possible, because each close scans all nodes' locks.
+  if (const Result<PoolFile> file = PoolFile::open(path); file && file->has_writer()) return {};
   if (PoolFile::read_format_version(path) == 0) return {};
   // Other processes of this version wait here until the file is converted.
   const bool is_needed = needs_migration(path);

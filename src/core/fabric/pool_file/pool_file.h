@@ -132,21 +132,21 @@ class PoolFile {
   // Locks the file exclusively. `open` refuses it from now until `mark_synchronised`.
   [[nodiscard]] Status mark_restoring() const;
   [[nodiscard]] Status copy_mark_from(const PoolFile& source) const;
+  // Whether another description belongs to a pool process or to a node that maps the file.
+  [[nodiscard]] bool has_writer() const {
+    return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
+  }
 
  private:
   // Lock ranges are names, not file contents. Byte `i` below kIncarnationMask stands for
   // incarnation `i`, and byte kNamespaceLocks + `n` for the pid namespace with inode number `n`.
   static constexpr off_t kNamespaceLocks = off_t{1} << 40;
   static constexpr off_t kNamespaceLockCount = off_t{1} << 33;
-  // Every writer shares it. `mark_synchronised_if_unused` holds it exclusively for a few writes.
+  // A new writer waits for it. `mark_synchronised_if_unused` holds it exclusively for a few writes.
   static constexpr off_t kMarkLock = off_t{1} << 42;
 
   [[nodiscard]] bool try_lock_range(short type, off_t start, off_t length) const;
   [[nodiscard]] bool is_range_locked(off_t start, off_t length) const;
-  // Whether another description belongs to a pool process or to a node that maps the file.
-  [[nodiscard]] bool has_writer() const {
-    return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
-  }
   [[nodiscard]] Status verify_trailer() const;
   [[nodiscard]] Status verify_mark() const;
   // Records, before the first write, that the file's contents depend on the kernel's page cache.

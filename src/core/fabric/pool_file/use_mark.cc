@@ -176,6 +176,9 @@ Status PoolFile::mark_in_use() const {
   struct flock range = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kMarkLock, .l_len = 1};
   if (TEMP_FAILURE_RETRY(fcntl(get_descriptor(), F_OFD_SETLKW, &range)) != 0)
     return make_system_error(concatenate("cannot lock pool file ", path_));
+  // From here on `has_writer` prevents a new mark, and each held lock slows every close of the
+  // file.
+  std::ignore = try_lock_range(F_UNLCK, kMarkLock, 1);
   RACKPOOL_ASSIGN(mark, read_mark(*this));
   RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
   if (mark == in_use_mark) return {};
