@@ -20,6 +20,31 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+// Its clock advances only on request, so that no preemption of a test counts as a stall.
+class ManualRuntime final : public Runtime {
+ public:
+  TimePoint get_time() override { return time_.load(); }
+  void advance_time(Duration duration) { time_ = time_.load() + duration; }
+  void sleep_for(Duration) override { on_sleep(); }
+  std::uint64_t get_random() override { return get_system_runtime().get_random(); }
+  std::unique_ptr<Thread> start_thread(const char* name, ThreadPriority priority,
+                                       std::function<void()> body) override {
+    return get_system_runtime().start_thread(name, priority, std::move(body));
+  }
+  void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected,
+            Duration timeout) override {
+    get_system_runtime().wait(word, expected, timeout);
+  }
+  void wake_all(const std::atomic<std::uint32_t>& word) override {
+    get_system_runtime().wake_all(word);
+  }
+
+  std::function<void()> on_sleep = [] {};
+
+ private:
+  std::atomic<TimePoint> time_{};
+};
+
 // Its processes never appear to end, as those of a frozen host.
 class NamedHost final : public Host {
  public:
@@ -29,7 +54,10 @@ class NamedHost final : public Host {
   [[nodiscard]] const Geometry& get_geometry() const override { return host_->get_geometry(); }
   [[nodiscard]] HostId get_id() const override { return id_; }
   [[nodiscard]] std::string get_name() const override { return name_; }
-  [[nodiscard]] Runtime& get_runtime() const override { return host_->get_runtime(); }
+  [[nodiscard]] bool has_container_name() const override { return name_ == "container"; }
+  void set_name(std::string name) { name_ = std::move(name); }
+  [[nodiscard]] Runtime& get_runtime() const override { return *runtime_; }
+  void set_runtime(Runtime& runtime) { runtime_ = &runtime; }
   Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) override {
     return host_->map_pool(incarnation);
   }
@@ -42,6 +70,7 @@ class NamedHost final : public Host {
   std::shared_ptr<Host> host_;
   std::string name_;
   HostId id_;
+  Runtime* runtime_ = &get_system_runtime();
 };
 
 class NativeHostsTest : public testing::Test {
@@ -51,21 +80,35 @@ class NativeHostsTest : public testing::Test {
     geometry.is_native = 1;
     return geometry;
   }
-  [[nodiscard]] std::shared_ptr<Host> make_host(const std::string& name, std::uint64_t machine,
-                                                std::uint64_t boot_count = 0) const {
-    return std::make_shared<NamedHost>(pool_.get_path(), name,
-                                       HostId{machine, machine * 100 + boot_count, 1});
+  [[nodiscard]] std::shared_ptr<NamedHost> make_host(const std::string& name, std::uint64_t machine,
+                                                     std::uint64_t boot_count = 0) const {
+    return make_host(name, HostId{machine, machine * 100 + boot_count, 1});
+  }
+  [[nodiscard]] std::shared_ptr<NamedHost> make_host(const std::string& name,
+                                                     const HostId& id) const {
+    return std::make_shared<NamedHost>(pool_.get_path(), name, id);
+  }
+  static std::shared_ptr<NativeFabric> register_host(const std::shared_ptr<Host>& host) {
+    auto fabric = NativeFabric::open(host).value();
+    EXPECT_TRUE(fabric->get_host_table().register_host(/*is_service=*/true));
+    return fabric;
+  }
+  static void store_heartbeat(NativeFabric& fabric) {
+    fabric.get_host_table().store_heartbeat(fabric.get_host_table().load_hosts());
   }
   // The host takes the claim, and falls silent.
   void abandon_claim(const std::string& name, std::uint64_t boot_count = 0) const {
     MailboxServer::start(make_host(name, 3, boot_count)).value();
   }
   [[nodiscard]] std::unique_ptr<HostFencer> make_fencer(bool has_agent = true) {
+    fencing_host_->set_runtime(runtime_);
     HostFencer::Options options{.silence_timeout = 100ms,
+                                .grace_period = grace_period_,
                                 .agent_timeout = 1min,
                                 .has_pins = [this](const HostId&, NodeId) { return has_pins_; }};
     if (has_agent) {
-      options.run_agent = [this](const std::string&) {
+      options.run_agent = [this](const std::string& name) {
+        on_agent_call_(name);
         ++agent_call_count_;
         return should_agent_succeed_.load();
       };
@@ -73,21 +116,31 @@ class NativeHostsTest : public testing::Test {
     return std::make_unique<HostFencer>(
         fabric_, fabric_->get_host_table().register_host(true).value(), options);
   }
-  // Returns the last result of polls that span several timeouts.
-  static std::vector<SilentHost> poll_repeatedly(HostFencer& fencer) {
-    for (int count = 0; count < 32; ++count) {
-      std::ignore = fencer.poll_hosts();
-      std::this_thread::sleep_for(10ms);
-    }
+  std::vector<SilentHost> poll_once(HostFencer& fencer) {
+    runtime_.advance_time(10ms);
     return fencer.poll_hosts();
+  }
+  // Returns the last result of polls that span several timeouts.
+  std::vector<SilentHost> poll_repeatedly(HostFencer& fencer) {
+    for (int count = 0; count < 32; ++count) poll_once(fencer);
+    return poll_once(fencer);
+  }
+  [[nodiscard]] bool poll_until_fenced(HostFencer& fencer) {
+    return wait_until([&] { return poll_once(fencer).empty() && agent_call_count_ > 0; });
   }
 
   const TemporaryPool pool_{make_geometry()};
   const std::shared_ptr<Host> survivor_ = make_host("survivor", 2);
-  const std::shared_ptr<NativeFabric> fabric_ = NativeFabric::open(survivor_).value();
+  ManualRuntime runtime_;
+  // The same host, with `runtime_`.
+  const std::shared_ptr<NamedHost> fencing_host_ = make_host("survivor", 2);
+  const std::shared_ptr<NativeFabric> fabric_ = NativeFabric::open(fencing_host_).value();
+  HostTable& table_ = fabric_->get_host_table();
   std::atomic<int> agent_call_count_ = 0;
   std::atomic<bool> should_agent_succeed_ = true;
   bool has_pins_ = false;
+  Duration grace_period_{};
+  std::function<void(const std::string&)> on_agent_call_ = [](const std::string&) {};
 };
 
 TEST_F(NativeHostsTest, ClaimOutlastsAFailingAgentAndEndsWithItsSuccess) {
@@ -97,12 +150,12 @@ TEST_F(NativeHostsTest, ClaimOutlastsAFailingAgentAndEndsWithItsSuccess) {
   should_agent_succeed_ = false;
   const auto fencer = make_fencer();
   EXPECT_TRUE(wait_until([&] {
-    const std::vector<SilentHost> hosts = fencer->poll_hosts();
+    const std::vector<SilentHost> hosts = poll_once(*fencer);
     return agent_call_count_ >= 2 && hosts.at(0).state == State::agent_failed;
   }));
   EXPECT_THAT(MailboxServer::start(survivor_).error().message, HasSubstr("fence --host victim"));
   should_agent_succeed_ = true;
-  EXPECT_TRUE(wait_until([&] { return fencer->poll_hosts().empty(); }));
+  EXPECT_TRUE(poll_until_fenced(*fencer));
   EXPECT_TRUE(MailboxServer::start(survivor_));
 }
 
@@ -111,7 +164,127 @@ TEST_F(NativeHostsTest, AgentDoesNotRunForANameThatARunningHostHasToo) {
   EXPECT_THAT(poll_repeatedly(*make_fencer()),
               ElementsAre(SilentHost{"survivor", State::ambiguous_name, "", true}));
   EXPECT_EQ(agent_call_count_, 0);
-  EXPECT_THAT(fabric_->confirm_host_fence("survivor").error().message, HasSubstr("still running"));
+  EXPECT_THAT(NativeFabric::open(survivor_).value()->confirm_host_fence("survivor").error().message,
+              HasSubstr("still running"));
+}
+
+TEST_F(NativeHostsTest, AgentDoesNotRunForTheNameOfAStoppedHostUntilThatIsOff) {
+  register_host(make_host("victim", 4));
+  abandon_claim("victim");
+  const auto fencer = make_fencer();
+  EXPECT_THAT(poll_repeatedly(*fencer),
+              ElementsAre(SilentHost{"victim", State::ambiguous_name, "", true}));
+  EXPECT_EQ(agent_call_count_, 0);
+  table_.mark_off(table_.load_hosts().front());
+  EXPECT_TRUE(poll_until_fenced(*fencer));
+}
+
+TEST_F(NativeHostsTest, AgentGetsTheHostsNameAndNeverAContainers) {
+  abandon_claim("container");
+  const auto fencer = make_fencer();
+  EXPECT_THAT(poll_repeatedly(*fencer),
+              ElementsAre(SilentHost{"container", State::ambiguous_name, "", true}));
+  EXPECT_EQ(agent_call_count_, 0);
+  // A service of the same boot opens the device through another inode. The container's then
+  // restarts.
+  register_host(make_host("victim", HostId{7, 300, 2}));
+  register_host(make_host("container", 3));
+  on_agent_call_ = [](const std::string& name) { EXPECT_EQ(name, "victim"); };
+  EXPECT_TRUE(poll_until_fenced(*fencer));
+}
+
+TEST_F(NativeHostsTest, RebootEndsTheRecordsOfTheEarlierBootsContainers) {
+  abandon_claim("container");
+  register_host(make_host("victim", HostId{7, 300, 2}));
+  EXPECT_FALSE(MailboxServer::start(survivor_));
+  register_host(make_host("victim", HostId{7, 301, 2}));
+  EXPECT_TRUE(MailboxServer::start(survivor_));
+}
+
+TEST_F(NativeHostsTest, RecordFollowsARenameOfItsHost) {
+  const auto fencer = make_fencer();
+  fencing_host_->set_name("renamed");
+  poll_repeatedly(*fencer);
+  EXPECT_EQ(table_.load_hosts().front().get_name(), "renamed");
+}
+
+TEST_F(NativeHostsTest, CloneOfARunningHostIsRefused) {
+  abandon_claim("original");
+  const auto original = register_host(make_host("original", 3));
+  runtime_.on_sleep = [&] { store_heartbeat(*original); };
+  const auto clone = make_host("original", 3, /*boot_count=*/1);
+  clone->set_runtime(runtime_);
+  const auto server = MailboxServer::start(clone);
+  ASSERT_FALSE(server);
+  EXPECT_THAT(server.error().message, HasSubstr("another running host has this host's name"));
+  EXPECT_TRUE(table_.load_hosts().front().has_claim());
+}
+
+TEST_F(NativeHostsTest, AgentsSuccessReleasesNothingWhileTheHostStoresHeartbeats) {
+  abandon_claim("victim");
+  const auto victim = register_host(make_host("victim", 3));
+  on_agent_call_ = [&](const std::string&) { store_heartbeat(*victim); };
+  for (const bool keeps_running : {true, false}) {
+    runtime_.on_sleep = [&] {
+      if (keeps_running) store_heartbeat(*victim);
+    };
+    agent_call_count_ = 0;
+    auto fencer = make_fencer();
+    EXPECT_TRUE(wait_until([&] {
+      poll_once(*fencer);
+      return agent_call_count_ > 0;
+    }));
+    fencer.reset();
+    EXPECT_EQ(table_.load_hosts().front().has_claim(), keeps_running);
+  }
+}
+
+TEST_F(NativeHostsTest, HostThatNobodySawFailIsFencedOnlyAfterTheGracePeriod) {
+  grace_period_ = 1s;
+  abandon_claim("victim");
+  store_heartbeat(*register_host(make_host("victim", 3)));
+  const auto fencer = make_fencer();
+  EXPECT_THAT(poll_repeatedly(*fencer),
+              ElementsAre(SilentHost{"victim", State::grace_period, "", true}));
+  EXPECT_EQ(agent_call_count_, 0);
+  EXPECT_TRUE(poll_until_fenced(*fencer));
+}
+
+TEST_F(NativeHostsTest, StallStartsTheGracePeriodButARestartAfterAFailureDoesNot) {
+  grace_period_ = Duration::max();
+  abandon_claim("victim");
+  const auto victim = register_host(make_host("victim", 3));
+  const auto observe_heartbeat = [&](HostFencer& fencer) {
+    poll_once(fencer);
+    store_heartbeat(*victim);
+    poll_once(fencer);
+  };
+  auto fencer = make_fencer();
+  observe_heartbeat(*fencer);
+  runtime_.advance_time(1s);
+  EXPECT_THAT(poll_repeatedly(*fencer),
+              ElementsAre(SilentHost{"victim", State::grace_period, "", true}));
+  EXPECT_EQ(agent_call_count_, 0);
+
+  fencer = make_fencer(/*has_agent=*/false);
+  observe_heartbeat(*fencer);
+  poll_repeatedly(*fencer);
+  EXPECT_TRUE(poll_until_fenced(*make_fencer()));
+}
+
+TEST_F(NativeHostsTest, HostOfANodeThatStopsWhileFencedStaysOn) {
+  auto server = MailboxServer::start(make_host("survivor", 2)).value();
+  const auto fabric = open_system_host(pool_.get_path()).and_then(NativeFabric::open).value();
+  auto link = fabric->attach({}).value();
+  server.reset();
+  fabric->record_departure(NodeId{0});
+  EXPECT_FALSE(table_.load_departures()[0].has_left);
+  link.reset();
+  has_pins_ = true;
+  const auto fencer = make_fencer(/*has_agent=*/false);
+  EXPECT_THAT(poll_repeatedly(*fencer), testing::SizeIs(1));
+  fabric->record_departure(NodeId{0});
+  EXPECT_THAT(poll_repeatedly(*fencer), IsEmpty());
 }
 
 TEST_F(NativeHostsTest, NodeThatLeavesWithoutAPoolProcessIsReleasedAndItsHostStaysOn) {
@@ -136,7 +309,7 @@ TEST_F(NativeHostsTest, SilentHostIsFencedForItsPinsAlone) {
   EXPECT_THAT(poll_repeatedly(*fencer), IsEmpty());
   EXPECT_EQ(agent_call_count_, 0);
   has_pins_ = true;
-  EXPECT_TRUE(wait_until([&] { return fencer->poll_hosts().empty() && agent_call_count_ == 1; }));
+  EXPECT_TRUE(wait_until([&] { return poll_once(*fencer).empty() && agent_call_count_ == 1; }));
 }
 
 TEST_F(NativeHostsTest, OperatorsFenceEndsOnlyWhatTheHostHeldBefore) {

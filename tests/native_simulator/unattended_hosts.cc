@@ -14,6 +14,7 @@ void UnattendedHosts::run_fencer(std::size_t index, const std::shared_ptr<native
     context_.recorder.report_violation("exclusion", "two hosts share one record");
   native::HostFencer fencer(fabric, *record,
                             {.silence_timeout = timeout_,
+                             .grace_period = 12 * timeout_,
                              .agent_timeout = 3 * timeout_,
                              .run_agent = std::bind_front(&UnattendedHosts::run_agent, this, index),
                              .has_pins = [](const native::HostId&, NodeId) { return false; }});
@@ -174,13 +175,16 @@ void UnattendedHosts::stall_rack() {
   RACKPOOL_COUNT_CASE("native.rack_stalled");
   forbids_agent_ = true;
   const std::size_t first = random_.draw_below(kHostCount);
-  for (std::size_t index = 0; index < kHostCount; ++index) freeze_host(index);
-  scheduler_.sleep_for(10 * timeout_);
-  // A minority may run alone for any time.
+  // The first host may keep running, as a minority.
+  for (std::size_t count = random_.draw_percent(25) ? 1 : 0; count < kHostCount; ++count) {
+    freeze_host((first + count) % kHostCount);
+    scheduler_.sleep_for(random_.draw_duration(timeout_ / 8));
+  }
+  scheduler_.sleep_for(4 * timeout_);
   for (std::size_t count = 0; count < kHostCount; ++count) {
     repair_host((first + count) % kHostCount);
-    const bool is_late = count == 0 && random_.draw_percent(50);
-    scheduler_.sleep_for(is_late ? 2 * timeout_ : random_.draw_duration(timeout_ / 8));
+    scheduler_.sleep_for(random_.draw_percent(50) ? 2 * timeout_
+                                                  : random_.draw_duration(timeout_ / 8));
   }
 }
 

@@ -14,6 +14,7 @@ from rack_driver import EXIT_OTHER, EXIT_USAGE, is_running, wait_until
 
 # Positions in a pool file with at most 64 node ids.
 HOST_RECORDS, HOST_RECORD_BYTES = 0x4e000, 256
+DEPARTURES, HAS_LEFT_BIT, FENCE_TARGET_OFFSET = 0x4a000, 1 << 36, 128
 
 
 @pytest.fixture
@@ -95,6 +96,40 @@ def test_agent_gets_pacemakers_input_and_is_repeated(add_dead_server, start_stan
         2 * "0\npassword=a b=$c\naction=off\nnodename=Host7\nport=fe80::7\nplug=fe80::7\n")
 
 
+def test_agent_does_not_run_for_a_host_that_the_map_lacks(add_dead_server, start_standby, tmp_path):
+    add_dead_server(b"7")
+    standby = start_standby(config=write_agent(tmp_path, "true", 'fence_host_map = ["host7:7"]'))
+    wait_until(lambda: "fence_host_map has no entry for 7" in standby.read_log("pool-process"))
+    assert not is_serving(standby) and not (tmp_path / "input").exists()
+
+
+def read_word(pool_file, position):
+    with open(pool_file, "rb") as file:
+        return struct.unpack("Q", os.pread(file.fileno(), 8, position))[0]
+
+
+def test_node_that_stops_while_fenced_records_that_it_left(create_rack, start_standby, pool_file):
+    server, node = start_standby(), create_rack()
+    node.run_command("node", "--detach", pool_file=pool_file)
+    incarnation = node.get_node_status(0)["incarnation"]
+    server.run_command("down")
+    wait_until(lambda: "was fenced" in node.read_log(0))
+    node.run_command("down")
+    assert read_word(pool_file, DEPARTURES) == incarnation | HAS_LEFT_BIT
+
+
+def test_node_that_stops_during_its_agent_withdraws_the_target(add_dead_server, create_rack,
+                                                               pool_file, tmp_path):
+    add_dead_server(b"victim")
+    node = create_rack()
+    node.run_command("node", "--detach", pool_file=pool_file,
+                     config=write_agent(tmp_path, "sleep 600"))
+    wait_until((tmp_path / "input").exists)
+    assert read_word(pool_file, HOST_RECORDS + FENCE_TARGET_OFFSET) != 0
+    node.run_command("down")
+    assert read_word(pool_file, HOST_RECORDS + FENCE_TARGET_OFFSET) == 0
+
+
 @pytest.mark.parametrize("cause", ["timeout", signal.SIGKILL, signal.SIGTERM])
 def test_hanging_agent_ends_with_its_children(add_dead_server, start_standby, tmp_path, cause):
     add_dead_server(b"victim")
@@ -152,6 +187,7 @@ def test_operator_fences_the_serving_host_by_name(add_dead_server, start_standby
     ('fence_parameters = ["Plug=3"]', "sets 'plug' itself"),
     ('fence_host_map = "a:1;b:2"', "is not one HOST:PLUG"),
     ('fence_host_map = ["a:1", "A:2"]', "appears twice"),
+    ('fence_host_map = ["a:1", "b:1"]', "plug '1' appears twice"),
     ('transport = "tcp"', "--standby needs --transport native"),
 ])
 def test_invalid_setting_is_refused(create_rack, tmp_path, setting, message):

@@ -184,6 +184,7 @@ class Daemon {
 
   void leave_rack() {
     if (join_state_ == JoinState::joined) node_.leave();
+    if (host_supervisor_) host_supervisor_->record_departure(node_.get_id());
   }
 
  private:

@@ -26,13 +26,19 @@ std::string parse_key(const std::string& entry, char separator) {
   return key;
 }
 
-// Newer agents read `plug`, older ones `port`, and some only `nodename`.
-std::string format_input(const FenceAgent& agent, const std::string& host_name) {
-  std::string plug = host_name;
+Result<std::string> find_plug(const FenceAgent& agent, const std::string& host_name) {
+  if (agent.host_map.empty()) return host_name;
   for (const std::string& entry : agent.host_map) {
     if (::strcasecmp(parse_key(entry, ':').c_str(), host_name.c_str()) == 0)
-      plug = entry.substr(host_name.size() + 1);
+      return entry.substr(host_name.size() + 1);
   }
+  // As a plug, the name could select another machine.
+  return make_error(ErrorCode::not_found, "pool.fence_host_map has no entry for " + host_name);
+}
+
+// Newer agents read `plug`, older ones `port`, and some only `nodename`.
+Result<std::string> format_input(const FenceAgent& agent, const std::string& host_name) {
+  RACKPOOL_ASSIGN(plug, find_plug(agent, host_name));
   std::string input;
   for (const std::string& parameter : agent.parameters) input += parameter + '\n';
   return concatenate(input, "action=off\nnodename=", host_name, "\nport=", plug, "\nplug=", plug,
@@ -57,18 +63,22 @@ Status FenceAgent::validate_settings() const {
     if (reserved_keys.contains(key))
       return fail("parameters: RackPool sets '", key, "' itself; see pool.fence_host_map");
   }
-  for (std::set<std::string> names; const std::string& entry : host_map) {
+  std::set<std::string> names;
+  std::set<std::string> plugs;
+  for (const std::string& entry : host_map) {
     const std::string name = parse_key(entry, ':');
     if (name.empty() || name.size() + 1 == entry.size() || entry.find(';') != std::string::npos)
       return fail("host_map: '", entry, "' is not one HOST:PLUG");
     if (!names.insert(name).second) return fail("host_map: host '", name, "' appears twice");
+    if (const std::string plug = entry.substr(name.size() + 1); !plugs.insert(plug).second)
+      return fail("host_map: plug '", plug, "' appears twice");
   }
   return {};
 }
 
 Status FenceAgent::power_off(const std::string& host_name,
                              const std::stop_token& stop_token) const {
-  const std::string input = format_input(*this, host_name);
+  RACKPOOL_ASSIGN(input, format_input(*this, host_name));
   const FileDescriptor input_file(::memfd_create("fence-agent-input", MFD_CLOEXEC));
   if (::pwrite(input_file.get(), input.data(), input.size(), 0) != std::ssize(input))
     return make_system_error("cannot write the fence agent's input");

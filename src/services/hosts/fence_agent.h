@@ -17,7 +17,7 @@ struct FenceAgent {
   std::filesystem::path command;
   // NAME=VALUE, such as the address and the password of the power switch.
   std::vector<std::string> parameters;
-  // HOST:PLUG, for the hosts that the agent knows by another name.
+  // HOST:PLUG, for every host. Empty if the agent knows the hosts by their names.
   std::vector<std::string> host_map;
   Duration timeout = std::chrono::seconds(60);
 

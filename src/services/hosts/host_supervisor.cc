@@ -16,7 +16,8 @@ struct StateText {
 constexpr auto kStateTexts = std::to_array<StateText>(
     {{"no_agent", "pool.fence_command is not set"},
      {"no_quorum", "fewer hosts have survived than have fallen silent with it"},
-     {"ambiguous_name", "another host has the same name"},
+     {"grace_period", "it may still be booting or resuming with the rest of the rack"},
+     {"ambiguous_name", "that name is a container's, or another host has it too"},
      {"targeted", "this host runs no fence agent, because it is itself the target of host "},
      {"pending", "the fence agent is about to run"},
      {"agent_running", "the fence agent is running on host "},
@@ -44,10 +45,18 @@ std::vector<SilentHost> HostSupervisor::list_silent_hosts() const {
   return silent_hosts_;
 }
 
+void HostSupervisor::record_departure(NodeId node_id) {
+  worker_.stop();
+  stop_source_.request_stop();
+  if (!fencer_) return;
+  fencer_.reset();
+  fabric_->record_departure(node_id);
+}
+
 Status HostSupervisor::open_fencer() {
   RACKPOOL_ASSIGN(pins, HostPins::open(pool_file_));
   fabric_ = pins.get_fabric();
-  RACKPOOL_ASSIGN(own_index, fabric_->get_host_table().register_host(/*replaces_name=*/true));
+  RACKPOOL_ASSIGN(own_index, fabric_->get_host_table().register_host(/*is_service=*/true));
   // The second lease is for a host that resumes, and for a restart of its only process.
   native::HostFencer::Options options{.silence_timeout = 2 * pins.get_lease_duration(),
                                       .agent_timeout = agent_.timeout,
@@ -61,7 +70,7 @@ Status HostSupervisor::open_fencer() {
 bool HostSupervisor::run_agent(const std::string& host_name) const {
   log_("powering off the silent host " + host_name);
   const Status status = agent_.power_off(host_name, stop_source_.get_token());
-  log_(status ? concatenate("host ", host_name, " is off")
+  log_(status ? concatenate("the fence agent reports that host ", host_name, " is off")
               : concatenate("cannot power off host ", host_name, ": ", status.error().message));
   return status.has_value();
 }

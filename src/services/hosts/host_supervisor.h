@@ -22,6 +22,10 @@ class HostSupervisor {
   ~HostSupervisor() { stop_source_.request_stop(); }
 
   [[nodiscard]] std::vector<native::SilentHost> list_silent_hosts() const;
+  // Stops for good, and leaves nothing in the pool for which this host would be powered off:
+  // neither the target of a running agent, nor the port of `node_id`. Called once, after the node
+  // has left.
+  void record_departure(NodeId node_id);
 
  private:
   [[nodiscard]] Status open_fencer();

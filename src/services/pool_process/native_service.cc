@@ -85,7 +85,7 @@ Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
                   const hosts::FenceAgent& agent, const sigset_t& stop_signals) {
   RACKPOOL_ASSIGN(watchdog, Watchdog::start(pool_file));
   RACKPOOL_ASSIGN(pins, hosts::HostPins::open(pool_file));
-  RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*replaces_name=*/true));
+  RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
   const hosts::HostSupervisor supervisor(pool_file, agent, log_message);
   NativeService service(pins, *watchdog, stop_signals);
   RACKPOOL_ASSIGN(server, service.wait_for_claim(is_standby));

@@ -48,6 +48,8 @@ class Host {
   [[nodiscard]] virtual const Geometry& get_geometry() const = 0;
   [[nodiscard]] virtual HostId get_id() const = 0;
   [[nodiscard]] virtual std::string get_name() const = 0;
+  // Whether `get_name` is that of a container, which may differ from its host's.
+  [[nodiscard]] virtual bool has_container_name() const { return false; }
   [[nodiscard]] virtual Runtime& get_runtime() const = 0;
   // Returns a read-only mapping. It holds the file lock of `incarnation`, unless that is none.
   // Fails with `conflict` if a process of this host holds that lock, and with `corrupt` if the pool

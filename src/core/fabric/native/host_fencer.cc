@@ -19,6 +19,7 @@ std::vector<SilentHost> HostFencer::poll_hosts() {
   table_.store_heartbeat(table_.load_hosts());
   const std::vector<HostEntry> hosts = table_.load_hosts();
   if (!observe_hosts(hosts)) return {};
+  table_.update_name(hosts);
   end_dead_claims(host_, table_, hosts);
   clear_abandoned_targets(hosts);
 
@@ -30,29 +31,53 @@ std::vector<SilentHost> HostFencer::poll_hosts() {
       observation.quorum_age = {};
       continue;
     }
-    SilentHost& host = silent_hosts.emplace_back(
-        assess_host(observation.record, hosts, get_checked(holding_boots)));
-    if (host.state == State::no_quorum) observation.quorum_age = {};
-    if (host.state != State::pending) continue;
-    if (!options_.run_agent) {
-      host.state = State::no_agent;
-    } else if (observation.quorum_age >= options_.silence_timeout / 2) {
-      try_start_agent(observation.record, get_checked(holding_boots));
-    }
-    if (observation.has_failed_agent) host.state = State::agent_failed;
+    silent_hosts.push_back(handle_silent_host(observation, hosts));
   }
   return silent_hosts;
 }
 
+SilentHost HostFencer::handle_silent_host(Observation& observation, Hosts hosts) {
+  const HostEntry& target = observation.record;
+  SilentHost host = assess_host(target, hosts);
+  if (host.state == State::no_quorum) {
+    observation.quorum_age = {};
+    // Before the timeout, the survivors' heartbeats may only be late.
+    if (observation.silence >= options_.silence_timeout && !RACKPOOL_MUTANT(ignore_majority_stall))
+      observation.was_seen_running = false;
+  }
+  if (host.state != State::pending) return host;
+  const bool is_due = observation.quorum_age >= options_.silence_timeout / 2;
+  const bool is_recorded = target.failed_heartbeat == target.heartbeat;
+  if (is_due && observation.was_seen_running && !is_recorded)
+    table_.store_field(target.index, &HostRecord::failed_heartbeat, target.heartbeat);
+  if (!options_.run_agent) {
+    host.state = State::no_agent;
+  } else if (!observation.was_seen_running && !is_recorded &&
+             observation.silence < options_.grace_period) {
+    host.state = State::grace_period;
+  } else if (is_due) {
+    try_start_agent(target);
+  }
+  if (observation.has_failed_agent) host.state = State::agent_failed;
+  return host;
+}
+
+// The time is read after `hosts`, so that heartbeats from before a stall are discarded.
 bool HostFencer::observe_hosts(Hosts hosts) {
   const TimePoint now = host_.get_runtime().get_time();
-  Duration max_elapsed = options_.silence_timeout / 8;
-  if (RACKPOOL_MUTANT(count_own_stall_as_silence)) max_elapsed = options_.silence_timeout;
-  const Duration elapsed = std::min(now - std::exchange(poll_time_, now), max_elapsed);
+  const Duration gap = now - std::exchange(poll_time_, now);
+  Duration elapsed = std::min(gap, options_.silence_timeout / 8);
   auto previous_observations = std::exchange(observations_, {});
+  if (RACKPOOL_MUTANT(count_own_stall_as_silence)) {
+    elapsed = gap;
+  } else if (gap >= options_.silence_timeout / 2) {
+    if (!RACKPOOL_MUTANT(keep_heartbeats_across_stall)) return false;
+    previous_observations.clear();
+  }
   for (const HostEntry& host : hosts) {
     if (host.is_off() || observations_.contains(host.id.boot)) continue;
-    Observation& current = observations_[host.id.boot] = {host};
+    Observation& current = observations_[host.id.boot] = {
+        .record = host, .was_seen_running = !previous_observations.empty()};
     const auto entry = previous_observations.find(host.id.boot);
     if (entry == previous_observations.end()) continue;
     const Observation& previous = entry->second;
@@ -61,6 +86,7 @@ bool HostFencer::observe_hosts(Hosts hosts) {
     if (host.heartbeat != previous.record.heartbeat) continue;
     const bool has_new_failure = host.failure_nonce != previous.record.failure_nonce;
     current.silence = previous.silence + elapsed;
+    current.was_seen_running = previous.was_seen_running;
     current.has_failed_agent = previous.has_failed_agent || has_new_failure;
     if (!has_new_failure) current.quorum_age = previous.quorum_age + elapsed;
   }
@@ -93,8 +119,7 @@ std::set<std::uint64_t> HostFencer::list_holding_boots(Hosts hosts) const {
   return boots;
 }
 
-SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts,
-                                   const std::set<std::uint64_t>& holding_boots) const {
+SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts) const {
   const auto make_result = [&](State state, std::string other_name = {}) {
     const bool has_claim = std::ranges::any_of(hosts, [&](const HostEntry& host) {
       return host.id.boot == target.id.boot && host.has_claim();
@@ -116,12 +141,13 @@ SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts,
       return make_result(State::agent_running, host.get_name());
     }
   }
+  if (target.is_name_provisional != 0) return make_result(State::ambiguous_name);
   const Duration silence = observations_.at(target.id.boot).silence;
   const Duration margin = options_.silence_timeout / 2;
   int survivor_surplus = 0;
   for (const auto& [boot, other] : observations_) {
-    const bool is_in_use = holding_boots.contains(boot) || !is_silent(other);
-    if (is_in_use && boot != target.id.boot && other.record.name == target.name)
+    // A host whose processes have stopped is silent, but may be the one that the agent powers off.
+    if (boot != target.id.boot && other.record.name == target.name)
       return make_result(State::ambiguous_name);
     if (other.silence + margin <= silence) {
       ++survivor_surplus;
@@ -142,8 +168,7 @@ void HostFencer::clear_abandoned_targets(Hosts hosts) {
   }
 }
 
-void HostFencer::try_start_agent(const HostEntry& target,
-                                 const std::set<std::uint64_t>& holding_boots) {
+void HostFencer::try_start_agent(const HostEntry& target) {
   if (is_agent_running_.load()) return;
   fencer_lock_ = host_.map_pool(kFencerLock).value_or(nullptr);
   if (!fencer_lock_) return;
@@ -155,7 +180,7 @@ void HostFencer::try_start_agent(const HostEntry& target,
   if (RACKPOOL_MUTANT(ignore_lost_device)) is_announced = true;
   if (!is_announced || current == hosts.end() || current->is_off() ||
       current->heartbeat != target.heartbeat ||
-      assess_host(target, hosts, holding_boots).state != State::pending) {
+      assess_host(target, hosts).state != State::pending) {
     return withdraw_target();
   }
   is_agent_running_.store(true);
@@ -172,7 +197,7 @@ void HostFencer::fence_host(HostEntry target) {
   if (RACKPOOL_MUTANT(mark_off_before_agent)) table_.mark_off(target);
   if (RACKPOOL_MUTANT(clear_target_before_agent))
     table_.store_field(own_index_, &HostRecord::fence_target, 0);
-  const bool is_off = options_.run_agent(target.get_name());
+  const bool is_off = options_.run_agent(target.get_name()) && !is_running(target);
   if (RACKPOOL_MUTANT(load_boot_after_agent)) {
     for (const HostEntry& host : table_.load_hosts()) {
       if (host.index == target.index) target = host;
@@ -184,6 +209,20 @@ void HostFencer::fence_host(HostEntry target) {
     table_.store_field(target.index, &HostRecord::failure_nonce, host_.get_runtime().get_random());
   }
   withdraw_target();
+}
+
+// A host may resume just before the agent powers it off, so only a second change shows that the
+// agent has powered off another host.
+bool HostFencer::is_running(HostEntry target) const {
+  const auto has_new_heartbeat = [&] {
+    const std::vector<HostEntry> hosts = table_.load_hosts();
+    const auto current = std::ranges::find(hosts, target.index, &HostEntry::index);
+    return current != hosts.end() && current->id.boot == target.id.boot &&
+           std::exchange(target.heartbeat, current->heartbeat) != current->heartbeat;
+  };
+  if (!has_new_heartbeat()) return false;
+  host_.get_runtime().sleep_for(options_.silence_timeout / 8);
+  return has_new_heartbeat();
 }
 
 void HostFencer::withdraw_target() {

@@ -10,6 +10,9 @@
 //    powers off whichever boot is running.
 // 3. Silence counts only while this process runs and reads its own heartbeats from the device.
 // 4. Hosts that fell silent together are fenced only if at least as many hosts outlived them.
+// 5. A host that nobody saw fall silent while the rack kept running gets a long grace period,
+// because
+//    the hosts of a rack do not resume or boot at the same time.
 #pragma once
 
 #include <map>
@@ -25,7 +28,9 @@ struct SilentHost {
     // This process has no agent, and sees no other host run one.
     no_agent,
     no_quorum,
-    // Another host has the same name, so an agent might power off the wrong one.
+    // It may still be resuming or booting, as the rest of the rack has.
+    grace_period,
+    // The name is a container's or another host's too, so an agent might power off the wrong host.
     ambiguous_name,
     // `other_name` may be powering this process's own host off.
     targeted,
@@ -49,6 +54,8 @@ class HostFencer {
   struct Options {
     // A host is reported after half of this time, and fenced after all of it.
     Duration silence_timeout;
+    // Replaces `silence_timeout` under invariant 5. A server's firmware can take minutes to boot.
+    Duration grace_period = std::chrono::minutes(10);
     // An upper bound on the duration of `run_agent`.
     Duration agent_timeout;
     // Returns whether the host is off. It runs on a thread of its own, and may be empty.
@@ -74,21 +81,26 @@ class HostFencer {
     // The quorum against the host, with no failure of an agent.
     Duration quorum_age{};
     bool has_failed_agent = false;
+    // Since this process started, and since the last stall of this process or of most hosts.
+    bool was_seen_running = false;
   };
   using Hosts = std::span<const HostEntry>;
 
-  // Returns false if this host has lost the device.
+  // Returns false if this host has lost the device, or if this process has stalled.
   [[nodiscard]] bool observe_hosts(Hosts hosts);
   // Returns the boots that hold a claim, a target, a port or pins.
   [[nodiscard]] std::set<std::uint64_t> list_holding_boots(Hosts hosts) const;
-  [[nodiscard]] SilentHost assess_host(const HostEntry& target, Hosts hosts,
-                                       const std::set<std::uint64_t>& holding_boots) const;
+  [[nodiscard]] SilentHost assess_host(const HostEntry& target, Hosts hosts) const;
   [[nodiscard]] bool is_silent(const Observation& observation) const {
     return observation.silence >= options_.silence_timeout / 2;
   }
+  // Starts the agent if it is due.
+  [[nodiscard]] SilentHost handle_silent_host(Observation& observation, Hosts hosts);
   void clear_abandoned_targets(Hosts hosts);
-  void try_start_agent(const HostEntry& target, const std::set<std::uint64_t>& holding_boots);
+  void try_start_agent(const HostEntry& target);
   void fence_host(HostEntry target);
+  // Whether the boot of `target` has resumed, and still stores heartbeats.
+  [[nodiscard]] bool is_running(HostEntry target) const;
   void withdraw_target();
 
   std::shared_ptr<NativeFabric> fabric_;
@@ -96,7 +108,7 @@ class HostFencer {
   HostTable& table_ = fabric_->get_host_table();
   std::size_t own_index_;
   Options options_;
-  TimePoint poll_time_;
+  TimePoint poll_time_ = host_.get_runtime().get_time();
   // By boot, for the hosts that are not off.
   std::map<std::uint64_t, Observation> observations_;
   // Holds kFencerLock. While `is_agent_running_`, only `agent_thread_` accesses it.

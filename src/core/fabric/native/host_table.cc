@@ -5,6 +5,13 @@
 namespace rackpool::native {
 namespace {
 
+// A running host stores a heartbeat within this time. Simulated hosts have far shorter timeouts.
+#ifdef RACKPOOL_SIMULATION
+constexpr Duration kHeartbeatTimeout = std::chrono::microseconds(100);
+#else
+constexpr Duration kHeartbeatTimeout = 2 * kMaxHeartbeatInterval;
+#endif
+
 std::array<char, kLineBytes> encode_name(const std::string& name) {
   std::array<char, kLineBytes> characters{};
   name.copy(characters.data(), characters.size());
@@ -56,17 +63,42 @@ std::vector<HostEntry> HostTable::load_hosts() const {
   return hosts;
 }
 
+// The boot is loaded after the heartbeat, because another process of this host may reuse the
+// record.
+Status HostTable::check_earlier_boots() const {
+  const HostId id = host_.get_id();
+  for (const HostEntry& host : load_hosts()) {
+    if (host.id.machine != id.machine || host.id.boot == id.boot || host.is_off()) continue;
+    host_.get_runtime().sleep_for(kHeartbeatTimeout);
+    if (load_word(layout_.heartbeats + host.index * kWordBytes) != host.heartbeat &&
+        load_word(layout_.get_host_record(host.index) + offsetof(HostRecord, id.boot)) ==
+            host.id.boot) {
+      return make_error(ErrorCode::invalid_argument,
+                        "another running host has this host's name and the same "
+                        "/var/lib/rackpool-host/token. Rename this host and delete that file");
+    }
+  }
+  return {};
+}
+
 // Processes of one host that register at the same time may create a record each.
-Result<std::size_t> HostTable::register_host(bool replaces_name) {
+Result<std::size_t> HostTable::register_host(bool is_service) {
+  RACKPOOL_TRY(check_earlier_boots());
   const HostId id = host_.get_id();
   std::optional<std::size_t> own_index;
   for (const HostEntry& host : load_hosts()) {
-    if (!id.can_confirm(host.id)) continue;
-    const bool is_renamed = host.id != id || host.name != encode_name(host_.get_name());
-    if (host.id.boot != id.boot || (replaces_name && is_renamed)) store_identity(host.index);
     // An operator has fenced this boot while none of its processes ran.
     if (host.off_mark == ~id.boot) store_field(host.index, &HostRecord::off_mark, 0);
+    if (!id.can_confirm(host.id)) continue;
     own_index = own_index.value_or(host.index);
+    if (host.id.boot != id.boot) {
+      store_name(host.index);
+      store_identity(host.index);
+      // The containers of that boot may have left records with other identities.
+      mark_off(host);
+    } else if (is_service && host.id != id) {
+      store_identity(host.index);
+    }
   }
   if (!own_index) own_index = allocate_record();
   if (!own_index) {
@@ -77,6 +109,7 @@ Result<std::size_t> HostTable::register_host(bool replaces_name) {
   if (const HostEntry* host = find_host(hosts, id);
       !host || host->id.boot != id.boot || host->is_off())
     return make_error(ErrorCode::unavailable, "this host's record did not reach the pool");
+  if (is_service) update_name(hosts);
   is_registered_.store(true);
   return *own_index;
 }
@@ -91,6 +124,7 @@ std::optional<std::size_t> HostTable::allocate_record() {
     store_field(index, &HostRecord::gate, 1);
     if (RACKPOOL_MUTANT(skip_record_recheck)) store_field(index, &HostRecord::candidate, nonce);
     if (load_word(record + offsetof(HostRecord, candidate)) != nonce) continue;
+    store_name(index);
     store_identity(index);
     return index;
   }
@@ -101,12 +135,26 @@ std::optional<std::size_t> HostTable::allocate_record() {
 void HostTable::store_identity(std::size_t index) {
   const HostId id = host_.get_id();
   const std::uint64_t record = layout_.get_host_record(index);
-  store_protected_words(
-      record + offsetof(HostRecord, name),
-      std::bit_cast<std::array<std::uint64_t, kWordsPerLine>>(encode_name(host_.get_name())));
   store_protected_words(record + offsetof(HostRecord, id.machine), {&id.machine, 1});
   store_protected_words(record + offsetof(HostRecord, id.inode), {&id.inode, 1});
   store_protected_words(record + offsetof(HostRecord, id.boot), {&id.boot, 1});
+}
+
+void HostTable::store_name(std::size_t index) {
+  store_field(index, &HostRecord::is_name_provisional, 1);
+  store_protected_words(
+      layout_.get_host_record(index) + offsetof(HostRecord, name),
+      std::bit_cast<std::array<std::uint64_t, kWordsPerLine>>(encode_name(host_.get_name())));
+  store_field(index, &HostRecord::is_name_provisional, host_.has_container_name() ? 1 : 0);
+}
+
+void HostTable::update_name(std::span<const HostEntry> hosts) {
+  for (const HostEntry& host : hosts) {
+    if (host.id.boot != host_.get_id().boot) continue;
+    const bool is_current =
+        host.is_name_provisional == 0 && host.name == encode_name(host_.get_name());
+    if (!is_current && !host_.has_container_name()) store_name(host.index);
+  }
 }
 
 void HostTable::store_heartbeat(std::span<const HostEntry> hosts) const {

@@ -16,6 +16,8 @@
 
 namespace rackpool::native {
 
+inline constexpr Duration kMaxHeartbeatInterval = std::chrono::milliseconds(250);
+
 struct alignas(kLineBytes) HostRecord {
   // Lamport's splitter, which gives the record to at most one of the processes that contend for it.
   std::uint64_t candidate;
@@ -34,6 +36,10 @@ struct alignas(kLineBytes) HostRecord {
   std::uint64_t fence_target;
   // Changed by whoever has failed to power the host off.
   std::uint64_t failure_nonce;
+  // Not zero while `name` is a container's, or partly written. No fence agent gets such a name.
+  std::uint64_t is_name_provisional;
+  // The host's last heartbeat, written by whoever saw it fall silent while the rack kept running.
+  std::uint64_t failed_heartbeat;
 
   [[nodiscard]] bool is_off() const { return off_mark == ~id.boot; }
   [[nodiscard]] bool has_claim() const {
@@ -70,9 +76,11 @@ class HostTable {
       : host_(host), mapping_(mapping), layout_(layout) {}
 
   [[nodiscard]] std::vector<HostEntry> load_hosts() const;
-  // Returns the index of this host's record, which it creates if necessary. An application may run
-  // in a container with a name of its own, so only RackPool's services pass `replaces_name`.
-  [[nodiscard]] Result<std::size_t> register_host(bool replaces_name);
+  // Returns the index of this host's record, which it creates if necessary. Only RackPool's
+  // services pin, so their identity replaces that of an application.
+  [[nodiscard]] Result<std::size_t> register_host(bool is_service);
+  // Gives every record of this boot the host's current name, unless this process has a container's.
+  void update_name(std::span<const HostEntry> hosts);
   // Does nothing before `register_host`.
   void store_heartbeat(std::span<const HostEntry> hosts) const;
   void store_field(std::size_t index, std::uint64_t HostRecord::* field, std::uint64_t value);
@@ -100,7 +108,10 @@ class HostTable {
 
  private:
   [[nodiscard]] std::optional<std::size_t> allocate_record();
+  // Fails if a record that looks like an earlier boot of this machine is still in use.
+  [[nodiscard]] Status check_earlier_boots() const;
   void store_identity(std::size_t index);
+  void store_name(std::size_t index);
   [[nodiscard]] std::uint64_t load_word(std::uint64_t position) const;
   template <typename Word>
   [[nodiscard]] std::vector<Word> load_node_words(std::uint64_t position) const {

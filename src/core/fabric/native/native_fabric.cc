@@ -165,6 +165,12 @@ void NativeFabric::release_own_incarnation(Incarnation incarnation, bool has_lef
     std::ignore = send_release(incarnation, port.is_quarantined ? kRequestTimeout : 100ms);
 }
 
+void NativeFabric::record_departure(NodeId node_id) {
+  if (!device_.check_node_id(node_id)) return;
+  if (const PortLine line = load_port_line(node_id); is_unmapped(line))
+    release_own_incarnation(line.get_port().incarnation, /*has_left=*/true);
+}
+
 void NativeFabric::release_unmapped_incarnations() const {
   std::vector<Incarnation> incarnations;
   const std::vector<HostEntry> hosts = host_table_.load_hosts();
@@ -222,7 +228,7 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
   RACKPOOL_TRY(FaultState{load_port_line(node_id).faults}.check_attachable(node_id));
   RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(node_id));
   RACKPOOL_ASSIGN(mapping, host_->map_pool(incarnation));
-  RACKPOOL_ASSIGN(host_index, host_table_.register_host(/*replaces_name=*/false));
+  RACKPOOL_ASSIGN(host_index, host_table_.register_host(/*is_service=*/false));
   // Read under the lock. An attach that was executed before it might already be confirmed as gone.
   const PortLine previous = load_port_line(node_id);
   if (previous.get_port().incarnation >= incarnation) return make_port_conflict_error(node_id);

@@ -11,8 +11,6 @@
 
 namespace rackpool::native {
 
-inline constexpr Duration kMaxHeartbeatInterval = std::chrono::milliseconds(250);
-
 class NativeFabric final : public Fabric, public std::enable_shared_from_this<NativeFabric> {
  public:
   // A proxy attaches only to clean up after a node, which therefore keeps its recorded host.
@@ -48,6 +46,9 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   // Revokes `incarnation`, whose mapping this process has closed, and ends its quarantine, or has
   // a later pool process do so. `has_left` tells whether the node has left the rack on purpose.
   void release_own_incarnation(Incarnation incarnation, bool has_left);
+  // Does that for the latest incarnation of a node that has left, if it ran on this host and has no
+  // mapping. A node that stops while it is fenced has no link that would do so.
+  void record_departure(NodeId node_id);
   // Does that for this host's quarantined incarnations that have no mapping, and for all those of
   // hosts that are off.
   void release_unmapped_incarnations() const;

@@ -34,7 +34,7 @@ Result<ServerClaim> ServerClaim::acquire(const Host& host, HostTable& table,
                       "Stop it, or power its host off and run 'rackpool fence --pool-process'");
   }
   revoke_version_one_claim(host, mapping);
-  RACKPOOL_ASSIGN(index, table.register_host(/*replaces_name=*/true));
+  RACKPOOL_ASSIGN(index, table.register_host(/*is_service=*/true));
   // This process holds the lock, so every earlier claim of its host has ended.
   for (const HostEntry& record : table.load_hosts()) {
     if (record.claim != 0 && host.get_id().can_confirm(record.id))

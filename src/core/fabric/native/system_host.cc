@@ -98,45 +98,53 @@ std::string read_first_line(const std::filesystem::path& path) {
   return line;
 }
 
-// The name is part of the identity under which this process attaches and pins, so a later rename of
-// the host must not change it.
 std::string read_host_name() {
-  static const auto name = [] {
-    std::array<char, HOST_NAME_MAX + 1> buffer{};
-    ::gethostname(buffer.data(), buffer.size());
-    return buffer;
-  }();
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), name.size());
   return name.data();
 }
 
-// Machines that were installed from one image can share their name and their machine id, so the
-// token is created on first use. It is empty if this user can neither read nor create it.
-std::string provide_host_token() {
-  const std::filesystem::path path = "/var/lib/rackpool-host/token";
+bool is_in_initial_uts_namespace() {
+  // Linux's UTS_NS_INIT_INO.
+  constexpr ino_t kInitialInode = 0xeffffffe;
+  struct stat status = {};
+  return ::stat("/proc/thread-self/ns/uts", &status) == 0 && status.st_ino == kInitialInode;
+}
+
+// Returns the line in `path`, after writing `initial_line` if the file is new. The result is empty
+// if this user can neither read nor create the file.
+std::string provide_line(const std::filesystem::path& path, const std::string& initial_line) {
   std::error_code error;
   create_directories(path.parent_path(), error);
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_SYNC | O_CLOEXEC, 0644));
   // The lock keeps a concurrent process from reading the file before its creator has written it.
   if (file && lseek(file.get(), 0, SEEK_END) == 0 && flock(file.get(), LOCK_EX) == 0 &&
       lseek(file.get(), 0, SEEK_END) == 0) {
-    dprintf(file.get(), "%016lx\n", get_system_runtime().get_random());
+    dprintf(file.get(), "%s\n", initial_line.c_str());
   }
   return read_first_line(path);
 }
+
+// PoolFile admits one boot of one machine to a regular file at a time.
+constexpr HostId kRegularFileHost{1, 1, 1};
 
 Result<HostId> identify_host(const std::filesystem::path& path, const PoolFile& file) {
   struct stat status = {};
   if (fstat(file.get_descriptor(), &status) != 0) {
     return make_system_error(concatenate("cannot identify pool file ", path));
   }
-  // PoolFile admits one boot of one machine to a regular file at a time.
-  if (!S_ISCHR(status.st_mode)) return HostId{1, 1, 1};
+  if (!S_ISCHR(status.st_mode)) return kRegularFileHost;
   const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
   if (boot_id.empty()) return make_system_error("cannot read /proc/sys/kernel/random/boot_id");
-  // Without a token, this host does not recognise its earlier boots.
-  const std::string token = provide_host_token();
-  return HostId{hash_text((token.empty() ? boot_id : token) + read_host_name(), 0),
-                hash_text(boot_id, 0), mix_bits(status.st_dev) ^ status.st_ino};
+  // Machines that were installed from one image can share their name and their machine id, so the
+  // token is created on first use. Without one, this host does not recognise its earlier boots.
+  const std::string token = provide_line("/var/lib/rackpool-host/token",
+                                         std::to_string(get_system_runtime().get_random()));
+  // Pins outlast a process, so a rename must not change the identity before the next boot.
+  const std::string name = provide_line("/run/rackpool-host/name-" + boot_id, read_host_name());
+  return HostId{
+      hash_text((token.empty() ? boot_id : token) + (name.empty() ? read_host_name() : name), 0),
+      hash_text(boot_id, 0), mix_bits(status.st_dev) ^ status.st_ino};
 }
 
 class SystemHost final : public Host {
@@ -147,6 +155,9 @@ class SystemHost final : public Host {
   [[nodiscard]] const Geometry& get_geometry() const override { return file_.get_geometry(); }
   [[nodiscard]] HostId get_id() const override { return id_; }
   [[nodiscard]] std::string get_name() const override { return read_host_name(); }
+  [[nodiscard]] bool has_container_name() const override {
+    return id_ != kRegularFileHost && !is_in_initial_uts_namespace();
+  }
   [[nodiscard]] Runtime& get_runtime() const override { return get_system_runtime(); }
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) override {
