@@ -26,6 +26,10 @@ std::vector<SilentHost> HostFencer::poll_hosts() {
   std::vector<SilentHost> silent_hosts;
   std::optional<std::set<std::uint64_t>> holding_boots;
   for (auto& [boot, observation] : observations_) {
+    // Before the timeout, late heartbeats of the survivors can prevent a quorum.
+    if (observation.was_seen_running && observation.silence >= options_.silence_timeout)
+      observation.was_seen_running =
+          has_quorum(observation) || RACKPOOL_MUTANT(ignore_majority_stall);
     if (is_silent(observation) && !holding_boots) holding_boots = list_holding_boots(hosts);
     if (!is_silent(observation) || !get_checked(holding_boots).contains(boot)) {
       observation.quorum_age = {};
@@ -39,12 +43,7 @@ std::vector<SilentHost> HostFencer::poll_hosts() {
 SilentHost HostFencer::handle_silent_host(Observation& observation, Hosts hosts) {
   const HostEntry& target = observation.record;
   SilentHost host = assess_host(target, hosts);
-  if (host.state == State::no_quorum) {
-    observation.quorum_age = {};
-    // Before the timeout, the survivors' heartbeats may only be late.
-    if (observation.silence >= options_.silence_timeout && !RACKPOOL_MUTANT(ignore_majority_stall))
-      observation.was_seen_running = false;
-  }
+  if (host.state == State::no_quorum) observation.quorum_age = {};
   if (host.state != State::pending) return host;
   const bool is_due = observation.quorum_age >= options_.silence_timeout / 2;
   const bool is_recorded = target.failed_heartbeat == target.heartbeat;
@@ -141,22 +140,27 @@ SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts) const {
       return make_result(State::agent_running, host.get_name());
     }
   }
-  if (target.is_name_provisional != 0) return make_result(State::ambiguous_name);
-  const Duration silence = observations_.at(target.id.boot).silence;
+  // A host whose processes have stopped is silent, but may be the one that the agent powers off.
+  const bool is_name_shared = std::ranges::any_of(hosts, [&](const HostEntry& host) {
+    return !host.is_off() && host.id.boot != target.id.boot && host.name == target.name;
+  });
+  if (is_name_shared || target.is_name_provisional != 0) return make_result(State::ambiguous_name);
+  return make_result(has_quorum(observations_.at(target.id.boot)) ? State::pending
+                                                                  : State::no_quorum);
+}
+
+bool HostFencer::has_quorum(const Observation& target) const {
+  if (RACKPOOL_MUTANT(fence_without_quorum)) return true;
   const Duration margin = options_.silence_timeout / 2;
   int survivor_surplus = 0;
   for (const auto& [boot, other] : observations_) {
-    // A host whose processes have stopped is silent, but may be the one that the agent powers off.
-    if (boot != target.id.boot && other.record.name == target.name)
-      return make_result(State::ambiguous_name);
-    if (other.silence + margin <= silence) {
+    if (other.silence + margin <= target.silence) {
       ++survivor_surplus;
-    } else if (other.silence < silence + margin) {
+    } else if (other.silence < target.silence + margin) {
       --survivor_surplus;
     }
   }
-  if (RACKPOOL_MUTANT(fence_without_quorum)) survivor_surplus = 0;
-  return make_result(survivor_surplus < 0 ? State::no_quorum : State::pending);
+  return survivor_surplus >= 0;
 }
 
 // The agent of a process ends with that process.

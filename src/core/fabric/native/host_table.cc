@@ -1,5 +1,6 @@
 #include "core/fabric/native/host_table.h"
 
+#include "core/base/backoff.h"
 #include "core/base/errors.h"
 
 namespace rackpool::native {
@@ -116,6 +117,9 @@ Result<std::size_t> HostTable::register_host(bool is_service) {
 
 std::optional<std::size_t> HostTable::allocate_record() {
   const std::uint64_t nonce = host_.get_runtime().get_random();
+  // Contenders that stay in step can all lose one record after another, which wastes those records.
+  Backoff backoff(host_.get_runtime(), std::chrono::microseconds(200),
+                  std::chrono::milliseconds(2));
   for (std::size_t index = 0; index < MailboxLayout::kMaxHostCount; ++index) {
     const std::uint64_t record = layout_.get_host_record(index);
     if (load_word(record + offsetof(HostRecord, gate)) != 0) continue;
@@ -123,7 +127,10 @@ std::optional<std::size_t> HostTable::allocate_record() {
     if (load_word(record + offsetof(HostRecord, gate)) != 0) continue;
     store_field(index, &HostRecord::gate, 1);
     if (RACKPOOL_MUTANT(skip_record_recheck)) store_field(index, &HostRecord::candidate, nonce);
-    if (load_word(record + offsetof(HostRecord, candidate)) != nonce) continue;
+    if (load_word(record + offsetof(HostRecord, candidate)) != nonce) {
+      backoff.sleep();
+      continue;
+    }
     store_name(index);
     store_identity(index);
     return index;
