@@ -26,12 +26,12 @@ def check_condition(is_true: bool, message: str) -> None:
         raise RuntimeError(message)
 
 
-def wait_until(description: str, is_done: Callable[[], object]) -> None:
+def wait_until(description: str, is_done: Callable[[], object], interval_s: float = 0.3) -> None:
     print(time.strftime("%T"), "Waiting until", description, flush=True)
     deadline = time.monotonic() + TIMEOUT_S / 4
     while not is_done():
         check_condition(time.monotonic() < deadline, f"timeout before {description}")
-        time.sleep(0.3)
+        time.sleep(interval_s)
 
 
 def install_prerequisites() -> None:

@@ -2,10 +2,11 @@
 """Fails each host of a native pool in turn, on QEMU guests that share one memory device.
 
 Every guest runs a standby pool process, a node with a container that maps its image from the pool,
-and a node of `rackpool torture`. All guests stall, the serving pool process is killed, and the next
-one hangs. Then each guest is frozen or killed, a fence agent powers it off, and it boots again. The
-last line of output is a JSON summary. The exit code is 0 only if the agent ran for the failed hosts
-alone, every container read the right bytes, and the history has no violation.
+and a node of `rackpool torture`. All guests are renamed, stall, and resume one by one. The serving
+pool process is killed and restarts under a container's name, and the next one hangs. Then each
+guest is frozen or killed, a fence agent powers it off, and it boots again. The last line of output
+is a JSON summary. The exit code is 0 only if the agent ran for the failed hosts alone, every
+container read the right bytes, and the history has no violation.
 """
 
 import argparse
@@ -28,6 +29,8 @@ from loopback_registry import start_registry
 from real_image import build_image, plan_layers
 
 MEMORY_MIB = 1024
+# On one emulated core, the pool process's real-time polling slows the other programs up to tenfold.
+CORE_COUNT = 2
 # It asks this machine to end the guest's QEMU process, and waits for the answer.
 FENCE_AGENT = """#!/bin/sh
 request=/shared/power-off/$(sed -n 's/^plug=//p')
@@ -50,20 +53,31 @@ class FailoverScenario(Scenario):
     def prepare_host(self, host: Host) -> None:
         """Gives the guest what a machine keeps on its disk."""
         host.create_devices()
-        host.run_script(f"hostname {get_name(host)}; mkdir -p /run/lists /var/lib/rackpool-host; "
+        host.run_script(f"hostname old{host.node}; mkdir -p /run/lists /var/lib/rackpool-host; "
                         "hostname >/var/lib/rackpool-host/token; cp /shared/paths /run/lists")
         # Page faults through 9P can outlast the timeout of a start, or a read section's deadline.
         host.run_script(f"cat {RACKPOOL} {RACKPOOL}-node {RACKPOOL}-pool {RACKPOOL}-testing "
                         f">/dev/null; {RACKPOOL}-node 2>&1 | grep -q 'is started by'")
 
-    def start_standby(self, host: Host) -> None:
-        host.run_script(f"{RACKPOOL} pool --detach --config /shared/node.toml")
+    def start_standby(self, host: Host, is_in_container: bool = False) -> None:
+        command = f"{RACKPOOL} pool --detach --config /shared/node.toml"
+        host.run_script(f"unshare --uts sh -ec 'hostname container; {command}'"
+                        if is_in_container else command)
+
+    def rename_host(self, host: Host) -> None:
+        """The host has pinned under its old name, and the agent must get the new one."""
+        host.run_script(f"hostname {get_name(host)}")
+        wait_until(f"the pool has the name {get_name(host)}",
+                   lambda: self.observer.get_status()["nodes"][host.node]["host"] == get_name(host))
 
     def start_recorder(self, host: Host, name: str, options: str) -> None:
-        history = f"/shared/history-{name}-{len(self.summary['host_failures'])}"
         host.start_job(name, f"{RACKPOOL} torture record --threads 1 --operations-per-s "
-                       f"{100 * len(self.hosts)} --history {history} {options} "
+                       f"{100 * len(self.hosts)} {options} "
                        "--duration 10h & echo $! >/run/recorder.pid; wait $!")
+
+    def stop_recorder(self, host: Host, name: str) -> None:
+        host.run_script("kill -USR1 $(cat /run/recorder.pid)")
+        host.wait_for_job(name)
 
     def start_workloads(self, host: Host) -> None:
         host.start_job(f"container-{host.node}", host.make_run_command(
@@ -71,8 +85,9 @@ class FailoverScenario(Scenario):
             "cat $(cat /lists/paths) | md5sum; sleep 0.5; done"))
 
     def start_history(self, host: Host) -> None:
+        history = f"/shared/history-{host.torture_node}-{len(self.summary['host_failures'])}"
         self.start_recorder(host, f"torture-{host.node}",
-                            f"--first-node {host.torture_node} --nodes 1")
+                            f"--first-node {host.torture_node} --nodes 1 --history {history}")
 
     def start_hosts(self) -> None:
         run_on_hosts([*self.hosts, self.observer], self.prepare_host)
@@ -83,11 +98,13 @@ class FailoverScenario(Scenario):
         self.first.run_script(f"{RACKPOOL} pull --node 0 {self.image}")
         run_on_hosts(self.hosts, self.start_workloads)
         self.check_containers(self.hosts)
+        run_on_hosts(self.hosts, self.rename_host)
 
     def start_recorders(self) -> None:
-        self.start_recorder(self.observer, "reference", "--reference")
+        # The observer never fails, so its history avoids a 9P round trip for each record.
+        self.start_recorder(self.observer, "reference", "--reference --history /run/history")
         wait_until("the reference has started",
-                   lambda: any(self.shared_directory.glob("history-reference-*/workload.json")))
+                   lambda: self.observer.run_script("ls /run/history/workload.json || true"))
         run_on_hosts(self.hosts, self.start_history)
         self.wait_for_state("live", *range(2 * len(self.hosts)))
 
@@ -95,28 +112,34 @@ class FailoverScenario(Scenario):
         name = self.observer.get_status()["pool"]["host"]
         return next((host for host in self.hosts if get_name(host) == name), None)
 
-    def fail_pool_process(self, signal_name: str) -> None:
-        def list_incarnations() -> list[tuple[int, str]]:
-            nodes = self.observer.get_status()["nodes"][:2 * len(self.hosts)]
-            return [(node["incarnation"], node["state"]) for node in nodes]
+    def list_incarnations(self, hosts: list[Host]) -> list[tuple[int, str]]:
+        nodes = self.observer.get_status()["nodes"]
+        return [(nodes[node]["incarnation"], nodes[node]["state"])
+                for host in hosts for node in (host.node, host.torture_node)]
 
-        incarnations, server = list_incarnations(), self.find_server()
+    def check_incarnations(self, hosts: list[Host], expected: list[tuple[int, str]]) -> None:
+        check_condition((current := self.list_incarnations(hosts)) == expected,
+                        f"the healthy nodes changed from {expected} to {current}")
+
+    def fail_pool_process(self, signal_name: str) -> None:
+        incarnations, server = self.list_incarnations(self.hosts), self.find_server()
         assert server is not None
         server.run_script(f"kill -{signal_name} {server.get_status()['pool']['pid']}")
         start_time = time.monotonic()
         wait_until("a standby serves", lambda: self.find_server() not in (None, server))
         self.summary["takeovers"].append(
             {"signal": signal_name, "observed_after_s": round(time.monotonic() - start_time, 2)})
-        self.start_standby(server)
-        check_condition((current := list_incarnations()) == incarnations,
-                        f"the takeover changed the nodes from {incarnations} to {current}")
+        self.start_standby(server, is_in_container=signal_name == "KILL")
+        self.check_incarnations(self.hosts, incarnations)
 
     def stall_hosts(self, duration_s: float) -> None:
         """It precedes the history, whose checker takes a call on a stalled guest for blocked."""
-        for stall_signal in (signal.SIGSTOP, signal.SIGCONT):
-            for host in self.hosts:
-                host.guest.process.send_signal(stall_signal)
+        for host in self.hosts:
+            host.guest.process.send_signal(signal.SIGSTOP)
+        for host in self.hosts:
             time.sleep(duration_s)
+            host.guest.process.send_signal(signal.SIGCONT)
+        time.sleep(duration_s)
         self.wait_for_state("live", *(host.node for host in self.hosts))
         check_condition(not any(self.requests_directory.iterdir()), "the stall ran the agent")
 
@@ -129,6 +152,7 @@ class FailoverScenario(Scenario):
                 for node in status["nodes"][:2 * len(self.hosts)])
 
         was_serving = self.find_server() is victim
+        incarnations = self.list_incarnations(survivors)
         check_condition(self.observer.get_status()["nodes"][victim.node]["pinned_bytes"] > 0,
                         f"node {victim.node} has no pins")
         # Every node's lease expires while the serving host is silent.
@@ -141,7 +165,7 @@ class FailoverScenario(Scenario):
             victim.guest.close()
             request.unlink()
             off_time = time.monotonic()
-            wait_until("the rack has recovered", has_recovered)
+            wait_until("the rack has recovered", has_recovered, interval_s=0)
             self.summary["host_failures"].append({
                 "host": request.name, "signal": fault.name, "was_serving": was_serving,
                 "agent_after_s": round(off_time - fault_time, 2),
@@ -149,15 +173,20 @@ class FailoverScenario(Scenario):
         check_condition(self.observer.get_status()["nodes"][victim.node]["host"] == request.name,
                         f"node {victim.node} does not name its last host")
         self.check_containers(survivors)
+        if not was_serving:
+            self.check_incarnations(survivors, incarnations)
 
     def restart_host(self, host: Host) -> None:
         check_condition(set(host.list_digests()) == {self.expected_digest},
                         f"the container of node {host.node} printed {host.list_digests()}")
-        for start in (self.prepare_host, self.start_standby, Host.start_node, self.start_workloads,
-                      self.start_history):
-            start(host)
+        self.prepare_host(host)
+        self.start_standby(host)
+        host.start_node()
+        self.start_workloads(host)
+        self.start_history(host)
         self.wait_for_state("live", host.node, host.torture_node)
         self.check_containers([host])
+        self.rename_host(host)
 
     def print_logs(self) -> None:
         for host in self.hosts:
@@ -167,11 +196,9 @@ class FailoverScenario(Scenario):
                       file=sys.stderr)
 
     def check_history(self, survivors: list[Host]) -> None:
-        run_on_hosts([*survivors, self.observer],
-                     lambda host: host.run_script("kill -USR1 $(cat /run/recorder.pid)"))
-        for host in survivors:
-            host.wait_for_job(f"torture-{host.node}")
-        self.observer.wait_for_job("reference")
+        run_on_hosts(survivors, lambda host: self.stop_recorder(host, f"torture-{host.node}"))
+        self.stop_recorder(self.observer, "reference")
+        self.observer.run_script("cp -r /run/history /shared/history-reference")
         requests = [path.name for path in self.requests_directory.iterdir()]
         check_condition(not requests, f"the agent also ran for {requests}")
         subprocess.run([RACKPOOL, "torture", "check", *self.shared_directory.glob("history-*"),
@@ -206,7 +233,7 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
     with ExitStack() as stack:
         registry = stack.enter_context(start_registry(directory / "registry"))
         guests = stack.enter_context(start_guests(
-            directory, options.guests + 1, pool_bytes + (128 << 20), 1, MEMORY_MIB))
+            directory, options.guests + 1, pool_bytes + (128 << 20), CORE_COUNT, MEMORY_MIB))
         reference = registry.link_image(image.layout, "app", "1").replace("127.0.0.1", HOST_ADDRESS)
         write_shared_files(directory / "shared", reference.split("/")[0], pool_bytes, options)
         (directory / "shared/paths").write_text("\n".join(paths))
@@ -231,7 +258,7 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
             scenario.fail_host(victim, running, signal.SIGKILL if index % 3 else signal.SIGSTOP)
             if not options.short:
                 victim.guest = stack.enter_context(
-                    closing(Guest(directory, victim.node // 2, 1, MEMORY_MIB)))
+                    closing(Guest(directory, victim.node // 2, CORE_COUNT, MEMORY_MIB)))
                 scenario.restart_host(victim)
                 running.append(victim)
         print(json.dumps(scenario.summary), flush=True)
