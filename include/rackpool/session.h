@@ -97,6 +97,8 @@ class ObjectView {
 
 // Keeps every version that it finds readable until it ends. Sections nest. An open section delays
 // reuse in the whole rack, and gets its node fenced after `renew_deadline`: do no I/O inside one.
+// After `find`, a call of the session that other writers interrupt for `renew_deadline` / 8 fails
+// with `timeout`, without effect.
 class ReadSection {
  public:
   ReadSection(const ReadSection&) = delete;
@@ -169,7 +171,7 @@ class Session {
   // Returns the whole value with its version, for a later conditional write.
   [[nodiscard]] Result<VersionedValue> get_versioned(Key key);
   // Performs all `lookups` in the round trips of one. They see all or none of each atomic publish.
-  // Fails as a whole only with `fenced`.
+  // Fails as a whole only with `fenced`, or with `timeout` as described for ReadSection.
   [[nodiscard]] Status get_batch(std::span<Lookup> lookups);
   // Calls `visit` for each selected value, in no particular order, until it returns false. `visit`
   // runs outside the scan's read sections, so it may do I/O and use this session. A key that exists

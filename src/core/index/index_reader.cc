@@ -5,7 +5,6 @@
 
 #include "core/base/errors.h"
 #include "core/index/bucket_check.h"
-#include "core/index/transaction_table.h"
 
 namespace rackpool {
 namespace {
@@ -186,10 +185,14 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
     if (RACKPOOL_MUTANT(skip_marker_in_lookup) && slot.is_marker()) continue;
     if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative() && !slot.is_marker())
       slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
-    if (slot.is_marker()) {
+    while (slot.is_marker()) {
+      if (++marker_count_ > TransactionTable::kMaxSectionMarkerCount) {
+        lookup.result = make_error(ErrorCode::timeout);
+        return;
+      }
       const PoolOffset offset = probe.buckets.get_slot_offset(position);
       bool is_pending = false;
-      slot = TransactionTable(port_, layout_).resolve_slot(offset, slot, &is_pending);
+      slot = TransactionTable(port_, layout_).resolve_marker(offset, slot, &is_pending);
       if (is_pending) trace_.pending_slot = offset;
       are_counts_current_ = false;
     }
@@ -380,11 +383,13 @@ void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoc
 }
 
 void IndexReader::look_up_and_trace(std::span<Lookup> lookups, Epoch epoch) {
-  trace_ = {};
   const Batch batch{ObjectKind::value, lookups, epoch, {}, true};
   // The compiler omits the deferred loads from the first call.
   lookups.size() < kMinDeferringBatchSize ? look_up_group(batch, lookups.size())
                                           : look_up_groups(batch);
+}
+
+void IndexReader::end_trace() {
   if (!are_counts_current_) trace_.counts = TransactionTable(port_, layout_).load_counts();
 }
 

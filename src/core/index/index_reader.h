@@ -8,7 +8,7 @@
 #include "core/index/object_reader.h"
 #include "core/index/scratch.h"
 #include "core/index/stamp_table.h"
-#include "core/index/transaction_format.h"
+#include "core/index/transaction_table.h"
 #include "rackpool/session.h"
 
 namespace rackpool {
@@ -68,9 +68,18 @@ class IndexReader {
   // the element of `found` with the same index.
   void look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoch,
                std::span<FoundObject> found);
-  // The same for values, and then `get_trace` describes the lookups.
+  // The same for values. `get_trace` describes all lookups between `begin_trace` and `end_trace`,
+  // which need no read section.
   void look_up_and_trace(std::span<Lookup> lookups, Epoch epoch);
+  void begin_trace() { trace_ = {}; }
+  void end_trace();
   [[nodiscard]] const TransactionTrace& get_trace() const { return trace_; }
+
+  // Returns whether lookups have failed with `timeout` since the last call, because they had too
+  // many markers to resolve. The caller repeats those in other read sections.
+  [[nodiscard]] bool take_deferral() {
+    return std::exchange(marker_count_, 0) > TransactionTable::kMaxSectionMarkerCount;
+  }
 
   // Fills `output` from `offset` of the object's value. The range lies inside the value.
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
@@ -142,6 +151,7 @@ class IndexReader {
 
   // Scratch for one batch. The vectors only grow.
   std::size_t reserved_count_ = 0;
+  std::size_t marker_count_ = 0;
   TransactionTrace trace_;
   // Whether no slot has been loaded after `trace_.counts`.
   bool are_counts_current_ = false;

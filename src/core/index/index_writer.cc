@@ -8,6 +8,11 @@ namespace {
 
 using Outcome = Commit::Outcome;
 
+// Each conflict with another writer costs round trips inside the read section. Once an attempt has
+// met this many, before and after its first change, it leaves its other commits to a retry.
+constexpr std::size_t kMaxPlanningConflictCount = 4;
+constexpr std::size_t kMaxInsertConflictCount = kPairSlotCount;
+
 // Bit masks over the positions of one bucket of a pair.
 struct BucketOccupancy {
   BucketOccupancy(const Layout& layout, const BucketPair& buckets, PairWords words,
@@ -184,10 +189,15 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
 [[gnu::always_inline]] inline void IndexWriter::plan_changes(bool may_abort, bool is_atomic) {
   changes_.clear();
   overwritten_hashes_.clear();
+  insert_conflict_count_ = 0;
+  std::size_t conflict_count = 0;
   for (Attempt& attempt : attempts_) {
     Commit& commit = *attempt.commit;
     commit.unlinked = {};
-    commit.outcome = plan_change(attempt, may_abort, is_atomic);
+    commit.outcome = conflict_count < kMaxPlanningConflictCount
+                         ? plan_change(attempt, may_abort, is_atomic)
+                         : Outcome::retry;
+    if (commit.outcome == Outcome::retry) ++conflict_count;
     if (commit.outcome != Outcome::planned) continue;
     commit.outcome = Outcome::retry;
     if (attempt.replaces_atomic_version) overwritten_hashes_.push_back(commit.probe.hash);
@@ -359,12 +369,18 @@ bool IndexWriter::has_conflicting_insert(const Attempt& attempt) {
     return Slot(word).get_tag() == probe.tag;
   };
   const auto is_same_key = [&](PoolOffset offset, std::uint64_t word) {
-    return examine_slot(probe, offset, Slot(word)).has_value();
+    if (insert_conflict_count_ < kMaxInsertConflictCount &&
+        !examine_slot(probe, offset, Slot(word)))
+      return false;
+    ++insert_conflict_count_;
+    return true;
   };
   const auto clear_insert = [this](PoolOffset offset, std::uint64_t word) -> std::uint64_t {
+    if (transaction_.is_own_marker(Slot(word))) return 0;
+    // As if that insert had committed, so that this one withdraws.
+    if (++insert_conflict_count_ >= kMaxInsertConflictCount) return word & ~Slot::kTentativeBit;
     if (!Slot(word).is_marker()) return clear_tentative_word(port_, layout_.index, offset, word);
     if (RACKPOOL_MUTANT(insert_beside_marker)) return 0;
-    if (transaction_.is_own_marker(Slot(word))) return 0;
     return TransactionTable(port_, layout_).settle_slot(offset, Slot(word)).get_word();
   };
   mask_stray_slots(attempt);

@@ -144,6 +144,7 @@ class IndexWriter {
 
   // Scratch for one call.
   std::size_t reserved_count_ = 0;
+  std::size_t insert_conflict_count_ = 0;
   boost::container::static_vector<Slot, kPairSlotCount> damaged_slots_;
   std::vector<std::uint64_t> overwritten_hashes_;
   std::vector<Attempt> attempts_;

@@ -90,14 +90,16 @@ TransactionTable::Entry TransactionTable::load_entry(PoolOffset offset, Slot mar
   return entry;
 }
 
+Slot TransactionTable::resolve_marker(PoolOffset offset, Slot marker, bool* is_pending) const {
+  RACKPOOL_EVENT(marker_resolved);
+  const Entry entry = load_entry(offset, marker);
+  if (is_pending != nullptr && entry.pending_status) *is_pending = true;
+  return entry.current == marker ? entry.meaning : entry.current;
+}
+
 // Each repetition follows the end of another transaction.
-Slot TransactionTable::resolve_slot(PoolOffset offset, Slot slot, bool* is_pending) const {
-  while (slot.is_marker()) {
-    RACKPOOL_EVENT(marker_resolved);
-    const Entry entry = load_entry(offset, slot);
-    if (is_pending != nullptr && entry.pending_status) *is_pending = true;
-    slot = entry.current == slot ? entry.meaning : entry.current;
-  }
+Slot TransactionTable::resolve_slot(PoolOffset offset, Slot slot) const {
+  while (slot.is_marker()) slot = resolve_marker(offset, slot);
   return slot;
 }
 
@@ -110,8 +112,9 @@ Slot TransactionTable::replace_marker(PoolOffset offset, Slot marker, const Entr
   return seen == marker ? replacement : seen;
 }
 
-Slot TransactionTable::settle_slot(PoolOffset offset, Slot slot, bool may_abort) const {
-  while (slot.is_marker()) {
+Slot TransactionTable::settle_slot(PoolOffset offset, Slot marker, bool may_abort) const {
+  Slot slot = marker;
+  while (slot == marker && slot.is_marker()) {
     Entry entry = load_entry(offset, slot);
     if (RACKPOOL_MUTANT(remove_marker_without_abort)) entry.pending_status.reset();
     if (entry.current != slot) {
@@ -134,15 +137,11 @@ bool TransactionTable::is_damaged_marker(PoolOffset offset, Slot marker) const {
   return entry.current == marker && !entry.is_valid;
 }
 
-void TransactionTable::change_slots(std::span<WordOperation> changes) const {
-  port_.execute_unordered(changes);
-  if (RACKPOOL_MUTANT(take_marker_as_unlinked)) return;
-  for (WordOperation& change : changes) {
-    while (Slot(change.result).is_marker()) {
-      settle_slot(change.offset, Slot(change.result));
-      port_.execute({&change, 1});
-    }
-  }
+void TransactionTable::settle_blocked_changes(std::vector<WordOperation>& changes) const {
+  if (RACKPOOL_MUTANT(take_marker_as_unlinked)) changes.clear();
+  std::erase_if(changes,
+                [](const WordOperation& change) { return !Slot(change.result).is_marker(); });
+  for (const WordOperation& change : changes) settle_slot(change.offset, Slot(change.result));
 }
 
 void TransactionTable::recover_transactions() const {

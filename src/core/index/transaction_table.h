@@ -31,20 +31,28 @@ namespace rackpool {
 // A view without state of its own. Thread-safe. On a detached port, its results are arbitrary.
 class TransactionTable {
  public:
+  // A read section resolves at most this many markers. Those of dead writers never exhaust it for a
+  // single key.
+  static constexpr std::size_t kMaxSectionMarkerCount = kPairSlotCount;
+
   TransactionTable(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
 
-  // Returns what the index slot at `offset`, from which `slot` was loaded, has meant at some time
-  // since. The result is no marker; a damaged marker gives a destroyed slot. Writes nothing. Sets
-  // `*is_pending` if the result is the old word of a transaction that may still commit.
-  [[nodiscard]] Slot resolve_slot(PoolOffset offset, Slot slot, bool* is_pending = nullptr) const;
-  // The same, but also replaces the marker, for which it aborts a pending transaction. Unless
-  // `may_abort`, it returns the marker of such a transaction instead.
-  Slot settle_slot(PoolOffset offset, Slot slot,
+  // Returns what the index slot at `offset`, from which `marker` was loaded, has meant at some time
+  // since, or the marker of a later transaction. A damaged marker gives a destroyed slot. It takes
+  // one round trip and writes nothing. Sets `*is_pending` if the transaction may still commit.
+  [[nodiscard]] Slot resolve_marker(PoolOffset offset, Slot marker,
+                                    bool* is_pending = nullptr) const;
+  // Repeats that until the result is no marker, so it must not be called inside a read section.
+  [[nodiscard]] Slot resolve_slot(PoolOffset offset, Slot slot) const;
+  // Replaces `marker`, for which it aborts a pending transaction if `may_abort`. Returns what the
+  // slot then holds. It takes at most four round trips.
+  Slot settle_slot(PoolOffset offset, Slot marker,
                    bool may_abort = true) const;  // NOLINT(modernize-use-nodiscard)
   // Whether the slot at `offset` holds `marker` although no descriptor accounts for it.
   [[nodiscard]] bool is_damaged_marker(PoolOffset offset, Slot marker) const;
-  // Executes compare-exchanges on index slots, and settles the markers that are in their way.
-  void change_slots(std::span<WordOperation> changes) const;
+  // `changes` are executed compare-exchanges on index slots. Keeps only those that met a marker,
+  // and settles the markers, so that the caller can execute them again.
+  void settle_blocked_changes(std::vector<WordOperation>& changes) const;
   // Settles the transactions of revoked incarnations, and frees their descriptors. It takes one
   // round trip, or five if there are any.
   void recover_transactions() const;

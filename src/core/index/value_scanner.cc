@@ -64,6 +64,19 @@ std::span<const ScanEntry> ValueScanner::read_entries() {
   return entries_;
 }
 
+bool ValueScanner::resolve_markers(PoolOffset first_slot, std::size_t index,
+                                   std::size_t& marker_count) {
+  for (const std::size_t end = index + kWordsPerLine; index < end; ++index) {
+    while (Slot(words_[index]).is_marker()) [[unlikely]] {
+      if (++marker_count > TransactionTable::kMaxSectionMarkerCount) return false;
+      words_[index] = TransactionTable(port_, layout_)
+                          .resolve_marker(first_slot + index * kWordBytes, Slot(words_[index]))
+                          .get_word();
+    }
+  }
+  return true;
+}
+
 void ValueScanner::find_candidates() {
   const auto get_buffer_bytes = [this](Slot slot) {
     return std::min<std::size_t>(slot.get_block_bytes(), get_max_buffer_bytes(options_));
@@ -74,15 +87,14 @@ void ValueScanner::find_candidates() {
   candidates_.clear();
   std::size_t total_bytes = 0;
   std::size_t index = 0;
+  std::size_t marker_count = 0;
   while (index < words_.size() && candidates_.size() < kMaxStepObjectCount &&
          total_bytes < kMaxStepBytes) {
     bool is_damaged = is_bucket_damaged(port_, layout_, first_slot + index * kWordBytes,
                                         BucketWords(&words_[index], kWordsPerLine));
+    if (!resolve_markers(first_slot, index, marker_count)) break;
     for (const std::size_t end = index + kWordsPerLine; index < end; ++index) {
-      Slot slot(words_[index]);
-      if (slot.is_marker()) [[unlikely]] {
-        slot = TransactionTable(port_, layout_).resolve_slot(first_slot + index * kWordBytes, slot);
-      }
+      const Slot slot(words_[index]);
       if (!slot.is_committed() || slot.get_kind() != ObjectKind::value) continue;
       if (slot.is_in_bounds(layout_)) {
         candidates_.push_back({slot, first_slot + index * kWordBytes});

@@ -18,8 +18,9 @@ class ValueScanner {
   [[nodiscard]] static Status check_options(const ScanOptions& options);
 
   [[nodiscard]] bool is_finished() const { return next_bucket_ == end_bucket_; }
-  // Returns the next entries, which are valid until the next call. It takes at most three round
-  // trips. Call it inside a read section, and check `is_attached` afterwards.
+  // Returns the next entries, which are valid until the next call. It takes three round trips, and
+  // one for each marker that it resolves. Call it inside a read section, and check `is_attached`
+  // afterwards.
   [[nodiscard]] std::span<const ScanEntry> read_entries();
   // How many damaged buckets and objects were found that may belong to the selection.
   [[nodiscard]] std::uint64_t get_damaged_count() const { return damaged_count_; }
@@ -33,6 +34,9 @@ class ValueScanner {
     std::size_t loaded_bytes = 0;
   };
 
+  // Resolves those of the bucket at `index` of `words_`. Fails once `marker_count` exceeds the
+  // limit.
+  bool resolve_markers(PoolOffset first_slot, std::size_t index, std::size_t& marker_count);
   void find_candidates();
   // Loads each candidate up to `get_needed_bytes(candidate)`, in one round trip.
   template <typename SizeFunction>

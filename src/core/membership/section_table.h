@@ -97,7 +97,8 @@ class SectionTable {
   std::vector<Slot*> free_slots_;
 };
 
-// One thread's nested read sections. Inner sections share the epoch of the outermost.
+// One thread's nested read sections. They share one epoch. Until `retain_references`, no reference
+// outlives an inner section, so each of those renews the epoch.
 class SectionStack {
  public:
   SectionStack(SectionTable& table, SectionTable::Slot& slot) : table_(table), slot_(slot) {}
@@ -106,7 +107,8 @@ class SectionStack {
 
   void enter() {
     if (RACKPOOL_MUTANT(reenter_nested_section) && is_open()) open_section();
-    if (depth_++ == 0) open_section();
+    if (depth_++ == 0) return open_section();
+    try_renew();
   }
   void leave() {
     if (--depth_ == 0) {
@@ -121,6 +123,19 @@ class SectionStack {
     RACKPOOL_EVENT(section_closed);
     slot_.epoch.store(epoch_ = epoch);
     RACKPOOL_EVENT(section_opened, to_integer(epoch_));
+  }
+
+  // Keeps all that the open section has found readable until the outermost section ends.
+  void retain_references() {
+    if (is_open()) retaining_serial_ = serial_;
+  }
+  [[nodiscard]] bool retains_references() const { return retaining_serial_ == serial_; }
+  // Advances the open section, if any, to the node's epoch. Fails if it retains references.
+  bool try_renew() {
+    if (retains_references()) return false;
+    if (const Epoch epoch = table_.get_node_epoch(); is_open() && epoch > epoch_)
+      advance_epoch(epoch);
+    return true;
   }
 
   // A call that takes round trips outside a section, or many sections. It pauses once, at its
@@ -155,6 +170,7 @@ class SectionStack {
   SectionTable::Slot& slot_;
   std::uint64_t depth_ = 0;
   std::uint64_t serial_ = 0;
+  std::uint64_t retaining_serial_ = kAllOnes;
   Epoch epoch_{};
   bool is_in_paced_call_ = false;
 };

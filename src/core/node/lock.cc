@@ -2,6 +2,7 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/locks/lock_grants.h"
+#include "core/node/retry_limit.h"
 #include "core/node/session_state.h"
 #include "rackpool/session.h"
 
@@ -81,9 +82,9 @@ class Acquisition {
         member_(*state.member),
         tokens_(make_token_counter(member_.layout, state.name_hash)) {}
 
-  // A fenced holder's extension ends within the lease, so only `stop_token` ends the wait for that,
-  // unless `may_wait` is false.
-  Status wait_for_lock(bool may_wait, Duration timeout, const std::stop_token& stop_token) {
+  // A fenced holder's extension ends within the lease, so only `stop_token` ends the wait for that.
+  Status wait_for_lock(SectionStack& sections, Duration timeout,
+                       const std::stop_token& stop_token) {
     if (!member_.lock_queue.has_starving_waiter(state_.name_hash) &&
         try_acquire() == Outcome::acquired)
       return {};
@@ -91,6 +92,9 @@ class Acquisition {
     LockQueue::Waiter waiter(member_.lock_queue, state_.name_hash);
     Poller poller(member_, waiter);
     const std::stop_callback on_stop(stop_token, [&] { waiter.get_event().notify_all(); });
+    RetryLimit limit(member_, sections);
+    // A wait inside a read section would get the node fenced.
+    bool may_wait = !sections.is_open();
     while (true) {
       const std::uint32_t ticket = waiter.get_event().get_ticket();
       const bool is_first = waiter.is_first();
@@ -106,7 +110,7 @@ class Acquisition {
                           concatenate("the lock table is full (lock_capacity is ",
                                       member_.layout.parameters.lock_capacity, ")"));
       }
-      if (outcome == Outcome::contended) {
+      if (outcome == Outcome::contended && limit.allows_retry()) {
         poller.back_off();
       } else if (is_extended_ && may_wait) {
         member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
@@ -189,9 +193,8 @@ Result<Lock> Session::acquire_lock(Key name, Duration timeout, const std::stop_t
   Acquisition acquisition(*state);
   if (RACKPOOL_MUTANT(take_token_before_lock))
     state->fencing_token = acquisition.take_token().value_or(0);
-  // A wait inside a read section would get the node fenced.
-  RACKPOOL_TRY(acquisition.wait_for_lock(!state_->get_sections().is_open(),
-                                         std::max(timeout, Duration{}), stop_token));
+  RACKPOOL_TRY(
+      acquisition.wait_for_lock(state_->get_sections(), std::max(timeout, Duration{}), stop_token));
   RACKPOOL_ASSIGN(token, acquisition.take_token());
   if (!RACKPOOL_MUTANT(take_token_before_lock)) state->fencing_token = token;
   return Lock(std::move(state));

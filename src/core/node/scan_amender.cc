@@ -29,6 +29,7 @@ Status ScanAmender::start() {
   while (true) {
     RACKPOOL_TRY(session_.check_attached());
     section_ = std::make_unique<SectionGuard>(state_.get_sections());
+    state_.get_sections().retain_references();
     if (follower_->try_register(member_.next_sequence.fetch_add(1))) return {};
     section_.reset();
     member_.runtime.sleep_for(member_.layout.parameters.tick_interval);

@@ -4,8 +4,24 @@
 
 #include "core/base/errors.h"
 #include "core/index/batch_validator.h"
+#include "core/node/retry_limit.h"
 
 namespace rackpool::detail {
+namespace {
+
+// Returns how many of the first `lookups` share a read section, which bounds its round trips and
+// the bytes that it transfers.
+std::size_t count_section_lookups(std::span<const Lookup> lookups) {
+  constexpr std::size_t kMaxSectionBytes = 16 * kMaxValueBytes;
+  if (lookups.size() * kMaxValueBytes <= kMaxSectionBytes) return lookups.size();
+  const std::size_t max_count = std::min(lookups.size(), IndexReader::kMaxBatchSize);
+  std::size_t count = 0;
+  for (std::size_t total_bytes = 0; count < max_count && total_bytes < kMaxSectionBytes; ++count)
+    total_bytes += lookups[count].output.size();
+  return count;
+}
+
+}  // namespace
 
 SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& slot)
     : member_(std::move(member)),
@@ -33,7 +49,8 @@ void SessionState::begin_read() {
 }
 
 // A revoked node's section protects nothing, so only a check after the last load validates it.
-[[gnu::always_inline]] inline Status SessionState::end_lookups(std::span<Lookup> lookups) {
+[[gnu::always_inline]] inline Status SessionState::end_lookups(std::span<Lookup> lookups,
+                                                               bool is_complete) {
   if (RACKPOOL_MUTANT(skip_lookup_attachment_check)) return {};
   Port& port = member_->port;
   const bool is_attached = lookups.empty() ? port.is_attached() : port.confirm_round_trips();
@@ -41,14 +58,17 @@ void SessionState::begin_read() {
     member_->counters->lookup_durations.record_duration(member_->runtime.get_time() -
                                                         call_start_time_);
   }
-  if (is_attached) [[likely]] {
+  if (is_attached && is_complete) [[likely]] {
     return {};
   }
+  const auto error = is_attached
+                         ? RetryLimit::make_timeout_error(RetryLimit::get_timeout(member_->layout))
+                         : member_->make_fenced_error();
   for (Lookup& lookup : lookups) {
     if (!RACKPOOL_MUTANT(keep_fenced_output)) std::ranges::fill(lookup.output, std::byte{0});
-    lookup.result = member_->make_fenced_error();
+    lookup.result = error;
   }
-  return member_->make_fenced_error();
+  return error;
 }
 
 Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
@@ -61,29 +81,61 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
     const SectionGuard section(sections_);
     reader_.look_up(kind, lookups, sections_.get_epoch(), found);
   }
+  const bool is_complete =
+      !reader_.take_deferral() || finish_deferred_lookups(kind, lookups, found);
+  if (!found.empty()) sections_.retain_references();
   reader_.report_failures();
   if (is_checked_early) return {};
-  return end_lookups(lookups);
+  return end_lookups(lookups, is_complete);
+}
+
+[[gnu::cold]] bool SessionState::finish_deferred_lookups(ObjectKind kind, std::span<Lookup> lookups,
+                                                         std::span<FoundObject> found) {
+  RACKPOOL_EVENT(lookup_deferred);
+  if (!found.empty() && lookups.size() > 1) sections_.retain_references();
+  const SectionStack::PacedCall call(sections_, /*max_pause=*/{});
+  RetryLimit limit(*member_, sections_);
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    for (bool is_deferred = has_error(lookups[index].result, ErrorCode::timeout); is_deferred;
+         is_deferred = reader_.take_deferral()) {
+      if (!limit.allows_retry()) return false;
+      const SectionGuard section(sections_);
+      reader_.look_up(kind, lookups.subspan(index, 1), sections_.get_epoch(),
+                      found.empty() ? found : found.subspan(index));
+    }
+  }
+  return true;
+}
+
+[[gnu::always_inline]] inline bool SessionState::read_pass(std::span<Lookup> lookups) {
+  reader_.begin_trace();
+  for (std::span<Lookup> remaining = lookups; !remaining.empty();) {
+    const std::size_t count = count_section_lookups(remaining);
+    const SectionGuard section(sections_);
+    reader_.look_up_and_trace(remaining.first(count), sections_.get_epoch());
+    remaining = remaining.subspan(count);
+  }
+  const bool is_complete =
+      !reader_.take_deferral() || finish_deferred_lookups(ObjectKind::value, lookups, {});
+  reader_.end_trace();
+  reader_.report_failures();
+  return is_complete;
 }
 
 Status SessionState::get_batch(std::span<Lookup> lookups) {
   if (lookups.size() <= 1) return look_up(ObjectKind::value, lookups);
   Port& port = member_->port;
   begin_lookups(lookups.size());
-  ChangeCounts earlier_counts = known_counts_;
+  // A pause between two passes would make them differ, again and again.
+  const SectionStack::PacedCall call(sections_);
+  const ChangeCounts earlier_counts = are_counts_changing_ && !port.has_network_latency()
+                                          ? TransactionTable(port, member_->layout).load_counts()
+                                          : known_counts_;
+  const bool is_complete = read_pass(lookups);
   const TransactionTrace& pass = reader_.get_trace();
-  {
-    const SectionGuard section(sections_);
-    if (are_counts_changing_ && !port.has_network_latency())
-      earlier_counts = TransactionTable(port, member_->layout).load_counts();
-    reader_.look_up_and_trace(lookups, sections_.get_epoch());
-  }
-  reader_.report_failures();
   are_counts_changing_ = std::exchange(known_counts_, pass.counts) != pass.counts;
-  if (!is_pass_valid(pass, earlier_counts)) [[unlikely]] {
-    repeat_batch(lookups);
-  }
-  return end_lookups(lookups);
+  return end_lookups(lookups,
+                     is_complete && (is_pass_valid(pass, earlier_counts) || repeat_batch(lookups)));
 }
 
 Status SessionState::load(const FoundObject& object, std::size_t offset, MutableBytes output) {
@@ -97,12 +149,12 @@ Status SessionState::load(const FoundObject& object, std::size_t offset, Mutable
   return member_->make_fenced_error();
 }
 
-void SessionState::repeat_batch(std::span<Lookup> lookups) {
-  // Passes over a network must not keep the caller's section open until the node is fenced.
-  const int first_paused_pass = sections_.is_open() && member_->port.has_network_latency() ? 1 : 3;
+bool SessionState::repeat_batch(std::span<Lookup> lookups) {
+  // Over a network, few passes fit in the timeout of `limit`.
+  const int first_paused_pass =
+      sections_.retains_references() && member_->port.has_network_latency() ? 1 : 3;
   const TransactionTable transactions(member_->port, member_->layout);
-  // A pause between two passes would make them differ, again and again.
-  const SectionStack::PacedCall call(sections_, /*max_pause=*/{});
+  RetryLimit limit(*member_, sections_);
   BatchValidator validator(member_->port, member_->layout, lookups, reader_.get_trace());
   for (int pass_count = 1;; ++pass_count) {
     RACKPOOL_EVENT(batch_repeated);
@@ -116,20 +168,17 @@ void SessionState::repeat_batch(std::span<Lookup> lookups) {
     const bool is_paused = pass_count >= first_paused_pass;
     const Epoch pause_epoch = member_->membership.get_sections().get_node_epoch();
     const TransactionTrace& pass = reader_.get_trace();
-    {
-      const SectionGuard section(sections_);
-      if (is_paused) transactions.pause_transactions(pause_epoch);
-      reader_.look_up_and_trace(lookups, sections_.get_epoch());
-      // A pause does not end the transaction of a dead writer.
-      if (is_paused && pass.pending_slot)
-        transactions.settle_slot(*pass.pending_slot,
-                                 Slot(member_->port.load_word(*pass.pending_slot)));
-    }
-    reader_.report_failures();
+    if (is_paused) transactions.pause_transactions(pause_epoch);
+    const bool is_complete = (!is_paused || limit.allows_retry()) && read_pass(lookups);
+    // A pause does not end the transaction of a dead writer.
+    if (is_complete && is_paused && pass.pending_slot)
+      transactions.settle_slot(*pass.pending_slot,
+                               Slot(member_->port.load_word(*pass.pending_slot)));
     known_counts_ = pass.counts;
-    if (!validator.validate_pass(pass) && member_->port.confirm_round_trips()) continue;
+    if (is_complete && !validator.validate_pass(pass) && member_->port.confirm_round_trips())
+      continue;
     if (is_paused) transactions.resume_transactions(pause_epoch);
-    return;
+    return is_complete;
   }
 }
 

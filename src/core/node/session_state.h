@@ -32,11 +32,17 @@ class SessionState {
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
  private:
+  // These three return false if a RetryLimit has ended them.
+  // Performs each of `lookups` once, and traces them.
+  bool read_pass(std::span<Lookup> lookups);
   // Repeats `lookups` until they show all or none of each transaction.
-  void repeat_batch(std::span<Lookup> lookups);
+  bool repeat_batch(std::span<Lookup> lookups);
+  // Repeats those of `lookups` that the reader has deferred, each in sections of its own.
+  bool finish_deferred_lookups(ObjectKind kind, std::span<Lookup> lookups,
+                               std::span<FoundObject> found);
   void begin_lookups(std::size_t lookup_count);
-  // Fails `lookups` if the port was detached during them.
-  Status end_lookups(std::span<Lookup> lookups);
+  // Fails `lookups` if the port was detached during them, or unless `is_complete`.
+  Status end_lookups(std::span<Lookup> lookups, bool is_complete);
 
   std::shared_ptr<Member> member_;
   SectionStack sections_;

@@ -7,6 +7,7 @@
 #include "core/base/errors.h"
 #include "core/index/bucket_check.h"
 #include "core/index/index_reader.h"
+#include "core/node/retry_limit.h"
 
 namespace rackpool {
 namespace {
@@ -301,7 +302,7 @@ Status SessionWriter::prepare_atomic(std::span<Write> writes) {
 Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
   const PoolParameters& parameters = member_.layout.parameters;
   const Duration timeout =
-      sections_.is_open() ? parameters.renew_deadline / 8 : parameters.lease_duration;
+      sections_.is_open() ? RetryLimit::get_timeout(member_.layout) : parameters.lease_duration;
   const TimePoint start_time = member_.runtime.get_time();
   TimePoint time = start_time;
   Status status;
@@ -326,12 +327,8 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
   }
   finish_commits();
   RACKPOOL_TRY(status);
-  if (outcome == Outcome::retry && member_.port.is_attached()) {
-    return make_error(ErrorCode::timeout,
-                      concatenate("the atomic publish had no effect, because other operations on "
-                                  "its keys interrupted each attempt for ",
-                                  timeout / 1ms, " ms"));
-  }
+  if (outcome == Outcome::retry && member_.port.is_attached())
+    return RetryLimit::make_timeout_error(timeout);
   status = get_commit_status(outcome);
   if (has_error(status, ErrorCode::conflict)) {
     const auto failed = std::ranges::find(commits_, outcome, &Commit::outcome);
@@ -352,6 +349,7 @@ template <typename Attempt>
   constexpr Duration kMaxRetryPause = 200ms;
   const SectionStack::PacedCall call(sections_);
   Backoff backoff(member_.runtime, 4us, 500us);
+  RetryLimit limit(member_, sections_);
   index_.reserve_scratch(commits.size());
   for (int retry_count = 0;; ++retry_count) {
     Outcome outcome{};
@@ -371,6 +369,8 @@ template <typename Attempt>
     // Two inserters of one key, or two transactions, can otherwise undo each other for ever.
     if (retry_count < kImmediateRetryCount) continue;
     if (member_.runtime.get_time() >= deadline) return outcome;
+    // The marker of a dead writer alone causes no timeout.
+    if (retry_count > kAbortRetryCount && !limit.allows_retry()) return outcome;
     backoff.sleep();
     // A full pause before each attempt would starve a writer of a contended key.
     if (!sections_.is_open()) member_.port.wait_for_admission(kMaxRetryPause);
@@ -416,6 +416,8 @@ Status SessionWriter::get_commit_status(Outcome outcome) {
   switch (outcome) {
     case Outcome::superseded:
       return {};
+    case Outcome::retry:
+      return RetryLimit::make_timeout_error(RetryLimit::get_timeout(member_.layout));
     case Outcome::conflict:
       return make_error(ErrorCode::conflict);
     case Outcome::corrupt:

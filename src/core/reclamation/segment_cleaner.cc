@@ -220,16 +220,20 @@ bool SegmentCleaner::verify_copies(PoolOffset begin, std::uint64_t size) {
 // A compare-exchange that fails has lost to a commit or to another cleaner, which unlinked the
 // object too.
 bool SegmentCleaner::change_slots() {
-  std::optional<SectionGuard> section(std::in_place, sections_);
-  if (RACKPOOL_MUTANT(clean_outside_section)) section.reset();
-  if (!check_claim()) return false;
-  if (RACKPOOL_MUTANT(clean_replaced_object)) {
-    for (WordOperation& change : changes_) change.expected = port_.load_word(change.offset);
-  }
-  TransactionTable(port_, layout_).change_slots(changes_);
-  for (const WordOperation& change : changes_) {
-    if (change.result == change.expected)
-      outcome_.removed_bytes += Slot(change.expected).get_block_bytes();
+  while (!changes_.empty()) {
+    std::optional<SectionGuard> section(std::in_place, sections_);
+    if (RACKPOOL_MUTANT(clean_outside_section)) section.reset();
+    if (!check_claim()) return false;
+    if (RACKPOOL_MUTANT(clean_replaced_object)) {
+      for (WordOperation& change : changes_) change.expected = port_.load_word(change.offset);
+    }
+    port_.execute_unordered(changes_);
+    section.reset();
+    for (const WordOperation& change : changes_) {
+      if (change.result == change.expected)
+        outcome_.removed_bytes += Slot(change.expected).get_block_bytes();
+    }
+    TransactionTable(port_, layout_).settle_blocked_changes(changes_);
   }
   return true;
 }

@@ -72,8 +72,10 @@ bool IndexAudit::scan_next_part() {
       port_, part, [](std::uint64_t word) { return !Slot(word).is_empty(); },
       [this](PoolOffset offset, std::uint64_t word) { count_slot(offset, Slot(word)); });
   verify_headers();
-  TransactionTable(port_, layout_).change_slots(repairs_);
-  repairs_.clear();
+  while (!repairs_.empty()) {
+    port_.execute_unordered(repairs_);
+    TransactionTable(port_, layout_).settle_blocked_changes(repairs_);
+  }
   next_bucket_ += part.bucket_count;
   return next_bucket_ == layout_.index.bucket_count;
 }

@@ -96,13 +96,19 @@ void Client::find_view(ReadSection& section, std::span<const KeyIndex> keys,
   note_result(status);
 }
 
-bool Client::put_value(KeyIndex key, std::size_t size, std::optional<Version> expected) {
+bool Client::put_value(KeyIndex key, std::size_t size, std::optional<Version> expected,
+                       bool may_time_out) {
   const ValueId value = world_.values.create_value(key, {size});
   std::vector<std::byte> bytes(size);
   world_.values.fill_value(value, 0, bytes);
   const Call call = begin_call("put");
   const auto write = world_.values.begin_write(call, key, value, expected);
   const Result<Version> result = session_->put(world_.values.get_key(key), bytes, expected);
+  if (has_error(result, ErrorCode::timeout) && may_time_out) {
+    world_.fences.check_result(call, result, {ErrorCode::timeout});
+    world_.values.cancel_write(write);
+    return false;
+  }
   world_.values.finish_publish(call, write, result);
   if (result) seen_versions_[key] = *result;
   return note_result(result);

@@ -24,7 +24,8 @@ class Client {
 
   // Each of these returns whether the operation succeeded.
   bool get_value(KeyIndex key);
-  bool put_value(KeyIndex key, std::size_t size, std::optional<Version> expected = {});
+  bool put_value(KeyIndex key, std::size_t size, std::optional<Version> expected = {},
+                 bool may_time_out = false);
   // On the version that this client last saw, or on the key's absence.
   bool put_conditionally(KeyIndex key, std::size_t size);
   // Stores the value in pieces, leaves a gap, and sometimes abandons the draft.

@@ -105,7 +105,8 @@ class Workload {
         const ReadSection section = client_.get_session().begin_read();
         client_.read_views(draw_keys(3), hold_duration);
         // Neither a full pool nor a held lock may make a call wait inside a section.
-        if (random_.draw_percent(20)) client_.put_value(key, draw_size());
+        if (random_.draw_percent(20))
+          client_.put_value(key, draw_size(), {}, /*may_time_out=*/true);
         if (random_.draw_percent(5)) client_.run_under_lock(0, Duration::max(), [] {});
         break;
       }

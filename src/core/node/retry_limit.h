@@ -1,0 +1,39 @@
+// Keeps a call that other nodes interrupt repeatedly from getting its own node fenced.
+#pragma once
+
+#include "core/base/errors.h"
+#include "core/node/member.h"
+
+namespace rackpool {
+
+// Each attempt of a call runs in a new or renewed read section. Only a section that retains
+// references cannot be renewed, so only there do the retries have a timeout.
+class RetryLimit {
+ public:
+  RetryLimit(const Member& member, SectionStack& sections) : member_(member), sections_(sections) {}
+
+  [[nodiscard]] static Duration get_timeout(const Layout& layout) {
+    return layout.parameters.renew_deadline / 8;
+  }
+  [[nodiscard]] static tl::unexpected<Error> make_timeout_error(Duration timeout) {
+    return make_error(ErrorCode::timeout,
+                      concatenate("the call had no effect, because other operations on its keys "
+                                  "interrupted each attempt for ",
+                                  timeout / std::chrono::milliseconds(1), " ms"));
+  }
+
+  // Call it between two attempts. The timeout counts from the first call.
+  [[nodiscard]] bool allows_retry() {
+    if (sections_.try_renew()) return true;
+    const TimePoint now = member_.runtime.get_time();
+    deadline_ = std::min(deadline_, now + get_timeout(member_.layout));
+    return now < deadline_;
+  }
+
+ private:
+  const Member& member_;
+  SectionStack& sections_;
+  TimePoint deadline_ = TimePoint::max();
+};
+
+}  // namespace rackpool
