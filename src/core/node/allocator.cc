@@ -67,7 +67,9 @@ Status Allocator::ensure_capacity(AllocationRequest request) {
     const bool awaits_cleaning = is_value && shortage <= Shortage::needs_compaction;
     signals_.raise_with_next_poll(Signal::pressure);
     if (awaits_cleaning) signals_.raise_with_next_poll(Signal::value_priority);
-    if (!request.may_wait || (!is_value && is_reclamation_blocked())) {
+    if (!request.may_wait) return refuse_allocation(request, shortage);
+    if (!is_value && !stall_budget_.charge_wait(locked_time, wait_duration,
+                                                membership_.is_grace_period_stalled())) {
       return refuse_allocation(request, shortage);
     }
     if (!pressure) {
@@ -199,16 +201,6 @@ double Allocator::get_quota_headroom(const AllocationRequest& request,
   if (request.kind == ObjectKind::page || !estimate.is_near_quota()) return 1;
   return estimate.is_complete() ? estimate.get_quota_headroom(request.tenant)
                                 : estimate_space(0).get_quota_headroom(request.tenant);
-}
-
-// Whether pages keep finding that a slow or failed node stalls the grace period. Their readers must
-// not wait for that node, and are served uncached.
-bool Allocator::is_reclamation_blocked() {
-  if (!membership_.is_grace_period_stalled()) return false;
-  const TimePoint now = runtime_.get_time();
-  const Duration deadline = layout_.parameters.renew_deadline;
-  if (now - std::exchange(last_stall_time_, now) > deadline) first_stall_time_ = now;
-  return now - first_stall_time_ > deadline / 4;
 }
 
 // On a pool that stays full, only the first refusal takes a wait. The others are immediate until

@@ -8,6 +8,7 @@
 #include "core/membership/membership.h"
 #include "core/membership/signal_board.h"
 #include "core/node/shared_counters.h"
+#include "core/node/stall_budget.h"
 #include "core/reclamation/space_estimate.h"
 
 namespace rackpool {
@@ -99,7 +100,6 @@ class Allocator {
                         int needed_count);
   double get_quota_headroom(const AllocationRequest& request, const SpaceEstimate& estimate);
   bool repeats_refusal(ObjectKind kind, Shortage shortage);
-  [[nodiscard]] bool is_reclamation_blocked();
   tl::unexpected<Error> refuse_allocation(const AllocationRequest& request, Shortage shortage);
 
   Port& port_;
@@ -125,9 +125,7 @@ class Allocator {
   TimePoint estimate_time_{};
   std::uint64_t estimate_reuse_count_ = 0;
   std::optional<Refusal> last_refusal_;
-  // Of the latest series of page allocations that found the grace period stalled.
-  TimePoint first_stall_time_;
-  TimePoint last_stall_time_;
+  StallBudget stall_budget_{layout_.parameters.renew_deadline / 4};
   // SpaceEstimate::is_fragmented at the latest attempt that found no segment.
   std::atomic<bool> is_fragmented_{false};
 };
