@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import time
 
@@ -87,6 +88,32 @@ def test_node_restarts_during_an_outage(make_rack, registry, transport, outage):
     assert rack.get_value("key") == b"value"
 
 
+@pytest.mark.parametrize("transport, outage", [("file", "stall"), ("tcp", "pool_paused"),
+                                               ("native", "stall"), ("native", "pool_paused")])
+def test_long_lease_delays_no_read(make_rack, registry, transport, outage):
+    rack = make_rack(nodes=2, transport=transport, cache_mode=CACHE_MODES[transport],
+                     renew_deadline="30s")
+    _, root = mount_data_image(rack, registry)
+    new_image = push_shell_image(registry, {"new": b"new"}, name="new")
+    with inject_outage(rack, outage):
+        start_time = time.monotonic()
+        assert (root / "small").read_bytes() == generate_bytes(100_000, seed=1)
+        assert time.monotonic() - start_time < MAX_READ_WAIT_S
+        assert run_shell(rack, new_image, "cat /new", timeout_s=15) == "new"
+    wait_for_rejoin(rack)
+
+
+def test_node_without_a_waiting_read_keeps_a_long_lease(make_rack, registry):
+    rack = make_rack(nodes=2, renew_deadline="30s")
+    mount_data_image(rack, registry)
+    # The node publishes its list of images in the background.
+    rack.run_command("images")
+    with inject_outage(rack, "stall"):
+        time.sleep(MAX_READ_WAIT_S)
+    rack.put_value("key", b"value")
+    assert rack.get_metrics()["rackpool_node_fences_total"] == 0
+
+
 def test_degraded_node_verifies_the_bytes_of_the_registry(make_rack, registry):
     rack = make_rack(nodes=2)
     layer = build_layer({"data": DATA}, "none")
@@ -96,20 +123,37 @@ def test_degraded_node_verifies_the_bytes_of_the_registry(make_rack, registry):
         (root / "data").read_bytes()
 
 
-def test_span_is_fetched_once_without_the_pool_and_with_a_full_disk(make_rack, registry):
-    rack = make_rack(nodes=2)
+@contextlib.contextmanager
+def mount_images_tmpfs(rack):
     directory = rack.directory / "nodes/0/images"
     directory.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", directory], check=True)
     try:
+        yield directory
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def test_spill_files_take_a_quarter_of_a_tmpfs(make_rack, registry):
+    rack = make_rack(nodes=2)
+    with mount_images_tmpfs(rack) as directory:
+        _, root = mount_data_image(rack, registry)
+        free_bytes = shutil.disk_usage(directory).free
+        with inject_outage(rack, "cut"):
+            assert read_backwards(root / "data") == DATA
+        assert shutil.disk_usage(directory).free == pytest.approx(0.75 * free_bytes, rel=0.05)
+        assert registry.count_blob_bytes([DATA_LAYER.digest]) < 1.1 * len(DATA)
+
+
+def test_span_is_fetched_once_without_the_pool_and_with_a_full_disk(make_rack, registry):
+    rack = make_rack(nodes=2)
+    with mount_images_tmpfs(rack) as directory:
         _, root = mount_data_image(rack, registry)
         with pytest.raises(OSError, match="No space"):
             (directory / "filler").write_bytes(bytes(8 << 20))
         with inject_outage(rack, "cut"):
             assert read_backwards(root / "data") == DATA
         assert registry.count_blob_bytes([DATA_LAYER.digest]) < 1.1 * len(DATA)
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
 
 
 def test_containerd_starts_pods_during_an_outage(cluster):

@@ -1,5 +1,6 @@
 """The /healthz endpoint and the metrics that the daemon measures itself."""
 
+import contextlib
 import socket
 import time
 import urllib.error
@@ -8,10 +9,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from container_fixtures import create_registry  # noqa: F401
+from image_builder import build_image
 from outage_faults import inject_outage
 from rack_driver import wait_until
 
 TAINT_CHECK_TIMEOUT_S = 2
+# The taint follows the first failed check after 4 s, and must be set within 30 s.
+MAX_DETECTION_TIME_S = 24
 LOOKUP_HISTOGRAM = "rackpool_node_lookup_duration_seconds"
 
 
@@ -51,6 +56,33 @@ def test_scrape_of_a_silent_pool_fails_no_health_check(make_rack):
             assert fetch_page(rack, 0)[0] == 200
             assert time.monotonic() - start_time < TAINT_CHECK_TIMEOUT_S
         assert all("\nrackpool_pool_reachable 0" in scrape.result()[1] for scrape in scrapes)
+
+
+def test_long_lease_delays_no_health_check(make_rack):
+    rack = make_rack(nodes=1, transport="tcp", renew_deadline="30s")
+    with inject_outage(rack, "pool_paused"):
+        assert fetch_page(rack, 0) == (200, "degraded: the pool does not respond\n")
+        assert "\nrackpool_node_degraded 1" in fetch_page(rack, 0, "metrics")[1]
+
+
+@pytest.mark.parametrize("fault", ["refusing", "silent", "refusing_before_any_pull"])
+def test_node_is_unhealthy_without_both_the_pool_and_its_registry(make_rack, registry, fault):
+    rack = make_rack(nodes=2)
+    image = registry.push_image("app", build_image([{"file": b""}]))
+    if fault != "refusing_before_any_pull":
+        rack.run_command("pull", image)
+    rack.run_command("pull", image, node=1)
+    registry.stop_server()
+    if fault == "refusing_before_any_pull":
+        assert rack.run_command("pull", image, check=False).returncode != 0
+    with inject_outage(rack, "cut"):
+        with (socket.create_server(("127.0.0.1", registry.port)) if fault == "silent"
+              else contextlib.nullcontext()):
+            wait_until(lambda: fetch_page(rack, 0)[0] == 503, MAX_DETECTION_TIME_S, 0.2)
+            assert "no registry" in fetch_page(rack, 0)[1]
+            assert fetch_page(rack, 1) == (200, "ok\n")
+        registry.start_server()
+        wait_until(lambda: fetch_page(rack, 0)[1].startswith("degraded: "))
 
 
 def test_node_is_unhealthy_while_its_snapshotter_fails(make_rack):

@@ -59,6 +59,7 @@ def test_only_the_core_can_reach_pool_memory():
     # Wild stores for fault injection, the pool process's address and credentials, DAX mounts,
     # the state of a stopped pool's file, and the internal calls of the page cache and of exports.
     permitted = {"core/page_cache/pool_properties.h", "core/page_cache/single_flight.h",
+                 "core/page_cache/link_watchdog.h",
                  "core/node/access.h", "core/fabric/tcp/endpoint.h",
                  "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",

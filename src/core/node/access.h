@@ -15,6 +15,8 @@
 
 namespace rackpool {
 
+struct Member;
+
 // Connects to the pool. It is called again for each rejoin.
 using FabricFactory = std::function<Result<std::shared_ptr<Fabric>>()>;
 
@@ -34,6 +36,8 @@ struct detail::Access {
   [[nodiscard]] static Status start_node(Node& node);
   [[nodiscard]] static Result<Inspector> open_inspector(std::shared_ptr<Fabric> fabric,
                                                         Runtime& runtime = get_system_runtime());
+  // Returns null while the node has no incarnation. It makes no round trip.
+  [[nodiscard]] static std::shared_ptr<Member> get_member(Node& node);
   // Does nothing while the node has no incarnation.
   static void inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
                                  const std::function<void(PoolOffset)>& before_line_store = {});

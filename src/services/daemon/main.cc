@@ -202,8 +202,12 @@ class Daemon {
     return {};
   }
 
-  // Fails at once while the node is fenced. A lookup in progress ends when the lease does.
   Status probe_lookup() {
+    return run_with_timeout(kProbeTimeout, [this] { return look_up_key(); });
+  }
+
+  // Fails at once while the node is fenced.
+  Status look_up_key() {
     RACKPOOL_ASSIGN(session, node_.open_session(Duration()));
     const Result<std::string> value = session.get_string({"rackpool", "health"});
     // A damaged bucket is the same for every node, and must not take them all out of service.
@@ -212,10 +216,20 @@ class Daemon {
     return tl::unexpected(value.error());
   }
 
-  // Succeeds if the node can start containers, which it also does without the pool.
+  Status check_registries() {
+    if (!image_services_.has_images()) return {};
+    RACKPOOL_ASSIGN(services, image_services_.open_services());
+    return services->store->check_registries();
+  }
+
+  // Succeeds if the node can start containers, for which it needs the pool or a registry.
   Result<std::string> check_health() {
     RACKPOOL_TRY(get_checked(snapshotter_).check_health());
     const Status status = probe_lookup();
+    if (const Status fallback = status ? status : check_registries(); !fallback) {
+      return make_error(ErrorCode::unavailable,
+                        status.error().describe() + "; " + fallback.error().describe());
+    }
     std::string text = status ? "ok\n" : "degraded: " + status.error().describe() + "\n";
     for (const native::SilentHost& host : list_silent_hosts())
       text += hosts::describe_silent_host(host) + '\n';

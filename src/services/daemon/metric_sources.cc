@@ -139,7 +139,8 @@ void write_mount_counters(const mount::MountCounters& counters, MetricWriter& wr
 
 void write_core_metrics(Node& node, const PoolLocation& location, MetricWriter& writer) {
   // Health checks queue behind a scrape, which thus must not wait long for a silent pool.
-  const bool is_degraded = !node.open_session(Duration());
+  const bool is_degraded = !run_with_timeout(
+      kProbeTimeout, [&node] { return node.open_session(Duration()).map([](const Session&) {}); });
   Result<Inspector> inspector = is_degraded
                                     ? open_inspector(location, std::chrono::milliseconds(250))
                                     : Inspector::open(location);

@@ -10,6 +10,9 @@
 
 namespace rackpool::daemon {
 
+// A silent link blocks an access for a whole lease, but a health check must end within 2 s.
+inline constexpr Duration kProbeTimeout = std::chrono::seconds(1);
+
 inline constexpr std::array kNodeStates{NodeState::live, NodeState::fenced, NodeState::absent};
 
 [[nodiscard]] constexpr const char* get_state_name(NodeState state) {
@@ -21,16 +24,24 @@ inline constexpr std::array kNodeStates{NodeState::live, NodeState::fenced, Node
       [](Inspector inspector) { return inspector.get_status(); });
 }
 
-// As Inspector::open. After `timeout`, the attempt continues in the background.
-[[nodiscard]] inline Result<Inspector> open_inspector(const PoolLocation& location,
-                                                      Duration timeout) try {
-  std::packaged_task<Result<Inspector>()> task([location] { return Inspector::open(location); });
-  auto inspector = task.get_future();
+// Returns the Result of `access_pool`. After `timeout`, the call continues in the background. At
+// the thread limit, there is no timeout.
+template <typename Function>
+[[nodiscard]] auto run_with_timeout(Duration timeout, const Function& access_pool)
+    -> decltype(access_pool()) try {
+  std::packaged_task<decltype(access_pool())()> task(access_pool);
+  auto result = task.get_future();
   std::thread(std::move(task)).detach();
-  if (inspector.wait_for(timeout) == std::future_status::ready) return inspector.get();
+  if (result.wait_for(timeout) == std::future_status::ready) return result.get();
   return make_error(ErrorCode::timeout, "the pool does not respond");
-} catch (const std::system_error& error) {
-  return make_error(ErrorCode::unavailable, error.what());
+} catch (const std::system_error&) {
+  return access_pool();
+}
+
+// As Inspector::open.
+[[nodiscard]] inline Result<Inspector> open_inspector(const PoolLocation& location,
+                                                      Duration timeout) {
+  return run_with_timeout(timeout, [location] { return Inspector::open(location); });
 }
 
 // Sums over the nodes of a PoolStatus.

@@ -12,6 +12,7 @@ namespace rackpool::image {
 
 Status Maintenance::start() {
   return start_thread(thread_, [this, stop_token = context_.stop_source.get_token()] {
+    PoolAccess::mark_background_thread();
     while (true) {
       sleep_unless_stopped(context_.options.protection_interval / kStepsPerInterval, stop_token);
       if (stop_token.stop_requested()) return;

@@ -9,6 +9,7 @@
 #include "services/image/maintenance.h"
 #include "services/image/pull/outdated_tables.h"
 #include "services/image/pull/puller.h"
+#include "services/image/pull/registry_probe.h"
 
 namespace rackpool::image {
 
@@ -21,6 +22,7 @@ struct detail::StoreState {
   std::atomic<std::uint64_t> failed_pull_count{0};
   DurationHistogram pull_durations;
   Puller puller{context};
+  RegistryProbe registry_probe{context};
   Refetcher refetcher{context};
   OpenChainTable chains;
   ImageListPublisher publisher{context, chains};
@@ -112,9 +114,12 @@ Result<Image> Store::pull(const PullRequest& request) {
     state_->pull_durations.record_duration(std::chrono::steady_clock::now() - start_time);
   } else {
     state_->collector.report_failed_pull();
+    state_->registry_probe.record_failed_pull(request.reference.repository);
   }
   return image;
 }
+
+Status Store::check_registries() { return state_->registry_probe.check_registries(); }
 
 Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id,
                                 const TreePredicate& is_mounted) {

@@ -72,6 +72,8 @@ class Store {
   // chains too. Earlier versions of the reference that have no other owner are deleted once they
   // are unused. Identical concurrent pulls share their work.
   [[nodiscard]] Result<Image> pull(const PullRequest& request);
+  // As RegistryProbe::check_registries. It is meant to be polled.
+  [[nodiscard]] Status check_registries();
 
   // Opens the chain of any layer of an image that `tenant` has pulled on this node, before a
   // restart too, and otherwise fails with `not_found`. A chain that was open before needs neither

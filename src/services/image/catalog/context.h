@@ -44,6 +44,8 @@ struct Context {
   std::atomic<std::uint64_t> layer_load_count{0};
   std::atomic<std::uint64_t> refetch_count{0};
   std::atomic<std::uint64_t> uncached_page_count{0};
+  // Of the spill files that exist now.
+  std::atomic<std::uint64_t> spilled_bytes{0};
 };
 
 }  // namespace rackpool::image

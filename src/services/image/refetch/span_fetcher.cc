@@ -1,12 +1,14 @@
 #include "services/image/refetch/span_fetcher.h"
 
-#include <sys/statvfs.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
+#include "services/image/format/erofs_format.h"
 #include "services/image/storage/page_inserter.h"
 
 namespace rackpool::image {
@@ -24,10 +26,12 @@ constexpr std::uint32_t kAnswerPageCount = 8;
 constexpr Duration kMinRequestPollInterval = 200us;
 constexpr Duration kMaxRequestPollInterval = 10ms;
 
-// Tables and the containers' writable layers need the rest of the file system more.
-bool has_space_for_spill(int descriptor) {
-  struct statvfs status{};
-  return ::fstatvfs(descriptor, &status) == 0 && status.f_bavail > status.f_blocks / 10;
+// Tables and the containers' writable layers need the rest of the file system more. A tmpfs is
+// memory, so there the node's spill files take only a quarter of the space that other files leave.
+bool has_space_for_spill(int descriptor, std::uint64_t spilled_bytes) {
+  struct statfs status{};
+  return ::fstatfs(descriptor, &status) == 0 && status.f_bavail > status.f_blocks / 10 &&
+         (status.f_type != TMPFS_MAGIC || 3 * spilled_bytes < status.f_bavail * status.f_bsize);
 }
 
 // One batch of lookups covers all request pages of a span.
@@ -45,6 +49,8 @@ SpanFetcher::SpanFetcher(Context& context, PageBuffer& page_buffer, OpenLayer la
       fetch_times_(reader_.get_span_count()),
       is_spilled_(get_pages().size()),
       is_insert_pending_(get_pages().size()) {}
+
+SpanFetcher::~SpanFetcher() { context_.spilled_bytes -= spilled_bytes_; }
 
 Status SpanFetcher::fetch_page(const Request& request) {
   if (!reader_.find_span(request.page_index)) {
@@ -109,10 +115,10 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
     return request.fetch_range(
         range, [&](Bytes bytes) { return on_progress().and_then([&] { return sink(bytes); }); });
   };
-  const auto keep_refused_page = [this](std::uint32_t page_index, Bytes page) {
+  const auto keep_refused_page = [this](std::uint32_t page_index, Bytes page,
+                                        InsertOutcome outcome) {
+    is_insert_pending_[page_index] = outcome == InsertOutcome::degraded;
     if (!spill_page(page_index, page)) page_buffer_.add_page(get_pages()[page_index].digest, page);
-    const std::lock_guard pending_lock(mutex_);
-    is_insert_pending_[page_index] = context_.pool.is_degraded();
   };
   PageInserter inserter(context_.pool);
   const auto store_page = [&](std::uint32_t page_index, Bytes page) -> Status {
@@ -123,7 +129,6 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
       return inserter.add_page(make_content_key(digest).name, page,
                                std::bind_front(keep_refused_page, page_index));
     }
-    const std::lock_guard pending_lock(mutex_);
     is_insert_pending_[page_index] = true;
     return {};
   };
@@ -187,10 +192,14 @@ bool SpanFetcher::spill_page(std::uint32_t page_index, Bytes page) {
   if (!spill_file_) {
     spill_file_ = create_unnamed_file(context_.options.directory).value_or(FileDescriptor());
   }
-  if (!is_spilled_[page_index] && has_space_for_spill(spill_file_.get())) {
+  if (!is_spilled_[page_index] && has_space_for_spill(spill_file_.get(), context_.spilled_bytes)) {
     is_spilled_[page_index] =
         write_at_offset(spill_file_.get(), std::uint64_t{page_index} * kPageBytes, page)
             .has_value();
+    const std::uint64_t size =
+        is_spilled_[page_index] ? erofs::count_blocks(page.size()) * erofs::kBlockBytes : 0;
+    spilled_bytes_ += size;
+    context_.spilled_bytes += size;
   }
   return is_spilled_[page_index];
 }
@@ -222,11 +231,10 @@ bool SpanFetcher::read_local_page(std::uint32_t page_index, std::uint32_t offset
   if (page.empty()) page = page_buffer_.find_page(record.digest);
   if (page.empty() || (is_hole && registry::compute_digest(page) != record.digest)) return false;
   std::copy_n(page.begin() + offset, output.size(), output.begin());
-  std::unique_lock lock(mutex_);
-  if (!is_hole && !is_insert_pending_[page_index]) return true;
-  is_insert_pending_[page_index] = context_.pool.is_degraded();
-  lock.unlock();
-  std::ignore = context_.pool.insert_page(make_content_key(record.digest), page);
+  if (is_insert_pending_[page_index].exchange(false) || is_hole) {
+    const auto outcome = context_.pool.try_insert_page(make_content_key(record.digest), page);
+    if (outcome == InsertOutcome::degraded) is_insert_pending_[page_index] = true;
+  }
   return true;
 }
 

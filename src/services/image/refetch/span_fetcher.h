@@ -26,6 +26,7 @@ inline constexpr Duration kSpillTimeout = std::chrono::seconds(60);
 class SpanFetcher {
  public:
   SpanFetcher(Context& context, PageBuffer& page_buffer, OpenLayer layer);
+  ~SpanFetcher();
 
   [[nodiscard]] std::span<const PageRecord> get_pages() const { return layer_.table.shared.pages; }
   [[nodiscard]] const SpanReader& get_reader() const { return reader_; }
@@ -78,8 +79,10 @@ class SpanFetcher {
   // A sparse file with page i at offset i * kPageBytes. Set at most once.
   FileDescriptor spill_file_;
   std::vector<bool> is_spilled_;
+  // Its part of Context::spilled_bytes.
+  std::uint64_t spilled_bytes_ = 0;
   // Spilled pages that bypassed the pool. Their first read with the pool inserts them.
-  std::vector<bool> is_insert_pending_;
+  std::vector<std::atomic<bool>> is_insert_pending_;
   // Of spilled pages that could not be read back.
   std::atomic<std::uint64_t> lost_page_count_{0};
 };

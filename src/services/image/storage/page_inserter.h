@@ -15,13 +15,13 @@ class PageInserter {
   // Copies `name` and `page`. The page is in the shared namespace. If the pool refuses it, another
   // thread passes it to `on_refusal`, which is optional.
   [[nodiscard]] Status add_page(std::string_view name, Bytes page,
-                                std::function<void(Bytes)> on_refusal = {}) {
+                                std::function<void(Bytes, InsertOutcome)> on_refusal = {}) {
     pending_.push_back(workers_.submit_task([this, name = std::string(name),
                                              bytes = std::vector(page.begin(), page.end()),
                                              on_refusal = std::move(on_refusal)] {
-      Result<bool> is_stored = pool_.insert_page(make_shared_key(name), bytes);
-      if (is_stored == false && on_refusal) on_refusal(bytes);
-      return is_stored;
+      auto outcome = pool_.try_insert_page(make_shared_key(name), bytes);
+      if (outcome && *outcome != InsertOutcome::stored && on_refusal) on_refusal(bytes, *outcome);
+      return outcome;
     }));
     return wait_for_pages(2 * kThreadCount);
   }
@@ -36,14 +36,14 @@ class PageInserter {
 
   Status wait_for_pages(std::size_t max_pending_count) {
     for (; pending_.size() > max_pending_count; pending_.pop_front()) {
-      RACKPOOL_ASSIGN(is_stored, pending_.front().get());
-      if (!is_stored) ++uncached_count_;
+      RACKPOOL_ASSIGN(outcome, pending_.front().get());
+      if (outcome != InsertOutcome::stored) ++uncached_count_;
     }
     return {};
   }
 
   PoolAccess& pool_;
-  std::deque<std::future<Result<bool>>> pending_;
+  std::deque<std::future<Result<InsertOutcome>>> pending_;
   std::uint64_t uncached_count_ = 0;
   WorkerPool workers_{kThreadCount};
 };

@@ -20,6 +20,8 @@ constexpr Duration kMinRejoinTimeout = 1s;
 // Bounds how late a wait for a rejoin notices a stop request or its timeout.
 constexpr Duration kOpenSessionTimeout = 100ms;
 
+thread_local bool is_background_thread = false;
+
 bool is_fence_error(const Status& status) {
   return has_error(status, ErrorCode::fenced) || has_error(status, ErrorCode::outcome_unknown) ||
          has_error(status, ErrorCode::unavailable);
@@ -40,7 +42,11 @@ Status check_not_stopped(const std::stop_token& stop_token) {
   return make_error(ErrorCode::unavailable, "the operation was cancelled");
 }
 
+void PoolAccess::mark_background_thread() { is_background_thread = true; }
+
 Status PoolAccess::run_in_session(const Operation& operation, Duration open_timeout) {
+  std::optional<page_cache::LinkWatchdog::Scope> scope;
+  if (!is_background_thread) scope.emplace(watchdog_);
   const TimePoint start_time = std::chrono::steady_clock::now();
   std::optional<Session> session;
   if (const std::lock_guard lock(mutex_); !idle_sessions_.empty()) {
@@ -144,11 +150,18 @@ Result<std::vector<bool>> PoolAccess::find_resident_pages(std::span<const PageRe
   return is_resident;
 }
 
-Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
-  const Result<bool> is_stored = run_unless_degraded([&](Session& session) {
+Result<InsertOutcome> PoolAccess::try_insert_page(Key key, Bytes page) {
+  const Result<bool> has_run = run_unless_degraded([&](Session& session) {
     return page_cache::insert_page(session, key, page).map([](bool) {});
   });
-  return has_error(is_stored, ErrorCode::full) ? false : is_stored;
+  if (has_error(has_run, ErrorCode::full)) return InsertOutcome::pool_full;
+  RACKPOOL_TRY(has_run);
+  return *has_run ? InsertOutcome::stored : InsertOutcome::degraded;
+}
+
+Result<bool> PoolAccess::insert_page(Key key, Bytes page) {
+  RACKPOOL_ASSIGN(outcome, try_insert_page(key, page));
+  return outcome == InsertOutcome::stored;
 }
 
 Result<bool> PoolAccess::replace_page(Key key, Bytes page) {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "core/base/runtime.h"
+#include "core/page_cache/link_watchdog.h"
 #include "core/page_cache/pool_properties.h"
 #include "rackpool/node.h"
 #include "rackpool/page_cache.h"
@@ -67,6 +68,8 @@ class CombinedStopSource {
   std::stop_callback<Forwarder> second_callback_;
 };
 
+enum class InsertOutcome { stored, pool_full, degraded };
+
 // Thread-safe.
 class PoolAccess {
  public:
@@ -75,10 +78,11 @@ class PoolAccess {
   PoolAccess(Node& node, std::stop_token stop_token)
       : node_(node), stop_token_(std::move(stop_token)) {}
 
+  // From now on, a silent link may block the calling thread's operations for a whole lease.
+  static void mark_background_thread();
+
   // Runs `operation` without waiting for a rejoin.
   [[nodiscard]] Status run_once(const Operation& operation);
-  // As of the latest operation.
-  [[nodiscard]] bool is_degraded() const;
   // Those of the pool that the node joined last, and all zero until it has joined.
   [[nodiscard]] page_cache::PoolProperties get_properties();
 
@@ -87,6 +91,7 @@ class PoolAccess {
   // Fills `output` from `offset` and returns true, unless the page is absent. For polling: it
   // counts as neither a hit nor a miss.
   [[nodiscard]] Result<bool> probe_page(Key key, std::size_t offset, MutableBytes output);
+  [[nodiscard]] Result<InsertOutcome> try_insert_page(Key key, Bytes page);
   // Returns false if the pool is full.
   [[nodiscard]] Result<bool> insert_page(Key key, Bytes page);
   // Returns false if the pool is full. For a key whose page may be obsolete.
@@ -121,6 +126,8 @@ class PoolAccess {
 
  private:
   [[nodiscard]] Status run_in_session(const Operation& operation, Duration open_timeout);
+  // As of the latest operation.
+  [[nodiscard]] bool is_degraded() const;
   // Requires `mutex_`.
   void record_fence(TimePoint start_time);
   // Repeats `operation` on a new session while it fails because the node is fenced. Returns false
@@ -131,6 +138,7 @@ class PoolAccess {
 
   Node& node_;
   const std::stop_token stop_token_;
+  page_cache::LinkWatchdog watchdog_{node_};
   mutable std::mutex mutex_;
   std::vector<Session> idle_sessions_;
   page_cache::PoolProperties properties_;
