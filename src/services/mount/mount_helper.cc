@@ -29,7 +29,7 @@ FileDescriptor MountHelper::start_unmount(std::vector<std::string> relative_path
   const auto pid = spawn_process(make_command(kUnmountArgument, std::move(relative_paths)),
                                  {.is_detached = true, .descriptors = {layer_namespace_.get()}});
   if (!pid) return {};
-  pids_.push_back(*pid);
+  unmount_pids_.push_back(*pid);
   return open_process(*pid);
 }
 
@@ -38,14 +38,16 @@ void MountHelper::start_lookups(const TreeLayout& tree,
   // Each process takes an inotify instance. By default, root has 128, and containerd needs some.
   constexpr std::size_t kMaxProcessCount = 8;
   reap_processes();
-  if (pids_.size() >= kMaxProcessCount) return;
+  if (lookup_pids_.size() >= kMaxProcessCount) return;
   const auto pid = spawn_process(make_command(kLookUpArgument, {tree.name, work_directory}),
                                  {.is_detached = true});
-  if (pid) pids_.push_back(*pid);
+  if (pid) lookup_pids_.push_back(*pid);
 }
 
 void MountHelper::reap_processes() {
-  std::erase_if(pids_, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
+  for (std::vector<pid_t>* pids : {&unmount_pids_, &lookup_pids_}) {
+    std::erase_if(*pids, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
+  }
 }
 
 std::vector<std::string> MountHelper::make_command(const char* mode,

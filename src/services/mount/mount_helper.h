@@ -32,7 +32,8 @@ class MountHelper {
 
   const MountOptions& options_;
   const FileDescriptor& layer_namespace_;
-  std::vector<pid_t> pids_;
+  std::vector<pid_t> unmount_pids_;
+  std::vector<pid_t> lookup_pids_;
 };
 
 }  // namespace rackpool::mount
