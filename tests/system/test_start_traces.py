@@ -5,6 +5,7 @@ import pytest
 from container_fixtures import (  # noqa: F401
     compute_sha256, count_served_bytes, create_registry, evict_pages, generate_bytes,
     push_shell_image, requires_containers, run_shell, start_shell)
+from image_builder import list_program_entries
 from rack_driver import wait_until
 
 pytestmark = requires_containers
@@ -61,6 +62,26 @@ def test_trace_holds_no_read_of_another_tenant_or_of_the_host(rack, image):
     assert count_replayed_bytes(rack, image) < FILE_BYTES + SHELL_BYTES
     wait_until(lambda: count_replayed_bytes(rack, image, tenant="observer") > 0)
     assert count_replayed_bytes(rack, image, tenant="observer") < SHELL_BYTES
+
+
+def test_overlay_that_a_container_mounts_adds_nothing_to_another_tenants_trace(rack, registry):
+    """The bottom layer of the overlay is named like the marker of the previous tree."""
+    image = push_shell_image(registry, list_program_entries("unshare", "mount", "mkdir", "cp"),
+                             FILES)
+    observer = start_shell(rack, image, "read line")
+    container = start_shell(rack, image, """
+        read line < /proc/mounts; number=${line##*tree-}; marker=tree-$((${number%%,*} - 4))
+        mkdir /tmp/top /tmp/$marker /tmp/root; cp -r /lib* /usr /bin /tmp/top; cd /tmp; read line
+        unshare --map-root-user --mount sh -ec "mount -t overlay -o lowerdir=top:$marker none root
+            unshare --root=root sha256sum < /unused" """, tenant="other")
+    output, errors = container.communicate(b"\n")
+    assert output.decode()[:64] == compute_sha256(FILES["unused"]), errors
+    observer.communicate(b"\n")
+    rack.run_command("remove", image)
+    rack.run_command("remove", image, tenant="other")
+    # The recordings hold the image's tables until they have ended.
+    wait_until(lambda: list(rack.directory.glob("nodes/0/images/tables/erofs*")) == [])
+    assert count_replayed_bytes(rack, image) < SHELL_BYTES
 
 
 def test_replay_fetches_nothing_from_the_registry(make_rack, registry, image):

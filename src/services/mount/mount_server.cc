@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -214,7 +215,8 @@ class MountServer::State {
     lock.lock();
     if (attachments_.contains(key)) return {};
     RACKPOOL_TRY(start_serving());
-    Tree tree{allocate_number(), key.tenant, std::move(chain)};
+    Tree tree{allocate_number() << kRandomBitCount | std::random_device()(), key.tenant,
+              std::move(chain)};
     RACKPOOL_TRY(TreeRecord(get_layout(tree.number).get_record()).write_key(key));
     RACKPOOL_TRY(assign_layer_numbers(tree));
     return mount_dax_devices(insert_tree(std::move(tree))->second, dax_devices);
@@ -438,7 +440,7 @@ class MountServer::State {
   std::map<TreeKey, Attachment> attachments_;
   // From `retain_host_layers`.
   std::set<TreeKey> retained_keys_;
-  // Above the number of every tree and layer that this server has had.
+  // Above the sequence number of every tree and layer that this server has had.
   std::uint64_t end_number_ = FUSE_ROOT_ID + 1;
   std::jthread maintenance_thread_;
 };

@@ -17,7 +17,10 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
                     std::set<TreeKey>& restored_keys, RestoredTrees& restored) {
   RACKPOOL_ASSIGN(number, parse_integer<std::uint64_t>(record_path.filename().native()));
   const TreeRecord record(record_path);
-  restored.end_number = std::max(restored.end_number, number + 1);
+  // The numbers of version 0.1.0 have no random bits.
+  const std::uint64_t sequence_number = number >> kRandomBitCount;
+  restored.end_number =
+      std::max(restored.end_number, (sequence_number != 0 ? sequence_number : number) + 1);
   RACKPOOL_ASSIGN(entries, record.read_layers());
   for (const LayerEntry& entry : entries) {
     restored.end_number = std::max(restored.end_number, entry.number + 1);

@@ -10,7 +10,7 @@ struct RestoredTrees {
   std::vector<Tree> numbered_trees;
   // Their records do not list the layers that their chains have now, so they need new numbers.
   std::vector<Tree> unnumbered_trees;
-  // Above the number of every recorded tree and layer.
+  // Above the sequence number of every recorded tree and layer.
   std::uint64_t end_number = 0;
 };
 

@@ -14,6 +14,9 @@ inline constexpr const char* kLayersName = "layers";
 // Starts the name of a tree's marker, an empty directory. Every overlay of the tree has it as the
 // bottom layer, which identifies the overlay's tree in a mount table.
 inline constexpr std::string_view kMarkerPrefix = "tree-";
+// A container can mount an overlay with any marker in a user namespace. So that it cannot pose as
+// another tree's, a tree's number is its sequence number followed by this many random bits.
+inline constexpr int kRandomBitCount = 32;
 // Has a read-only overlay of each tree.
 inline constexpr const char* kRootsName = "root";
 // A file that exists once a layer has needed a loop device.
