@@ -5,8 +5,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A loaded pool process answers within this time. A sleep lasts at least 50 us.
-constexpr Duration kSpinDuration = 40us;
+// A pool process answers within this time, even if it yields or polls 1,000 ports. In a virtual
+// machine, a sleep and its wake-up cost about half as much processor time.
+constexpr Duration kSpinDuration = 150us;
 // Thousands of waiting threads must leave the processors to a pool process that is starting.
 constexpr Duration kMaxSleepDuration = 50ms;
 
@@ -89,7 +90,7 @@ bool Mailbox::wait_for_responses(std::uint64_t end) {
     const Duration elapsed = runtime_.get_time() - start;
     if (elapsed < kSpinDuration) continue;
     if (elapsed >= timeout_ || !is_attached_()) return false;
-    runtime_.sleep_for(std::min(elapsed / 4, kMaxSleepDuration));
+    runtime_.sleep_for(std::min(elapsed, kMaxSleepDuration));
   }
 }
 
