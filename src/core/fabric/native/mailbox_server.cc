@@ -20,11 +20,13 @@ static_assert(kMaxRoundWordCount * sizeof(WordWrite) + kMaxRoundLineCount * size
 // many polls after a request, and the others take turns.
 constexpr std::uint64_t kActivePollCount = 64;
 constexpr std::size_t kIdlePortsPerPoll = 4;
+constexpr std::size_t kPollsPerSweep = 16;
 // The server spins for this long after a request, and then sleeps between its polls.
 constexpr Duration kSpinDuration = 100us;
 constexpr Duration kMaxSleepDuration = 200us;
-// A real-time thread that never sleeps would starve the kernel threads of its core.
-constexpr std::uint64_t kRoundsPerYield = 1024;
+// A real-time thread that never sleeps would starve the kernel threads of its core. A yield
+// delays every waiting node by about 70 us, and this many rounds take about 8 ms.
+constexpr std::uint64_t kRoundsPerYield = 4096;
 constexpr Duration kYieldDuration = 10us;
 constexpr Duration kQuarantineCheckInterval = 50ms;
 
@@ -86,6 +88,7 @@ void MailboxServer::recover_state() {
     client.port = PortWord::decode(
         load_cached_word(device_.get_address(Geometry::get_port_offset(NodeId{id}))));
     if (client.port.state != PortState::attached) continue;
+    attached_ids_.push_back(NodeId{id});
     const std::byte* const ring = mapping_->for_loads + layout_.get_response(NodeId{id}, 0);
     invalidate_range(ring, MailboxLayout::kRingBytes);
     for (std::uint64_t line = 0; line < kRingLineCount; ++line) {
@@ -104,24 +107,7 @@ void MailboxServer::recover_state() {
 }
 
 Duration MailboxServer::serve_round() {
-  const bool should_poll_all = std::exchange(has_slept_, false);
-  select_ports(should_poll_all);
-  const std::size_t first_host_line = should_poll_all ? 0 : poll_count_ % kHostRequestLineCount;
-  const std::size_t host_line_count = should_poll_all ? kHostRequestLineCount : 1;
-  // No fence precedes these flushes: a stale line is only a request that is noticed later.
-  for (const NodeId id : polled_ids_) {
-    Client& client = clients_[to_integer(id)];
-    for (auto sequence = client.first_cached_sequence;
-         sequence < client.next_sequence + client.prefetched_line_count; ++sequence) {
-      flush_line(get_request_line(id, sequence));
-    }
-    client.first_cached_sequence = client.next_sequence;
-  }
-  flush_range(get_host_request_line(first_host_line), host_line_count * kLineBytes);
-  fence_memory();
-  // Right after a round, its locked instruction would wait for that round's responses to land.
-  if (std::exchange(has_unrecorded_round_, false)) mapping_->record_progress();
-  __builtin_prefetch(get_host_request_line(first_host_line));
+  if (std::exchange(has_slept_, false)) begin_poll(/*should_poll_all=*/true);
   receive_requests();
 
   responses_.clear();
@@ -133,12 +119,15 @@ Duration MailboxServer::serve_round() {
     }
   }
   bool has_request = !requests_.empty();
-  for (std::size_t index = 0; index < host_line_count; ++index) {
-    has_request |= serve_host_request(first_host_line + index);
+  for (std::size_t index = 0; index < polled_host_line_count_; ++index) {
+    has_request |= serve_host_request(first_polled_host_line_ + index);
   }
+  if (has_request) log_.commit_round(round_.finish_round(), responses_);
+  if (RACKPOOL_MUTANT(overwrite_log_before_responses) && has_request) return {};
+  // One fence completes both the responses and the flushes of the next poll.
+  begin_poll(/*should_poll_all=*/false);
   if (has_request) {
-    log_.commit_round(round_.finish_round(), responses_);
-    has_unrecorded_round_ = true;
+    mapping_->record_progress();
     idle_start_.reset();
     return ++round_count_ % kRoundsPerYield == 0 ? kYieldDuration : Duration::zero();
   }
@@ -149,6 +138,28 @@ Duration MailboxServer::serve_round() {
   return has_slept_ ? std::min(idle_duration / 16, kMaxSleepDuration) : Duration::zero();
 }
 
+void MailboxServer::begin_poll(bool should_poll_all) {
+  select_ports(should_poll_all);
+  first_polled_host_line_ = should_poll_all ? 0 : poll_count_ % kHostRequestLineCount;
+  polled_host_line_count_ = should_poll_all ? kHostRequestLineCount : 1;
+  // No fence precedes these flushes: a stale line is only a request that is noticed later.
+  for (const NodeId id : polled_ids_) {
+    const Client& client = clients_[to_integer(id)];
+    for (auto sequence = client.first_cached_sequence;
+         sequence < client.next_sequence + client.prefetched_line_count; ++sequence) {
+      flush_line(get_request_line(id, sequence));
+    }
+  }
+  flush_range(get_host_request_line(first_polled_host_line_), polled_host_line_count_ * kLineBytes);
+  fence_memory();
+  for (const NodeId id : polled_ids_) {
+    Client& client = clients_[to_integer(id)];
+    __builtin_prefetch(get_request_line(id, client.next_sequence));
+    client.first_cached_sequence = client.next_sequence;
+  }
+  __builtin_prefetch(get_host_request_line(first_polled_host_line_));
+}
+
 void MailboxServer::select_ports(bool should_poll_all) {
   published_poll_count_.store(++poll_count_, std::memory_order_relaxed);
   std::erase_if(active_ids_, [this](NodeId id) {
@@ -157,14 +168,13 @@ void MailboxServer::select_ports(bool should_poll_all) {
     return client.last_active_poll == 0;
   });
   polled_ids_.clear();
+  const std::size_t port_count = attached_ids_.size();
   const std::size_t idle_count =
-      should_poll_all ? clients_.size() : kIdlePortsPerPoll + clients_.size() / 64;
-  for (std::size_t count = 0; count < clients_.size() && polled_ids_.size() < idle_count; ++count) {
-    next_idle_id_ = next_idle_id_ + 1 == clients_.size() ? 0 : next_idle_id_ + 1;
-    const Client& client = clients_[next_idle_id_];
-    if (client.port.state == PortState::attached && client.last_active_poll == 0) {
-      polled_ids_.push_back(NodeId{next_idle_id_});
-    }
+      should_poll_all ? port_count : kIdlePortsPerPoll + port_count / kPollsPerSweep;
+  for (std::size_t count = std::min(idle_count, port_count); count > 0; --count) {
+    if (++idle_index_ >= port_count) idle_index_ = 0;
+    const NodeId id = attached_ids_[idle_index_];
+    if (clients_[to_integer(id)].last_active_poll == 0) polled_ids_.push_back(id);
   }
   // A full round leaves out the last ports, so their order rotates.
   if (!active_ids_.empty()) {
@@ -183,21 +193,22 @@ std::optional<Request> MailboxServer::load_request(NodeId node_id) const {
   return request && request->tag == tag ? request : std::nullopt;
 }
 
-// Three passes, so that the misses of all ports overlap: the first lines, the rest of their
-// batches, and the words. Consumed lines were flushed, so a line after the first is usually
-// current.
+// The first pass only prefetches what each first line announces, so that the misses of all ports
+// overlap. Consumed lines were flushed, so a line after the first is usually current.
 void MailboxServer::receive_requests() {
-  const auto prefetch_lines = [this](NodeId id, std::uint64_t first, std::uint64_t count) {
-    const std::uint64_t sequence = clients_[to_integer(id)].next_sequence + first;
-    for (std::uint64_t line = 0; line < std::min(count, kRingLineCount); ++line) {
-      __builtin_prefetch(get_request_line(id, sequence + line));
+  std::erase_if(polled_ids_, [this](NodeId id) {
+    const Client& client = clients_[to_integer(id)];
+    const std::byte* const line = get_request_line(id, client.next_sequence);
+    if (load_cached_word(line) != Request::make_tag(client.port.incarnation, client.next_sequence))
+      return true;
+    Request::Operation hint{};
+    load_cached_bytes(line + offsetof(Request, operations),
+                      std::as_writable_bytes(std::span(&hint, 1)));
+    __builtin_prefetch(device_.get_address(PoolOffset{0}) + hint.offset);
+    for (std::uint64_t index = 0; index <= hint.following_line_count % kRingLineCount; ++index) {
+      __builtin_prefetch(get_request_line(id, client.next_sequence + 1 + index));
     }
-  };
-  for (const NodeId id : polled_ids_) prefetch_lines(id, 0, 1);
-  std::erase_if(polled_ids_, [&](NodeId id) {
-    const std::optional<Request> request = load_request(id);
-    if (request) prefetch_lines(id, 1, request->operations[0].following_line_count + 1);
-    return !request;
+    return false;
   });
   requests_.clear();
   for (const NodeId id : polled_ids_) {
@@ -254,6 +265,8 @@ void MailboxServer::change_port(PortWord port) {
   round_.store_word(Geometry::get_port_offset(node_id), port.encode());
   round_.add_barrier();
   clients_[to_integer(node_id)].port = port;
+  std::erase(attached_ids_, node_id);
+  if (port.state == PortState::attached) attached_ids_.push_back(node_id);
 }
 
 bool MailboxServer::serve_host_request(std::size_t index) {

@@ -50,6 +50,8 @@ class MailboxServer {
   void recover_state();
   // Returns how long to sleep before the next one.
   Duration serve_round();
+  // Invalidates the lines that the next round reads, with a full fence.
+  void begin_poll(bool should_poll_all);
   void select_ports(bool should_poll_all);
   [[nodiscard]] const std::byte* get_request_line(NodeId node_id, std::uint64_t sequence) const {
     return mapping_->for_loads + layout_.get_request(node_id, sequence);
@@ -82,9 +84,12 @@ class MailboxServer {
   std::uint64_t round_count_ = 0;
   // Set while no request has arrived since then.
   std::optional<TimePoint> idle_start_;
-  bool has_unrecorded_round_ = false;
-  bool has_slept_ = false;
-  std::uint32_t next_idle_id_ = 0;
+  bool has_slept_ = true;
+  std::size_t first_polled_host_line_ = 0;
+  std::size_t polled_host_line_count_ = 0;
+  std::vector<NodeId> attached_ids_;
+  // The element of `attached_ids_` whose turn was last.
+  std::size_t idle_index_ = 0;
   std::vector<NodeId> active_ids_;
   std::vector<NodeId> polled_ids_;
   std::vector<ReceivedRequest> requests_;

@@ -44,8 +44,6 @@ void RedoLog::apply_round(std::span<const WordWrite> writes, std::size_t first_i
         memory_ + layout_.get_response(get_node_id(response.incarnation), response.sequence),
         response_lines_[index]);
   }
-  // The responses are the only record of this round once the next one has overwritten the log.
-  fence_stores();
 }
 
 void RedoLog::recover_round() {
@@ -69,6 +67,7 @@ void RedoLog::recover_round() {
   round_ = header->round;
   encode_responses(responses);
   apply_round(writes, first_index, responses);
+  fence_stores();
 }
 
 }  // namespace rackpool::native

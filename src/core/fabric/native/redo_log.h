@@ -27,6 +27,8 @@ class RedoLog {
   RedoLog(const Mapping& mapping, const MailboxLayout& layout)
       : memory_(mapping.for_stores), layout_(layout) {}
 
+  // The caller fences the responses: they are the only record of this round once the next call has
+  // overwritten the log.
   void commit_round(std::span<const WordWrite> writes, std::span<const Response> responses);
   // Completes the predecessor's last round. It precedes the first `commit_round`.
   void recover_round();
