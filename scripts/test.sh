@@ -23,7 +23,8 @@ run_ctest() {
 run_system_tests() {
   scripts/install_containerd.sh
   local torture=tests/system/test_torture.py
-  /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" --ignore $torture tests/system
+  /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" --dist loadfile \
+    --ignore $torture tests/system
   /usr/bin/python3 -m pytest $torture
 }
 

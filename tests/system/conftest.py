@@ -10,6 +10,11 @@ import pytest
 from rack_driver import Rack
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the tests that boot guests first, because each of their files takes minutes."""
+    items.sort(key=lambda item: not item.path.name.startswith(("test_guest_", "test_dax_")))
+
+
 @pytest.fixture
 def create_rack():
     """Returns a function that gives a Rack in a new directory, without starting it."""
