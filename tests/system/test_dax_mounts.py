@@ -63,6 +63,14 @@ class DaxHost(Host):
         self.run_script(f"{RACKPOOL} run --node 0 -v {volume}:/volume {self.image} -- "
                         "hold_mapping /file /volume/fifo")
 
+    def call_image_service(self, method, request=b""):
+        """Returns headers and body. Python's gRPC client takes a minute to start in a guest."""
+        (self.shared_directory / "request").write_bytes(len(request).to_bytes(5, "big") + request)
+        return self.run_script(
+            "curl -sS -D - --http2-prior-knowledge -H content-type:application/grpc --data-binary "
+            "@/shared/request --unix-socket /run/containerd/containerd.sock "
+            f"localhost/runtime.v1.ImageService/{method}")
+
     def is_unmount_waiting_for_page(self):
         return "dax_break_layout" in self.run_script(
             "for pid in $(pidof rackpool-mount-keeper); do grep -qe --unmount /proc/$pid/cmdline "
@@ -254,14 +262,15 @@ def test_containerd_maps_the_pool_until_it_is_lost(host):
     host.start_job("containerd", f"{RACKPOOL} containerd-config --node 0 --merge /shared/base.toml "
                                  ">/run/config.toml; export PATH; containerd -c /run/config.toml")
     wait_until(lambda: "successfully booted" in host.read_job_file("containerd.log"), TIMEOUT_S)
-    # Python's gRPC client takes a minute to start under emulation, so curl sends the request.
+    # The CRI plugin recovers its state in the background, and refuses requests until it is done.
+    wait_until(lambda: "not initialized" not in host.call_image_service("ListImages"), TIMEOUT_S)
+    # On one emulated core, containerd's own start can exceed its 1 s timeout for connecting.
+    wait_until(lambda: "connected" in host.run_script(
+        "ctr snapshots --snapshotter rackpool view probe '' && echo connected || true"), TIMEOUT_S)
     size = len(host.image)
-    (host.shared_directory / "request").write_bytes(
-        bytes([0, 0, 0, 0, size + 4, 0x0A, size + 2, 0x0A, size]) + host.image.encode())
-    assert "sha256:" in host.run_script(
-        "curl -sS --http2-prior-knowledge -H content-type:application/grpc --data-binary "
-        "@/shared/request --unix-socket /run/containerd/containerd.sock "
-        "localhost/runtime.v1.ImageService/PullImage")
+    response = host.call_image_service(
+        "PullImage", bytes([0x0A, size + 2, 0x0A, size]) + host.image.encode())
+    assert "grpc-status: 0" in response and "sha256:" in response, response
     host.start_job("task", f"ctr -n k8s.io run --rm --snapshotter rackpool {host.image} task")
     wait_until(lambda: host.read_job_file("task.log"), TIMEOUT_S)
     assert host.read_job_file("task.log") == "mapped\n"

@@ -191,6 +191,10 @@ class Daemon {
   Status start_snapshotter() {
     snapshotter::Options options = settings_.snapshotter;
     options.containerd_socket = options.get_containerd_socket(node_.get_id());
+    // A zero-copy node has its host to itself, and containerd reconnects to a node that it has
+    // used.
+    options.starts_lazily = settings_.fsdax_device.empty() &&
+                            !std::filesystem::exists(layout_.get_snapshots_directory());
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
     snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
       return image_services_.open_services().map([this](ImageServices* services) {

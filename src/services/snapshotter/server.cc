@@ -52,8 +52,12 @@ class Server::State {
       : listener_(std::move(listener)),
         state_directory_(std::move(state_directory)),
         options_(std::move(options)),
-        open_backend_(std::move(open_backend)),
-        thread_([this](const std::stop_token& stop_token) { accept_connections(stop_token); }) {}
+        open_backend_(std::move(open_backend)) {
+    // The first connection repeats a failed start, and logs the cause.
+    if (!options_.starts_lazily)
+      std::ignore = catch_exceptions([this] { return start_services(); });
+    thread_ = std::jthread(std::bind_front(&State::accept_connections, this));
+  }
 
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
   [[nodiscard]] bool is_failing() const { return is_failing_; }

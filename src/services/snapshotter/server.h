@@ -12,8 +12,8 @@
 
 namespace rackpool::snapshotter {
 
-// Until the first connection it has one waiting thread, and has neither initialised gRPC nor
-// called `open_backend` nor touched `state_directory`. Thread-safe.
+// With Options::starts_lazily, it has one waiting thread until the first connection, and has
+// neither initialised gRPC nor called `open_backend` nor touched `state_directory`. Thread-safe.
 class Server {
  public:
   // `listener` is a listening Unix socket. Its clients are trusted as root is. `state_directory`
