@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "core/base/errors.h"
+#include "core/base/priority_boost.h"
 #include "core/fabric/page_protection.h"
 
 // The C library's other name for `sigaction`. The thread sanitizer intercepts only the usual one,
@@ -127,6 +128,12 @@ struct MappingRegistry {
 
 namespace {
 
+// A change of a mapping waits for the file's `i_mmap_rwsem`, which all nodes of a host share, while
+// it holds its process's `mmap_lock`, which the lease thread needs for a page fault or an
+// allocation. Neither lock inherits priority, so one preempted holder would delay the leases of all
+// waiters.
+using MappingChangeScope = ScopedPriorityBoost;
+
 // Sanitizers replace munlock with a function that does nothing.
 bool unlock_range(void* address, std::uint64_t size) {
   return syscall(SYS_munlock, address, size) == 0;
@@ -206,6 +213,7 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
       access == Access::port_words ? layout.address_space + word_bytes : layout.file_bytes;
   const int key = is_restricted ? get_protection_key() : kNoProtectionKey;
 
+  const MappingChangeScope change_scope;
   RACKPOOL_ASSIGN(whole, map_file(file, layout.file_bytes, is_restricted ? PROT_READ : kReadWrite));
   const Result<MutableBytes> stores = map_file(file, is_restricted ? store_bytes : 0, PROT_READ);
   std::unique_ptr<PoolMapping> mapping(
@@ -266,6 +274,7 @@ void PoolMapping::record_progress() {
 PoolMapping::~PoolMapping() {
   if (!is_in_this_process()) return;
   MappingRegistry::remove(this);
+  const MappingChangeScope change_scope;
   for (const MutableBytes range : list_ranges()) munmap(range.data(), range.size());
 }
 
@@ -299,7 +308,9 @@ bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool 
   // this much take 8 MiB.
   constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{4} << 30;
   const std::uint64_t segment_bytes = device_.get_geometry().get_segment_bytes();
-  if (!is_writable && size != 0 && (position + size - layout_.address_space) % segment_bytes == 0) {
+  if (size == 0) return true;
+  const MappingChangeScope change_scope;
+  if (!is_writable && (position + size - layout_.address_space) % segment_bytes == 0) {
     if (retained_segments_.size() * segment_bytes < kMaxRetainedBytes) {
       retained_segments_.insert(position + size);
     } else if (!retained_segments_.contains(position + size)) {
@@ -309,8 +320,8 @@ bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool 
   const std::uint64_t begin = position / page_bytes_ * page_bytes_;
   const std::uint64_t end = is_writable ? round_up(position + size, page_bytes_)
                                         : (position + size) / page_bytes_ * page_bytes_;
-  return size == 0 || mprotect(store_mapping_.data() + begin, end - begin,
-                               is_writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0;
+  return mprotect(store_mapping_.data() + begin, end - begin,
+                  is_writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0;
 }
 
 // The range gets the attributes of its neighbours, so that their areas merge.

@@ -1,0 +1,74 @@
+// A thread changes a pool mapping at real-time priority, because the lease threads of all nodes on
+// its host can wait for the kernel locks that it then holds.
+#include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/syscall.h>
+
+#include "core/base/priority_boost.h"
+#include "core/fabric/pool_file/pool_mapping.h"
+#include "fabric/child_process.h"
+#include "fabric/contract_suite.h"
+#include "fabric/temporary_pool.h"
+
+namespace rackpool {
+namespace {
+
+constexpr int kNoSystemCall = 100;
+
+// At the calling thread's next system call `number`, the process exits with the scheduling policy
+// of that thread.
+void exit_at_system_call(std::uint32_t number) {
+  std::ignore =
+      std::signal(SIGSYS, [](int) { syscall(SYS_exit_group, syscall(SYS_sched_getscheduler, 0)); });
+  std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_ABS, offsetof(seccomp_data, nr)),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ, number, 0, 1),
+                                     BPF_STMT(BPF_RET, SECCOMP_RET_TRAP),
+                                     BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+}
+
+class MappingPriorityTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const ScopedPriorityBoost boost;
+    if (has_default_priority(gettid())) GTEST_SKIP() << "needs CAP_SYS_NICE";
+  }
+
+  [[nodiscard]] std::unique_ptr<PoolMapping> map_pool() const {
+    return PoolMapping::create(file_, PoolMapping::Access::none).value();
+  }
+
+  // Returns the scheduling policy at the first system call `number` of `change`.
+  int get_policy_at(std::uint32_t number, const std::function<void()>& change) {
+    ChildProcess child([&] {
+      mapping_ = map_pool();
+      exit_at_system_call(number);
+      change();
+      return kNoSystemCall;
+    });
+    return child.wait_for_exit();
+  }
+
+  TemporaryPool pool_{make_test_geometry()};
+  PoolFile file_ = PoolFile::open(pool_.get_path()).value();
+  std::unique_ptr<PoolMapping> mapping_;
+};
+
+TEST_F(MappingPriorityTest, EachChangeHasRealTimePriority) {
+  EXPECT_EQ(get_policy_at(SYS_munlock, [&] { std::ignore = map_pool(); }), SCHED_RR);
+  EXPECT_EQ(
+      get_policy_at(SYS_mprotect, [&] { std::ignore = mapping_->set_writable(0, 4096, true); }),
+      SCHED_RR);
+  EXPECT_EQ(get_policy_at(SYS_munmap, [&] { mapping_.reset(); }), SCHED_RR);
+}
+
+TEST_F(MappingPriorityTest, DefaultPriorityIsRestored) {
+  EXPECT_TRUE(map_pool()->set_writable(0, 4096, true));
+  EXPECT_TRUE(has_default_priority(gettid()));
+}
+
+}  // namespace
+}  // namespace rackpool
