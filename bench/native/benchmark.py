@@ -26,7 +26,8 @@ COLUMNS = {"line_us": "Flush and load (us)", "atomic_us": "Atomic (us)", "get_us
            "put_us": "Put (us)", "batch_rate": "Batched puts (M/s)",
            "lookup_rate": "Index load: M lookups/s", "node_cores": "Cores of its nodes",
            "pool_cores": "Cores of its pool process",
-           "replay_share": "Replay: % of offered lookups", "is_replay_sustained": "Replay sustained"}
+           "replay_share": "Replay: % of offered lookups",
+           "is_replay_sustained": "Replay sustained"}
 
 
 def run_program(name: str, *arguments: object) -> str:
