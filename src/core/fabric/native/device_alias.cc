@@ -24,7 +24,7 @@ Result<DeviceDescription> describe_device(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(host, open_system_host(path));
   const MailboxLayout layout(host->get_geometry());
   return DeviceDescription{.pool_id = host->get_geometry().pool_id,
-                           .host_token = host->get_id().machine | 1,
+                           .host_token = host->get_id().get_pin_token(),
                            .segment_count = host->get_geometry().segment_count,
                            .address_space_position = layout.address_space,
                            .end_position = layout.trailer,

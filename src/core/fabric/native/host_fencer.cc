@@ -201,7 +201,9 @@ void HostFencer::fence_host(HostEntry target) {
   if (RACKPOOL_MUTANT(mark_off_before_agent)) table_.mark_off(target);
   if (RACKPOOL_MUTANT(clear_target_before_agent))
     table_.store_field(own_index_, &HostRecord::fence_target, 0);
-  const bool is_off = options_.run_agent(target.get_name()) && !is_running(target);
+  // If the target has resumed and keeps running, the agent has powered off another host.
+  const bool is_off = options_.run_agent(target.get_name()) &&
+                      !(table_.has_new_heartbeat(target) && table_.wait_for_heartbeat(target));
   if (RACKPOOL_MUTANT(load_boot_after_agent)) {
     for (const HostEntry& host : table_.load_hosts()) {
       if (host.index == target.index) target = host;
@@ -213,20 +215,6 @@ void HostFencer::fence_host(HostEntry target) {
     table_.store_field(target.index, &HostRecord::failure_nonce, host_.get_runtime().get_random());
   }
   withdraw_target();
-}
-
-// A host may resume just before the agent powers it off, so only a second change shows that the
-// agent has powered off another host.
-bool HostFencer::is_running(HostEntry target) const {
-  const auto has_new_heartbeat = [&] {
-    const std::vector<HostEntry> hosts = table_.load_hosts();
-    const auto current = std::ranges::find(hosts, target.index, &HostEntry::index);
-    return current != hosts.end() && current->id.boot == target.id.boot &&
-           std::exchange(target.heartbeat, current->heartbeat) != current->heartbeat;
-  };
-  if (!has_new_heartbeat()) return false;
-  host_.get_runtime().sleep_for(options_.silence_timeout / 8);
-  return has_new_heartbeat();
 }
 
 void HostFencer::withdraw_target() {

@@ -100,8 +100,6 @@ class HostFencer {
   void clear_abandoned_targets(Hosts hosts);
   void try_start_agent(const HostEntry& target);
   void fence_host(HostEntry target);
-  // Whether the boot of `target` has resumed, and still stores heartbeats.
-  [[nodiscard]] bool is_running(HostEntry target) const;
   void withdraw_target();
 
   std::shared_ptr<NativeFabric> fabric_;

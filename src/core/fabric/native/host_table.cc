@@ -64,28 +64,31 @@ std::vector<HostEntry> HostTable::load_hosts() const {
   return hosts;
 }
 
-// The boot is loaded after the heartbeat, because another process of this host may reuse the
-// record.
-Status HostTable::check_earlier_boots() const {
-  const HostId id = host_.get_id();
-  for (const HostEntry& host : load_hosts()) {
-    if (host.id.machine != id.machine || host.id.boot == id.boot || host.is_off()) continue;
-    host_.get_runtime().sleep_for(kHeartbeatTimeout);
-    if (load_word(layout_.heartbeats + host.index * kWordBytes) != host.heartbeat &&
-        load_word(layout_.get_host_record(host.index) + offsetof(HostRecord, id.boot)) ==
-            host.id.boot) {
-      return make_error(ErrorCode::invalid_argument,
-                        "another running host has this host's name and the same "
-                        "/var/lib/rackpool-host/token. Rename this host and delete that file");
-    }
-  }
-  return {};
+// The boot is loaded after the heartbeat, because the machine's next boot reuses the record.
+bool HostTable::has_new_heartbeat(const HostEntry& host) const {
+  return load_word(layout_.heartbeats + host.index * kWordBytes) != host.heartbeat &&
+         load_word(layout_.get_host_record(host.index) + offsetof(HostRecord, id.boot)) ==
+             host.id.boot;
+}
+
+bool HostTable::wait_for_heartbeat(const HostEntry& host) const {
+  const HostEntry current{host, host.index,
+                          load_word(layout_.heartbeats + host.index * kWordBytes)};
+  host_.get_runtime().sleep_for(kHeartbeatTimeout);
+  return has_new_heartbeat(current);
 }
 
 // Processes of one host that register at the same time may create a record each.
 Result<std::size_t> HostTable::register_host(bool is_service) {
-  RACKPOOL_TRY(check_earlier_boots());
   const HostId id = host_.get_id();
+  // The records are loaded again after this wait, in which another process may reuse them.
+  for (const HostEntry& host : load_hosts()) {
+    const bool is_earlier_boot = host.id.machine == id.machine && host.id.boot != id.boot;
+    if (!is_earlier_boot || host.is_off() || !wait_for_heartbeat(host)) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      "another running host has this host's name and the same "
+                      "/var/lib/rackpool-host/token. Rename this host and delete that file");
+  }
   std::optional<std::size_t> own_index;
   for (const HostEntry& host : load_hosts()) {
     // An operator has fenced this boot while none of its processes ran.

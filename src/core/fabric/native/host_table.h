@@ -76,6 +76,12 @@ class HostTable {
       : host_(host), mapping_(mapping), layout_(layout) {}
 
   [[nodiscard]] std::vector<HostEntry> load_hosts() const;
+  // `position` is a byte offset in the pool's file.
+  [[nodiscard]] std::uint64_t load_word(std::uint64_t position) const;
+  // Whether the boot of `host` has stored a heartbeat since `host` was loaded.
+  [[nodiscard]] bool has_new_heartbeat(const HostEntry& host) const;
+  // Returns whether it stores one within the next two heartbeat intervals.
+  [[nodiscard]] bool wait_for_heartbeat(const HostEntry& host) const;
   // Returns the index of this host's record, which it creates if necessary. Only RackPool's
   // services pin, so their identity replaces that of an application.
   [[nodiscard]] Result<std::size_t> register_host(bool is_service);
@@ -108,11 +114,8 @@ class HostTable {
 
  private:
   [[nodiscard]] std::optional<std::size_t> allocate_record();
-  // Fails if a record that looks like an earlier boot of this machine is still in use.
-  [[nodiscard]] Status check_earlier_boots() const;
   void store_identity(std::size_t index);
   void store_name(std::size_t index);
-  [[nodiscard]] std::uint64_t load_word(std::uint64_t position) const;
   template <typename Word>
   [[nodiscard]] std::vector<Word> load_node_words(std::uint64_t position) const {
     std::vector<Word> words(round_up(host_.get_geometry().port_count, kWordsPerLine));

@@ -56,11 +56,6 @@ std::vector<PortLine> NativeFabric::load_port_lines() const {
   return load_lines<PortLine>(PoolOffset{0}, get_geometry().port_count);
 }
 
-std::uint64_t NativeFabric::load_word(std::uint64_t position) const {
-  invalidate_range(mapping_->for_loads + position, kWordBytes);
-  return load_cached_word(mapping_->for_loads + position);
-}
-
 // The pool process writes an incarnation's host before its port word, and an incarnation takes its
 // lock before it attaches. So both are read after the port word. If the host is already that of a
 // successor, the incarnation is released anyway.
@@ -300,8 +295,7 @@ Status NativeFabric::confirm_host_fence(std::string_view host_name) {
         "no host named '" + name + "' has used the pool; 'rackpool status' names them");
   }
   for (const HostEntry& host : hosts) {
-    if (host.id.boot == host_->get_id().boot ||
-        observe_change(layout_.heartbeats + host.index * kWordBytes)) {
+    if (host.id.boot == host_->get_id().boot || host_table_.wait_for_heartbeat(host)) {
       return make_error(ErrorCode::conflict, "host " + name + " is still running");
     }
   }

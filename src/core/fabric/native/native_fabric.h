@@ -40,7 +40,9 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   [[nodiscard]] const MailboxLayout& get_layout() const { return layout_; }
   [[nodiscard]] Runtime& get_runtime() const { return host_->get_runtime(); }
   [[nodiscard]] std::vector<PortLine> load_port_lines() const;
-  [[nodiscard]] std::uint64_t load_word(std::uint64_t position) const;
+  [[nodiscard]] std::uint64_t load_word(std::uint64_t position) const {
+    return host_table_.load_word(position);
+  }
   // Fails with `corrupt` once the pool's memory was lost, or holds another pool.
   [[nodiscard]] Status check_pool() const;
   // Revokes `incarnation`, whose mapping this process has closed, and ends its quarantine, or has

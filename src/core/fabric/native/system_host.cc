@@ -140,11 +140,13 @@ Result<HostId> identify_host(const std::filesystem::path& path, const PoolFile& 
   // token is created on first use. Without one, this host does not recognise its earlier boots.
   const std::string token = provide_line("/var/lib/rackpool-host/token",
                                          std::to_string(get_system_runtime().get_random()));
-  // Pins outlast a process, so a rename must not change the identity before the next boot.
-  const std::string name = provide_line("/run/rackpool-host/name-" + boot_id, read_host_name());
-  return HostId{
-      hash_text((token.empty() ? boot_id : token) + (name.empty() ? read_host_name() : name), 0),
-      hash_text(boot_id, 0), mix_bits(status.st_dev) ^ status.st_ino};
+  // Pins outlast a process, so a rename must not change the identity before the next boot. The
+  // string is never destroyed, because a node may have static storage duration.
+  static const auto* const first_name = new std::string(read_host_name());
+  std::string name = provide_line("/run/rackpool-host/name-" + boot_id, *first_name);
+  if (name.empty()) name = *first_name;
+  return HostId{hash_text((token.empty() ? boot_id : token) + name, 0), hash_text(boot_id, 0),
+                mix_bits(status.st_dev) ^ status.st_ino};
 }
 
 class SystemHost final : public Host {
