@@ -81,3 +81,58 @@ were not cached. The script now caches them and prints the logs.
 
 A stall of all guests for 25 s ran no agent. The history checker reported the two calls that spanned it as
 blocked, since an external fault cannot be declared a pause. The stall now precedes the history.
+
+## A third reading: names
+
+The agent powers off a name, and its success is credited to a boot. Each way in which the two can differ
+releases memory that is in use.
+
+| Case | Change |
+|---|---|
+| A container registers first, or runs a service | A process outside the kernel's initial UTS namespace stores its name as provisional, and no agent gets that. A service in the initial namespace renames all records of its boot on each poll |
+| A host freezes halfway through a rename | The name is provisional while it is written |
+| A host whose units are stopped has the same name | Every boot that is not marked off makes the name ambiguous, not only one in use |
+| `fence_host_map` lacks the name, or has a plug twice | The first fails without running the agent, and the second is refused at the start |
+| A clone has the token and the name of a running host, and took it for its own earlier boot | A process watches an earlier boot's heartbeat for 500 ms before it reuses the record. A frozen original still passes |
+| The target resumes, and the agent powers off another host | A success counts only if the heartbeat has stopped. The wait of 500 ms applies only if it changed during the agent's run |
+| A rename changed the identity of the next process, and orphaned the host's pins | The identity uses the boot's first name, which is kept under `/run` |
+
+Refusing every duplicate name at the join was rejected: racks without an agent work with duplicates, and
+did in the last release. Counting a name as ambiguous only if both hosts were seen running together would spare a
+reinstalled host one `fence --host`, but misses a namesake that stopped first. Not detectable: a wrong map, or a
+namesake that has never used the pool, while the target stays frozen.
+
+## Stalls and reboots that end host by host
+
+The quorum protected the rack only until half of it was back.
+
+| Option | Verdict |
+|---|---|
+| Never fence a host that this process has not seen running | A serving host that does not survive a power cycle then needs an operator |
+| A delay counted from the fencer's boot | It misses stalls, and units that are started late |
+| **Ten minutes for a host that nobody saw fail** | Chosen |
+
+A gap of a lease between two polls discards all observations, including the heartbeats just loaded
+(`rack_stall.pml`). A fencer that lacks the quorum at the timeout forgets that it saw the host run. One that does
+see a failure records that in the host's record, so restarting the services, for example to correct the agent's
+password, does not start the ten minutes.
+
+The simulator failed 9 of the first 136,000 seeds. In four, a stalled host held nothing until the resumed pool process
+executed its attach, so its quorum had never been checked. In five, the traces showed record indices up to 150, which I
+attribute to contenders that lost one splitter after another in step; a poll of that table counts as a stall. They now back off.
+
+## Leases when the serving host dies
+
+Nodes could keep their leases only by blocking every write until the agent returns, which may take a minute or never
+happen. The fence is what makes a node degraded, so that it reads from the registry instead. So they still lose the lease. By its
+log, a guest's daemon rejoined 0.12 s after the agent's success, and 0.36 s with all guests on two busy cores.
+
+## One emulated core
+
+A shell loop took 1.3 to 1.7 s in an idle guest with one core, 3.4 s beside the pool process, and 7.7 to 11.7 s beside
+a node too. A node's start took 17.7 s, and once missed its timeout of 20 s. With two cores the loop took 1.1 to 1.3 s
+throughout, and the start 1.8 s (one run each, on a machine whose load varied). The real-time polling thread runs ahead of every
+lease thread, and wakes 5,000 times a second. That is the likely cause of the unexplained fence above, which was on the
+serving guest, but the fence itself was not reproduced.
+
+The reference's final audit took 51 s, because it appended each record through 9P, and takes about 8 s in the guest's memory.
