@@ -75,7 +75,7 @@ SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim
     }
   }
   RACKPOOL_EVENT(cleaning_abandoned, to_integer(victim.id));
-  if (table_.load_state(victim.id).get_summary().generation == victim.get_summary().generation)
+  if (table_.load_state(victim.id).get_summary().generation == victim_generation_)
     add_garbage(victim_, outcome_.removed_bytes);
   static_cast<void>(
       port_.compare_exchange(table_.get_word_offset(victim.id, kCleanerField), claim_, 0));
@@ -92,6 +92,7 @@ bool SegmentCleaner::claim_victim(const SegmentState& victim) {
   if (victim.words.cleaner != 0) RACKPOOL_EVENT(cleaner_overtaken, to_integer(victim.id));
   // The walk must begin after the segment was closed, and `victim` may be from an earlier use.
   const SegmentState state = table_.load_state(victim.id);
+  victim_generation_ = state.get_summary().generation;
   if (state.permission == victim.permission && table_.confirm_summary(state)) return true;
   static_cast<void>(port_.compare_exchange(offset, claim_, 0));
   return false;

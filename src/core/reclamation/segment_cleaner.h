@@ -83,6 +83,7 @@ class SegmentCleaner {
 
   // The current attempt.
   Segment victim_{};
+  std::uint64_t victim_generation_ = 0;
   std::uint64_t claim_ = 0;
   Outcome outcome_;
   std::vector<LinkedObject> pending_;

@@ -280,6 +280,33 @@ TEST(Cleaning, RetriesADueSegmentThatFoundNoDestination) {
   });
 }
 
+TEST(Cleaning, AbandonedAttemptCountsMovedValuesAlthoughItsSampleIsFromAnEarlierUse) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      const auto fill_segment = [&](std::initializer_list<KeyIndex> keys) {
+        for (const KeyIndex key : keys) client.put_value(key, kLargeValueBytes / 2);
+        scenario.sleep_for(500ms);
+        return member.segments.load_state(scenario.list_used_segments().back().id);
+      };
+      SegmentState victim = fill_segment({0, 1});
+      SegmentCleaner cleaner(member.port, member.layout, member.runtime, member.segments,
+                             member.membership.get_sections(), member.damage);
+      // The destination then has room for one more value, and no other segment is free.
+      const auto retired = cleaner.clean_segment(fill_segment({2}), [] { return true; }).retired;
+      std::vector<SegmentState> sample = member.segments.load_sample(0);
+      while (member.segments.open_segment(sample, kPageLabel, 64, true)) continue;
+
+      victim.words.summary ^= std::bit_cast<std::uint64_t>(SegmentSummary{.generation = 1});
+      const SegmentCleaner::Outcome outcome = cleaner.clean_segment(victim, [] { return true; });
+      scenario.require_condition(retired && outcome.needs_destination && outcome.removed_bytes != 0,
+                                 "the attempt was not abandoned after one move");
+      scenario.require_condition(member.segments.load_state(victim.id).garbage_bytes ==
+                                     victim.garbage_bytes + outcome.removed_bytes,
+                                 "the moved value does not count as garbage");
+    });
+  });
+}
+
 TEST(Cleaning, PausesOnceForManyDueSegmentsOnACongestedLink) {
   expect_no_violation(kCongestedLinks, [](Scenario& scenario) {
     scenario.run_client(0, [&](Client& client, Member&) {
