@@ -9,6 +9,9 @@ namespace {
 // Over a network, a larger rack halves its lease traffic at the price of a longer grace period. Two
 // round trips in each tick of 16 ms are 8,000 a second at this size.
 constexpr std::uint64_t kMaxImmediateRenewalNodeCount = 64;
+// About this many nodes of such a rack still renew on each tick. Without them, each failure of the
+// ticker would stop all fences for up to two renewal intervals.
+constexpr double kStandbyTickerCount = 8;
 // A waiter for a lock may exceed its timeout by this much.
 constexpr Duration kMaxLockExtension = std::chrono::seconds(6);
 
@@ -42,6 +45,11 @@ Duration LeaseTiming::compute_renewal_interval(Duration renewal_cost) const {
   if (!defers_renewal) return parameters.tick_interval;
   return std::clamp(renewal_cost * static_cast<std::int64_t>(parameters.node_count),
                     parameters.tick_interval, parameters.renew_deadline / 4);
+}
+
+bool LeaseTiming::renews_on_each_tick(double jitter) const {
+  return !defers_renewal ||
+         jitter * static_cast<double>(parameters.node_count) < kStandbyTickerCount;
 }
 
 Duration LeaseTiming::compute_takeover_delay(Duration iteration_duration, double jitter) const {

@@ -12,6 +12,8 @@ struct LeaseTiming {
 
   // `renewal_cost` is Port::get_renewal_cost.
   [[nodiscard]] Duration compute_renewal_interval(Duration renewal_cost) const;
+  // Whether a node with the takeover's `jitter` ignores that interval, to notice a failed ticker.
+  [[nodiscard]] bool renews_on_each_tick(double jitter) const;
   // By how much the epochs of two healthy nodes can differ, two renewals apart.
   [[nodiscard]] std::uint64_t get_max_epoch_skew() const {
     return 1 + (defers_renewal ? parameters.renew_deadline / 2 / parameters.tick_interval : 0);

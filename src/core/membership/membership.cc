@@ -279,7 +279,8 @@ Duration Membership::compute_agent_delay(TimePoint start, TimePoint previous_ren
   const Duration tick_delay = std::max(tick - iteration_duration_, tick / 4);
   // Each step of a fence waits for the ticker. A record that a section holds back should advance as
   // soon as that section ends.
-  if (!timing_.defers_renewal || ticked_epoch_ || is_held_back) return tick_delay;
+  if (ticked_epoch_ || is_held_back || timing_.renews_on_each_tick(takeover_jitter_))
+    return tick_delay;
   // The record holds the epoch of the previous renewal, so a late one shortens this interval.
   const Duration interval = timing_.compute_renewal_interval(port_.get_renewal_cost());
   const TimePoint next_time = std::min(start, previous_renewal_time + interval) + interval;
