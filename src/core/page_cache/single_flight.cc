@@ -196,8 +196,11 @@ Result<std::optional<LoadLock>> acquire_load_lock(Session& session, Key key,
     lock = std::move(acquired);
     return Status{};
   };
+  // A read may wait for a short load of each of its extents, so the first pauses are short too.
+  Duration poll_pause = state.get_member().layout.parameters.renew_deadline / 8;
   const auto wait_for_admission = [&](Duration /*stall_duration*/) {
-    state.get_member().port.wait_for_admission(max_pause);
+    poll_pause = std::min(2 * poll_pause, max_pause);
+    state.get_member().port.wait_for_admission(poll_pause);
     return Status{};
   };
   RACKPOOL_TRY(

@@ -93,7 +93,9 @@ Result<std::optional<LoadLock>> SourcePages::lock_extent(Session& session,
 Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t extent_index,
                                              MutableBytes buffer, std::uint64_t required_offset,
                                              std::uint64_t required_size) {
-  const SectionStack::PacedCall call(detail::Access::get_state(session).get_sections());
+  // A pause under the load lock would delay every reader of the extent.
+  const SectionStack::PacedCall call(detail::Access::get_state(session).get_sections(),
+                                     /*max_pause=*/{});
   RACKPOOL_ASSIGN(missing_range, find_missing_pages(session, extent_index));
   auto [begin, end] = missing_range;
   if (begin == end) return LoadedRange{};
