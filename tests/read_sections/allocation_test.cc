@@ -17,11 +17,13 @@ namespace {
 
 constinit thread_local const rackpool::SectionStack* watched_sections = nullptr;
 constinit thread_local int allocation_count = 0;
+constinit std::atomic<int> lease_thread_allocation_count = 0;
 constinit std::size_t min_counted_bytes = 0;
 
 void* count_allocation(void* block, std::size_t size) {
   if (watched_sections != nullptr && watched_sections->is_open() && size >= min_counted_bytes)
     ++allocation_count;
+  if (rackpool::is_lease_thread() && size >= min_counted_bytes) ++lease_thread_allocation_count;
   return block;
 }
 
@@ -113,6 +115,29 @@ TEST_P(AllocationTest, ApplicationsOwnAllocationIsCounted) {
               const ReadSection section = session.begin_read();
               names_.emplace_back(1000, 'x');
             }),
+            0);
+}
+
+TEST_P(AllocationTest, RenewalsAndLeaseScans) {
+  Session session = get_or_throw(node_->open_session());
+  Membership& membership = detail::Access::get_state(session).get_member().membership;
+  ASSERT_TRUE(wait_until([&] { return membership.is_ticker(); }));
+  lease_thread_allocation_count = 0;
+  const Epoch end_epoch = membership.get_sections().get_node_epoch() + 40;
+  ASSERT_TRUE(wait_until([&] { return membership.get_sections().get_node_epoch() >= end_epoch; }));
+  EXPECT_EQ(lease_thread_allocation_count, 0);
+}
+
+TEST_P(AllocationTest, BoostOfALateSection) {
+  Session session = get_or_throw(node_->open_session());
+  SectionTable table(Epoch{1}, detail::Access::get_state(session).get_member().port);
+  SectionStack sections(table, table.claim_slot());
+  const SectionGuard late_section(sections);
+  EXPECT_EQ(count_allocations(session,
+                              [&](Session&) {
+                                watched_sections = &sections;
+                                table.boost_sections_before(Epoch{2});
+                              }),
             0);
 }
 

@@ -42,17 +42,28 @@ std::string_view to_string(ExpiryCause cause) {
   return kDescriptions.at(to_integer(cause));
 }
 
+// The agent records at most two epochs in each `tick_interval`.
+EpochHistory::EpochHistory(Duration max_age, Duration max_step, Duration tick_interval)
+    : max_age_(max_age),
+      max_step_(max_step),
+      recent_(std::min<std::uint64_t>(2 * (max_age / tick_interval + 2), kMaxLagEpochs)) {}
+
 void EpochHistory::record(Epoch epoch, TimePoint now) {
   if (epoch == latest_.epoch) return;
   if (RACKPOOL_MUTANT(count_whole_stall)) max_step_ = Duration::max();
   watched_time_ += std::clamp(now - latest_.time, Duration{}, max_step_);
   latest_ = {epoch, now};
   // The bound matters only while this node's clock is stopped.
-  if (recent_.size() < kMaxLagEpochs) recent_.push_back({epoch, watched_time_});
+  if (!recent_.full()) recent_.push_back({epoch, watched_time_});
   while (!recent_.empty() && watched_time_ - recent_.front().time >= max_age_) {
     deadline_epoch_ = recent_.front().epoch;
     recent_.pop_front();
   }
+}
+
+// Most nodes never scan, and reserved memory costs nothing until it is used.
+LeaseScanner::LeaseScanner(Port& port, const Layout& layout) : port_(port), layout_(layout) {
+  operations_.reserve(kLoadsPerPort * layout.geometry.port_count + kReplicaCount);
 }
 
 std::optional<LeaseScan> LeaseScanner::scan(Epoch epoch, DeadlineEpochs deadlines) {

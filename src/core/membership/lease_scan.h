@@ -1,7 +1,7 @@
 // The failure detector: which records have expired, and how far the grace period has come.
 #pragma once
 
-#include <deque>
+#include <boost/circular_buffer.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,7 +16,7 @@ namespace rackpool {
 // by at most `max_step` between two, so it never overestimates an age.
 class EpochHistory {
  public:
-  EpochHistory(Duration max_age, Duration max_step) : max_age_(max_age), max_step_(max_step) {}
+  EpochHistory(Duration max_age, Duration max_step, Duration tick_interval);
 
   // `now` must have been read after `epoch`, so that no epoch appears older than it is.
   void record(Epoch epoch, TimePoint now);
@@ -34,7 +34,7 @@ class EpochHistory {
   Observation latest_{Epoch{kAllOnes}, {}};
   // On the clock that advances with ticks.
   TimePoint watched_time_;
-  std::deque<Observation> recent_;
+  boost::circular_buffer<Observation> recent_;
   Epoch deadline_epoch_{};
 };
 
@@ -79,7 +79,7 @@ struct DeadlineEpochs {
 
 class LeaseScanner {
  public:
-  LeaseScanner(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
+  LeaseScanner(Port& port, const Layout& layout);
 
   // Reads every record in one round trip. Both arguments must have been determined before the call.
   // Returns nullopt if the port is detached.

@@ -6,6 +6,8 @@
 // 2. Clocks decide only when to tick and when to fence. Invariant 1 holds for any clock.
 // 3. No single stray store breaks invariant 1. A node adopts the lowest replica of `epoch` and of
 //    `safe_epoch`, and starts grace periods at the median replica of `epoch`.
+// 4. The agent does not allocate while all nodes are healthy. malloc can wait for a lock that a
+//    starved thread holds until the node is fenced.
 #pragma once
 
 #include <atomic>

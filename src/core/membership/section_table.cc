@@ -48,21 +48,23 @@ Epoch SectionTable::advance(Epoch epoch) {
 }
 
 void SectionTable::boost_sections_before(Epoch epoch) {
-  // A thread that left its section while it was being boosted has not ended that boost itself.
-  std::erase_if(boosts_, [epoch](const Boost& boost) {
-    if (boost.epoch < epoch && boost.slot->epoch.load() == boost.epoch) return false;
-    boost.slot->is_boosted.store(false);
-    set_priority_boost(boost.thread_id, false);
-    return true;
-  });
-  if (quiescent_epoch_ >= epoch) return;
+  const bool has_late_section = quiescent_epoch_ < epoch;
+  if (!std::exchange(has_boosts_, has_late_section) && !has_late_section) return;
   for (Slot* slot = last_slot_.load(); slot != nullptr; slot = slot->previous) {
-    const Boost boost{slot, slot->epoch.load(), slot->thread_id.load()};
-    if (boost.epoch >= epoch || slot->is_boosted.load() || !has_default_priority(boost.thread_id))
-      continue;
+    const Epoch section_epoch = slot->epoch.load();
+    const bool is_late = has_late_section && section_epoch < epoch;
+    if (slot->boosted_thread_id != 0) {
+      if (is_late && section_epoch == slot->boosted_epoch && slot->is_boosted.load()) continue;
+      // A thread that left its section while it was being boosted has not ended that boost itself.
+      slot->is_boosted.store(false);
+      set_priority_boost(std::exchange(slot->boosted_thread_id, 0), false);
+    }
+    const pid_t thread_id = slot->thread_id.load();
+    if (!is_late || !has_default_priority(thread_id)) continue;
     slot->is_boosted.store(true);
-    set_priority_boost(boost.thread_id, true);
-    boosts_.push_back(boost);
+    set_priority_boost(thread_id, true);
+    slot->boosted_thread_id = thread_id;
+    slot->boosted_epoch = section_epoch;
   }
 }
 

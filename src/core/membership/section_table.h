@@ -27,6 +27,9 @@ class SectionTable {
     std::atomic<pid_t> thread_id{0};
     // Set by the agent, cleared by whichever of the two ends the boost.
     std::atomic<bool> is_boosted{false};
+    // The thread that the agent has boosted or zero, and its section. Agent thread only.
+    pid_t boosted_thread_id = 0;
+    Epoch boosted_epoch{};
     // The slot that was created before this one. Immutable once the slot is published.
     Slot* previous = nullptr;
   };
@@ -75,12 +78,6 @@ class SectionTable {
   [[nodiscard]] Epoch get_node_epoch() const { return node_epoch_.load(std::memory_order_relaxed); }
 
  private:
-  struct Boost {
-    Slot* slot;
-    Epoch epoch;
-    pid_t thread_id;
-  };
-
   // Returns the lowest epoch of all slots, or kIdle.
   [[nodiscard]] Epoch find_oldest_section() const;
 
@@ -89,7 +86,7 @@ class SectionTable {
   Port& port_;
   Epoch quiescent_epoch_;
   // Agent thread only.
-  std::vector<Boost> boosts_;
+  bool has_boosts_ = false;
   // Written under `slots_mutex_`. The agent follows `previous` from it without the mutex.
   std::atomic<Slot*> last_slot_{nullptr};
   alignas(kLineBytes) Mutex slots_mutex_;

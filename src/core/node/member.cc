@@ -47,6 +47,8 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       recovery(port, layout, runtime, segments),
       logs_fences_(settings.options.logs_fences),
       fence_log_(port, layout) {
+  constexpr std::size_t kMaxRenewalOperationCount = 32;
+  renewal_operations_.reserve(kMaxRenewalOperationCount);
   if (logs_fences_) fence_log_.load_new_entries();
 }
 
