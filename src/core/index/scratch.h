@@ -30,7 +30,8 @@ void grow_to(Vector& elements, std::size_t size) {
   if (size > 32 && size <= 64) return copy_both_ends.operator()<32>();
   if (size >= 8 && size <= 16) return copy_both_ends.operator()<8>();
   if (size >= 4 && size < 8) return copy_both_ends.operator()<4>();
-  std::ranges::copy(source, output);
+  // GCC 12 compiles std::ranges::copy of a span to a loop that ends with single bytes.
+  if (size != 0) std::memcpy(output, source.data(), size);
 }
 
 }  // namespace rackpool
