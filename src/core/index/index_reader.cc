@@ -9,16 +9,13 @@
 namespace rackpool {
 namespace {
 
-// In a smaller batch, one more dependent miss costs more than loading every second bucket.
-constexpr std::size_t kMinDeferringBatchSize = 16;
-
 // Up to this many bytes in a batch, one more copy costs less than a round trip over a network.
 constexpr std::size_t kMaxWholeBlockBytes = std::size_t{192} << 10;
 
 // Markers are tentative too.
-bool has_tentative_slot(BucketWords first, BucketWords second) {
+bool has_tentative_slot(PairWords words) {
   std::uint64_t bits = 0;
-  for (std::size_t index = 0; index < kWordsPerLine; ++index) bits |= first[index] | second[index];
+  for (const std::uint64_t word : words) bits |= word;
   return Slot(bits).is_tentative();
 }
 
@@ -54,7 +51,6 @@ void IndexReader::grow_scratch(std::size_t lookup_count) {
   lines_.resize(2 * count);
   words_.resize(kPairSlotCount * count);
   candidates_.resize(count);
-  unmatched_.resize(count);
   loads_.resize(count);
   const std::size_t whole_bytes = std::min(kMaxWholeBlockBytes, port_.get_round_trip_bytes());
   objects_.reserve(count * kMaxSmallBlockBytes + whole_bytes);
@@ -103,13 +99,13 @@ void IndexReader::describe_failures() {
 
 // The invalidation follows the load of the slot: a line that was filled any earlier may be left
 // from the block's previous use.
-[[gnu::always_inline]] inline bool IndexReader::plan_invalidation(Candidate& candidate,
-                                                                  Epoch epoch) {
+[[gnu::always_inline]] inline bool IndexReader::plan_invalidation(
+    const Candidate& candidate) const {
   if (!is_small(candidate.slot)) [[unlikely]] {
     if (RACKPOOL_MUTANT(skip_lookup_invalidate)) return false;
     return true;
   }
-  const StampTable::Stamp stamp = candidate.stamp = stamps_.make_stamp(candidate.slot, epoch);
+  const StampTable::Stamp& stamp = candidate.stamp;
   const bool is_trusted = trusts_stamps_ && stamps_.is_trusted(stamp);
   if (is_trusted) RACKPOOL_EVENT(stamp_trusted);
   if (RACKPOOL_MUTANT(stamp_before_invalidate)) StampTable::record(stamp);
@@ -199,12 +195,11 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
     if (slot.get_tag() != probe.tag) continue;
     Bytes object = loaded_object;
     if (slot.get_word() != loaded.slot.get_word()) {
-      Candidate candidate{slot, loaded.lookup_index};
+      const Candidate candidate{slot, loaded.lookup_index, stamps_.make_stamp(slot, batch.epoch)};
       buffer.resize(get_load_bytes(batch, candidate));
       object = buffer;
       if (!buffer.empty()) {
-        port_.load_batch(
-            {{CachedLoad{slot.get_offset(), buffer, plan_invalidation(candidate, batch.epoch)}}});
+        port_.load_batch({{CachedLoad{slot.get_offset(), buffer, plan_invalidation(candidate)}}});
         if (deliver_object(batch, candidate, object)) return;
       }
     }
@@ -234,87 +229,57 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 
 [[gnu::always_inline]] inline void IndexReader::report_miss(const Batch& batch,
                                                             std::size_t lookup_index,
-                                                            BucketWords first, BucketWords second) {
+                                                            PairWords words) {
   Lookup& lookup = batch.lookups[lookup_index];
-  const BucketPair buckets = BucketPair::select(layout_.index, hashes_[lookup_index]);
+  const PoolOffset* const lines = &lines_[2 * lookup_index];
   if (is_valid_key(batch.kind, lookup.key) &&
-      has_valid_checksum(layout_, buckets.lines[0], first) &&
-      has_valid_checksum(layout_, buckets.lines[1], second) && !has_tentative_slot(first, second))
-      [[likely]] {
+      has_valid_checksum(layout_, lines[0], words.first<kWordsPerLine>()) &&
+      has_valid_checksum(layout_, lines[1], words.last<kWordsPerLine>()) &&
+      !has_tentative_slot(words)) [[likely]] {
     // Assigning an error costs as much as the rest of a miss.
     if (!has_error(lookup.result, ErrorCode::not_found))
       lookup.result = make_error(ErrorCode::not_found);
     return;
   }
-  std::array<std::uint64_t, kPairSlotCount> words;
-  std::ranges::copy(second, std::ranges::copy(first, words.begin()).out);
   search_buckets(batch, words, {Slot(), lookup_index}, {});
 }
 
-// Seven keys in ten are in their first bucket. Where a round trip costs nothing, a batch therefore
-// loads the second buckets only for the others.
 [[gnu::always_inline]] inline std::size_t IndexReader::find_candidates(const Batch& batch,
                                                                        std::size_t count) {
-  const bool is_direct = count == 1 || port_.is_direct();
-  const bool loads_both = count < kMinDeferringBatchSize || !is_direct;
   const BucketArray buckets = layout_.index;
   std::uint64_t* const hashes = hashes_.data();
-  PoolOffset* const lines = lines_.data();
-  std::uint64_t* const words = words_.data();
-  Candidate* const candidates = candidates_.data();
-  std::size_t* const unmatched = unmatched_.data();
-
+  const std::span lines(lines_.data(), 2 * count);
+  const std::span words(words_.data(), kPairSlotCount * count);
   KeyHasher hasher(layout_, batch.kind);
   for (std::size_t index = 0; index < count; ++index) {
     hashes[index] = hasher.hash_key(batch.lookups[index].key);
-    lines[index] = BucketPair::select(buckets, hashes[index]).lines[0];
+    const BucketPair pair = BucketPair::select(buckets, hashes[index]);
+    lines[2 * index] = pair.lines[0];
+    lines[2 * index + 1] = pair.lines[1];
   }
-  const std::size_t line_count = loads_both ? 2 * count : count;
-  for (std::size_t index = count; index < line_count; ++index) {
-    lines[index] = BucketPair::select(buckets, hashes[index - count]).lines[1];
-  }
-  const std::span first_words(words, line_count * kWordsPerLine);
-  are_counts_current_ = batch.needs_counts && !is_direct;
+  are_counts_current_ = batch.needs_counts && !port_.is_direct();
   if (are_counts_current_) {
     trace_.counts = std::bit_cast<ChangeCounts>(port_.load_word_after_lines(
-        {lines, line_count}, first_words, TransactionTable(port_, layout_).get_counts_offset()));
+        lines, words, TransactionTable(port_, layout_).get_counts_offset()));
   } else {
-    port_.load_word_lines({lines, line_count}, first_words);
+    port_.load_word_lines(lines, words);
   }
 
-  // It has no branch, which would be unpredictable.
-  std::size_t candidate_count = 0;
-  const auto add_candidate = [&](std::size_t index, std::size_t line_index) {
-    const BucketWords bucket(words + line_index * kWordsPerLine, kWordsPerLine);
-    const std::uint32_t matches =
-        match_bucket_tag(bucket, Probe::make_tag(layout_, batch.kind, hashes[index]));
-    candidates[candidate_count].slot =
-        Slot(bucket[std::countr_zero(matches | 1U << (kWordsPerLine - 1))]);
-    candidates[candidate_count].lookup_index = index;
-    candidate_count += (matches + 0xff) >> kWordsPerLine;
-    return matches != 0;
-  };
+  Candidate* candidate = candidates_.data();
   for (std::size_t index = 0; index < count; ++index) {
-    unmatched[index - candidate_count] = index;
-    add_candidate(index, index);
-  }
-
-  const std::size_t unmatched_count = count - candidate_count;
-  if (!loads_both) {
-    for (std::size_t rank = 0; rank < unmatched_count; ++rank) {
-      lines[rank] = BucketPair::select(buckets, hashes[unmatched[rank]]).lines[1];
+    const PairWords pair(&words[index * kPairSlotCount], kPairSlotCount);
+    const std::uint32_t matches =
+        match_tag(pair, Probe::make_tag(layout_, batch.kind, hashes[index]));
+    if (matches == 0) {
+      report_miss(batch, index, pair);
+      continue;
     }
-    port_.load_word_lines({lines, unmatched_count},
-                          {words + count * kWordsPerLine, unmatched_count * kWordsPerLine});
+    const Slot slot(pair[std::countr_zero(matches)]);
+    *candidate = {slot, index, stamps_.make_stamp(slot, batch.epoch)};
+    // Objects that pass through the processor's cache keep evicting the table.
+    __builtin_prefetch(candidate++->stamp.entry);
   }
-  for (std::size_t rank = 0; rank < unmatched_count; ++rank) {
-    const std::size_t index = unmatched[rank];
-    const std::size_t line_index = count + (loads_both ? index : rank);
-    if (add_candidate(index, line_index)) continue;
-    report_miss(batch, index, BucketWords(words + index * kWordsPerLine, kWordsPerLine),
-                BucketWords(words + line_index * kWordsPerLine, kWordsPerLine));
-  }
-  return candidate_count;
+  return static_cast<std::size_t>(candidate - candidates_.data());
 }
 
 [[gnu::always_inline]] inline std::size_t IndexReader::plan_loads(const Batch& batch,
@@ -327,7 +292,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
     const std::size_t size = get_load_bytes(batch, candidate);
     if (size - 1 < space.size()) [[likely]] {
       loads[index++] = {candidate.slot.get_offset(), space.first(size),
-                        plan_invalidation(candidate, batch.epoch)};
+                        plan_invalidation(candidate)};
       space = space.subspan(size);
     } else if (size == 0) {
       search_other_slots(batch, candidate, {});
@@ -383,10 +348,7 @@ void IndexReader::look_up(ObjectKind kind, std::span<Lookup> lookups, Epoch epoc
 }
 
 void IndexReader::look_up_and_trace(std::span<Lookup> lookups, Epoch epoch) {
-  const Batch batch{ObjectKind::value, lookups, epoch, {}, true};
-  // The compiler omits the deferred loads from the first call.
-  lookups.size() < kMinDeferringBatchSize ? look_up_group(batch, lookups.size())
-                                          : look_up_groups(batch);
+  look_up_groups({ObjectKind::value, lookups, epoch, {}, true});
 }
 
 void IndexReader::end_trace() {

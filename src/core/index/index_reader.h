@@ -125,13 +125,12 @@ class IndexReader {
   std::size_t plan_loads(const Batch& batch, std::size_t candidate_count);
   // How much of the block the second round trip loads. Zero if the slot is out of bounds.
   [[nodiscard]] std::size_t get_load_bytes(const Batch& batch, const Candidate& candidate) const;
-  // Sets the candidate's stamp, and returns whether its block must be invalidated before its load.
-  bool plan_invalidation(Candidate& candidate, Epoch epoch);
+  // Returns whether the candidate's block must be invalidated before its load.
+  [[nodiscard]] bool plan_invalidation(const Candidate& candidate) const;
   // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.
   bool deliver_object(const Batch& batch, const Candidate& candidate, Bytes object);
-  // Completes a lookup whose buckets, `first` and `second`, have no candidate.
-  void report_miss(const Batch& batch, std::size_t lookup_index, BucketWords first,
-                   BucketWords second);
+  // Completes a lookup whose buckets, `words`, have no candidate.
+  void report_miss(const Batch& batch, std::size_t lookup_index, PairWords words);
   // Completes a lookup whose first `candidate`, of which `object` was loaded, is not its key.
   void search_other_slots(const Batch& batch, const Candidate& candidate, Bytes object);
   // The general lookup in the buckets `words`, for the last two.
@@ -160,8 +159,6 @@ class IndexReader {
   std::vector<PoolOffset> lines_;
   LineAlignedVector<std::uint64_t> words_;
   std::vector<Candidate> candidates_;
-  // The lookups that have no candidate in their first bucket.
-  std::vector<std::size_t> unmatched_;
   std::vector<CachedLoad> loads_;
   LineAlignedVector<std::byte> objects_;
   LineAlignedVector<std::byte> other_object_;
