@@ -5,8 +5,24 @@
 #include "core/base/errors.h"
 #include "core/base/simulation.h"
 #include "core/fabric/line_copy.h"
+#include "core/fabric/sanitizers.h"
 
 namespace rackpool {
+namespace {
+
+// Loads from each page that begins in `range`. Linux maps 16 pages of a file on the fault of a
+// load, and only one on that of a store.
+void map_pages(const volatile std::byte* memory, PoolRange range) {
+  constexpr std::uint64_t kPageBytes = 4096;
+  [[maybe_unused]] const IgnoredRaceScope ignored_races;
+  const std::uint64_t begin = to_integer(range.offset);
+  for (std::uint64_t page = round_up(begin, kPageBytes); page < begin + range.size;
+       page += kPageBytes) {
+    [[maybe_unused]] const std::byte first_byte = memory[page];
+  }
+}
+
+}  // namespace
 
 Device::Device(const DeviceMemory& memory, const Geometry& geometry)
     : memory_(memory),
@@ -164,6 +180,7 @@ void Device::write_lines(Incarnation issuer, const LineWrite& write) const {
     const std::uint64_t size = std::min(write.bytes.size() - done,
                                         segment_bytes - (to_integer(offset) & (segment_bytes - 1)));
     const ProtectionKeyScope scope(memory_.protection_key);
+    map_pages(memory_.for_line_stores, {offset, size});
     copy_lines(write.bytes.data() + done, memory_.for_line_stores + to_integer(offset), size);
     done += size;
   }

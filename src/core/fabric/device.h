@@ -98,6 +98,9 @@ class Device {
   [[nodiscard]] std::byte* get_address(PoolOffset offset) const {
     return memory_.for_loads + to_integer(offset);
   }
+  [[nodiscard]] const std::byte* get_line_store_address(PoolOffset offset) const {
+    return memory_.for_line_stores + to_integer(offset);
+  }
   [[nodiscard]] std::atomic_ref<std::uint64_t> get_word(PoolOffset offset) const {
     return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(get_address(offset)));
   }

@@ -20,6 +20,16 @@ namespace rackpool {
 // Returns the size in bytes of this processor's widest vector registers: 16, 32 or 64.
 [[nodiscard]] std::size_t get_vector_bytes();
 
+// Requests the line in the exclusive state, so that a later store needs no second request. A
+// processor without the instruction ignores it.
+[[gnu::always_inline]] inline void prefetch_for_store(const void* line) {
+#ifdef __x86_64__
+  asm volatile("prefetchw %a0" : : "p"(line));
+#else
+  __builtin_prefetch(line, 1);
+#endif
+}
+
 // Copies one line to each of `destinations`, reading `source` once.
 template <std::size_t kVectorBytes, typename... Destinations>
 [[gnu::always_inline]] inline void copy_line(const std::byte* source,

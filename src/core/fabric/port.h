@@ -105,7 +105,7 @@ class Port {
     load_word_lines(lines, words);
     return load_word(last_line);
   }
-  // Announces uncached accesses to `lines`. It has no effect on what any operation returns.
+  // Announces loads and an atomic on `lines`. It has no effect on what any operation returns.
   virtual void prefetch_lines(std::span<const PoolOffset> /*lines*/) const {}
 
   // One round trip, ordered after every earlier access of the calling thread. If it returns true,

@@ -84,18 +84,29 @@ struct DirectLoader {
   };
 
   // The lock of each load waits for the stores of the one before, so those must not miss.
-  [[gnu::always_inline]] static void locate_and_prefetch(const CacheStorage& storage,
+  [[gnu::always_inline]] static void locate_and_prefetch(const DirectCache& cache,
                                                          const CachedLoad& load,
                                                          SmallRange& range) {
     const std::size_t size = load.output.size();
-    const CacheChunk chunk = storage.get_chunk(load.offset, size);
+    const CacheChunk chunk = cache.storage_.get_chunk(load.offset, size);
     const bool is_small = size - 1 < kMaxSmallLoadBytes && chunk.get_size() == size &&
                           (chunk.begin | size) % kLineBytes == 0;
     range = {is_small ? chunk.group : nullptr, &chunk.group->tags[chunk.get_first_line()],
              chunk.lines + chunk.begin, chunk.tag};
     __builtin_prefetch(chunk.group);
     __builtin_prefetch(range.tags);
-    prefetch_range(range.lines, std::min<std::size_t>(chunk.get_size(), kMaxSmallLoadBytes));
+    const std::byte* const source = cache.memory_ + to_integer(load.offset);
+    const std::size_t last = std::clamp<std::size_t>(size, 1, kMaxSmallLoadBytes) - 1;
+    __builtin_prefetch(range.lines);
+    __builtin_prefetch(range.lines + last);
+    // Sizes vary unpredictably, so the lines between these two are prefetched six at a time.
+    for (std::size_t position = kLineBytes; position + kLineBytes <= last;) {
+#pragma GCC unroll 6
+      for (int count = 0; count < 6; ++count, position += kLineBytes) {
+        __builtin_prefetch(source + std::min(position, last));
+        __builtin_prefetch(range.lines + std::min(position, last));
+      }
+    }
   }
 
   [[gnu::always_inline]] static void prefetch_range(const std::byte* line, std::size_t size) {
@@ -170,18 +181,19 @@ struct DirectLoader {
   }
 
   // A prefetch instruction does not retire before its address is translated, so the host overlaps
-  // many page walks only in a loop that does nothing else. The prefetches hide the latency of the
-  // host's memory, and fill no line of the simulated cache.
+  // many page walks only in a loop that does nothing else, and that has no branch on a load's size.
+  // The prefetches hide the latency of the host's memory, and fill no line of the simulated cache.
   [[gnu::always_inline]] static bool load_window(const DirectCache& cache,
                                                  std::span<const CachedLoad> loads) {
     for (const CachedLoad& load : loads) {
       if (!is_range_below(load.offset, load.output.size(), cache.end_offset_)) return false;
-      prefetch_range(cache.memory_ + to_integer(load.offset),
-                     std::min(load.output.size(), kMaxSmallLoadBytes));
+      const std::byte* const source = cache.memory_ + to_integer(load.offset);
+      __builtin_prefetch(source);
+      __builtin_prefetch(source + load.output.size() - 1);
     }
     std::array<SmallRange, kWindowSize> ranges;
     for (std::size_t index = 0; index < loads.size(); ++index) {
-      locate_and_prefetch(cache.storage_, loads[index], ranges[index]);
+      locate_and_prefetch(cache, loads[index], ranges[index]);
     }
     const pid_t thread_id = get_current_thread_id();
     for (std::size_t index = 0; index < loads.size(); ++index) {
@@ -259,13 +271,17 @@ bool DirectCache::store(PoolOffset offset, Bytes bytes) const {
     chunk.set_tags(chunk.tag);
     std::memcpy(chunk.lines + chunk.begin, bytes.data() + position, chunk.get_size());
   });
-  // A segment is appended to, so the next store most likely follows this one.
-  const PoolOffset next = offset + bytes.size();
-  const CacheChunk chunk = storage_.get_chunk(next, bytes.size());
-  for (std::size_t position = 0; position < chunk.get_size(); position += kLineBytes) {
-    __builtin_prefetch(memory_ + to_integer(next) + position);
-    __builtin_prefetch(chunk.lines + chunk.begin + position);
-  }
+  // A segment is appended to, so the next stores most likely follow this one. Consecutive stores
+  // prefetch consecutive ranges, whatever their sizes.
+  constexpr std::size_t kMinPrefetchDistanceBytes = 1024;
+  const PoolOffset next = offset + std::max(bytes.size(), kMinPrefetchDistanceBytes);
+  const std::size_t size = std::min(bytes.size(), storage_.get_frame_bytes());
+  storage_.for_each_chunk(next, size, [&](const CacheChunk& chunk, std::size_t begin) {
+    for (std::size_t position = 0; position < chunk.get_size(); position += kLineBytes) {
+      prefetch_for_store(device_.get_line_store_address(next + begin + position));
+      prefetch_for_store(chunk.lines + chunk.begin + position);
+    }
+  });
   return is_complete;
 }
 

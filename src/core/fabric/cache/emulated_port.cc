@@ -188,7 +188,7 @@ void EmulatedPort::load_word_lines(std::span<const PoolOffset> lines,
     [[maybe_unused]] const IgnoredRaceScope ignored_races;
     const std::byte* const memory = memory_;
     const PoolOffset end_offset = end_offset_;
-    prefetch_lines(lines);
+    for (const PoolOffset line : lines) __builtin_prefetch(memory + to_integer(line));
     auto* output = reinterpret_cast<std::byte*>(words.data());
     for (const PoolOffset line : lines) {
       if (line >= end_offset || to_integer(line) % kLineBytes != 0) [[unlikely]] {
@@ -228,7 +228,7 @@ void EmulatedPort::load_word_lines_through_link(std::span<const PoolOffset> line
 
 void EmulatedPort::prefetch_lines(std::span<const PoolOffset> lines) const {
   if (memory_ == nullptr) return;
-  for (const PoolOffset line : lines) __builtin_prefetch(memory_ + to_integer(line));
+  for (const PoolOffset line : lines) prefetch_for_store(memory_ + to_integer(line));
 }
 
 void EmulatedPort::read_lines(const LineRead& read) {
