@@ -9,6 +9,7 @@ set(hash_options -fno-sanitize=pointer-overflow -Wno-uninitialized)
 set_property(SOURCE base/prefetching_hash_avx2.cc PROPERTY COMPILE_OPTIONS -mavx2 ${hash_options})
 set_property(SOURCE base/prefetching_hash_avx512.cc
              PROPERTY COMPILE_OPTIONS -mavx512f ${hash_options})
+set_property(SOURCE base/medium_hash.cc PROPERTY COMPILE_OPTIONS ${hash_options})
 
 # Its revocation handler can interrupt the thread sanitizer's runtime, and so must not call it.
 set_property(SOURCE fabric/pool_file/pool_mapping.cc PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)

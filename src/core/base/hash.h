@@ -55,6 +55,10 @@ struct WideProduct {
 // XXH3 with the widest SIMD instructions that the processor has.
 [[nodiscard]] std::uint64_t hash_long_bytes(Bytes bytes);
 
+inline constexpr std::size_t kMaxMediumHashBytes = 1024;
+// XXH3 of 129 to kMaxMediumHashBytes bytes. The processor must have AVX-512.
+[[nodiscard]] std::uint64_t hash_medium_bytes(Bytes bytes);
+
 std::uint64_t hash_with_prefetch_avx2(const void* data, std::size_t size,
                                       std::uintptr_t prefetch_address);
 std::uint64_t hash_with_prefetch_avx512(const void* data, std::size_t size,
@@ -75,6 +79,10 @@ std::uint64_t hash_with_prefetch_avx512(const void* data, std::size_t size,
   if (bytes.size() > 16 && bytes.size() <= 128) {
     return XXH3_len_17to128_64b(reinterpret_cast<const xxh_u8*>(bytes.data()), bytes.size(),
                                 XXH3_kSecret, sizeof XXH3_kSecret, 0);
+  }
+  if (bytes.size() > 128 && bytes.size() <= kMaxMediumHashBytes &&
+      __builtin_cpu_supports("avx512f")) {
+    return hash_medium_bytes(bytes);
   }
   // XXH3 uses no SIMD up to this size, so the inline version is the faster one.
   constexpr std::size_t kScalarLimit = 240;

@@ -18,7 +18,7 @@ namespace rackpool {
 
 inline constexpr std::size_t kChunkBytes = 4096;
 
-struct [[gnu::may_alias]] ObjectHeader {
+struct [[gnu::may_alias, gnu::packed]] ObjectHeader {
   // Of a small value. Zero for a large one.
   std::uint64_t value_checksum;
   std::uint64_t check : 32;
@@ -33,7 +33,7 @@ struct [[gnu::may_alias]] ObjectHeader {
   std::uint64_t unused : 18;
   std::uint64_t sequence;
 
-  // `object` is aligned to a word, and in private memory.
+  // `object` is in private memory.
   [[nodiscard]] static const ObjectHeader& get_view(const std::byte* object) {
     return *reinterpret_cast<const ObjectHeader*>(object);
   }
@@ -43,11 +43,16 @@ struct [[gnu::may_alias]] ObjectHeader {
     return header;
   }
 
-  // They must be within the limits of rackpool/types.h.
-  void set_sizes(const Key& key, std::size_t value_bytes) {
-    value_size = value_bytes;
-    name_size = key.name.size();
-    tenant_size = key.tenant.size();
+  // Sets the second and third words, whose other fields become zero. The sizes must be within the
+  // limits of rackpool/types.h. It stores whole words, because assigning one bit field after
+  // another stalls on store forwarding.
+  void set_fields(const Key& key, std::uint64_t value_bytes, Incarnation writer,
+                  bool has_no_condition) {
+    const std::uint64_t sizes = value_bytes << 32 | key.name.size() << 53;
+    const std::uint64_t origin = to_integer(writer) | key.tenant.size() << kIncarnationBits |
+                                 std::uint64_t{has_no_condition} << (kIncarnationBits + 8);
+    std::memcpy(reinterpret_cast<std::byte*>(this) + kWordBytes, &sizes, kWordBytes);
+    std::memcpy(reinterpret_cast<std::byte*>(this) + 2 * kWordBytes, &origin, kWordBytes);
   }
   [[nodiscard]] bool is_large() const { return value_size > kChunkBytes; }
   [[nodiscard]] std::size_t get_key_end() const { return sizeof *this + tenant_size + name_size; }
@@ -109,7 +114,9 @@ inline constexpr std::size_t kMaxSmallBlockBytes =
 // Returns a header with the sizes set.
 [[nodiscard]] inline ObjectHeader make_header(const Key& key, std::size_t value_size) {
   ObjectHeader header{};
-  header.set_sizes(key, value_size);
+  header.value_size = value_size;
+  header.name_size = key.name.size();
+  header.tenant_size = key.tenant.size();
   return header;
 }
 

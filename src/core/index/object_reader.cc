@@ -31,19 +31,6 @@ std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot,
   return IdentifiedObject{header, probe};
 }
 
-std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind, PoolOffset offset,
-                               Bytes object) {
-  const ObjectHeader header = ObjectHeader::decode(object.data());
-  if (header.incarnation == 0 || header.name_size > kMaxKeyBytes ||
-      header.value_size > kMaxValueBytes || header.get_key_end() > object.size()) {
-    return std::nullopt;
-  }
-  const Probe probe(layout, kind, header.get_key(object.data()));
-  if (header.check != ObjectHeader::compute_check(header.compute_identity(probe.hash), offset))
-    return std::nullopt;
-  return probe;
-}
-
 Bytes load_prefix(Port& port, Slot slot, MutableBytes buffer) {
   CachedLoad load{slot.get_offset(),
                   buffer.first(std::min<std::size_t>(buffer.size(), slot.get_block_bytes())), true};

@@ -65,8 +65,21 @@ struct IdentifiedObject {
 
 // Returns the probe for the key of the object at `offset`, or nullopt if its header or key is
 // damaged. `object` has at least one line, and the key in the probe points into it.
-[[nodiscard]] std::optional<Probe> parse_key(const Layout& layout, ObjectKind kind,
-                                             PoolOffset offset, Bytes object);
+[[nodiscard, gnu::always_inline]] inline std::optional<Probe> parse_key(const Layout& layout,
+                                                                        ObjectKind kind,
+                                                                        PoolOffset offset,
+                                                                        Bytes object) {
+  const ObjectHeader& header = ObjectHeader::get_view(object.data());
+  if (header.incarnation == 0 || header.name_size > kMaxKeyBytes ||
+      header.value_size > kMaxValueBytes || header.get_key_end() > object.size()) {
+    return std::nullopt;
+  }
+  const Key key = header.get_key(object.data());
+  const std::uint64_t hash = KeyHasher(layout, kind).hash_key(key);
+  if (header.check != ObjectHeader::compute_check(header.compute_identity(hash), offset))
+    return std::nullopt;
+  return std::make_optional<Probe>(layout, kind, key, hash);
+}
 
 // Invalidates and loads as many of the block's first bytes as `buffer` holds, and returns them.
 [[nodiscard]] Bytes load_prefix(Port& port, Slot slot, MutableBytes buffer);

@@ -75,10 +75,7 @@ Result<AllocationRequest> SessionWriter::make_request(ObjectKind kind, const Key
   Commit& commit = publish.commit;
   new (&commit.probe) Probe(member_.layout, kind, key, hasher.hash_key(key));
   ObjectHeader& header = publish.header;
-  header.set_sizes(key, value.size());
-  header.incarnation = to_integer(member_.port.get_incarnation());
-  header.is_unconditional = expected ? 0 : 1;
-  header.is_atomic = 0;
+  header.set_fields(key, value.size(), member_.port.get_incarnation(), !expected);
   header.sequence = take_sequence_number();
   RACKPOOL_EVENT(publish_prepared, header.sequence);
   publish.value = value;
@@ -200,6 +197,8 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
   // An uncommitted object keeps its segment from being cleaned, so only an allocation that follows
   // none may wait for space.
   std::span<Publish> remaining(publishes_.data(), publish_count);
+  for (const Publish& publish : remaining)
+    member_.port.prefetch_lines(publish.commit.probe.buckets.lines);
   while (!remaining.empty()) {
     Status status;
     std::size_t count = append_objects(remaining, may_wait, status);
@@ -388,7 +387,7 @@ void SessionWriter::commit_one(Commit& commit) {
 [[gnu::always_inline]] inline void SessionWriter::discard_block(Slot slot) {
   if (!slot.is_in_bounds(member_.layout)) return;
   RACKPOOL_EVENT(block_discarded, to_integer(slot.get_offset()), slot.get_block_bytes());
-  discarded_.push_back({slot.get_offset(), slot.get_block_bytes(), slot.get_kind()});
+  discarded_.emplace_back(slot.get_offset(), slot.get_block_bytes(), slot.get_kind());
 }
 
 void SessionWriter::finish_commits() {

@@ -86,7 +86,7 @@ void SegmentWalker::parse_window(Walk& walk, const CachedLoad& window) {
     std::uint64_t size = 0;
     if (const std::optional<Probe> probe = parse_key(layout_, walk.kind, walk.position, object)) {
       const SizeClass size_class =
-          get_size_class(ObjectHeader::decode(object.data()).get_object_bytes());
+          get_size_class(ObjectHeader::get_view(object.data()).get_object_bytes());
       objects_.emplace_back(walk.position, size_class);
       for (const PoolOffset line : probe->buckets.lines) buckets_.push_back(line);
       size = get_block_bytes(size_class);
