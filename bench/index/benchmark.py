@@ -9,6 +9,8 @@ import signal
 import statistics
 import subprocess
 import sys
+import tempfile
+import time
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
@@ -44,6 +46,10 @@ class Benchmark:
     def key_count(self) -> int:
         return 200_000 if self.is_quick else 500_000 * CORE_COUNT
 
+    @property
+    def run_count(self) -> int:
+        return 1 if self.is_quick else 3
+
     def run_scenario(self, phases: list[Json], system: str = "rackpool", **settings: Any) -> Json:
         seconds = 0.1 if self.is_quick else 0.7
         scenario: Json = {"node_count": CORE_COUNT, "key_count": self.key_count, **settings}
@@ -69,10 +75,11 @@ class Benchmark:
         results = self.run_scenario(phases, **settings)["phases"]
         return [round(result["operations_per_s"] / 1e6, 3) for result in results]
 
-    def add_target(self, name: str, target: str, measured: str, is_met: bool, rate: float) -> None:
+    def add_target(self, name: str, target: str, measured: str, is_met: bool, value: float,
+                   unit: str = "M/s") -> None:
         self.report["targets"].append({
             "name": name, "target": target, "measured": measured, "is_met": is_met,
-            "value": rate, "unit": "M/s",
+            "value": value, "unit": unit,
         })
 
     def add_plot(self, name: str, title: str, x_label: str, series: Json) -> None:
@@ -109,7 +116,7 @@ def measure_alternately(benchmark: Benchmark, systems: list[str], phases: dict[s
                         **settings: Any) -> dict[str, dict[str, list[float]]]:
     """Returns the rate of every run, by phase name and then by system."""
     rates: dict[str, dict[str, list[float]]] = {name: {} for name in phases}
-    for _ in range(1 if benchmark.is_quick else 3):
+    for _ in range(benchmark.run_count):
         for system in systems:
             run = benchmark.measure_rates(list(phases.values()), system=system, **settings)
             for name, rate in zip(phases, run):
@@ -183,6 +190,70 @@ def compare_sizes(benchmark: Benchmark) -> None:
         "columns": ["Keys", "Key bytes", "Value bytes", "Load",
                     *(SYSTEM_TITLES[system] for system in systems), "Ratio of the medians"],
         "rows": rows,
+    })
+
+
+def read_processor_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def run_tundra_load(benchmark: Benchmark, factor: int) -> list[float]:
+    """Returns the busy cores, and the lookups and updates in millions a second."""
+    with tempfile.TemporaryDirectory() as directory:
+        environment = {**os.environ, "RACKPOOL_RACK": f"{directory}/rack"}
+
+        def run_command(*arguments: str) -> None:
+            subprocess.run([PROGRAM_DIRECTORY / "rackpool", *arguments], env=environment,
+                           stdout=subprocess.DEVNULL, check=True)
+
+        thread_count = CORE_COUNT if factor > 1 else max(1, CORE_COUNT // 2)
+        run_command("up", "--nodes=1", "--pool-size=8GiB", "--segment-size=4MiB",
+                    "--index-capacity=6000000")
+        try:
+            with subprocess.Popen(
+                [PROGRAM_DIRECTORY / "containers_index_load", str(thread_count),
+                 str(10 * UPDATES_PER_S * factor)],
+                env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            ) as process:
+                assert process.stdout
+                process.stdout.readline()
+                seconds = 0.2 if benchmark.is_quick else 4
+                # Cleaning begins only after the first segments have filled with garbage.
+                time.sleep(seconds)
+                start_time, initial_s = time.monotonic(), read_processor_seconds(process.pid)
+                time.sleep(seconds)
+                processor_s = read_processor_seconds(process.pid) - initial_s
+                core_count = processor_s / (time.monotonic() - start_time)
+                rates = process.communicate()[0].split()
+        finally:
+            run_command("down")
+    if process.returncode != 0:
+        sys.exit(f"containers_index_load exited with code {process.returncode}")
+    return [round(core_count, 2), *(round(float(rate) / 1e6, 2) for rate in rates)]
+
+
+def measure_tundra_load(benchmark: Benchmark) -> None:
+    runs = {factor: [run_tundra_load(benchmark, factor) for _ in range(benchmark.run_count)]
+            for factor in (1, 10)}
+    offered_rate = 10 * UPDATES_PER_S / 1e6
+    core_count, rate, _ = map(statistics.median, zip(*runs[1]))
+    max_core_count = 7 * CORE_COUNT / 32
+    benchmark.add_target(
+        "Busy cores of Tundra's index load", f"At most {max_core_count:g}",
+        f"{core_count:.1f} cores, at {rate:.1f}M lookups/s",
+        core_count <= max_core_count and rate >= 0.99 * offered_rate, core_count, "cores")
+    rate = statistics.median(run[1] for run in runs[10])
+    benchmark.add_target(
+        "Ten times Tundra's lookups and updates", "All served",
+        f"{rate:.0f}M of {10 * offered_rate:.0f}M lookups/s", rate >= 9.9 * offered_rate, rate)
+    benchmark.report["tables"].append({
+        "title": "Tundra's index load without starts: every run",
+        "note": "The load that runs beside the container starts: 4,000,000 keys at Zipf 0.99, "
+        "values of 32 to 400 bytes, and three single puts for each batch of 30 lookups. The cores "
+        "include the check of every value, and the nodes' cleaning, sealing and leases.",
+        "columns": ["Times Tundra's load", "Busy cores", "Lookups, M/s", "Updates, M/s"],
+        "rows": [[factor, *run] for factor in runs for run in runs[factor]],
     })
 
 
@@ -307,6 +378,7 @@ def compare_designs(benchmark: Benchmark) -> None:
 
 STEPS = {
     "peer": compare_with_peers,
+    "tundra": measure_tundra_load,
     "sizes": compare_sizes,
     "atomic": measure_atomic_publishes,
     "latency": measure_switch_latency,

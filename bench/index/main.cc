@@ -40,7 +40,9 @@ int run_scenario(Scenario scenario) {
         std::chrono::duration<double>(state.end_time.load() - state.start_time.load()).count();
     report["phases"].push_back(
         {{"operations_per_s", static_cast<double>(state.operation_count) / seconds},
-         {"updates_per_s", static_cast<double>(state.update_count) / seconds}});
+         {"updates_per_s", static_cast<double>(state.update_count) / seconds},
+         {"processor_ns_per_operation",
+          static_cast<double>(state.processor_ns) / static_cast<double>(state.operation_count)}});
     wrong_count += state.wrong_count;
   }
   report["wrong_count"] = wrong_count;

@@ -127,7 +127,15 @@ struct PhaseState {
   std::atomic<std::uint64_t> operation_count;
   std::atomic<std::uint64_t> update_count;
   std::atomic<std::uint64_t> wrong_count;
+  // Of the load's threads. Unlike a rate, it is comparable between runs on a busy machine.
+  std::atomic<std::uint64_t> processor_ns;
 };
+
+[[nodiscard]] inline std::uint64_t get_thread_processor_ns() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
 
 // Waits until `thread_count` threads have arrived, and returns the common start time.
 Clock::time_point wait_for_start(PhaseState& state, std::uint64_t thread_count);
@@ -174,6 +182,7 @@ void run_phase(Client& client, const Scenario& scenario, const Phase& phase, Pha
   const bool is_publish = phase.operation == "publish";
   std::uint64_t operation_count = 0;
   std::uint64_t update_count = 0;
+  const std::uint64_t initial_processor_ns = get_thread_processor_ns();
   while (true) {
     const double seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
     if (seconds >= phase.seconds) break;
@@ -195,6 +204,7 @@ void run_phase(Client& client, const Scenario& scenario, const Phase& phase, Pha
     client.set_active(true);
   }
   replay::store_maximum(state.end_time, Clock::now());
+  state.processor_ns += get_thread_processor_ns() - initial_processor_ns;
   state.operation_count += operation_count;
   state.update_count += update_count;
   state.wrong_count += wrong_count;
