@@ -33,31 +33,26 @@ bool was_closed_after(Port& port, const Layout& layout, PoolOffset block) {
          closed_bytes <= permission.sealed_bytes;
 }
 
-// Whether a slot other than that at `offset` references an object of the key of `probe`.
-bool has_other_slot(Port& port, const Layout& layout, const Probe& probe, PoolOffset offset) {
+// Whether `slot` at `offset` is or was one of two slots of the key of `probe`. A cleaner replaces
+// both slots of such a page with kLostSlot, one after the other, and possibly during this call.
+bool is_duplicate_slot(Port& port, const Layout& layout, const Probe& probe, PoolOffset offset,
+                       Slot slot) {
   std::array<std::uint64_t, kPairSlotCount> words;
   port.load_word_lines(probe.buckets.lines, words);
+  if (slot.get_kind() == ObjectKind::page && std::ranges::count(words, kLostSlot.get_word()) != 0)
+    return true;
   PrefixBuffer buffer;
   for (std::uint32_t matches = match_tag(words, probe.tag); matches != 0; matches &= matches - 1) {
     const int position = std::countr_zero(matches);
     const Slot other(words[position]);
     if (probe.buckets.get_slot_offset(position) != offset && other.is_in_bounds(layout) &&
-        match_object(probe, other, load_prefix(port, other, buffer)))
-      return true;
+        match_object(probe, other, load_prefix(port, other, buffer))) {
+      // The slot may have been cleared since it was loaded.
+      const Slot current(port.load_word(offset));
+      return current == slot || current == kLostSlot;
+    }
   }
   return false;
-}
-
-// A cleaner replaces both slots of a duplicated page with kLostSlot, one after the other. A reader
-// that loaded `slot` earlier then finds no duplicate, but one of the replacements.
-bool was_duplicate_page(Port& port, const Layout& layout, Slot slot) {
-  if (slot.is_tentative() || slot.get_kind() != ObjectKind::page) return false;
-  PrefixBuffer buffer;
-  const std::optional<IdentifiedObject> object = load_identity(port, layout, slot, buffer);
-  if (!object) return false;
-  std::array<std::uint64_t, kPairSlotCount> words;
-  port.load_word_lines(object->probe.buckets.lines, words);
-  return std::ranges::find(words, kLostSlot.get_word()) != words.end();
 }
 
 }  // namespace
@@ -76,8 +71,7 @@ bool is_bucket_damaged(Port& port, const Layout& layout, PoolOffset bucket, Buck
     }
     if (!is_well_formed_slot(layout, offset, slot.get_word())) return true;
     if (slot.is_empty() || slot.is_destroyed() || !port.exposes_control_words()) continue;
-    if (has_invalid_reference(port, layout, offset, slot) || was_duplicate_page(port, layout, slot))
-      return true;
+    if (has_invalid_reference(port, layout, offset, slot)) return true;
   }
   return false;
 }
@@ -103,10 +97,8 @@ bool has_invalid_reference(Port& port, const Layout& layout, PoolOffset offset, 
   const std::optional<IdentifiedObject> object =
       identify_object(layout, to_reference(slot), load_any_prefix(port, layout, slot, buffer));
   if (object && object->probe.buckets.contains(offset)) {
-    const bool is_stray = slot.is_tentative() ? was_closed_after(port, layout, slot.get_offset())
-                                              : has_other_slot(port, layout, object->probe, offset);
-    // The slot may have been cleared since it was loaded.
-    return is_stray && port.load_word(offset) == slot.get_word();
+    if (!slot.is_tentative()) return is_duplicate_slot(port, layout, object->probe, offset, slot);
+    if (!was_closed_after(port, layout, slot.get_offset())) return false;
   }
   // No read section protects the block of a tentative slot that has been cleared.
   return !slot.is_tentative() || port.load_word(offset) == slot.get_word();
