@@ -6,7 +6,6 @@
 #include "core/base/rack_directory.h"
 #include "core/node/node_core.h"
 #include "core/node/session_state.h"
-#include "core/pool/pool_migration.h"
 
 namespace rackpool {
 
@@ -49,9 +48,9 @@ Result<Node> detail::Access::create_node(const JoinOptions& options) {
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
   PoolLocation location = options.location;
   location.rack_directory = resolve_rack_directory(location.rack_directory);
-  return Node(std::make_unique<NodeCore>(
-      [location] { return open_migrated_fabric(location); }, get_system_runtime(),
-      MemberSettings{options, {}, std::make_shared<SharedCounters>()}));
+  return Node(
+      std::make_unique<NodeCore>([location] { return open_fabric(location); }, get_system_runtime(),
+                                 MemberSettings{options, {}, std::make_shared<SharedCounters>()}));
 }
 
 Status detail::Access::start_node(Node& node) { return node.state_->start(); }

@@ -120,15 +120,10 @@ Status NodeCore::join() {
   auto member = std::make_shared<Member>(std::move(attachment), layout, runtime_, settings_);
   predecessor_ = member->port.get_incarnation();
   node_id_ = member->get_id();
-  // Each attempt closes descriptors of a mapped pool file, and each close scans all nodes' file
-  // locks under one spin lock. The nodes of a large rack therefore try less often.
   rejoin_backoff_.emplace(
       runtime_, layout.parameters.tick_interval,
-      std::max<Duration>(
-          {std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay),
-           2 * layout.parameters.tick_interval,
-           std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay) *
-               layout.parameters.node_count / 160}));
+      std::max(std::min<Duration>(layout.parameters.renew_deadline / 10, kMaxRejoinDelay),
+               2 * layout.parameters.tick_interval));
   const auto wake_supervisor = [this] { supervisor_.wake(); };
   const auto on_detached = [this](const char* reason) {
     detachment_reason_.store(reason);

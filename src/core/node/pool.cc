@@ -12,8 +12,6 @@
 #include "core/locks/lock_grants.h"
 #include "core/node/access.h"
 #include "core/pool/consistency_check.h"
-#include "core/pool/open_fabric.h"
-#include "core/pool/pool_migration.h"
 #include "core/recovery/rollback.h"
 
 namespace rackpool {
@@ -177,8 +175,8 @@ Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options) {
 }
 
 Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
-  RACKPOOL_ASSIGN(fabric, open_local_fabric(pool_file));
-  return Layout::parse(fabric->get_geometry()).map(&Layout::get_options);
+  RACKPOOL_ASSIGN(file, PoolFile::open(pool_file));
+  return Layout::parse(file.get_geometry()).map(&Layout::get_options);
 }
 
 Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric, Runtime& runtime) {
@@ -188,7 +186,7 @@ Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric,
 }
 
 Result<Inspector> Inspector::open(const PoolLocation& location) {
-  RACKPOOL_ASSIGN(fabric, open_migrated_fabric(location));
+  RACKPOOL_ASSIGN(fabric, open_fabric(location));
   return detail::Access::open_inspector(std::move(fabric));
 }
 

@@ -7,11 +7,12 @@
 #include "core/fabric/mapped/mapped_fabric.h"
 #include "core/fabric/native/native_fabric.h"
 #include "core/fabric/tcp/tcp_fabric.h"
+#include "core/pool/pool_migration.h"
 
 namespace rackpool {
 
 Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& path) {
-  RACKPOOL_ASSIGN(file, PoolFile::open(path));
+  RACKPOOL_ASSIGN(file, open_migrated_file(path));
   if (file.get_geometry().is_native == 0) return open_mapped_fabric(std::move(file));
   return native::open_system_host(path).and_then(native::NativeFabric::open);
 }

@@ -16,7 +16,6 @@
 #include <sys/stat.h>
 
 #include "core/base/errors.h"
-#include "core/base/rack_directory.h"
 #include "core/fabric/link.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/segment_state.h"
@@ -246,26 +245,36 @@ Status replace_by_copy(const PoolFile& file, const fs::path& path, const Layout&
   return make_system_error(concatenate("cannot rename ", copy_path));
 }
 
-bool needs_migration(const fs::path& path) {
-  const std::uint64_t version = PoolFile::read_format_version(path);
-  if (version != kPoolFormatVersion) return is_older_format(version);
-  return PoolFile::open_unverified(path).map(&PoolFile::is_stopped_without_mark).value_or(false);
+// A process that migrates `path` holds this lock exclusively. Others of this version wait for it.
+Status set_migration_lock(const fs::path& path, int descriptor, int operation) {
+  if (descriptor >= 0 && TEMP_FAILURE_RETRY(::flock(descriptor, operation)) == 0) return {};
+  return make_system_error(concatenate("cannot lock pool file ", path));
 }
 
-Status migrate_locked_pool(const fs::path& path) {
-  if (const std::uint64_t version = PoolFile::read_format_version(path); is_older_format(version)) {
-    RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path, version));
-    if (!file.is_stopped_without_mark()) RACKPOOL_TRY(file.verify_state());
-    if (!file.lock_exclusively()) {
-      return make_error(
-          ErrorCode::conflict,
-          concatenate("pool file ", path, " has format version 2, and is converted once ",
-                      "every node and pool process of RackPool 0.1.0 has stopped"));
-    }
-    RACKPOOL_TRY(convert_pool_file(file));
-  }
+Status convert_if_older(const fs::path& path) {
+  const std::uint64_t version = PoolFile::read_format_version(path);
+  if (!is_older_format(version)) return {};
+  RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path, version));
+  if (!file.is_stopped_without_mark()) RACKPOOL_TRY(file.verify_state());
+  if (file.lock_exclusively()) return convert_pool_file(file);
+  return make_error(ErrorCode::conflict,
+                    concatenate("pool file ", path, " has format version 2, and is converted once ",
+                                "every node and pool process of RackPool 0.1.0 has stopped"));
+}
+
+Status accept_if_unmarked(const fs::path& path) {
   RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
   return file.is_stopped_without_mark() ? accept_unmarked_pool(file) : Status{};
+}
+
+Result<PoolFile> migrate_and_open_file(const fs::path& path) {
+  // A conversion can replace the file, so each step locks the one that `path` names by then.
+  for (const auto run_step : {convert_if_older, accept_if_unmarked}) {
+    const FileDescriptor lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    RACKPOOL_TRY(set_migration_lock(path, lock.get(), LOCK_EX));
+    RACKPOOL_TRY(run_step(path));
+  }
+  return PoolFile::open(path);
 }
 
 }  // namespace
@@ -288,27 +297,21 @@ Status convert_pool_file(const PoolFile& file) {
                                 "will try again at the next start: ", status.error().describe()));
 }
 
-Status migrate_pool(const fs::path& path) {
-  // A rejoin opens the file as seldom as possible, because each close scans all nodes' locks.
-  if (const Result<PoolFile> file = PoolFile::open(path); file && file->has_writer()) return {};
-  if (PoolFile::read_format_version(path) == 0) return {};
-  // Other processes of this version wait here until the file is converted.
-  const bool is_needed = needs_migration(path);
-  const FileDescriptor lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!lock || TEMP_FAILURE_RETRY(::flock(lock.get(), is_needed ? LOCK_EX : LOCK_SH)) != 0) {
-    return make_system_error(concatenate("cannot lock pool file ", path));
-  }
-  if (is_needed) return migrate_locked_pool(path);
-  // The back end that opens the file reports all other problems.
-  const Result<PoolFile> file = PoolFile::open(path);
-  return file ? file->verify_checksum() : Status{};
+// A current file is opened once, because each close scans the file locks of all nodes.
+Result<PoolFile> open_migrated_file(const fs::path& path) {
+  Result<PoolFile> file = PoolFile::open(path);
+  if (!file && PoolFile::read_format_version(path) != 0) file = migrate_and_open_file(path);
+  RACKPOOL_TRY(file);
+  // Another process's migration makes the file valid shortly before it admits nodes again.
+  for (const int operation : {LOCK_SH, LOCK_UN})
+    RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), operation));
+  RACKPOOL_TRY(file->verify_checksum());
+  return file;
 }
 
-Result<std::shared_ptr<Fabric>> open_migrated_fabric(const PoolLocation& location) {
-  if (location.address.empty()) {
-    RACKPOOL_TRY(migrate_pool(resolve_rack_directory(location.rack_directory) / "pool"));
-  }
-  return open_fabric(location);
+Status migrate_pool(const fs::path& path) {
+  if (PoolFile::read_format_version(path) != 0) RACKPOOL_TRY(open_migrated_file(path));
+  return {};
 }
 
 }  // namespace rackpool

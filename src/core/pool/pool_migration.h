@@ -1,22 +1,17 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 
-#include "rackpool/result.h"
-#include "rackpool/types.h"
+#include "core/fabric/pool_file/pool_file.h"
 
 namespace rackpool {
-
-class Fabric;
-class PoolFile;
 
 // Whether `convert_pool_file` accepts a file whose header has `version`.
 [[nodiscard]] bool is_older_format(std::uint64_t version);
 // Converts `file`, which the caller has locked exclusively and must open again afterwards.
 [[nodiscard]] Status convert_pool_file(const PoolFile& file);
 
-// As open_fabric, but it first converts the pool file of a rack directory if necessary.
-[[nodiscard]] Result<std::shared_ptr<Fabric>> open_migrated_fabric(const PoolLocation& location);
+// As PoolFile::open, after the conversion and the verification of `migrate_pool`.
+[[nodiscard]] Result<PoolFile> open_migrated_file(const std::filesystem::path& path);
 
 }  // namespace rackpool

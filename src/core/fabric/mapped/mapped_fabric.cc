@@ -173,12 +173,15 @@ class MappedFabric final : public EmulatedFabric {
   [[nodiscard]] const Geometry& get_geometry() const override { return device_.get_geometry(); }
 
   [[nodiscard]] Result<std::unique_ptr<Link>> attach(const AttachOptions& options) override {
+    RACKPOOL_TRY(device_.check_node_id(options.node_id));
+    FaultState& faults = pool_->mapping->get_fault_state(options.node_id);
+    // Cut-off nodes retry often, and each close of the file scans the locks of all nodes.
+    if (const Status status = faults.check_attachable(options.node_id); pool_->mapping->is_intact())
+      RACKPOOL_TRY(status);
     // The mapping keeps the description, and with it the locks, after the descriptor is closed.
     // So an incarnation's lock is held for exactly as long as it could reach the pool.
     RACKPOOL_ASSIGN(file, pool_->reopen_file());
     RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(options.node_id));
-    FaultState& faults = pool_->mapping->get_fault_state(options.node_id);
-    RACKPOOL_TRY(faults.check_attachable(options.node_id));
     RACKPOOL_TRY(file.lock_for_mapped_node());
     if (!file.try_lock_incarnation(incarnation) ||
         device_.get_next_incarnation(options.node_id).value_or(Incarnation::none) != incarnation ||

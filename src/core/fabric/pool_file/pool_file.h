@@ -132,10 +132,6 @@ class PoolFile {
   // Locks the file exclusively. `open` refuses it from now until `mark_synchronised`.
   [[nodiscard]] Status mark_restoring() const;
   [[nodiscard]] Status copy_mark_from(const PoolFile& source) const;
-  // Whether another description belongs to a pool process or to a node that maps the file.
-  [[nodiscard]] bool has_writer() const {
-    return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
-  }
 
  private:
   // Lock ranges are names, not file contents. Byte `i` below kIncarnationMask stands for
@@ -147,6 +143,10 @@ class PoolFile {
 
   [[nodiscard]] bool try_lock_range(short type, off_t start, off_t length) const;
   [[nodiscard]] bool is_range_locked(off_t start, off_t length) const;
+  // Whether another description belongs to a pool process or to a node that maps the file.
+  [[nodiscard]] bool has_writer() const {
+    return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
+  }
   [[nodiscard]] Status verify_trailer() const;
   [[nodiscard]] Status verify_mark() const;
   // Records, before the first write, that the file's contents depend on the kernel's page cache.

@@ -136,6 +136,7 @@ Status PoolFile::verify_mark() const {
 }
 
 Status PoolFile::verify_checksum() const {
+  if (device_) return {};
   RACKPOOL_ASSIGN(mark, read_mark(*this));
   RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
   if (!has_checksum(mark, in_use_mark)) return {};
