@@ -92,5 +92,7 @@ and `map_error`, and expected values with other error types, stay unchecked.
 ## Worker stacks and the reserve
 
 `test_real_memory_limit` ended the node in 4 of 48 runs on a busy machine. A worker pool tries to add a thread for each
-task, so its stacks could take the reserve as soon as that was released. A pool that has a thread now adds none
-without the reserve, and 72 of 72 runs passed. Other threads can still take a part of it.
+task, so its stacks could take the reserve as soon as that was released. Checks in the worker pool and in the
+control server passed 72 of 72 runs, but left all other threads free to take it. The node's `pthread_create` now maps as
+much of the reserve as fits before it creates any thread. The reserve has eight parts of 4 MiB, and a failed allocation
+releases one at a time, so a stack of 8 MiB cannot take one in between either.

@@ -10,7 +10,6 @@
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "services/daemon/client.h"
-#include "services/support/memory_reserve.h"
 #include "services/support/request_admission.h"
 
 namespace rackpool::daemon {
@@ -73,10 +72,7 @@ void accept_connection(int listener, std::vector<std::weak_ptr<Connection>>& con
     return;
   }
   const auto connection = std::make_shared<Connection>(std::move(socket));
-  // At the memory limit, the stacks of further threads would use up the released reserve.
-  if (connections.size() >= (ensure_memory_reserve() ? get_max_connection_count() : 1)) {
-    return connection->send_busy();
-  }
+  if (connections.size() >= get_max_connection_count()) return connection->send_busy();
   std::jthread thread;
   if (!start_thread(thread, [connection, &handlers, admission] {
         serve_connection(*connection, handlers, *admission);

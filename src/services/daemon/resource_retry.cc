@@ -1,7 +1,7 @@
 // The node's own definitions of libc functions, which wait for a resource instead of failing.
 //
 // Destructors, libc, gRPC and OpenSSL allocate where a failure can only end the process, so a small
-// allocation waits. Its first failure releases the memory reserve, which lets it succeed and makes
+// allocation waits. Each failure shrinks the memory reserve, which lets it succeed and makes
 // layer loads end with an error. A large allocation has a size that an image or a request chose,
 // and does fail. To the rack, a waiting thread is a paused one, which the protocol tolerates at any
 // instruction. journal/exhausted-resources.md has the alternatives.
@@ -60,7 +60,7 @@ void* allocate_memory(const char* name, bool may_wait, Arguments... arguments) {
     const auto now = std::chrono::steady_clock::now();
     deadline = std::min(deadline, now + kAllocationTimeout);
     if (now > deadline) exit_without_memory();
-    rackpool::release_memory_reserve();
+    rackpool::shrink_memory_reserve();
     return true;
   };
   return call_with_retries<function>(name, should_retry, arguments...);
@@ -107,6 +107,8 @@ void* mmap(void* address, std::size_t size, int protection, int flags, int descr
 
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*body)(void*),
                    void* argument) noexcept {
+  // No new stack may take the reserve's space. That of a finished thread can still be reused.
+  rackpool::refill_memory_reserve();
   return call_with_retries<pthread_create>("pthread_create", should_wait_for_thread, thread,
                                            attributes, body, argument);
 }

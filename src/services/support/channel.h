@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "core/base/parallel.h"
-#include "services/support/memory_reserve.h"
 
 namespace rackpool::image {
 
@@ -107,8 +106,6 @@ class WorkerPool {
   Status add_thread() {
     const std::lock_guard lock(mutex_);
     if (threads_.size() == thread_count_) return {};
-    // At the memory limit, the stacks of further threads would use up the released reserve.
-    if (!threads_.empty() && !ensure_memory_reserve()) return {};
     Status status = start_thread(threads_.emplace_back(), [this] {
       while (auto task = tasks_.pop()) (*task)();
     });

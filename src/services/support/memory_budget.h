@@ -28,7 +28,7 @@ class MemoryBudget {
     // Sets the memory to `size`, or fails with `full` if the budget does not allow that. Also
     // fails while the process is at its memory limit.
     [[nodiscard]] Status charge_memory(std::uint64_t size) {
-      RACKPOOL_TRY(ensure_memory_reserve());
+      if (!refill_memory_reserve()) return make_system_error("the node is at its memory limit");
       return set_charge(size);
     }
 

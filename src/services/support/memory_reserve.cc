@@ -2,32 +2,40 @@
 
 #include <sys/mman.h>
 
+#include <array>
 #include <atomic>
-
-#include "core/base/errors.h"
 
 namespace rackpool {
 namespace {
 
-constexpr std::size_t kReserveBytes = 32 << 20;
+// Smaller than a thread's stack, which therefore does not fit into a released part.
+constexpr std::size_t kPartBytes = 4 << 20;
 
-constinit std::atomic<void*> reserve{nullptr};
+constinit std::array<std::atomic<void*>, 8> parts{};
 
-void replace_reserve(void* address) {
-  if (void* const previous = reserve.exchange(address)) ::munmap(previous, kReserveBytes);
+// Returns whether `part` was mapped.
+bool replace_part(std::atomic<void*>& part, void* address) {
+  void* const previous = part.exchange(address);
+  return previous != nullptr && ::munmap(previous, kPartBytes) == 0;
 }
 
 }  // namespace
 
-Status ensure_memory_reserve() {
-  if (reserve.load() != nullptr) return {};
-  void* const address =
-      ::mmap(nullptr, kReserveBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) return make_system_error("the node is at its memory limit");
-  replace_reserve(address);
-  return {};
+bool refill_memory_reserve() {
+  for (std::atomic<void*>& part : parts) {
+    if (part.load() != nullptr) continue;
+    void* const address =
+        ::mmap(nullptr, kPartBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (address == MAP_FAILED) return false;
+    replace_part(part, address);
+  }
+  return true;
 }
 
-void release_memory_reserve() { replace_reserve(nullptr); }
+void shrink_memory_reserve() {
+  for (std::atomic<void*>& part : parts) {
+    if (replace_part(part, nullptr)) return;
+  }
+}
 
 }  // namespace rackpool

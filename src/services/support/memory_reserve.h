@@ -2,13 +2,12 @@
 // point where they report an error and free their memory. Its pages are never touched.
 #pragma once
 
-#include "rackpool/result.h"
-
 namespace rackpool {
 
-// Maps the reserve if it is not mapped. Work that needs much memory must end if this fails.
-[[nodiscard]] Status ensure_memory_reserve();
-// Does not allocate.
-void release_memory_reserve();
+// Maps as much of the reserve as fits, and returns whether it is complete. If not, errno has the
+// cause, and work that needs much memory must end. Neither function calls malloc.
+bool refill_memory_reserve();
+// Unmaps one part of the reserve.
+void shrink_memory_reserve();
 
 }  // namespace rackpool
