@@ -115,6 +115,7 @@ class Workload:
         calls = [(tenant, *self.push_image(tenant)) for tenant in TENANTS]
         with ThreadPoolExecutor() as executor:
             results = list(executor.map(lambda call: operation(*call), calls))
+        assert not list(self.rack.directory.glob("nodes/0/mount/[lr]*/*.new"))
         self.failed_calls += [(operation, call) for call, is_ok in zip(calls, results) if not is_ok]
 
     def repeat_failed_calls(self):

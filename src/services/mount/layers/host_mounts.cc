@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -24,6 +25,24 @@ dev_t get_device(const fs::path& path) {
   return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
 }
 
+Status attach_and_rename_mounts(const MountClones& clones, const fs::path& directory,
+                                const FileDescriptor& layer_namespace) {
+  RACKPOOL_TRY(attach_mounts(clones));
+  // A late overlay would take an empty mount point for the layer, so each gets its name only now.
+  // Only another namespace may rename a mount point.
+  const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_CLOEXEC));
+  if (!parent) return make_system_error(concatenate("open ", directory));
+  return run_in_namespace(layer_namespace, [&]() -> Status {
+    for (const auto& [path, clone] : clones) {
+      if (::renameat(parent.get(), path.filename().c_str(), parent.get(), path.stem().c_str()) !=
+          0) {
+        return make_system_error(concatenate("rename ", path));
+      }
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path& directory,
@@ -42,20 +61,13 @@ Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path
     return {};
   }));
   if (clones.empty()) return {};
-  RACKPOOL_TRY(attach_mounts(clones));
-  // A late overlay would take an empty mount point for the layer, so each gets its name only now.
-  // Only another namespace may rename a mount point.
-  const FileDescriptor parent(::open((directory / subdirectory).c_str(), O_PATH | O_CLOEXEC));
-  if (!parent) return make_system_error(concatenate("open ", directory / subdirectory));
-  return run_in_namespace(layer_namespace, [&]() -> Status {
-    for (const auto& [path, clone] : clones) {
-      if (::renameat(parent.get(), path.filename().c_str(), parent.get(), path.stem().c_str()) !=
-          0) {
-        return make_system_error(concatenate("rename ", path));
-      }
-    }
-    return {};
-  });
+  Status status = attach_and_rename_mounts(clones, directory / subdirectory, layer_namespace);
+  if (status) return {};
+  for (const auto& [path, clone] : clones) {
+    ::umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+    ::rmdir(path.c_str());
+  }
+  return status;
 }
 
 bool HostLayers::remove_expired_layer(const FileDescriptor& other_namespace) {
