@@ -97,6 +97,23 @@ TEST_F(CatalogTest, TagThatMovesBackKeepsItsCurrentVersionAfterARestart) {
   EXPECT_EQ(get_store().list_images("a").value().at(0).manifest_digest, images[0].manifest_digest);
 }
 
+TEST_F(CatalogTest, TornOrTruncatedRecordIsNotDecoded) {
+  constexpr std::size_t kPageBytes = 4096;
+  ImageRecord record;
+  record.reference = registry::Reference::parse("registry.invalid/app:1").value();
+  record.auth_file = std::string(3 * kPageBytes, 'a');
+  const std::string older = encode_record(record);
+  record.auth_file = std::string(3 * kPageBytes, 'b');
+  const std::string bytes = encode_record(record);
+  ASSERT_TRUE(decode_record(bytes));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kPageBytes) {
+    const std::string older_page = older.substr(offset, kPageBytes);
+    for (const std::string& page : {older_page, std::string(older_page.size(), '\0')})
+      EXPECT_FALSE(decode_record(std::string(bytes).replace(offset, kPageBytes, page))) << offset;
+    EXPECT_FALSE(decode_record(bytes.substr(0, offset))) << offset;
+  }
+}
+
 TEST_F(CatalogTest, RecordOfTheFirstReleaseOpensWithoutItsUnusedCredentials) {
   start_rack(1);
   const auto reference = registry_.push_image("app", {base_});
@@ -107,6 +124,7 @@ TEST_F(CatalogTest, RecordOfTheFirstReleaseOpensWithoutItsUnusedCredentials) {
   for (const char* name : {"size_bytes", "page_count", "has_origin", "urls", "data"}) {
     record["layers"][0].erase(name);
   }
+  record.erase("checksum");
   registry::Keychain keychain;
   keychain.set_credentials("other.invalid", {"user", "unused"});
   record["keychain"] = keychain.serialize();

@@ -55,6 +55,13 @@ def tear_file(path, older_path, seed):
             file.write(older[offset:offset + PAGE_BYTES])
 
 
+def zero_page(path, offset):
+    """Leaves the file as a power loss does that precedes the writeback of that page."""
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes(min(PAGE_BYTES, path.stat().st_size - offset)))
+
+
 class Machine:
     """A mount namespace with an empty /dev/shm. `program` runs the `rackpool` command in it."""
 

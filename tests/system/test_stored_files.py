@@ -1,8 +1,11 @@
 """Pool files and exports across a new boot id, a new /dev/shm, a copy and torn pages."""
 
 import os
+import random
 import re
+import shutil
 import signal
+import socket
 import subprocess
 from pathlib import Path
 
@@ -12,8 +15,8 @@ from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell)
 from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, Rack, is_running, needs_root,
                          wait_until)
-from stored_files import (FIXTURE_DIRECTORY, Machine, copy_file, make_values, start_rack,
-                          take_token, tear_file, write_values)
+from stored_files import (FIXTURE_DIRECTORY, PAGE_BYTES, Machine, copy_file, make_values,
+                          start_rack, take_token, tear_file, write_values, zero_page)
 from test_snapshot_service import Snapshots
 
 pytestmark = needs_root
@@ -227,8 +230,58 @@ def test_image_runs_after_a_reboot_and_after_a_restore(create_machine_rack, regi
 
 
 @requires_containers
-def test_snapshots_survive_a_reboot(create_machine_rack, tmp_path):
+@for_each_transport
+@pytest.mark.parametrize("torn_directory", [None, "records", "tables"])
+def test_image_files_open_on_another_machine(create_machine_rack, registry, tmp_path, transport,
+                                             torn_directory):
+    image, script = push_shell_image(registry), "sha256sum /bin/* /etc/*"
+    rack = start_rack(create_machine_rack(), tmp_path / "pool", transport)
+    expected = run_shell(rack, image, script, node=0)
+    rack.run_command("leave", node=0)
+    shutil.copytree(rack.directory / "nodes/0/images", tmp_path / "images")
+    stop_rack(rack)
+    if torn_directory:
+        paths = sorted((tmp_path / "images" / torn_directory).iterdir())
+        assert paths
+        generator = random.Random(transport)
+        for path in paths:
+            zero_page(path, generator.randrange(0, path.stat().st_size, PAGE_BYTES))
+    rack = start_rack(create_machine_rack(), tmp_path / "pool", transport)
+    rack.run_command("leave", node=0)
+    shutil.copytree(tmp_path / "images", rack.directory / "nodes/0/images")
+    rack.inject_fault("restart", 0)
+    listing = rack.run_command("images", node=0).stdout.decode()
+    assert (image in listing) == (torn_directory != "records")
+    assert run_shell(rack, image, script, node=0) == expected
+
+
+@requires_containers
+@pytest.mark.parametrize("damage", ["zero_page", "older_page"])
+def test_torn_snapshot_record_is_refused(create_machine_rack, tmp_path, damage):
     rack = start_rack(create_machine_rack(), tmp_path / "pool", "file")
+    snapshots = Snapshots(rack)
+    with snapshots.channel:
+        snapshots.get_mount("Prepare", "key", **{f"label{index}": "n" * 4000 for index in range(3)})
+    stop_rack(rack)
+    record = next(snapshots.directory.glob("records/*"))
+    if damage == "zero_page":
+        zero_page(record, PAGE_BYTES)
+    else:
+        (tmp_path / "older").write_bytes(record.read_bytes().replace(b"nn", b"oo"))
+        tear_file(record, tmp_path / "older", 0)
+    rack.program = create_machine_rack().program
+    start_rack(rack, tmp_path / "pool", "file")
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(snapshots.socket_path)
+        assert connection.recv(1) == b""
+    assert f'{record}" is damaged' in rack.read_log(0)
+
+
+@requires_containers
+@for_each_transport
+@pytest.mark.parametrize("is_copied", [False, True], ids=["reboot", "copy"])
+def test_snapshots_open_on_any_machine(create_machine_rack, tmp_path, transport, is_copied):
+    rack = start_rack(create_machine_rack(), tmp_path / "pool", transport)
     snapshots = Snapshots(rack)
     with snapshots.channel:
         Path(snapshots.get_mount("Prepare", "key").source, "file").write_text("saved")
@@ -236,8 +289,13 @@ def test_snapshots_survive_a_reboot(create_machine_rack, tmp_path):
         snapshots.get_mount("Prepare", "active", "layer")
         expected = snapshots.list_snapshots()
     stop_rack(rack)
-    rack.program = create_machine_rack().program
-    snapshots = Snapshots(start_rack(rack, tmp_path / "pool", "file"))
+    if is_copied:
+        original, rack = rack, create_machine_rack()
+        subprocess.run(["cp", "-a", original.directory, rack.directory], check=True)
+        shutil.rmtree(original.directory)
+    else:
+        rack.program = create_machine_rack().program
+    snapshots = Snapshots(start_rack(rack, tmp_path / "pool", transport))
     with snapshots.channel:
         assert snapshots.list_snapshots() == expected
         view = snapshots.get_mount("View", "view", "layer")

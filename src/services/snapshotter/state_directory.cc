@@ -10,7 +10,9 @@
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/hash.h"
 #include "services/support/file_replacement.h"
+#include "services/support/files.h"
 #include "services/support/process.h"
 
 namespace rackpool::snapshotter {
@@ -46,6 +48,22 @@ Result<std::vector<std::uint64_t>> list_ids(const fs::path& directory) {
   return ids;
 }
 
+// A truncated or torn message can still be a valid one, with other labels or without its chain.
+std::string prepend_checksum(std::string_view fields) {
+  Record prefix;
+  prefix.set_checksum(hash_text(fields, 0));
+  return prefix.SerializeAsString().append(fields);
+}
+
+bool parse_record(const std::string& bytes, Record& record) {
+  constexpr std::size_t kChecksumFieldBytes = 9;
+  const bool is_valid =
+      record.ParseFromString(bytes) &&
+      (!record.has_checksum() || bytes == prepend_checksum(bytes.substr(kChecksumFieldBytes)));
+  record.clear_checksum();
+  return is_valid;
+}
+
 }  // namespace
 
 Result<StateDirectory> StateDirectory::open_directory(const fs::path& path) {
@@ -65,8 +83,9 @@ Result<std::vector<Record>> StateDirectory::load_records() const {
     const fs::path path = records_ / std::to_string(id);
     const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) return make_system_error("open " + path.string());
+    RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
     Record& record = records.emplace_back();
-    if (!record.ParseFromFileDescriptor(file.get()) || record.id() != id || !record.has_info()) {
+    if (!parse_record(bytes, record) || record.id() != id || !record.has_info()) {
       return make_error(ErrorCode::corrupt,
                         concatenate("the snapshot record ", path, " is damaged"));
     }
@@ -75,8 +94,8 @@ Result<std::vector<Record>> StateDirectory::load_records() const {
 }
 
 Status StateDirectory::save_record(const Record& record) const {
-  return replace_file(records_ / std::to_string(record.id()), record.SerializeAsString(),
-                      Durability::power_loss);
+  return replace_file(records_ / std::to_string(record.id()),
+                      prepend_checksum(record.SerializeAsString()), Durability::power_loss);
 }
 
 Status StateDirectory::remove_record(std::uint64_t id) const {

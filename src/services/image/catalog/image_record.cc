@@ -3,9 +3,21 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "core/base/hash.h"
+
 namespace rackpool::image {
 
 using nlohmann::json;
+
+namespace {
+
+std::string encode_document(const json& document) {
+  std::string bytes;
+  json::to_cbor(document, bytes);
+  return bytes;
+}
+
+}  // namespace
 
 void compute_chain_ids(std::span<ImageLayer> layers) {
   for (std::size_t index = 0; index < layers.size(); ++index) {
@@ -52,18 +64,18 @@ std::string encode_record(const ImageRecord& record) {
                       {"page_count", layer.page_count},
                       {"has_origin", layer.has_origin}});
   }
-  std::string bytes;
-  json::to_cbor({{"tenant", record.tenant},
-                 {"reference", record.reference.to_string()},
-                 {"manifest_digest", record.manifest_digest.to_string()},
-                 {"layers", std::move(layers)},
-                 {"keychain", record.keychain.serialize()},
-                 {"auth_file", record.auth_file.native()},
-                 {"pin", record.encode_owner()},
-                 {"sequence", record.sequence},
-                 {"is_removed", record.is_removed}},
-                bytes);
-  return bytes;
+  json document{{"tenant", record.tenant},
+                {"reference", record.reference.to_string()},
+                {"manifest_digest", record.manifest_digest.to_string()},
+                {"layers", std::move(layers)},
+                {"keychain", record.keychain.serialize()},
+                {"auth_file", record.auth_file.native()},
+                {"pin", record.encode_owner()},
+                {"sequence", record.sequence},
+                {"is_removed", record.is_removed}};
+  const std::uint64_t checksum = hash_text(encode_document(document), 0);
+  document["checksum"] = checksum;
+  return encode_document(document);
 }
 
 // The members with a default are absent from the records of earlier releases.
@@ -71,7 +83,10 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   const auto get_digest = [](const json& text) {
     return Digest::parse(text.get<std::string>()).value();
   };
-  const json document = json::from_cbor(bytes);
+  json document = json::from_cbor(bytes);
+  const json checksum = document.value("checksum", json());
+  if (document.erase("checksum") != 0 && checksum != hash_text(encode_document(document), 0))
+    return std::nullopt;
   ImageRecord record;
   document.at("tenant").get_to(record.tenant);
   record.reference =
