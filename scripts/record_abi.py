@@ -1,18 +1,23 @@
 #!/usr/bin/python3
-"""Records the layout of the public types in packaging/abi/, in a file named after the SONAME.
+"""Records the public types and functions in packaging/abi/, in a file named after the SONAME.
 
-Run it after changing a type in include/rackpool. It refuses to change the record of a released
+Run it after changing either in include/rackpool. It refuses to change the record of a released
 SONAME: raise the minor version in CMakeLists.txt first. With --check it only compares.
 """
 
 import argparse
 import difflib
+import json
 import re
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 ROOT = Path(__file__).resolve().parents[1]
+SIGNATURE_KINDS = ("FunctionDecl", "CXXMethodDecl", "CXXConstructorDecl", "CXXDestructorDecl",
+                   "CXXConversionDecl", "TypeAliasDecl", "TypedefDecl")
 
 
 def run_clang(*arguments: str) -> str:
@@ -23,9 +28,29 @@ def run_clang(*arguments: str) -> str:
         input=source, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
+def list_signatures(node: dict[str, Any], scope: str) -> Iterator[str]:
+    """Yields a line for each function, type alias and calling convention under `node`."""
+    kind, name = node["kind"], scope + node.get("name", "")
+    if kind in ("NamespaceDecl", "CXXRecordDecl", "ClassTemplateDecl"):
+        # A destructor or copy constructor, even a member's, moves an argument to memory.
+        if node.get("definitionData", {}).get("canPassInRegisters"):
+            yield f"{name} is trivial for calls"
+        for child in node.get("inner", []):
+            yield from list_signatures(child, scope if "Template" in kind else f"{name}::")
+    elif kind in SIGNATURE_KINDS and not node.get("isImplicit"):
+        yield f"{name}: {node['type']['qualType']}"
+
+
+def describe_signatures() -> str:
+    dump = run_clang("-fsyntax-only", "-Xclang", "-ast-dump=json",
+                     "-Xclang", "-ast-dump-filter=rackpool")
+    nodes = json.loads("[" + dump.replace("\n}\n{", "\n},{") + "]")
+    return "\n".join(sorted({line for node in nodes for line in list_signatures(node, "")}))
+
+
 def describe_layout() -> str:
-    """Returns the size and member offsets of each public class, and each enumeration's body."""
-    entries = set()
+    """Returns each public class's size and member offsets, enumeration's body and signature."""
+    entries = {describe_signatures()}
     dump = run_clang("-fsyntax-only", "-Xclang", "-fdump-record-layouts-complete")
     for record in dump.split("*** Dumping AST Record Layout\n"):
         if re.match(r" *0 \| (struct|class|union) rackpool(::|_)", record):

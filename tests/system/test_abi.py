@@ -1,4 +1,4 @@
-"""The SONAME changes whenever the layout of a public type does."""
+"""The SONAME changes whenever the layout of a public type or the signature of a function does."""
 
 import re
 import shutil
@@ -22,21 +22,33 @@ def test_layout_is_the_one_recorded_for_the_soname():
     assert (SOURCE_DIRECTORY / f"packaging/abi/{soname}.txt").is_file()
 
 
+@pytest.fixture
+def released_tree(tmp_path):
+    for name in ("include", "packaging", "scripts"):
+        shutil.copytree(SOURCE_DIRECTORY / name, tmp_path / name)
+    shutil.copy(SOURCE_DIRECTORY / "CMakeLists.txt", tmp_path)
+    (tmp_path / "CHANGELOG.md").write_text(
+        "## Unreleased\n" + (SOURCE_DIRECTORY / "CHANGELOG.md").read_text())
+    return tmp_path
+
+
 @pytest.mark.parametrize(("header", "old", "new"), [
     ("pool.h", "bool is_remote = false;", "bool is_new = false; bool is_remote = false;"),
     ("pool.h", "absent, live", "live, absent"),
     ("rackpool.h", "uint64_t sequence;", "uint32_t sequence;"),
-], ids=["member_in_padding", "enumerator_order", "c_member_type"])
-def test_changed_layout_of_a_release_needs_a_new_soname(tmp_path, header, old, new):
-    for name in ("include", "packaging", "scripts"):
-        shutil.copytree(SOURCE_DIRECTORY / name, tmp_path / name)
-    (tmp_path / "CMakeLists.txt").write_text("project(rackpool VERSION 7.1.0)")
-    (tmp_path / "CHANGELOG.md").write_text("## 7.1.0\n")
-    assert run_recorder(tmp_path).returncode == 0
-    (tmp_path / "CHANGELOG.md").write_text("## Unreleased\n## 7.1.0\n")
-    path = tmp_path / "include/rackpool" / header
+    ("pool.h", "Result<std::uint64_t> compute_pool_file", "Result<int> compute_pool_file"),
+    ("rackpool.h", "rackpool_leave(", "rackpool_leave(int flags, "),
+    ("types.h", "struct Key {", "struct Key { ~Key();"),
+], ids=["member_in_padding", "enumerator_order", "c_member_type", "return_type", "c_parameter",
+        "destructor"])
+def test_change_of_a_release_is_refused(released_tree, header, old, new):
+    path = released_tree / "include/rackpool" / header
     path.write_text(path.read_text().replace(old, new, 1))
-    assert "raise the minor version" in run_recorder(tmp_path).stderr
-    assert run_recorder(tmp_path, "--check").returncode != 0
-    (tmp_path / "CMakeLists.txt").write_text("project(rackpool VERSION 7.2.0)")
-    assert run_recorder(tmp_path).returncode == 0
+    assert "raise the minor version" in run_recorder(released_tree).stderr
+
+
+def test_new_minor_version_gets_a_new_record(released_tree):
+    (released_tree / "CMakeLists.txt").write_text("project(rackpool VERSION 7.2.0)")
+    assert run_recorder(released_tree, "--check").returncode != 0
+    assert run_recorder(released_tree).returncode == 0
+    assert (released_tree / "packaging/abi/librackpool.so.7.2.txt").is_file()
