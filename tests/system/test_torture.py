@@ -38,8 +38,6 @@ def expect_pass(report_path, *arguments):
 def test_rack_keeps_every_promise(tmp_path, transport, node_count):
     report = expect_pass(tmp_path / "report.json", "--nodes", node_count, "--transport", transport,
                          "--duration", "15s", "--operations-per-s", OPERATIONS_PER_S)
-    # A node abandons an export after a twentieth of its lease, so a run may complete none.
-    assert report["checks"].pop("export_atomicity")["violation_count"] == 0
     assert {check["result"] for check in report["checks"].values()} == {"ok"}
     missing_faults = [kind for kind, count in report["faults"].items() if count == 0]
     assert missing_faults == ([] if transport != "file" else ["pool-restart"])

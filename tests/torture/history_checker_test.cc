@@ -176,7 +176,10 @@ TEST_F(HistoryTest, AcceptsOverlappingLoadsOnlySoonAfterALoaderWasSlowed) {
   add_loads(18, {1, 2});
   expect_violation(Check::single_flight);
   records_ = accepted_records;
-  add_loads(4000, {0, 1});
+  add_loads(18, {0, 0});
+  expect_violation(Check::single_flight);
+  records_ = accepted_records;
+  add_loads(1100, {0, 1});
   expect_violation(Check::single_flight);
 }
 
@@ -184,6 +187,11 @@ TEST_F(HistoryTest, AcceptsTheTakeoverOfALoadOnlyIfItWasStarved) {
   add_record(RecordKind::page_load, 0, 600, 0).expected = 4096;
   add_record(RecordKind::page_load, 300, 302, 1).expected = 4096;
   expect_no_violation();
+  const auto accepted_records = records_;
+  add_record(RecordKind::page_load, 1000, 1600, 0).expected = 4096;
+  add_record(RecordKind::page_load, 1001, 1600, 1).expected = 4096;
+  expect_violation(Check::single_flight);
+  records_ = accepted_records;
   add_record(RecordKind::page_load, 1000, 1400, 0).expected = 4096;
   add_record(RecordKind::page_load, 1300, 1302, 1).expected = 4096;
   expect_violation(Check::single_flight);

@@ -194,7 +194,6 @@ void HistoryChecker::dispatch_call(const Record& call) {
 
 // Neither loader was fenced while it ran.
 void HistoryChecker::check_load(const Record& load) {
-  if (timeline_.is_takeover_possible(load)) return;
   report_.count_cases(Check::single_flight);
   std::vector<Record>& loads = running_loads_[load.subject];
   // A waiter may take over a load that has stalled.
@@ -206,7 +205,9 @@ void HistoryChecker::check_load(const Record& load) {
     // With uncertain clocks, only an overlap beyond the uncertainty of both intervals is certain.
     const Timestamp overlap = std::min(other.end, load.end) - load.start;
     if (other.value < load.value + load.expected && load.value < other.value + other.expected &&
-        Duration(overlap) > 2 * report_.max_clock_uncertainty) {
+        Duration(overlap) > 2 * report_.max_clock_uncertainty &&
+        !timeline_.is_takeover_possible(other, load) &&
+        !timeline_.is_takeover_possible(load, other)) {
       report_.add_violation(Check::single_flight,
                             fmt::format("two loads overlap: {}\n  and {}", describe_record(other),
                                         describe_record(load)));

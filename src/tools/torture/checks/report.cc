@@ -117,7 +117,7 @@ void Report::require_faults(FaultKindSet kinds, bool has_external_faults) {
   get_result(Check::failure_after_fence).is_required =
       contains(FaultKind::cut) || contains(FaultKind::pause) || contains(FaultKind::stall);
   get_result(Check::damage_containment).is_required = contains(FaultKind::scribble);
-  // Exports are rare, and are abandoned on a slow node.
+  // A bulk load or a slow network lets no export complete.
   get_result(Check::export_atomicity).is_required = false;
 }
 

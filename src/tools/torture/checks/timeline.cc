@@ -6,7 +6,10 @@
 namespace rackpool::torture {
 namespace {
 
-bool delays_sealing(FaultKind kind) {
+// A round trip that began before the end of a delay is delayed in full.
+constexpr Timestamp kMaxDelayNs = 400'000'000;
+
+bool slows_node(FaultKind kind) {
   return kind == FaultKind::pause || kind == FaultKind::stall || kind == FaultKind::delay ||
          kind >= FaultKind::external;
 }
@@ -43,17 +46,20 @@ Timestamp Timeline::get_revocation_time(Incarnation incarnation) const {
   return found == incarnations_.end() ? kMaxTimestamp : found->second.revoked_by;
 }
 
-bool Timeline::is_takeover_possible(const Record& load) const {
-  // For how long a node remembers that another was slow.
-  constexpr Duration kSlowLoaderMemory = std::chrono::seconds(3);
+bool Timeline::is_takeover_possible(const Record& load, const Record& successor) const {
+  // A waiter's window of 600 ms can end after a fault, and so can a round trip that it delays.
+  constexpr Timestamp kMaxVerdictDelayNs = 600'000'000 + kMaxDelayNs;
   // A recorded load only generates its bytes, which takes under 5 ms with a processor.
-  constexpr Duration kStarvedLoadDuration = std::chrono::milliseconds(500);
-  if (Duration(load.end - load.start) > kStarvedLoadDuration) return true;
+  constexpr Timestamp kStarvedLoadNs = 500'000'000;
+  constexpr int kSlowdownFactor = 3;
+  if (load.incarnation == successor.incarnation) return false;
+  if (load.end - load.start >
+      std::max(kStarvedLoadNs, kSlowdownFactor * (successor.end - successor.start)))
+    return true;
   return std::ranges::any_of(faults_, [&](const Fault& fault) {
-    const bool slows_node = fault.kind == FaultKind::pause || fault.kind == FaultKind::stall ||
-                            fault.kind == FaultKind::delay || fault.kind >= FaultKind::external;
-    return slows_node && fault.node == load.node && fault.injection_start <= load.end &&
-           fault.heal_end >= load.start - kSlowLoaderMemory.count();
+    return slows_node(fault.kind) && fault.node == load.node &&
+           fault.injection_start <= successor.end &&
+           fault.heal_end >= std::min(load.start, successor.start) - kMaxVerdictDelayNs;
   });
 }
 
@@ -71,13 +77,11 @@ bool Timeline::is_damage_possible(const Record& write, Timestamp time) const {
 // A value leaves the fault box once its writer has run for 100 ms with a healthy link.
 Timestamp Timeline::get_exposure_end(std::uint16_t node, Timestamp save_time) const {
   constexpr Timestamp kMaxExposureNs = 100'000'000;
-  // A round trip that began before the end of a delay is delayed in full.
-  constexpr Timestamp kMaxDelayNs = 400'000'000;
   Timestamp start = save_time;
   for (Timestamp previous = kMinTimestamp; std::exchange(previous, start) != start;) {
     for (const Fault& fault : faults_) {
       if (fault.node != node || fault.injection_start > start + kMaxExposureNs ||
-          !delays_sealing(fault.kind))
+          !slows_node(fault.kind))
         continue;
       if (fault.heal_end == kMaxTimestamp) return kMaxTimestamp;
       start = std::max(start, fault.heal_end + (fault.kind == FaultKind::delay ? kMaxDelayNs : 0));

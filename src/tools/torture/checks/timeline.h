@@ -56,9 +56,9 @@ class Timeline {
   // Whether the writer had issued wild stores by `time`, while the value of `write` was in its
   // fault box. Nothing else may damage a value.
   [[nodiscard]] bool is_damage_possible(const Record& write, Timestamp time) const;
-  // Whether a waiter may take `load` over: a fault has recently slowed its node, or its duration
-  // proves that its thread was starved.
-  [[nodiscard]] bool is_takeover_possible(const Record& load) const;
+  // Whether `successor` may have taken `load` over from another node: a fault has just slowed that
+  // node, or the two durations prove that only its thread was starved.
+  [[nodiscard]] bool is_takeover_possible(const Record& load, const Record& successor) const;
 
   [[nodiscard]] const auto& get_incarnations() const { return incarnations_; }
   [[nodiscard]] const std::vector<Fault>& get_faults() const { return faults_; }

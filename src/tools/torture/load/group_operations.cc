@@ -53,8 +53,8 @@ void ValueOperations::run_group_write() {
 
 void ValueOperations::run_group_read() {
   // An export reads the whole index, which a bulk load makes too large for a call.
-  constexpr std::uint64_t kReadsPerExport = 512;
-  if (!workload_.load.has_bulk_load() && random_.draw_one_in(kReadsPerExport)) {
+  if (!workload_.load.has_bulk_load() && get_timestamp() >= next_export_time_) {
+    next_export_time_ = draw_export_time();
     std::vector<std::uint32_t> keys(std::size_t{kGroupCount} * kGroupSize);
     std::iota(keys.begin(), keys.end(), workload_.load.key_count);
     const SeenValues values = export_keys(keys);
@@ -70,6 +70,12 @@ void ValueOperations::run_group_read() {
   const bool is_direct = detail::Access::is_direct(session_.get_session());
   const std::size_t stride = is_direct && !random_.draw_one_in(4) ? 512 : 1;
   check_group(Check::atomicity, group, read_batch(keys, stride));
+}
+
+// The rack starts one or two exports a second, whatever its size and its rate of operations.
+Timestamp ValueOperations::draw_export_time() {
+  const std::chrono::seconds max_interval(workload_.node_count * workload_.load.threads_per_node);
+  return get_timestamp() + random_.draw_between(Duration{}, max_interval).count();
 }
 
 ValueOperations::SeenValues ValueOperations::export_keys(std::span<const std::uint32_t> keys) {
@@ -107,15 +113,18 @@ ValueOperations::SeenValues ValueOperations::export_keys(std::span<const std::ui
     if (!is_amended[index]) values[index] = seen;
     return true;
   };
-  // The amender's read section must not get a slow node fenced.
-  const Timestamp deadline = get_timestamp() + workload_.lease_duration_ns / 20;
+  // The amender's read section, which each poll advances, must not get a slow node fenced.
+  auto is_step_fast = [this, step_time = get_timestamp()]() mutable {
+    const Timestamp now = get_timestamp();
+    return now - std::exchange(step_time, now) < workload_.lease_duration_ns / 20;
+  };
   bool is_complete = amender.start().has_value();
   for (std::uint64_t part = 0; is_complete && part < kPartCount; ++part) {
     const ScanOptions options{.reads_values = true, .part_index = part, .part_count = kPartCount};
     // The scan of a small index would otherwise overlap no atomic publish.
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    is_complete = get_timestamp() < deadline && session_.get_session().scan(options, visit_entry) &&
-                  amender.poll();
+    is_complete =
+        is_step_fast() && session_.get_session().scan(options, visit_entry) && amender.poll();
   }
   if (!is_complete || !amender.finish()) return {};
   for (Record& read : reads) read.end = get_timestamp();

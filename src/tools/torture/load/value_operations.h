@@ -49,6 +49,7 @@ class ValueOperations {
   [[nodiscard]] std::vector<std::uint32_t> draw_group_keys(std::uint32_t group);
   // Between two of `keys`, the batch has `stride` - 1 lookups of an absent key.
   SeenValues read_batch(std::span<const std::uint32_t> keys, std::size_t stride = 1);
+  Timestamp draw_export_time();
   SeenValues export_keys(std::span<const std::uint32_t> keys);
   void check_group(Check check, std::uint32_t group, const SeenValues& values);
   [[nodiscard]] std::vector<PlannedWrite> plan_writes(std::span<const std::uint32_t> keys);
@@ -62,6 +63,7 @@ class ValueOperations {
   const Workload& workload_;
   std::optional<SeenValue> earlier_value_;
   std::array<bool, kGroupCount> has_seen_token_{};
+  Timestamp next_export_time_ = draw_export_time();
 };
 
 }  // namespace rackpool::torture
