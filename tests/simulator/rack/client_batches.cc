@@ -1,4 +1,6 @@
 // The client's calls that write several keys.
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "simulator/rack/client.h"
 
 namespace rackpool::simulation {
@@ -39,7 +41,12 @@ void Client::put_batch(std::span<const KeyIndex> keys, std::size_t size) {
 bool Client::put_atomic(std::span<const KeyIndex> keys, std::size_t size, int condition_percent,
                         std::optional<std::size_t> first_size) {
   WriteSet set = begin_writes("put_atomic", keys, size, condition_percent, first_size);
+  Runtime& runtime = detail::Access::get_state(*session_).get_member().runtime;
+  World::AtomicPublish& publish = world_.atomic_publishes.emplace_back(
+      World::AtomicPublish{set.call.incarnation, &runtime, runtime.get_time()});
   const Status status = session_->put_atomic(set.writes);
+  publish.end_time = runtime.get_time();
+  publish.returned = world_.fences.advance_time();
   world_.fences.check_result(set.call, status,
                              {ErrorCode::outcome_unknown, ErrorCode::conflict, ErrorCode::full,
                               ErrorCode::corrupt, ErrorCode::timeout});

@@ -80,8 +80,11 @@ void Client::scan_values(bool is_amended) {
   Status status = is_amended ? amender.start() : Status();
   bool is_complete = true;
   const auto apply_status = [&](const Status& next) {
+    const bool is_cancelled =
+        is_amended && has_error(next, ErrorCode::unavailable) && world_.has_urgent_publish(call);
     world_.fences.check_result(
-        call, next, {ErrorCode::corrupt, is_amended ? ErrorCode::unavailable : ErrorCode::corrupt});
+        call, next,
+        {ErrorCode::corrupt, is_cancelled ? ErrorCode::unavailable : ErrorCode::corrupt});
     is_complete &= next.has_value();
     if (!has_error(next, ErrorCode::corrupt)) status = next;
   };

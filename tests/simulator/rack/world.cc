@@ -67,6 +67,15 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
 
 World::~World() { set_event_handler(nullptr); }
 
+bool World::has_urgent_publish(const Call& call) {
+  return std::ranges::any_of(atomic_publishes, [&](const AtomicPublish& publish) {
+    return std::min(publish.returned, fences.get_revocation_time(publish.incarnation)) >
+               call.invoked &&
+           publish.end_time.value_or(publish.runtime->get_time()) - publish.start_time >
+               configuration.pool.lease_duration * 3 / 4;
+  });
+}
+
 void World::check_consistency() {
   SimulatedRuntime runtime(scheduler, *scheduler.get_current_task().process, random.draw_bits());
   const Result<CheckReport> report =

@@ -1,6 +1,9 @@
 // The engine, the pool and the checkers of one run.
 #pragma once
 
+#include <deque>
+
+#include "core/base/runtime.h"
 #include "simulator/checkers/block_checker.h"
 #include "simulator/checkers/deadline_checker.h"
 #include "simulator/checkers/lock_checker.h"
@@ -28,6 +31,19 @@ struct World {
   // Runs Inspector::check, which must find no problem without damage, even while nodes write.
   void check_consistency();
 
+  // Whether an atomic publish has run for three quarters of its timeout, by a time during `call`.
+  // Only such a publish may cancel an export.
+  [[nodiscard]] bool has_urgent_publish(const Call& call);
+
+  struct AtomicPublish {
+    Incarnation incarnation;
+    // The publisher's clock may be skewed, so it measures both times.
+    Runtime* runtime;
+    TimePoint start_time;
+    std::optional<TimePoint> end_time;
+    LogicalTime returned = kNever;
+  };
+
   const Configuration configuration;
   Random random;
   Scheduler scheduler;
@@ -44,6 +60,7 @@ struct World {
   PinChecker pins{pool, recorder, layout};
   // Whether a client has seen the group's token, which then exists for ever.
   bool has_token = false;
+  std::deque<AtomicPublish> atomic_publishes;
 };
 
 }  // namespace rackpool::simulation
