@@ -21,10 +21,21 @@ The rates are those of `scale_scenario publish --nodes 8 --pool-size 1GiB --fill
 A block that spans two segments would waste nothing. But a slot, a seal, a walk and a grace period each cover one segment,
 so it was not built.
 
+Small pools, with segments of 2 and of 4 MiB. The fill is that at which `put` first refuses 1 MiB. The other columns are
+medians of three alternating runs of `publish --fill 70`, on a busy machine.
+
+| Pool, nodes | Fill | Million puts/s | Bytes moved for each byte written |
+|---|---|---|---|
+| 16 MiB, 2 | 38%, 38% | | |
+| 64 MiB, 4 | 45%, 66% | 0.69, 0.50 | 2.0, 1.7 |
+| 128 MiB, 4 | 46%, 68% | | |
+| 256 MiB, 8 | 46%, 69% | 2.24, 1.96 | 1.8, 2.2 |
+
 ## Decision
 
-Segments have at least 4 MiB if that leaves 64 in all and 16 for each node. A pool below 256 MiB, or below 64 MiB a node,
-keeps 2 MiB: its open segments would otherwise take much of it. Smaller values still fill the tails.
+Segments have at least 4 MiB if that leaves 32 in all and 8 for each node, as the default 1 GiB does for 32 nodes. A smaller
+pool keeps 2 MiB, because each node keeps up to three segments open and all its writes would be slower. Two values of 1 MiB
+and their headers exceed 2 MiB, so no placement helps such a pool. Smaller values still fill the tails.
 
 A refusal names the segment size when the tails that are too short for the block exceed the segments without values. In
 that case a higher quota would gain less than a larger segment.

@@ -119,10 +119,10 @@ TEST_F(SpaceTest, ValuesEvictPages) {
 }
 
 TEST_F(SpaceTest, ValuesOfTheMaximumSizeFillMostOfADefaultPool) {
-  create_rack({.pool_bytes = 256 * kMebibyte});
+  create_rack({.pool_bytes = 128 * kMebibyte});
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
-  EXPECT_GE(fill_pool(session, "tenant", "key", kMaxValueBytes), 256 * 2 / 3);
+  EXPECT_GE(fill_pool(session, "tenant", "key", kMaxValueBytes), 128 * 2 / 3);
 }
 
 TEST_F(SpaceTest, ARefusalNamesTheSegmentSizeIfThatIsItsCause) {
