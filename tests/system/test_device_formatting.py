@@ -62,4 +62,6 @@ def test_device_is_formatted_by_one_host_and_not_after_it_lost_its_memory(tmp_pa
         assert not any(read_device(tmp_path, header_offset, 8))
         with pytest.raises(RuntimeError, match="never formatted completely"):
             second.run_command(*START_POOL)
+        first.run_command("sh", "-ec", "cd /proc/sys/kernel/random; cat uuid >/run/next_boot_id; "
+                          "mount --bind /run/next_boot_id boot_id")
         first.run_command(*START_POOL)

@@ -9,6 +9,9 @@
 
 namespace rackpool {
 
+// Holds the files by which a host recognises its own words in a device after a reboot.
+inline constexpr const char* kHostStateDirectory = "/var/lib/rackpool-host";
+
 class DaxDevice {
  public:
   // `descriptor` is `path`, a character device, and must stay open. Fails with `invalid_argument`

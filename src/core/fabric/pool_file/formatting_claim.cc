@@ -1,5 +1,6 @@
 #include "core/fabric/pool_file/formatting_claim.h"
 
+#include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <xxhash.h>
@@ -24,7 +25,8 @@ constexpr Duration kContentionDelay = std::chrono::milliseconds(100);
 }  // namespace
 
 // Equal tokens imply the same inode in the same kernel, and thus the same lock.
-Result<FormattingClaim> FormattingClaim::open(const DaxDevice& device, int descriptor) {
+Result<FormattingClaim> FormattingClaim::open(const std::filesystem::path& path,
+                                              const DaxDevice& device, int descriptor) {
   struct stat status = {};
   std::string boot_id;
   if (TEMP_FAILURE_RETRY(flock(descriptor, LOCK_EX)) != 0 || fstat(descriptor, &status) != 0 ||
@@ -32,7 +34,26 @@ Result<FormattingClaim> FormattingClaim::open(const DaxDevice& device, int descr
     return make_system_error("cannot lock the DAX device or read the boot id");
   }
   const std::string identity = concatenate(boot_id, " ", status.st_dev, " ", status.st_ino);
-  return FormattingClaim(device, XXH3_64bits(identity.data(), identity.size()) | 1);
+  FormattingClaim claim(device, XXH3_64bits(identity.data(), identity.size()) | 1);
+  claim.exchange_recorded_token(path);
+  return claim;
+}
+
+// The record's lock proves that its writer is gone. A token is inherited only while it owns the
+// claim, so hosts whose disks were cloned at any other time do not share one.
+void FormattingClaim::exchange_recorded_token(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path directory = kHostStateDirectory;
+  create_directories(directory, error);
+  const auto record_path = (directory / canonical(path, error).filename()).concat(".formatter");
+  record_ =
+      FileDescriptor(::open(record_path.c_str(), O_RDWR | O_CREAT | O_SYNC | O_CLOEXEC, 0600));
+  if (TEMP_FAILURE_RETRY(flock(record_.get(), LOCK_EX)) != 0) return;
+  if (std::uint64_t token = 0; read(record_.get(), &token, sizeof token) == sizeof token &&
+                               token != 0 && has_word(kOwnerPosition, token)) {
+    host_token_ = token;
+  }
+  std::ignore = pwrite(record_.get(), &host_token_, sizeof host_token_, 0);
 }
 
 // The fast path of Lamport's mutual exclusion is safe under any timing, but callers that overlap in

@@ -237,7 +237,7 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
   if (std::error_code error; geometry.is_native != 0 && is_character_file(path, error)) {
     const FileDescriptor device(::open(path.c_str(), O_RDWR | O_CLOEXEC));
     RACKPOOL_ASSIGN(storage, Storage::open(path, device.get()));
-    RACKPOOL_ASSIGN(claim, FormattingClaim::open(get_checked(storage.device), device.get()));
+    RACKPOOL_ASSIGN(claim, FormattingClaim::open(path, get_checked(storage.device), device.get()));
     RACKPOOL_TRY(clear_device(path, storage, geometry, claim));
     return format_storage(storage, geometry, fill).map([&] { claim.release(); });
   }
