@@ -18,8 +18,17 @@ that is killed keeps the claim.
 | Let a host pass a gate that holds its own token | Unsafe: a loser may have written the gate last, and would win on its retry |
 | **An owner word, which only the winner writes** | Built. It names the boot and the device's inode, so `flock` proves that the formatter is gone |
 
-All were judged on paper. The test in guests pauses and kills a formatter, but cannot produce an exact collision. If the
-formatting host restarts, the operator still has to zero the first 2 MiB.
+All were judged on paper. The test in guests pauses and kills a formatter, but cannot produce an exact collision.
+
+A reboot changes the formatter's token. A token made of the host's lasting identity would let two clones of one disk
+format at once. So the formatter writes its token to its own disk, and a later boot adopts it only while it owns the claim.
+
+## A device that loses its memory
+
+A container's page tables reach the device without any software, so only its own host can stop it. The node did that, and
+the mount keeper now does it too, for a node that is paused or dead. Two cases remain, and no protocol can close them. A
+blank device holds no trace of its users, so a host that never used it cannot tell it from a new one. And a host that is
+frozen as a whole resumes its containers together with its monitors.
 
 ## A device that is missing
 

@@ -123,6 +123,9 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
         host.stop_node("KILL")
     host.kill_pool_process()
     host.format_device()
+    # The keeper does this if the node is not running.
+    for name in ("container", "process", "thread"):
+        wait_until(lambda: host.read_job_file(f"{name}.exit") == "137\n", TIMEOUT_S)
     if node_state != "running":
         host.run_script(NODE_COMMAND)
     wait_until(lambda: host.get_status()["nodes"][0]["state"] == "live", TIMEOUT_S)
@@ -130,8 +133,6 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
 
     wait_until(lambda: host.read_job_file("reader.exit"), TIMEOUT_S)
     assert "Input/output error" in host.read_job_file("reader.log")
-    for name in ("container", "process", "thread"):
-        wait_until(lambda: host.read_job_file(f"{name}.exit") == "137\n", TIMEOUT_S)
     assert host.hash_file_in_container() == FILE_DIGEST
 
 

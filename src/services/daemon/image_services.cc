@@ -16,7 +16,9 @@ std::shared_ptr<mount::PoolLossMonitor> start_pool_loss_monitor(const RackLayout
   if (std::error_code error; !is_character_file(pool_device, error)) return nullptr;
   const ProcessLayout layout = rack.get_node(node_id);
   return std::make_shared<mount::PoolLossMonitor>(mount::PoolLossMonitor::Options{
-      node_id, pool_device, settings.fsdax_device, layout.get_mount_directory(), [layout] {
+      pool_device, [](const std::string& message) { spdlog::error(message); }, node_id,
+      settings.fsdax_device, layout.get_mount_directory(),
+      [layout] {
         mount::kill_containers(layout.get_containers_directory());
         mount::kill_containerd_containers(
             {.snapshots_directories = {layout.get_snapshots_directory()},
@@ -30,9 +32,10 @@ Result<ImageServices*> LazyImageServices::open_services() {
   auto services = std::make_unique<ImageServices>(settings_.registry);
   image::StoreOptions store_options{.directory = layout_.get_images_directory(),
                                     .retry_timeout = settings_.image_retry_timeout};
+  const std::filesystem::path pool_path = resolve_rack_directory(location_.rack_directory) / "pool";
   if (!settings_.fsdax_device.empty()) {
-    services->dax_layers = std::make_unique<mount::DaxLayers>(
-        node_, resolve_rack_directory(location_.rack_directory) / "pool", settings_.fsdax_device);
+    services->dax_layers =
+        std::make_unique<mount::DaxLayers>(node_, pool_path, settings_.fsdax_device);
     store_options.is_layer_mapped =
         std::bind_front(&mount::DaxLayers::is_layer_mapped, services->dax_layers.get());
   }
@@ -47,7 +50,8 @@ Result<ImageServices*> LazyImageServices::open_services() {
   const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
                                           .idle_timeout = settings_.mount_idle_timeout,
                                           .on_lost_mount = kill_containers,
-                                          .dax_layers = services->dax_layers.get()};
+                                          .dax_layers = services->dax_layers.get(),
+                                          .pool_path = pool_path};
   RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
   services->mounts = std::move(mounts);
   services_ = std::move(services);

@@ -5,7 +5,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET GLOBAL fuse3)
 
-set(client_sources containerd_containers.cc dax/alias_flush.cc
+set(client_sources containerd_containers.cc dax/alias_flush.cc dax/pool_loss_monitor.cc
                    layers/device_mapper.cc fuse/keeper.cc layers/id_mapping.cc
                    layers/layer_mounts.cc layers/mount_namespaces.cc layers/process_mounts.cc
                    prefetch/path_lookup.cc prefetch/prefetch_process.cc)

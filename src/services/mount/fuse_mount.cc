@@ -68,8 +68,9 @@ Status FuseMount::ensure_keeper() {
     ::waitpid(keeper_.pid, nullptr, WNOHANG);
     keeper_ = {};
   }
-  RACKPOOL_ASSIGN(keeper, start_keeper(options_.keeper_program, options_.directory,
-                                       channel_->get_descriptors(), namespaces_));
+  RACKPOOL_ASSIGN(keeper,
+                  start_keeper(options_.keeper_program, options_.directory, options_.pool_path,
+                               channel_->get_descriptors(), namespaces_));
   keeper_ = std::move(keeper);
   return {};
 }

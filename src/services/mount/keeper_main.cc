@@ -6,6 +6,7 @@
 
 #include "core/base/errors.h"
 #include "services/mount/dax/alias_flush.h"
+#include "services/mount/dax/pool_loss_monitor.h"
 #include "services/mount/fuse/keeper.h"
 #include "services/mount/layers/id_mapping.h"
 #include "services/mount/layers/layer_mounts.h"
@@ -58,7 +59,10 @@ Status run_mode(const std::vector<std::string>& arguments) {
     look_up_in_next_overlay({arguments[1], arguments[2]}, arguments[3]);
     return {};
   }
-  if (arguments.size() > 1) {
+  std::optional<PoolLossMonitor> monitor;
+  if (arguments.size() == 3 && arguments[0] == kMonitorArgument) {
+    monitor.emplace(PoolLossMonitor::Options{.pool_device = arguments[2]});
+  } else if (arguments.size() > 1) {
     return run_helper_mode(arguments[0], arguments[1], std::span(arguments).subspan(2));
   }
   run_keeper();

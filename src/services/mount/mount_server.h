@@ -33,6 +33,8 @@ struct MountOptions {
   std::function<void()> on_lost_mount = [] {};
   // If not null, it provides the layers that it can, and must outlive the server.
   DaxLayers* dax_layers = nullptr;
+  // If this absolute path names a DAX device, the keeper runs a PoolLossMonitor for it.
+  std::filesystem::path pool_path;
 };
 
 // A tree whose mounted layers have just been compared with its manifest.

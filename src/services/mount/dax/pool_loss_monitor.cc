@@ -1,9 +1,9 @@
 #include "services/mount/dax/pool_loss_monitor.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <csignal>
@@ -93,7 +93,7 @@ void PoolLossMonitor::check_device() {
   const Status status = revoke_lost_devices();
   // A node without DAX mounts need not have access to the device mapper.
   if (!std::exchange(has_failed_, !status) && !status && !options_.alias_device.empty())
-    spdlog::warn("cannot check for mounts of a lost pool yet: {}", status.error().describe());
+    options_.log_error("cannot check for mounts of a lost pool yet: " + status.error().describe());
 }
 
 // The host may have other pools on other devices. The node's own device is preferred to its alias,
@@ -141,8 +141,9 @@ Status PoolLossMonitor::revoke_lost_devices() {
     if (Status result = revoke_if_lost(name); !result) status = std::move(result);
   }
   if (revoked_count != 0) {
-    spdlog::error("the device has lost its pool: revoked {} DAX layers and killed {} processes",
-                  revoked_count, kill_mapping_processes());
+    const std::size_t killed_count = kill_mapping_processes();
+    options_.log_error(concatenate("the device has lost its pool: revoked ", revoked_count,
+                                   " DAX layers and killed ", killed_count, " processes"));
   }
   for (std::error_code error; const fs::path& marker : markers) {
     if (exists(marker, error)) continue;

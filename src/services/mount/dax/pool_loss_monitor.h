@@ -13,12 +13,15 @@
 
 namespace rackpool::mount {
 
-// Thread-safe. It needs no membership in any pool.
+// Thread-safe. It needs no membership in any pool. The mount keeper runs one too, for the time in
+// which the node process is paused or dead.
 class PoolLossMonitor {
  public:
   struct Options {
-    NodeId node_id{};
     std::filesystem::path pool_device;
+    std::function<void(const std::string&)> log_error = [](const std::string&) {};
+    // The keeper sets none of the following.
+    std::optional<NodeId> node_id;
     // The fsdax device with the same memory. Empty if this node makes no DAX mounts.
     std::filesystem::path alias_device;
     // MountOptions::directory.

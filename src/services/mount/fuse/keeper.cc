@@ -79,7 +79,7 @@ bool MountDescriptors::is_aborted() const {
 }
 
 Result<Keeper> start_keeper(const fs::path& program, const fs::path& directory,
-                            const MountDescriptors& descriptors,
+                            const fs::path& pool_path, const MountDescriptors& descriptors,
                             const MountNamespaces& namespaces) {
   // A keeper that is being replaced stays reachable until its successor runs.
   const fs::path new_path = directory / "new-keeper.sock";
@@ -88,10 +88,13 @@ Result<Keeper> start_keeper(const fs::path& program, const fs::path& directory,
   if (!listener || ::listen(listener.get(), SOMAXCONN) != 0) {
     return make_system_error(concatenate("listen on ", new_path));
   }
-  // The argument only identifies the process in a listing.
+  // The directory only identifies the process in a listing.
+  std::vector<std::string> arguments{program, directory};
+  if (std::error_code error; is_character_file(pool_path, error))
+    arguments = {program, kMonitorArgument, directory, pool_path};
   RACKPOOL_ASSIGN(
       pid, spawn_process(
-               {program, directory},
+               arguments,
                {.is_detached = true,
                 .descriptors = {listener.get(), descriptors.device.get(), descriptors.journal.get(),
                                 namespaces.layers.get(), namespaces.empty.get()}}));

@@ -37,6 +37,7 @@ struct KeptMount {
 // The caller reaps the keeper if that ends first.
 [[nodiscard]] Result<Keeper> start_keeper(const std::filesystem::path& program,
                                           const std::filesystem::path& directory,
+                                          const std::filesystem::path& pool_path,
                                           const MountDescriptors& descriptors,
                                           const MountNamespaces& namespaces);
 
@@ -51,6 +52,8 @@ void stop_keeper(const Keeper& keeper);
 
 // The keeper program's main loop, on the descriptors that it inherited from `start_keeper`.
 void run_keeper();
+// Precedes the directory and the pool's path in the arguments of a keeper whose pool is a device.
+inline constexpr const char* kMonitorArgument = "--monitor-device";
 
 // Other modes of the keeper's program. The directory follows each of these arguments, and then the
 // mode's operands. They inherit the layer namespace, and then a file for an error message. The
