@@ -237,7 +237,7 @@ def measure_tundra_load(benchmark: Benchmark) -> None:
     runs = {factor: [run_tundra_load(benchmark, factor) for _ in range(benchmark.run_count)]
             for factor in (1, 10)}
     offered_rate = 10 * UPDATES_PER_S / 1e6
-    core_count, rate, _ = map(statistics.median, zip(*runs[1]))
+    core_count, rate, _ = (statistics.median(column) for column in zip(*runs[1]))
     max_core_count = 7 * CORE_COUNT / 32
     benchmark.add_target(
         "Busy cores of Tundra's index load", f"At most {max_core_count:g}",
