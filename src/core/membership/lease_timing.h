@@ -19,7 +19,7 @@ struct LeaseTiming {
     return 1 + (defers_renewal ? parameters.renew_deadline / 2 / parameters.tick_interval : 0);
   }
   // How long the epoch must stand still before this node ticks. `iteration_duration` is what the
-  // round trips of its own last renewal took, and `jitter` is in [0, 1).
+  // round trips of its own last renewal took, and `jitter` is in [0, 1].
   [[nodiscard]] Duration compute_takeover_delay(Duration iteration_duration, double jitter) const;
   // How long this node leaves an expired record to the ticker and to the other nodes.
   [[nodiscard]] Duration compute_backup_scan_delay(std::uint64_t random) const;

@@ -243,9 +243,12 @@ Epoch Membership::advance_epoch(Epoch epoch, TimePoint now) {
   extension_history_.record(epoch, now);
   extension_deadline_epoch_.store(extension_history_.get_deadline_epoch());
   const bool was_ticker = std::exchange(ticked_epoch_, std::nullopt) == epoch;
+  // A ticker that fences itself delays its own rollback, so any other node takes precedence.
+  const bool is_overdue = quiescent_epoch_ < history_.get_deadline_epoch();
   const bool should_tick =
-      was_ticker || now - history_.get_last_change_time() >=
-                        timing_.compute_takeover_delay(iteration_duration_, takeover_jitter_);
+      (was_ticker && !is_overdue) ||
+      now - history_.get_last_change_time() >=
+          timing_.compute_takeover_delay(iteration_duration_, is_overdue ? 1 : takeover_jitter_);
   is_ticker_.store(should_tick && epoch_counter_.increment_from(
                                       make_executor(port_), to_integer(epoch), to_integer(epoch)));
   if (!is_ticker_.load()) {

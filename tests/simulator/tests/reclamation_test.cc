@@ -149,6 +149,18 @@ TEST(Audit, DoesNotDelayATakeoverOnACongestedLink) {
   });
 }
 
+TEST(Ticker, IsReplacedBeforeItsOwnSectionGetsItFenced) {
+  expect_no_violation({.is_remote = true}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      scenario.require_condition(member.membership.is_ticker(), "node 0 does not tick");
+      const ReadSection section = client.get_session().begin_read();
+      scenario.sleep_for(1200ms);
+      scenario.require_condition(member.port.is_attached() && !member.membership.is_ticker(),
+                                 "node 0 is fenced, or still ticks");
+    });
+  });
+}
+
 TEST(Audit, TakesOverSegmentsWhileItsLeavingNodeWaitsForTheCleaner) {
   expect_no_violation(kCongestedLinks, [](Scenario& scenario) {
     scenario.run_client(0, [](Client& client, Member& member) {
