@@ -30,7 +30,8 @@ Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Members
           kMaxEstimateReuseCount)) {}
 
 Status Allocator::add_draft(const AllocationRequest& request) {
-  RACKPOOL_TRY(ensure_capacity(request));
+  Duration wait_duration{};
+  RACKPOOL_TRY(ensure_capacity(request, wait_duration));
   const std::uint64_t other_bytes = draft_bytes_.fetch_add(request.bytes);
   if (other_bytes + request.bytes <= layout_.geometry.get_segment_bytes() ||
       other_bytes <= estimate_space(runtime_.get_random()).estimate_bytes_for_values()) {
@@ -41,7 +42,7 @@ Status Allocator::add_draft(const AllocationRequest& request) {
   return refuse_allocation(request, Shortage::value_limit);
 }
 
-Status Allocator::ensure_capacity(AllocationRequest request) {
+Status Allocator::ensure_capacity(AllocationRequest request, Duration& wait_duration) {
   if (RACKPOOL_MUTANT(wait_inside_section)) request.may_wait = true;
   // A value waits through several failures in a row, each of which stalls the grace period until
   // its fence. A page does not: its reader is better served uncached. Sleeps are counted as well as
@@ -49,7 +50,6 @@ Status Allocator::ensure_capacity(AllocationRequest request) {
   const bool is_value = request.kind == ObjectKind::value;
   const Duration total_timeout =
       no_progress_timeout_ + (is_value ? kMaxLeaseCount : 0) * layout_.parameters.lease_duration;
-  Duration wait_duration{};
   // Only of the sleeps, so that a thread which gets no processor does not turn into a refusal.
   Duration no_progress_duration{};
   std::optional<SignalBoard::Hold> pressure;

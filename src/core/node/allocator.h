@@ -46,7 +46,7 @@ class Allocator {
   template <typename Write>
   [[nodiscard]] Result<PoolOffset> append(Appender& appender, const AllocationRequest& request,
                                           const Write& write) {
-    while (true) {
+    for (Duration wait_duration{};;) {
       if (const auto offset = appender.try_append(request.kind, request.bytes,
                                                   request.aligned_position, write)) [[likely]] {
         if (request.kind == ObjectKind::value && table_.has_tenant_sample(*offset, request.bytes))
@@ -54,7 +54,7 @@ class Allocator {
         return *offset;
       }
       // It repeats only if other sessions have filled the new segment, or it has become idle.
-      RACKPOOL_TRY(ensure_capacity(request));
+      RACKPOOL_TRY(ensure_capacity(request, wait_duration));
     }
   }
 
@@ -87,7 +87,8 @@ class Allocator {
   };
 
   SpaceEstimate estimate_space(std::uint64_t seed) { return {layout_, table_, seed}; }
-  Status ensure_capacity(AllocationRequest request);
+  // `wait_duration` sums the waits of one allocation, which share one timeout.
+  Status ensure_capacity(AllocationRequest request, Duration& wait_duration);
   // Sleeps until the next attempt is due, and returns the duration of the requested sleep and of
   // the wait for admission.
   Duration back_off(Duration attempt_duration);
