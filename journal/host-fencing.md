@@ -117,9 +117,9 @@ A gap of a lease between two polls discards all observations, including the hear
 see a failure records that in the host's record, so restarting the services, for example to correct the agent's
 password, does not start the ten minutes.
 
-The simulator failed 9 of the first 136,000 seeds. In four, a stalled host held nothing until the resumed pool process
-executed its attach, so its quorum had never been checked. In five, the traces showed record indices up to 150, which I
-attribute to contenders that lost one splitter after another in step; a poll of that table counts as a stall. They now back off.
+The simulator failed 9 of the first 111,000 seeds. In four, a stalled host held nothing until the resumed pool process
+executed its attach, so its quorum had never been checked. In five, the traces showed record indices of 42 to 151, presumably
+from contenders that lost one splitter after another in step; a poll of that table counts as a stall. They now back off.
 
 ## Leases when the serving host dies
 

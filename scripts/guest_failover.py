@@ -43,6 +43,10 @@ def get_name(host: Host) -> str:
     return f"host{host.node // 2}"
 
 
+def print_host_logs(host: Host) -> None:
+    print(host.run_script("tail -n 50 /run/rackpool/nodes/*/process.log || true"), file=sys.stderr)
+
+
 class FailoverScenario(Scenario):
     def __init__(self, hosts: list[Host], image: str, expected_digest: str) -> None:
         super().__init__([*hosts, hosts[-1]], image, expected_digest)
@@ -155,6 +159,8 @@ class FailoverScenario(Scenario):
         incarnations = self.list_incarnations(survivors)
         check_condition(self.observer.get_status()["nodes"][victim.node]["pinned_bytes"] > 0,
                         f"node {victim.node} has no pins")
+        # The logs are in the guest's memory.
+        print_host_logs(victim)
         # Every node's lease expires while the serving host is silent.
         with self.record_fault(*((0, 2 * len(self.hosts) - 1) if was_serving else
                                  (victim.node, victim.torture_node))):
@@ -192,8 +198,7 @@ class FailoverScenario(Scenario):
         for host in self.hosts:
             host.guest.process.send_signal(signal.SIGCONT)
             if host.guest.process.poll() is None:
-                print(host.run_script("tail -n 50 /run/rackpool/nodes/*/process.log || true"),
-                      file=sys.stderr)
+                print_host_logs(host)
 
     def check_history(self, survivors: list[Host]) -> None:
         run_on_hosts(survivors, lambda host: self.stop_recorder(host, f"torture-{host.node}"))
