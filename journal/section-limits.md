@@ -1,0 +1,8 @@
+# Bounding the round trips of a read section
+
+## Runs
+
+An earlier series of these runs was interrupted, and its results were not recorded.
+
+`89d7aee`, separate machines, slowest fence/rollback in ms: 1029/1131 (112,000 segments/s, 1% steal), 998/1085 (113,000, 1%),
+1037/1166 (104,000, 4%). All passed. `slow_network.py`, so far: 1158/1389, 1231/1400, 1274/1434. All passed.
