@@ -5,12 +5,15 @@ import os
 import signal
 import socket
 import struct
+import subprocess
 import time
-import urllib.request
 
 import pytest
 
+from container_fixtures import create_registry  # noqa: F401
+from image_builder import build_image
 from rack_driver import EXIT_OTHER, EXIT_USAGE, is_running, wait_until
+from test_health import fetch_page
 
 # Positions in a pool file with at most 64 node ids.
 HOST_RECORDS, HOST_RECORD_BYTES = 0x4e000, 256
@@ -58,16 +61,24 @@ def is_serving(rack):
     return "listening on mailboxes" in rack.read_log("pool-process")
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
-def test_standby_takes_over_without_a_fence(create_rack, start_standby, pool_file, signal_number):
-    server, standby, node = start_standby(), start_standby(), create_rack()
+@pytest.mark.parametrize("signal_number, kills_watchdog", [
+    (signal.SIGKILL, False), (signal.SIGSTOP, False), (signal.SIGTERM, False),
+    (signal.SIGKILL, True), (signal.SIGSTOP, True)])
+def test_standby_takes_over_without_a_fence(create_rack, start_standby, pool_file, signal_number,
+                                            kills_watchdog):
+    server, standby = start_standby(), start_standby()
+    # Only a node in the pool process's rack directory can replace the watchdog.
+    node = server if kills_watchdog else create_rack()
     node.run_command("node", "--detach", node=1, pool_file=pool_file)
     node.put_value("key", b"before", node=1)
     status = node.get_node_status(1)
     assert status["host"] == socket.gethostname()
     assert is_serving(server) and not is_serving(standby)
 
-    os.kill(server.get_status()["pool"]["pid"], signal_number)
+    pid = server.get_status()["pool"]["pid"]
+    if kills_watchdog:
+        os.kill(int(subprocess.check_output(["pgrep", "--parent", str(pid)])), signal.SIGKILL)
+    os.kill(pid, signal_number)
     wait_until(lambda: is_serving(standby), timeout_s=2)
     assert node.get_value("key", node=1) == b"before"
     node.put_value("key", b"after", node=1)
@@ -75,8 +86,10 @@ def test_standby_takes_over_without_a_fence(create_rack, start_standby, pool_fil
     node.run_command("check")
 
 
-def test_paused_pool_process_is_not_killed_without_a_standby(start_standby):
-    pid = start_standby().get_status()["pool"]["pid"]
+def test_paused_pool_process_is_not_killed_without_a_standby(start_standby, pool_file):
+    server = start_standby()
+    server.run_command("node", "--detach", pool_file=pool_file)
+    pid = server.get_status()["pool"]["pid"]
     os.kill(pid, signal.SIGSTOP)
     time.sleep(1.5)
     assert is_running(pid)
@@ -148,18 +161,12 @@ def test_hanging_agent_ends_with_its_children(add_dead_server, start_standby, tm
 
 def test_node_reports_and_fences_without_a_pool_process(add_dead_server, create_rack, pool_file,
                                                         tmp_path):
-    def get_health():
-        address = node.get_node_status(0)["metrics_address"]
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://{address}/healthz") as response:
-            return response.read().decode()
-
     add_dead_server(b"a;$(b)\n")
     node = create_rack()
     node.run_command("node", "--detach", pool_file=pool_file,
                      config=write_agent(tmp_path, "until [ -e works ]; do sleep 0.05; done"))
     wait_until(lambda: "the pool process waits until the silent host a;$(b)%0A is off: the fence "
-               f"agent is running on host {socket.gethostname()}\n" in get_health())
+               f"agent is running on host {socket.gethostname()}\n" in fetch_page(node, 0)[1])
     assert node.get_metrics()[
         'rackpool_pool_silent_hosts{host="a;$(b)%0A",blocks="pool_process",'
         f'state="agent_running",fencing_host="{socket.gethostname()}"}}'] == 1
@@ -167,6 +174,17 @@ def test_node_reports_and_fences_without_a_pool_process(add_dead_server, create_
     (tmp_path / "works").touch()
     wait_until(lambda: "silent_hosts{" not in str(node.get_metrics()))
     assert node.get_status()["pool"]["host"] is None
+
+
+def test_unhealthy_node_names_the_silent_host(add_dead_server, create_rack, pool_file, registry):
+    image = registry.push_image("app", build_image([{"file": b""}]))
+    registry.stop_server()
+    add_dead_server(b"victim")
+    node = create_rack()
+    node.run_command("node", "--detach", pool_file=pool_file)
+    assert node.run_command("pull", image, check=False).returncode != 0
+    wait_until(lambda: "silent host victim" in node.read_log(0) and fetch_page(node, 0)[0] == 503)
+    assert "the pool process waits until the silent host victim is off" in fetch_page(node, 0)[1]
 
 
 def test_operator_fences_the_serving_host_by_name(add_dead_server, start_standby):

@@ -149,8 +149,10 @@ class Daemon {
         settings_(std::move(settings)),
         image_services_(node_, location_, layout_, settings_) {
     if (!settings_.pool_address.empty()) return;
-    host_supervisor_.emplace(location_.rack_directory / "pool", settings_.fence_agent,
-                             [](const std::string& message) { spdlog::warn("{}", message); });
+    host_supervisor_.emplace(
+        location_.rack_directory / "pool", settings_.fence_agent,
+        [](const std::string& message) { spdlog::warn("{}", message); },
+        RackLayout{location_.rack_directory}.get_pool_process().directory);
   }
 
   // Ends the process if the node can never join.
@@ -230,14 +232,14 @@ class Daemon {
   Result<std::string> check_health() {
     RACKPOOL_TRY(get_checked(snapshotter_).check_health());
     const Status status = probe_lookup();
-    if (const Status fallback = status ? status : check_registries(); !fallback) {
-      return make_error(ErrorCode::unavailable,
-                        status.error().describe() + "; " + fallback.error().describe());
-    }
-    std::string text = status ? "ok\n" : "degraded: " + status.error().describe() + "\n";
+    std::string silent_hosts;
     for (const native::SilentHost& host : list_silent_hosts())
-      text += hosts::describe_silent_host(host) + '\n';
-    return text;
+      silent_hosts += '\n' + hosts::describe_silent_host(host);
+    if (const Status fallback = status ? status : check_registries(); !fallback) {
+      return make_error(ErrorCode::unavailable, status.error().describe() + "; " +
+                                                    fallback.error().describe() + silent_hosts);
+    }
+    return (status ? "ok" : "degraded: " + status.error().describe()) + silent_hosts + '\n';
   }
 
   [[nodiscard]] std::vector<native::SilentHost> list_silent_hosts() const {

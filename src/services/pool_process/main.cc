@@ -1,6 +1,8 @@
 // rackpool-pool: holds a pool's memory and serves the fabric contract over TCP, or serves the
 // mailboxes of a native pool.
 
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -33,12 +35,17 @@ void raise_limits() {
 
 // `rackpool pool` passes the rack's link to its pool, and has saved the settings in that rack.
 Status serve_mailboxes(const std::filesystem::path& pool_file, const sigset_t& stop_signals) {
-  const std::filesystem::path settings_file =
-      daemon::RackLayout{pool_file.parent_path()}.get_pool_process().get_settings_file();
+  const daemon::ProcessLayout layout =
+      daemon::RackLayout{pool_file.parent_path()}.get_pool_process();
+  const std::filesystem::path settings_file = layout.get_settings_file();
   RACKPOOL_ASSIGN(settings, ::access(settings_file.c_str(), F_OK) == 0
                                 ? daemon::load_settings(settings_file)
                                 : daemon::Settings());
-  return native::serve_pool(pool_file, settings.is_standby, settings.fence_agent, stop_signals);
+  FileDescriptor progress_file(::open(layout.directory.c_str(), O_RDONLY | O_CLOEXEC));
+  // Outside a rack directory, only the watchdog detects a hang.
+  if (!progress_file) progress_file = FileDescriptor(::memfd_create("progress", MFD_CLOEXEC));
+  return native::serve_pool(pool_file, settings.is_standby, settings.fence_agent, progress_file,
+                            stop_signals);
 }
 
 Status serve_until_signal(const PoolServerOptions& options) {

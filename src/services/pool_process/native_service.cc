@@ -4,7 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/fabric/native/mailbox_server.h"
-#include "services/hosts/host_pins.h"
+#include "services/hosts/hang_detector.h"
 #include "services/hosts/host_supervisor.h"
 #include "services/pool_process/watchdog.h"
 
@@ -15,8 +15,9 @@ void log_message(const std::string& message) { std::cerr << message + '\n'; }
 
 class NativeService {
  public:
-  NativeService(hosts::HostPins pins, const Watchdog& watchdog, const sigset_t& stop_signals)
-      : pins_(std::move(pins)), watchdog_(watchdog), stop_signals_(stop_signals) {}
+  NativeService(hosts::HostPins pins, const FileDescriptor& progress_file,
+                const sigset_t& stop_signals)
+      : pins_(std::move(pins)), progress_(progress_file), stop_signals_(stop_signals) {}
 
   // Returns null after a stop signal.
   Result<std::unique_ptr<MailboxServer>> wait_for_claim(bool is_standby) {
@@ -44,8 +45,10 @@ class NativeService {
       return status ? 2 * poll_interval_ : kMaxHeartbeatInterval;
     });
     Status status;
+    std::uint64_t poll_count = 0;
     while (status && !wait_for_stop_signal()) {
-      watchdog_.report_progress(1 + server.get_poll_count());
+      const std::uint64_t previous_count = std::exchange(poll_count, server.get_poll_count());
+      if (poll_count != previous_count) progress_.report_progress();
       status = server.check_pool();
     }
     if (!status) {
@@ -53,16 +56,16 @@ class NativeService {
       return status;
     }
     // Writing a large pool to its file system is no hang.
-    watchdog_.report_progress(0);
+    progress_.suspend_detection();
     pin_releaser.stop();
     return server.shut_down();
   }
 
  private:
   Result<std::unique_ptr<MailboxServer>> try_start_server() {
-    watchdog_.report_progress(fabric_.get_runtime().get_random() | 1);
+    progress_.report_progress();
     Result<std::unique_ptr<MailboxServer>> server = MailboxServer::start(fabric_.get_host());
-    if (!server) watchdog_.report_progress(0);
+    if (!server) progress_.suspend_detection();
     return server;
   }
 
@@ -75,19 +78,21 @@ class NativeService {
   NativeFabric& fabric_ = *pins_.get_fabric();
   const Duration poll_interval_ =
       std::min<Duration>(pins_.get_lease_duration() / 32, std::chrono::milliseconds(25));
-  const Watchdog& watchdog_;
+  hosts::ProgressReporter progress_;
   const sigset_t& stop_signals_;
 };
 
 }  // namespace
 
 Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
-                  const hosts::FenceAgent& agent, const sigset_t& stop_signals) {
-  RACKPOOL_ASSIGN(watchdog, Watchdog::start(pool_file));
+                  const hosts::FenceAgent& agent, const FileDescriptor& progress_file,
+                  const sigset_t& stop_signals) {
+  const auto watchdog = Watchdog::start(pool_file, progress_file);
+  if (!watchdog) return tl::unexpected(watchdog.error());
   RACKPOOL_ASSIGN(pins, hosts::HostPins::open(pool_file));
   RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
   const hosts::HostSupervisor supervisor(pool_file, agent, log_message);
-  NativeService service(pins, *watchdog, stop_signals);
+  NativeService service(pins, progress_file, stop_signals);
   RACKPOOL_ASSIGN(server, service.wait_for_claim(is_standby));
   return server ? service.serve_until_signal(*server) : Status{};
 }

@@ -11,8 +11,7 @@
 // 3. Silence counts only while this process runs and reads its own heartbeats from the device.
 // 4. Hosts that fell silent together are fenced only if at least as many hosts outlived them.
 // 5. A host that nobody saw fall silent while the rack kept running gets a long grace period,
-// because
-//    the hosts of a rack do not resume or boot at the same time.
+//    because the hosts of a rack do not resume or boot at the same time.
 #pragma once
 
 #include <map>
