@@ -141,7 +141,7 @@ void TransactionTable::settle_blocked_changes(std::vector<WordOperation>& change
   if (RACKPOOL_MUTANT(take_marker_as_unlinked)) changes.clear();
   std::erase_if(changes,
                 [](const WordOperation& change) { return !Slot(change.result).is_marker(); });
-  for (const WordOperation& change : changes) settle_slot(change.offset, Slot(change.result));
+  if (!changes.empty()) settle_slot(changes[0].offset, Slot(changes[0].result));
 }
 
 void TransactionTable::recover_transactions() const {

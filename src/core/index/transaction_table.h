@@ -45,13 +45,14 @@ class TransactionTable {
   // Repeats that until the result is no marker, so it must not be called inside a read section.
   [[nodiscard]] Slot resolve_slot(PoolOffset offset, Slot slot) const;
   // Replaces `marker`, for which it aborts a pending transaction if `may_abort`. Returns what the
-  // slot then holds. It takes at most four round trips.
+  // slot then holds. It takes at most four round trips. Only a read section keeps the caller from
+  // stalling until the descriptor's serial number has wrapped around.
   Slot settle_slot(PoolOffset offset, Slot marker,
                    bool may_abort = true) const;  // NOLINT(modernize-use-nodiscard)
   // Whether the slot at `offset` holds `marker` although no descriptor accounts for it.
   [[nodiscard]] bool is_damaged_marker(PoolOffset offset, Slot marker) const;
   // `changes` are executed compare-exchanges on index slots. Keeps only those that met a marker,
-  // and settles the markers, so that the caller can execute them again.
+  // and settles the first marker, so that the caller can execute them again.
   void settle_blocked_changes(std::vector<WordOperation>& changes) const;
   // Settles the transactions of revoked incarnations, and frees their descriptors. It takes one
   // round trip, or five if there are any.

@@ -171,9 +171,11 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
     if (is_paused) transactions.pause_transactions(pause_epoch);
     const bool is_complete = (!is_paused || limit.allows_retry()) && read_pass(lookups);
     // A pause does not end the transaction of a dead writer.
-    if (is_complete && is_paused && pass.pending_slot)
+    if (is_complete && is_paused && pass.pending_slot) {
+      const SectionGuard section(sections_);
       transactions.settle_slot(*pass.pending_slot,
                                Slot(member_->port.load_word(*pass.pending_slot)));
+    }
     known_counts_ = pass.counts;
     if (is_complete && !validator.validate_pass(pass) && member_->port.confirm_round_trips())
       continue;

@@ -229,7 +229,6 @@ bool SegmentCleaner::change_slots() {
       for (WordOperation& change : changes_) change.expected = port_.load_word(change.offset);
     }
     port_.execute_unordered(changes_);
-    section.reset();
     for (const WordOperation& change : changes_) {
       if (change.result == change.expected)
         outcome_.removed_bytes += Slot(change.expected).get_block_bytes();
