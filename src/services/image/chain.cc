@@ -49,6 +49,7 @@ const FileTree& Chain::get_tree() const { return state_->get_tree(); }
 Status Chain::read(const ImageRange& range, TimePoint arrival_time,
                    std::span<const std::string> tenants) const {
   Context& context = state_->get_context();
+  RACKPOOL_TRY(load_tables());
   RACKPOOL_ASSIGN(plan, plan_read(get_tree(), range));
   RACKPOOL_TRY(context.pool.look_up_pages(plan.lookups, page_cache::PageAccess::read));
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {

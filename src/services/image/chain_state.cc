@@ -55,18 +55,37 @@ Status Chain::prefetch(const std::stop_token& stop_token) const {
   return {};
 }
 
+Status Chain::load_tables() const { return state_->load_tables(); }
+
 void Chain::set_idle(bool is_idle) const { state_->set_idle(is_idle); }
 
 namespace detail {
 
-ChainState::ChainState(Context& context, Refetcher& refetcher, RecordPointer record,
+ChainState::ChainState(Context& context, Puller& puller, Refetcher& refetcher, RecordPointer record,
                        std::span<const ImageLayer> layers, std::shared_ptr<const FileTree> tree)
     : context_(context),
+      puller_(puller),
       refetcher_(refetcher),
       record_(std::move(record)),
       layers_(layers),
       chain_id_(image::get_chain_id(layers)),
       tree_(std::move(tree)) {}
+
+Status ChainState::load_tables() {
+  if (layers_.empty() || get_tree().layers.front().has_table()) return {};
+  RACKPOOL_ASSIGN(tree, puller_.share_tree(*record_, layers_, context_.stop_source.get_token(),
+                                           /*needs_tables=*/true));
+  if (!std::ranges::equal(tree->layers, tree_->layers, {}, &LayerTree::get_identity,
+                          &LayerTree::get_identity)) {
+    return make_error(ErrorCode::corrupt, concatenate("the tables of chain ", chain_id_.to_string(),
+                                                      " do not match their descriptors"));
+  }
+  // Only the first of concurrent calls writes `loaded_tree_`.
+  if (const FileTree* expected = tree_.get();
+      current_tree_.compare_exchange_strong(expected, tree.get()))
+    loaded_tree_ = std::move(tree);
+  return {};
+}
 
 }  // namespace detail
 }  // namespace rackpool::image

@@ -17,6 +17,8 @@ void GarbageCollector::delete_unused_files() {
     for (const RecordPointer& record : context_.catalog.list_records()) {
       for (std::string& name : list_table_names(record->layers)) names.insert(std::move(name));
       for (const std::string& name : list_outdated_table_names(record->layers)) names.insert(name);
+      for (const ImageLayer& layer : record->layers)
+        names.insert(make_descriptor_table_name(layer));
     }
     return names;
   };

@@ -46,7 +46,8 @@ Status Protector::run_step() {
   std::uint64_t protected_bytes = 0;
   const std::size_t metadata_period = layers_.size() / kMaxLayersPerStep + 1;
   for (auto& [id, opened] : layers_) {
-    const bool is_mapped = context_.options.is_layer_mapped(opened.identity);
+    const bool is_mapped =
+        context_.options.is_layer_mapped && context_.options.is_layer_mapped(opened.identity);
     const bool is_new = !is_mapped && std::exchange(opened.is_new, false);
     if (is_new || (id + step_count_) % metadata_period == 0) {
       // This also copies the table to the node's disk, for refetches after its eviction.

@@ -58,7 +58,8 @@ Result<std::shared_ptr<const FileTree>> select_tree(StoreState& state, const Ima
     auto outdated_tree = open_outdated_tree(state.context, layers);
     if (outdated_tree && is_mounted(**outdated_tree)) return outdated_tree;
   }
-  auto tree = state.puller.share_tree(record, layers, state.context.stop_source.get_token());
+  auto tree = state.puller.share_tree(record, layers, state.context.stop_source.get_token(),
+                                      /*needs_tables=*/false);
   if (tree) return tree;
   auto outdated_tree = open_outdated_tree(state.context, layers);
   if (!outdated_tree) return tree;
@@ -128,8 +129,8 @@ Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id,
   if (const RecordPointer record = context.catalog.find_record(tenant, chain_id)) {
     const auto layers = get_checked(record->find_chain(chain_id));
     RACKPOOL_ASSIGN(tree, select_tree(*state_, *record, layers, is_mounted));
-    Chain chain(state_->chains.add_chain(
-        std::make_shared<detail::ChainState>(context, state_->refetcher, record, layers, tree)));
+    Chain chain(state_->chains.add_chain(std::make_shared<detail::ChainState>(
+        context, state_->puller, state_->refetcher, record, layers, tree)));
     // Until the chain was open, nothing kept its last record from being deleted.
     if (context.catalog.find_record(tenant, chain_id)) return chain;
   }

@@ -28,7 +28,10 @@ class Chain {
   [[nodiscard]] const Digest& get_chain_id() const;
   // Bottom layer first.
   [[nodiscard]] std::vector<Digest> list_diff_ids() const;
+  // With StoreOptions::is_layer_mapped, its layers may lack their tables until `load_tables`.
   [[nodiscard]] const FileTree& get_tree() const;
+  // Opens the tables as a pull does. `read` calls it too. Earlier results of `get_tree` stay valid.
+  [[nodiscard]] Status load_tables() const;
 
   // Fetches missing pages from the registries of `tenants`, in this order; by default, from those
   // of the chain's tenant. The retry timeout counts from `arrival_time`.

@@ -257,6 +257,8 @@ class MountServer::State {
       return make_error(ErrorCode::io_error, "tree " + attachment.layout.name + " has no overlay");
     };
     if (run_in_namespace(get_layer_namespace(), check_mounts)) return {};
+    if (options_.dax_layers != nullptr)
+      RACKPOOL_TRY(options_.dax_layers->load_tables_unless_mapped(attachment.tree->chain));
     std::unique_lock lock(mounting_mutex_, std::try_to_lock);
     if (!lock) {
       lock.lock();

@@ -41,8 +41,8 @@ struct StoreOptions {
   // How many bytes of tables `directory` may hold. Zero: half of its file system.
   std::uint64_t table_budget_bytes = 0;
   // Whether this node maps the layer with that LayerTree::get_identity from pinned pages, which are
-  // neither evicted nor refetched.
-  std::function<bool(const Digest&)> is_layer_mapped = [](const Digest&) { return false; };
+  // neither evicted nor refetched. If it is set, chains are opened without their tree tables.
+  std::function<bool(const Digest&)> is_layer_mapped;
 };
 
 enum class LayerState {

@@ -40,11 +40,21 @@ Result<LayerTree> LayerTree::parse(Bytes table) {
   sections.get_records(TreeSection::files, tree.files_);
   sections.get_records(TreeSection::directories, tree.directories_);
   sections.get_records(TreeSection::pages, tree.pages_);
-  sections.get_records(TreeSection::summary, tree.summary_);
-  sections.get_records(TreeSection::origin, tree.origin_);
-  if (tree.summary_.size() != 1 || tree.metadata_.size() < kBlockBytes) {
+  std::span<const TreeSummary> summary;
+  sections.get_records(TreeSection::summary, summary);
+  std::span<const Digest> origin;
+  sections.get_records(TreeSection::origin, origin);
+  if (summary.size() != 1 || tree.metadata_.size() < kBlockBytes) {
     return make_error(ErrorCode::corrupt, "a tree table lacks its summary or its metadata");
   }
+  const auto files = tree.files_;
+  tree.descriptor_ = {
+      .identity = summary.front().identity,
+      .origin = origin.empty() ? Digest() : origin.front(),
+      .file_count = files.size(),
+      .image_bytes = files.empty() ? tree.metadata_.size()
+                                   : (files.back().first_block + count_blocks(files.back().size)) *
+                                         kBlockBytes};
   return tree;
 }
 
@@ -55,12 +65,12 @@ Result<LayerTree> LayerTree::open(const MappedTable& table) {
 }
 
 bool LayerTree::has_origin(std::span<const Digest> diff_ids) const {
-  return !origin_.empty() && origin_.front() == registry::compute_digest(std::as_bytes(diff_ids));
+  return descriptor_.origin == registry::compute_digest(std::as_bytes(diff_ids));
 }
 
-std::uint64_t LayerTree::get_image_bytes() const {
-  if (files_.empty()) return metadata_.size();
-  return (files_.back().first_block + count_blocks(files_.back().size)) * kBlockBytes;
+Bytes LayerTree::get_metadata() const {
+  RACKPOOL_ASSERT(has_table());
+  return metadata_;
 }
 
 const FileRecord* LayerTree::find_file(std::uint64_t block) const {
@@ -108,6 +118,7 @@ Status FileTree::plan_read(ImageRange range, std::vector<PageSlice>& slices) con
     return part;
   };
   const LayerTree& layer = layers.at(range.layer_index);
+  if (!layer.has_table()) return make_error(ErrorCode::not_found, "the tree table is not loaded");
   if (offset < layer.get_metadata().size()) {
     const Bytes source = layer.get_metadata().subspan(offset);
     const MutableBytes part = take_output(source.size());

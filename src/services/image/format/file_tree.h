@@ -30,21 +30,25 @@ struct PageSlice {
 [[nodiscard]] Digest compute_layer_identity(std::span<const Digest> diff_ids, Bytes metadata,
                                             std::span<const FileRecord> files);
 
-// A mapped tree table. Copies are cheap. Thread-safe.
+// A mapped tree table, or only its descriptor. Copies are cheap. Thread-safe.
 class LayerTree {
  public:
+  // The result has no table, and so no files and no pages.
+  explicit LayerTree(const TreeDescriptor& descriptor = {}) : descriptor_(descriptor) {}
   // Takes constant time: a record is checked when it is used. `table` must outlive the result.
   [[nodiscard]] static Result<LayerTree> parse(Bytes table);
   // As `parse`, but the result keeps `table` mapped.
   [[nodiscard]] static Result<LayerTree> open(const MappedTable& table);
 
+  [[nodiscard]] bool has_table() const { return !metadata_.empty(); }
+  [[nodiscard]] const TreeDescriptor& get_descriptor() const { return descriptor_; }
   // Trees with equal identities have the same diffID and byte-for-byte equal images.
-  [[nodiscard]] const Digest& get_identity() const { return summary_.front().identity; }
+  [[nodiscard]] const Digest& get_identity() const { return descriptor_.identity; }
   // Whether the table states that it was built from the layers `diff_ids`, bottom layer first.
   [[nodiscard]] bool has_origin(std::span<const Digest> diff_ids) const;
-  [[nodiscard]] std::uint64_t get_image_bytes() const;
-  // The first bytes of the image.
-  [[nodiscard]] Bytes get_metadata() const { return metadata_; }
+  [[nodiscard]] std::uint64_t get_image_bytes() const { return descriptor_.image_bytes; }
+  // The first bytes of the image. Requires `has_table`.
+  [[nodiscard]] Bytes get_metadata() const;
   [[nodiscard]] std::span<const FileRecord> get_files() const { return files_; }
   [[nodiscard]] std::span<const PageRecord> get_pages() const { return pages_; }
   [[nodiscard]] const MappedTable& get_table() const { return table_; }
@@ -54,13 +58,12 @@ class LayerTree {
   [[nodiscard]] std::string get_path(const FileRecord& file) const;
 
  private:
+  TreeDescriptor descriptor_;
   MappedTable table_;
   Bytes metadata_;
   std::span<const FileRecord> files_;
   std::span<const NameRecord> directories_;
   std::span<const PageRecord> pages_;
-  std::span<const TreeSummary> summary_;
-  std::span<const Digest> origin_;
 };
 
 // No method blocks or touches the pool. Thread-safe.
@@ -75,7 +78,7 @@ struct FileTree {
   [[nodiscard]] const PageRecord* find_page(std::uint32_t layer_index,
                                             std::uint64_t page_index) const;
   // Copies the metadata and the padding of `range` to its output, and appends to `slices` the pages
-  // that hold the rest.
+  // that hold the rest. Fails with `not_found` if the layer has no table.
   [[nodiscard]] Status plan_read(ImageRange range, std::vector<PageSlice>& slices) const;
 };
 

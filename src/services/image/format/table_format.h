@@ -1,4 +1,4 @@
-// The two tables that the image layer keeps in the pool and on a node's disk. A layer table
+// The tables that the image layer keeps in the pool and on a node's disk. A layer table
 // describes one blob. A tree table holds a layer's directory tree as an EROFS image, which also
 // depends on the layers below it.
 //
@@ -118,6 +118,16 @@ struct TreeSummary {
   // Of the layer's diffID, and of all that determines the bytes of its image.
   Digest identity;
   std::uint64_t unused = 0;
+};
+
+// All that a zero-copy mount needs of a tree table. A chain's descriptor table has one section,
+// with one of these for each layer.
+struct TreeDescriptor {
+  Digest identity;
+  // Zero if the table has none.
+  Digest origin;
+  std::uint64_t file_count = 0;
+  std::uint64_t image_bytes = 0;
 };
 
 // One header of a layer's archive. A hard link has no type bits in `inode.mode`, and its target

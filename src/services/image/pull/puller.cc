@@ -96,7 +96,9 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   record.layers = provided.layers;
 
   report.begin_phase("tree");
-  RACKPOOL_ASSIGN(tree, share_tree(record, record.layers, stop_token));
+  // A node's start restores the mounts of `rackpool mount`, and must not wait for a download.
+  const bool needs_tables = record.owner == Owner::mount_command;
+  RACKPOOL_ASSIGN(tree, share_tree(record, record.layers, stop_token, needs_tables));
 
   report.begin_phase("record");
   RACKPOOL_ASSIGN(record_hold, context_.catalog.add_record(record));
@@ -161,12 +163,19 @@ Result<ProvidedLayers> Puller::provide_layers(const PullRequest& request, const 
 
 Result<std::shared_ptr<const FileTree>> Puller::share_tree(const ImageRecord& record,
                                                            std::span<const ImageLayer> layers,
-                                                           const std::stop_token& stop_token) {
-  const std::string tree_key = layers.empty() ? "" : make_tree_table_name(layers.back());
+                                                           const std::stop_token& stop_token,
+                                                           bool needs_tables) {
+  if (layers.empty()) return std::make_shared<const FileTree>();
+  needs_tables |= !context_.options.is_layer_mapped;
+  const std::string tree_key =
+      (needs_tables ? make_tree_table_name : make_descriptor_table_name)(layers.back());
   const auto find_or_open = [&]() -> Result<std::shared_ptr<const FileTree>> {
     if (const std::lock_guard lock(mutex_); auto tree = trees_[tree_key].lock()) return tree;
-    const auto table_hold = context_.tables.hold_tables(list_table_names(layers));
-    RACKPOOL_ASSIGN(opened, open_tree(context_, record, layers, stop_token));
+    std::vector<std::string> table_names = list_table_names(layers);
+    table_names.push_back(tree_key);
+    const auto table_hold = context_.tables.hold_tables(table_names);
+    const auto open_layers = needs_tables ? open_tree : open_tree_descriptors;
+    RACKPOOL_ASSIGN(opened, open_layers(context_, record, layers, stop_token));
     const auto owner = std::make_shared<std::pair<FileTree, std::shared_ptr<const void>>>(
         std::move(opened), table_hold);
     std::shared_ptr<const FileTree> tree(owner, &owner->first);

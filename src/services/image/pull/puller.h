@@ -16,10 +16,11 @@ class Puller {
   [[nodiscard]] Result<Image> pull_image(const PullRequest& request);
 
   // As open_tree, but a tree that is in use on this node is not checked again. The result also
-  // holds the tables of `layers`.
+  // holds the tables of `layers`. Without `needs_tables`, a node that maps layers gets only
+  // descriptors.
   [[nodiscard]] Result<std::shared_ptr<const FileTree>> share_tree(
       const ImageRecord& record, std::span<const ImageLayer> layers,
-      const std::stop_token& stop_token);
+      const std::stop_token& stop_token, bool needs_tables);
 
  private:
   struct PullReport;

@@ -86,7 +86,31 @@ struct TreeOpener {
   std::vector<std::optional<MappedTable>> tables{layers.size()};
 };
 
+bool has_origins(const FileTree& tree, std::span<const ImageLayer> layers) {
+  std::vector<Digest> diff_ids;
+  for (const ImageLayer& layer : layers) diff_ids.push_back(layer.diff_id);
+  return std::ranges::equal(
+      tree.layers, layers, [&](const LayerTree& layer_tree, const ImageLayer& layer) {
+        return layer_tree.has_origin(std::span(diff_ids).first(layer.index + 1));
+      });
+}
+
+Status publish_descriptors(TableStore& tables, const std::string& name, const FileTree& tree) {
+  std::vector<TreeDescriptor> descriptors;
+  for (const LayerTree& layer : tree.layers) descriptors.push_back(layer.get_descriptor());
+  const auto write_table = [&](int file_descriptor) {
+    TableWriter writer(file_descriptor);
+    return writer.append_records(0, descriptors).and_then([&] { return writer.finish(); });
+  };
+  RACKPOOL_ASSIGN(table, tables.create_table(name, write_table));
+  return tables.publish_table(name, table);
+}
+
 }  // namespace
+
+std::string make_descriptor_table_name(const ImageLayer& top_layer) {
+  return make_tree_table_name(top_layer).insert(0, "descriptors-");
+}
 
 std::string make_tree_table_name(const ImageLayer& layer) {
   // The index separates a chain from a single layer whose bytes are the text that its id hashes.
@@ -113,6 +137,26 @@ Result<FileTree> open_tree(Context& context, const ImageRecord& record,
     tree.layers.push_back(std::move(layer));
   }
   return tree;
+}
+
+Result<FileTree> open_tree_descriptors(Context& context, const ImageRecord& record,
+                                       std::span<const ImageLayer> layers,
+                                       const std::stop_token& stop_token) {
+  const std::string name = make_descriptor_table_name(layers.back());
+  RACKPOOL_ASSIGN(table, context.tables.find_table(name));
+  if (const auto sections = TableSections::parse(table.value_or(MappedTable()).get_bytes())) {
+    std::span<const TreeDescriptor> descriptors;
+    sections->get_records(0, descriptors);
+    FileTree tree{std::vector<LayerTree>(descriptors.begin(), descriptors.end())};
+    // The tables of a chain that FUSE has served are on disk, and its next read needs them.
+    if (has_origins(tree, layers) &&
+        !context.tables.find_on_disk(make_tree_table_name(layers.back())))
+      return tree;
+  }
+  RACKPOOL_ASSIGN(tree, open_tree(context, record, layers, stop_token));
+  // After a failure, the next call opens the tables too.
+  std::ignore = publish_descriptors(context.tables, name, tree);
+  return std::move(tree);
 }
 
 }  // namespace rackpool::image

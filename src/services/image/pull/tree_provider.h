@@ -7,11 +7,18 @@
 namespace rackpool::image {
 
 [[nodiscard]] std::string make_tree_table_name(const ImageLayer& layer);
+[[nodiscard]] std::string make_descriptor_table_name(const ImageLayer& top_layer);
 
 // Returns the tree of `layers`, a prefix of `record.layers` whose diffIDs have been verified. Each
 // table comes from disk, from the pool, or from the layer tables.
 [[nodiscard]] Result<FileTree> open_tree(Context& context, const ImageRecord& record,
                                          std::span<const ImageLayer> layers,
                                          const std::stop_token& stop_token);
+// As open_tree, but its work is independent of the number of files: the layers have no tables. Only
+// if neither the disk nor the pool has their descriptors does it open the tables, and publish
+// those.
+[[nodiscard]] Result<FileTree> open_tree_descriptors(Context& context, const ImageRecord& record,
+                                                     std::span<const ImageLayer> layers,
+                                                     const std::stop_token& stop_token);
 
 }  // namespace rackpool::image

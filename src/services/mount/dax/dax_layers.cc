@@ -115,6 +115,8 @@ std::map<std::uint32_t, OpenDevice> DaxLayers::provide_devices(
       report_fallback(results[index].error());
     }
   }
+  // A layer that has just failed still counts as mapped.
+  if (layer_devices.size() < results.size()) std::ignore = chain.load_tables();
   return layer_devices;
 }
 
@@ -176,6 +178,14 @@ bool DaxLayers::mount_device(const OpenDevice& device, const std::filesystem::pa
 bool DaxLayers::is_layer_mapped(const image::Digest& identity) {
   const std::scoped_lock lock(identities_mutex_);
   return mapped_identities_.contains(identity.to_hex());
+}
+
+Status DaxLayers::load_tables_unless_mapped(const image::Chain& chain) {
+  const image::FileTree& tree = chain.get_tree();
+  for (const std::uint32_t index : tree.list_mounted_layers()) {
+    if (!is_layer_mapped(tree.layers[index].get_identity())) return chain.load_tables();
+  }
+  return {};
 }
 
 void DaxLayers::report_fallback(const Error& error) {

@@ -52,6 +52,8 @@ class DaxLayers {
 
   // Whether the layer has a device, or is getting one. It may stay true for a second longer.
   [[nodiscard]] bool is_layer_mapped(const image::Digest& identity);
+  // Loads the chain's tables, which the FUSE mount needs, unless all its layers are mapped.
+  [[nodiscard]] Status load_tables_unless_mapped(const image::Chain& chain);
   [[nodiscard]] const DaxCounters& get_counters() const { return counters_; }
 
  private:

@@ -30,6 +30,7 @@ class LayerVerifier {
       : session_(session), pinner_(pinner), chain_(chain), layer_index_(layer_index) {}
 
   Result<std::vector<Extent>> verify_layer(std::uint64_t& verified_bytes) {
+    RACKPOOL_TRY(chain_.load_tables());
     const image::LayerTree& layer = chain_.get_tree().layers[layer_index_];
     for (const image::FileRecord& file : layer.get_files()) RACKPOOL_TRY(add_file(file));
     RACKPOOL_TRY(insert_tails());

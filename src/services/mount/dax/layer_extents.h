@@ -20,7 +20,7 @@ struct PinnedLayer {
   std::uint64_t verified_bytes = 0;
 };
 
-// It never asks a registry: it fails with `not_found` if it needs a page that is not in the pool.
+// It refetches no file contents: it fails with `not_found` if such a page is not in the pool.
 // Otherwise it fails as PagePinner does.
 [[nodiscard]] Result<PinnedLayer> pin_layer(Session& session, std::uint64_t host_token,
                                             const image::Chain& chain, std::uint32_t layer_index);

@@ -6,6 +6,13 @@
 
 namespace rackpool::mount {
 
+const LayerUser& ServedLayer::get_any_user() const {
+  for (const LayerUser& user : users) {
+    if (user.get_layer_tree().has_table()) return user;
+  }
+  return users.front();
+}
+
 const LayerUser* ServedLayer::find_user(std::uint64_t tree_number) const {
   const auto user =
       std::ranges::find(users, tree_number, [](const auto& other) { return other.tree->number; });
@@ -20,8 +27,8 @@ void ServedLayers::add_tree(const std::shared_ptr<const Tree>& tree) {
     auto& current = layers_[number];
     ServedLayer layer = current ? *current : ServedLayer{number};
     if (!current) {
-      layer.is_file_requested =
-          std::make_shared<std::vector<std::atomic<bool>>>(files.layers[index].get_files().size());
+      layer.is_file_requested = std::make_shared<std::vector<std::atomic<bool>>>(
+          files.layers[index].get_descriptor().file_count);
     }
     layer.users.push_back({tree, index});
     // Any user may answer another's reads.

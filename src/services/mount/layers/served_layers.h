@@ -24,6 +24,10 @@ struct Tree {
 struct LayerUser {
   std::shared_ptr<const Tree> tree;
   std::uint32_t layer_index = 0;
+
+  [[nodiscard]] const image::LayerTree& get_layer_tree() const {
+    return tree->chain.get_tree().layers[layer_index];
+  }
 };
 
 // One EROFS image. All trees of the node that have a layer with its identity share it.
@@ -35,9 +39,9 @@ struct ServedLayer {
   // For each file, whether its first block was requested. Only choose_read_ahead uses it.
   std::shared_ptr<std::vector<std::atomic<bool>>> is_file_requested;
 
-  [[nodiscard]] const image::LayerTree& get_tree() const {
-    return users.front().tree->chain.get_tree().layers[users.front().layer_index];
-  }
+  // Prefers a user whose chain has loaded its tables.
+  [[nodiscard]] const LayerUser& get_any_user() const;
+  [[nodiscard]] const image::LayerTree& get_tree() const { return get_any_user().get_layer_tree(); }
   // Returns null if that tree does not use the layer.
   [[nodiscard]] const LayerUser* find_user(std::uint64_t tree_number) const;
 };

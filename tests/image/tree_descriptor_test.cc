@@ -1,0 +1,80 @@
+// Chains on nodes that map layers, which are opened without their tree tables.
+#include <future>
+
+#include "image/store_fixture.h"
+#include "services/image/pull/tree_provider.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+class TreeDescriptorTest : public StoreFixture {
+ protected:
+  TreeDescriptorTest() {
+    options_.is_layer_mapped = [](const Digest&) { return true; };
+    // No background step copies a table during a test.
+    options_.protection_interval = std::chrono::hours(1);
+    start_rack(2);
+    image_ = get_store(0).pull({"a", reference_}).value();
+    image_.hold.reset();
+  }
+
+  static bool has_tables(const Chain& chain) { return chain.get_tree().layers.at(0).has_table(); }
+
+  const TestLayer base_ = make_layer("base", 1);
+  const TestLayer top_ = make_layer("top", 1);
+  const registry::Reference reference_ = registry_.push_image("app", {base_, top_});
+  Image image_;
+};
+
+TEST_F(TreeDescriptorTest, TablesAreCopiedOnlyByTheFirstRead) {
+  const Chain chain = start_image(1, reference_).value();
+  ASSERT_FALSE(has_tables(chain));
+  EXPECT_EQ(count_files(1, "tables"), 1);
+  const LayerTree& descriptor_only = chain.get_tree().layers[1];
+  std::array<std::byte, 16> bytes{};
+  EXPECT_FALSE(chain.read_cached({1, 0, bytes}));
+
+  auto concurrent_load = std::async(std::launch::async, [&] { return chain.load_tables(); });
+  ASSERT_THAT(chain.read({1, 0, bytes}), IsOk());
+  ASSERT_THAT(concurrent_load.get(), IsOk());
+  EXPECT_EQ(count_files(1, "tables"), 3);
+  EXPECT_EQ(descriptor_only.get_image_bytes(), chain.get_tree().layers[1].get_image_bytes());
+  EXPECT_THAT(verify_files(chain, top_), IsOk());
+}
+
+TEST_F(TreeDescriptorTest, ChainIsRestoredWithoutPoolAndRegistryAndRebuildsItsTablesLater) {
+  ASSERT_THAT(start_image(1, reference_), IsOk());
+  // A removal deletes all unused tables.
+  const auto other_reference = registry_.push_image("other", {top_});
+  ASSERT_THAT(get_store(1).pull({"a", other_reference}), IsOk());
+  ASSERT_THAT(get_store(1).remove_image("a", other_reference), IsOk());
+  restart_store(1);
+  evict_all_pages();
+  registry_.set_available(false);
+  const Chain chain = get_store(1).open_chain("a", image_.chain_id).value();
+  EXPECT_FALSE(chain.load_tables());
+  registry_.set_available(true);
+  ASSERT_THAT(chain.load_tables(), IsOk());
+  EXPECT_THAT(verify_refetched_files(chain, base_), IsOk());
+}
+
+TEST_F(TreeDescriptorTest, DescriptorsOfAnotherChainAreIgnored) {
+  const auto other_layers =
+      get_store(0).pull({"a", registry_.push_image("other", {top_, base_})})->layers;
+  restart_store(0);
+  const std::filesystem::path tables = directory_ / "0/tables";
+  std::filesystem::rename(tables / make_descriptor_table_name(other_layers.back()),
+                          tables / make_descriptor_table_name(image_.layers.back()));
+  const Chain chain = get_store(0).open_chain("a", image_.chain_id).value();
+  EXPECT_TRUE(chain.get_tree().layers[1].has_origin(chain.list_diff_ids()));
+}
+
+TEST_F(TreeDescriptorTest, MountCommandKeepsTheTablesOnDisk) {
+  ASSERT_THAT(
+      get_store(1).pull({.tenant = "a", .reference = reference_, .owner = Owner::mount_command}),
+      IsOk());
+  EXPECT_TRUE(exists(directory_ / "1/tables" / make_tree_table_name(image_.layers[0])));
+}
+
+}  // namespace
+}  // namespace rackpool::image::testing
