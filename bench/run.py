@@ -25,7 +25,9 @@ from report.summary import write_summary
 REPOSITORY = Path(__file__).resolve().parents[1]
 # Seconds after which a benchmark is stopped, in the order of the run.
 TIMEOUTS = {"starts": 1500, "replay": 360, "page_cache": 60, "space": 60, "index": 600,
-            "scale": 900, "tcp": 120, "commands": 240, "images": 600}
+            "scale": 900, "tcp": 120, "commands": 240, "images": 600, "zero_copy": 3600}
+# Entry points that share the modules of another topic.
+SCRIPTS = {"zero_copy": "starts/zero_copy.py"}
 SOAK_TOPICS = ["replay"]
 SOAK_TIMEOUT = 1800
 # What the programs of bench/BASELINE can run, and with which arguments.
@@ -114,7 +116,7 @@ def run_command(command: list[str], build: Build, timeout: float) -> list[str]:
 def run_benchmark(topic: str, arguments: list[str], build: Build, timeout: float,
                   result_path: Path) -> bool:
     """Returns whether it succeeded. A run that measured nothing keeps the earlier figures."""
-    script = REPOSITORY / "bench" / topic / "benchmark.py"
+    script = REPOSITORY / "bench" / SCRIPTS.get(topic, f"{topic}/benchmark.py")
     command = ([sys.executable, str(script)] if script.exists()
                else [str(build.directory / "bin" / f"{topic}_benchmark")])
     print(f"=== {topic} at {build.commit}", flush=True)

@@ -14,11 +14,15 @@ from report.results import Json, format_cell, format_table, get_commit, is_outda
 TITLES = {"replay": "Library reads, index load and faults", "page_cache": "Page cache and roofline",
           "space": "Space", "index": "Index", "starts": "Container starts",
           "images": "Image pulls", "tcp": "TCP transport",
+          "zero_copy": "Zero-copy starts (emulated)",
           "commands": "Daemons and commands", "scale": "Fill, failures and costs at scale"}
 
 NOTES = {
     "starts": "A real container reads 384 MB of a 6 GB image. Its peer is the same container on "
               "overlayfs over cached local files ([method](../README.md#container-starts)).",
+    "zero_copy": "All figures are from one emulated core whose clock counts 1 ns for each "
+                 "instruction, so they omit the cost of memory. A container reads the same 384 MB "
+                 "of a small image (0.6 GB) or a large one (6 GB). `run` is `rackpool run`.",
     "replay": "A start here is a read through the library, without a container or a mount. Its "
               "`memcpy` peer also verifies the bytes.",
     "index": "RackPool's and Boost's batches prefetch. Those of libcuckoo and of liburcu's "

@@ -26,6 +26,10 @@ SELECTIONS = {
         "First start when the pool becomes unreachable": "The first start in an outage",
         "Node memory of a first start": "Node memory of a first start",
         "Processor time of a first start": "Processor time of a first start"},
+    "zero_copy": {
+        "First zero-copy start (emulated)": "run: first start",
+        "Its page cache (emulated)": "run: page cache",
+        "That start through containerd (emulated)": "containerd: pull and first start"},
     "index": {
         "Single lookups, uniform keys": "Single lookups, uniform",
         "Batched lookups, uniform keys": "Batched lookups, uniform",

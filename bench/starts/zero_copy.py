@@ -4,26 +4,27 @@
 One working set is read from a small and a large image. The guest has one emulated core, whose clock
 counts 1 ns for each instruction and real time while it idles. So its times are independent of this
 machine's load, but omit the cost of memory accesses and flushes. Each start's work is therefore
-counted too. Needs root. Prints a JSON line for each start, and then the medians.
+counted too. Needs root.
 """
 
 import argparse
 import json
 import os
 import pickle
-import shutil
-import statistics
 import subprocess
 import sys
 import tempfile
 from collections import defaultdict
 from pathlib import Path
+from statistics import median
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 sys.path += [str(SOURCE_DIRECTORY / "scripts")]
 
-from guest_commands import RACKPOOL, Host, build_reader, install_prerequisites  # noqa: E402
+from guest_commands import (RACKPOOL, Host, build_reader, install_prerequisites,  # noqa: E402
+                            run_on_hosts)
 from guests import HOST_ADDRESS, start_guests  # noqa: E402
+from harness import Report, format_range, format_seconds  # noqa: E402
 from images import Image, list_regular_files  # noqa: E402
 from loopback_registry import start_registry  # noqa: E402
 from real_image import LayerPlan, build_image, plan_layers  # noqa: E402
@@ -33,6 +34,10 @@ REGISTRY_NAME = "registry.invalid"
 # Where the data of an NVDIMM namespace starts.
 NAMESPACE_OFFSET = 2 << 20
 TIMEOUT_S = 3600
+# The column of each count that zero_copy_guest.py records.
+WORK_COLUMNS = {"page_faults": "Page faults", "cache_growth_mb": "Page cache (MB)",
+                "flushed_lines": "Lines flushed", "verified_bytes": "Bytes verified",
+                "round_trips": "Round trips for pins", "targets": "Device-mapper targets"}
 
 
 def build_images(directory: Path, options: argparse.Namespace) -> list[Image]:
@@ -74,34 +79,51 @@ def load_pool(directory: Path, images: list[Image], mirror: str) -> Path:
     return directory / "pool"
 
 
+def build_erofs_image(directory: Path, image: Image) -> Path:
+    """Returns a plain EROFS image with a directory for each layer of `image`."""
+    with tempfile.TemporaryDirectory(dir=directory) as root:
+        for digest in image.contents.layer_digests:
+            (layer_directory := Path(root, digest[7:23])).mkdir()
+            subprocess.run(["tar", "-xzf", image.contents.layout / "blobs/sha256" / digest[7:],
+                            "-C", layer_directory], check=True)
+        subprocess.run(["mkfs.erofs", "--quiet", "-Enoinline_data", directory / "erofs", root],
+                       check=True)
+    return directory / "erofs"
+
+
+def move_to_device(path: Path, namespace_offset: int) -> None:
+    subprocess.run(["dd", f"if={path}", f"of={path.with_name('device')}", "bs=2M",
+                    f"seek={NAMESPACE_OFFSET + namespace_offset}", "oflag=seek_bytes",
+                    "conv=notrunc,sparse", "status=none"], check=True)
+    path.unlink()
+
+
 def run_guests(directory: Path, options: argparse.Namespace) -> str:
     images = build_images(directory, options)
     with start_registry(directory / "registry") as registry:
         for image in images:
             registry.link_image(image.contents.layout, image.repository, image.tag)
         pool = load_pool(directory, images, registry.host)
-        device_bytes = (pool.stat().st_size >> 27) + 2 << 27
+        erofs = build_erofs_image(directory, images[0])
+        pool_bytes, erofs_bytes = ((path.stat().st_size >> 27) + 1 << 27 for path in (pool, erofs))
+        device_bytes = pool_bytes + erofs_bytes + (1 << 27)
         with start_guests(directory, 2, device_bytes, core_count=1, instruction_clock_index=1,
                           memory_mib=2048 + 5 * options.image_mb[0]) as guests:
-            subprocess.run(["dd", f"if={pool}", f"of={directory}/device", f"bs={NAMESPACE_OFFSET}",
-                            "seek=1", "conv=notrunc,sparse", "status=none"], check=True)
-            pool.unlink()
+            move_to_device(pool, 0)
+            move_to_device(erofs, pool_bytes)
             shared_directory = directory / "shared"
             mirror = registry.host.replace("127.0.0.1", HOST_ADDRESS)
             write_settings(shared_directory / "node.toml", mirror)
             (shared_directory / "images.pickle").write_bytes(pickle.dumps(images))
-            for digest in images[0].contents.layer_digests:
-                archive = shutil.copy(images[0].contents.layout / "blobs/sha256" / digest[7:],
-                                      shared_directory / f"{digest[7:23]}.tar.gz")
-                subprocess.run(["gunzip", archive], check=True)
             server, measured = (Host(guest, 0, shared_directory) for guest in guests)
             server.node = 1
-            for host in (server, measured):
-                host.create_devices()
+            run_on_hosts([server, measured], Host.create_devices)
+            measured.run_script(
+                f"dmsetup create --noudevsync --readonly erofs --table "
+                f"'0 {erofs_bytes >> 9} linear /dev/pmem1 {pool_bytes >> 9}'; dmsetup mknodes")
             server.run_script(f"{RACKPOOL} pool --detach --transport native "
                               "--pool-file /dev/dax0.0")
-            for host in (server, measured):
-                host.start_node()
+            run_on_hosts([server, measured], Host.start_node)
             for image in images:
                 server.run_script(f"{RACKPOOL} pull --node 1 {REGISTRY_NAME}/{image.repository}:1")
             print("The verifying node:", json.dumps(server.read_dax_counters(1)), flush=True)
@@ -110,28 +132,57 @@ def run_guests(directory: Path, options: argparse.Namespace) -> str:
                 "env", f"PYTHONPATH={SOURCE_DIRECTORY}/scripts:{SOURCE_DIRECTORY}/tests/system",
                 f"RACKPOOL_BUILD_DIRECTORY={RACKPOOL.parents[1]}", f"PATH={os.defpath}:/usr/sbin",
                 "/usr/bin/python3", Path(__file__).resolve().with_name("zero_copy_guest.py"),
-                REGISTRY_NAME, mirror, options.repeat_count, *options.launchers,
-                timeout_s=TIMEOUT_S)
+                REGISTRY_NAME, mirror, options.repeat_count, timeout_s=TIMEOUT_S)
             return (shared_directory / "starts.jsonl").read_text()
+
+
+def write_report(output: str, options: argparse.Namespace) -> None:
+    values: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for row in map(json.loads, output.splitlines()):
+        for key in row.keys() - {"name"}:
+            values[row["name"]][key].append(row[key])
+    report = Report(options.output)
+
+    def add_ratio(title: str, name: str, max_ratio: float, peer_title: str, peer_name: str,
+                  key: str = "seconds") -> None:
+        report.add_ratio(title, values[name][key], values[peer_name][key], max_ratio, peer_title)
+
+    for launcher, first in (("run", "first"), ("containerd", "pull and first")):
+        name, local = f"{launcher}, large, {first}", ("cached local files", f"{launcher}, local")
+        add_ratio(f"{launcher}: {first} start", name, 1.15, *local)
+        add_ratio(f"{launcher}: its processor time", name, 1.5, *local, key="processor_s")
+        add_ratio(f"{launcher}: ten times the image size", name, 1.1,
+                  "the small image's start", f"{launcher}, small, {first}")
+        growth_mb = median(values[name]["cache_growth_mb"])
+        share = growth_mb / options.working_set_mb
+        report.add_target(f"{launcher}: page cache", "Under 5% of the bytes read",
+                          f"{share:.1%}: {growth_mb} MB", share < 0.05)
+    add_ratio("run: another image beside a first start", "run, other image beside a first start",
+              1.2, "its time beside a second start", "run, other image beside a second start")
+    add_ratio("run: start after the idle timeout", "run, large, after the idle timeout",
+              1.2, "a second start", "run, large, second")
+    report.add_table(
+        "Time and work of each start",
+        "The local files are the small image's, on tmpfs. The plain EROFS image has the same files, "
+        "and is mounted with `dax=always` outside the timing: it is the kernel's cost without "
+        "RackPool. The idle timeout, which unmounts an image, is shortened to 10 s.",
+        ["Start", "Time", "Processor time", *WORK_COLUMNS.values()],
+        [[name, format_range(row["seconds"]), format_seconds(median(row["processor_s"])),
+          *(median(row[key]) for key in WORK_COLUMNS)] for name, row in values.items()])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--image-mb", type=int, nargs=2, default=[600, 6000])
-    parser.add_argument("--working-set-mb", type=int, default=384)
-    parser.add_argument("--repeat-count", type=int, default=3)
-    parser.add_argument("--launchers", nargs="+", choices=["run", "containerd"],
-                        default=["run", "containerd"])
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--quick", action="store_true", help="use small images, and start once")
+    parser.set_defaults(image_mb=[600, 6000], working_set_mb=384, repeat_count=3)
     options = parser.parse_args()
+    if options.quick:
+        options.image_mb, options.working_set_mb, options.repeat_count = [150, 1500], 32, 1
     install_prerequisites()
     with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="zero-copy-") as directory:
         print(output := run_guests(Path(directory), options))
-    rows_by_name = defaultdict(list)
-    for row in map(json.loads, output.splitlines()):
-        rows_by_name[row.pop("name")].append(row)
-    for name, rows in rows_by_name.items():
-        medians = {key: statistics.median(row[key] for row in rows) for key in rows[0]}
-        print(f"{name}:", ", ".join(f"{key} {value:g}" for key, value in medians.items()))
+    write_report(output, options)
 
 
 if __name__ == "__main__":

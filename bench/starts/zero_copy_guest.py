@@ -1,6 +1,6 @@
 """The part of zero_copy.py that runs in the measured guest, beside its node 0.
 
-Usage: zero_copy_guest.py REGISTRY_NAME MIRROR REPEAT_COUNT LAUNCHER...
+Usage: zero_copy_guest.py REGISTRY_NAME MIRROR REPEAT_COUNT
 """
 
 import json
@@ -8,13 +8,13 @@ import pickle
 import re
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from containerd_driver import Containerd, Pod
-from images import Image
+from images import CACHE_DIRECTORY, Image
 from loopback_registry import Registry
 from runners import LocalRunner, Rack, Start, check_outputs, parse_start, run_command
 
@@ -38,8 +38,14 @@ def read_cached_mb() -> float:
     return sum(map(int, sizes)) * 1024 / 1e6
 
 
+def count_page_faults() -> int:
+    [fault_count] = re.findall(r"^pgfault (\d+)", Path("/proc/vmstat").read_text(), re.MULTILINE)
+    return int(fault_count)
+
+
 def count_devices() -> int:
-    return len(list(Path("/sys/block").glob("dm-*")))
+    """Omits the device of the plain EROFS image."""
+    return len(list(Path("/sys/block").glob("dm-*"))) - 1
 
 
 def wait_for_device_count(device_count: int) -> None:
@@ -50,11 +56,13 @@ def wait_for_device_count(device_count: int) -> None:
 def record_start(rack: Rack, name: str, run_start: Callable[[], Start]) -> Start:
     before = read_counters(rack)
     time.sleep(SETTLE_S)
-    cached_mb, processor_s = read_cached_mb(), read_processor_s()
+    cached_mb, fault_count, processor_s = read_cached_mb(), count_page_faults(), read_processor_s()
     start = run_start()
     processor_s = read_processor_s() - processor_s
+    fault_count = count_page_faults() - fault_count
     work = {key: value - before[key] for key, value in read_counters(rack).items()}
     work["cache_growth_mb"] = round(read_cached_mb() - cached_mb, 1)
+    work["page_faults"] = fault_count
     work["flushed_lines"] = work.pop("foreground_flushed_bytes") / LINE_BYTES
     with open("/shared/starts.jsonl", "a") as output:
         print(json.dumps({"name": name, "seconds": round(start.seconds, 3),
@@ -62,14 +70,23 @@ def record_start(rack: Rack, name: str, run_start: Callable[[], Start]) -> Start
     return start
 
 
+@contextmanager
+def mount_erofs_image(directory: Path) -> Iterator[None]:
+    run_command(["mount", "-t", "erofs", "-o", "ro,dax=always", "/dev/mapper/erofs", directory])
+    yield
+    run_command(["umount", directory])
+
+
 def measure_run(rack: Rack, images: list[Image], repeat_count: int) -> None:
     small, large, other = images
-    for directory in small.list_layer_directories():
-        directory.mkdir(parents=True, exist_ok=True)
-        run_command(["mount", "-t", "tmpfs", "layer", directory])
-        run_command(["tar", "-xf", f"/shared/{directory.name}.tar", "-C", directory])
+    run_command(["mount", "--mkdir", "-t", "tmpfs", "layers", CACHE_DIRECTORY])
+    with mount_erofs_image(Path("/mnt")):
+        run_command(["cp", "-aT", "/mnt", CACHE_DIRECTORY])
     local = LocalRunner(Path("/run/local"), rack.get_runtime_spec(other))
     local.start_container(small, small.get_command(0))
+
+    def start_local() -> Start:
+        return local.start_container(small, command)
 
     def start_other() -> Start:
         return rack.start_container(other, ["echo", "started"], 0)
@@ -83,7 +100,10 @@ def measure_run(rack: Rack, images: list[Image], repeat_count: int) -> None:
 
     for variant in range(repeat_count):
         command = small.get_command(variant)
-        starts = [record_start(rack, "run, local", lambda: local.start_container(small, command))]
+        starts = [record_start(rack, "run, local", start_local)]
+        with mount_erofs_image(CACHE_DIRECTORY):
+            for case in ("first", "second"):
+                starts.append(record_start(rack, f"run, plain EROFS image, {case}", start_local))
         for image in (small, large):
             wait_for_device_count(0)
             for case in ("first", "second", "after the idle timeout"):
@@ -95,6 +115,8 @@ def measure_run(rack: Rack, images: list[Image], repeat_count: int) -> None:
         check_outputs(*starts)
         # The two starts share the core, so the reference is a start beside a second start.
         wait_for_device_count(0)
+        record_start(rack, "run, other image alone", start_other)
+        rack.remove_image(other, 0)
         for case in ("first", "second"):
             record_start(rack, f"run, other image beside a {case} start", start_other_beside_large)
             rack.remove_image(other, 0)
@@ -151,7 +173,7 @@ def measure_containerd(rack: Rack, images: list[Image], repeat_count: int, mirro
 
 
 def main() -> None:
-    registry_name, mirror, repeat_count, *launchers = sys.argv[1:]
+    registry_name, mirror, repeat_count = sys.argv[1:]
     images = pickle.loads(Path("/shared/images.pickle").read_bytes())
     rack = Rack(Path("/run/rackpool"), 1, Registry(registry_name, Path()))
     # The node has just started, so its background flush has a backlog of the whole pool.
@@ -159,10 +181,8 @@ def main() -> None:
     while (counters := read_counters(rack)) != previous_counters or count_devices():
         previous_counters = counters
         time.sleep(5 * SETTLE_S)
-    if "run" in launchers:
-        measure_run(rack, images, int(repeat_count))
-    if "containerd" in launchers:
-        measure_containerd(rack, images, int(repeat_count), mirror)
+    measure_run(rack, images, int(repeat_count))
+    measure_containerd(rack, images, int(repeat_count), mirror)
 
 
 if __name__ == "__main__":
