@@ -163,7 +163,7 @@ def write_report(output: str, options: argparse.Namespace) -> None:
               1.2, "a second start", "run, large, second")
     report.add_table(
         "Time and work of each start",
-        "The local files are the small image's, on tmpfs. The plain EROFS image has the same files, "
+        "The local files are the small image's, on tmpfs. The plain EROFS image has them too, "
         "and is mounted with `dax=always` outside the timing: it is the kernel's cost without "
         "RackPool. The idle timeout, which unmounts an image, is shortened to 10 s.",
         ["Start", "Time", "Processor time", *WORK_COLUMNS.values()],
