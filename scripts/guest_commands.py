@@ -75,6 +75,11 @@ class Host:
         self.run_script("ndctl create-namespace -f -e namespace0.0 -m devdax -M mem; "
                         "ndctl create-namespace -f -e namespace1.0 -m fsdax -M mem")
 
+    def cache_programs(self) -> None:
+        """Page faults through 9P can outlast a start's timeout, or a read section's deadline."""
+        self.run_script(f"cat {RACKPOOL} {RACKPOOL}-node {RACKPOOL}-pool {RACKPOOL}-testing "
+                        f">/dev/null; {RACKPOOL}-node 2>&1 | grep -q 'is started by'")
+
     def start_node(self) -> None:
         self.run_script(f"{RACKPOOL} node --detach --node {self.node} --pool-file /dev/dax0.0 "
                         "--config /shared/node.toml --fsdax-device /dev/pmem1")

@@ -34,6 +34,9 @@ READ_SCRIPT = "/lists/read_working_set /lists/common /lists/0 /lists/tails"
 class Scenario:
     """`server` runs the pool process, and `observer` the reference of `rackpool torture`."""
 
+    # Multiplied by the host count, it is the recorders' --operations-per-s.
+    OPERATIONS_PER_S = 200
+
     def __init__(self, hosts: list[Host], image: str, expected_digest: str) -> None:
         *self.hosts, self.server, self.observer = hosts
         self.image, self.expected_digest = image, expected_digest
@@ -42,6 +45,7 @@ class Scenario:
 
     def start_rack(self, pool_bytes: int) -> None:
         run_on_hosts([*self.hosts, self.server, self.observer], Host.create_devices)
+        run_on_hosts([*self.hosts, self.server, self.observer], Host.cache_programs)
         self.observer.run_script("mkdir /run/rackpool; ln -s /dev/dax0.0 /run/rackpool/pool")
         self.server.run_script(
             f"{RACKPOOL} pool --detach --transport native --pool-file /dev/dax0.0 --nodes "
@@ -50,7 +54,7 @@ class Scenario:
         # The programs are cached now, so that they do not count as growth later.
         run_on_hosts(self.hosts, lambda host: host.run_script(
             "mkdir /run/lists; cd /shared/lists; cp read_working_set common 0 tails /run/lists; "
-            f"cat {RACKPOOL} {RACKPOOL}-node {RACKPOOL}-mount-keeper $(which runc) >/dev/null"))
+            f"cat {RACKPOOL}-mount-keeper $(which runc) >/dev/null"))
         self.first.run_script(f"{RACKPOOL} pull --node 0 {self.image}")
 
     def measure_start(self, host: Host) -> dict[str, float]:
@@ -143,15 +147,33 @@ class Scenario:
                         f"the container of node {host.node} printed {host.list_digests()}")
         host.run_script(f"{RACKPOOL} remove --node {host.node} {self.image}")
 
-    def run_torture(self, duration_s: int) -> None:
-        record = (f"{RACKPOOL} torture record --duration {duration_s}s --threads 1 "
-                  f"--operations-per-s {200 * len(self.hosts)} --history /shared/history")
-        self.observer.start_job("reference", f"{record}-reference --reference")
+    def start_recorder(self, host: Host, name: str, options: str) -> None:
+        host.start_job(name, f"{RACKPOOL} torture record --threads 1 --operations-per-s "
+                       f"{self.OPERATIONS_PER_S * len(self.hosts)} {options} "
+                       "--duration 10h & echo $! >/run/recorder.pid; wait $!")
+
+    def start_reference(self) -> None:
+        # The observer never fails, so its history avoids a 9P round trip for each record.
+        self.start_recorder(self.observer, "reference", "--reference --history /run/history")
         wait_until("the reference has started",
-                   (self.shared_directory / "history-reference/workload.json").exists)
-        for host in self.hosts:
-            host.start_job(f"torture-{host.node}",
-                           f"{record}-{host.node} --first-node {host.torture_node} --nodes 1")
+                   lambda: self.observer.run_script("ls /run/history/workload.json || true"))
+
+    def stop_recorders(self, survivors: list[Host]) -> None:
+        def stop_recorder(host: Host, name: str) -> None:
+            host.run_script("kill -USR1 $(cat /run/recorder.pid)")
+            host.wait_for_job(name)
+
+        run_on_hosts(survivors, lambda host: stop_recorder(host, f"torture-{host.node}"))
+        stop_recorder(self.observer, "reference")
+        self.observer.run_script("cp -r /run/history /shared/history-reference")
+
+    def run_torture(self, min_duration_s: int) -> None:
+        """The history covers every fault and removal, however slow the guests are."""
+        self.start_reference()
+        run_on_hosts(self.hosts, lambda host: self.start_recorder(
+            host, f"torture-{host.node}",
+            f"--history /shared/history-{host.node} --first-node {host.torture_node} --nodes 1"))
+        end_time = time.monotonic() + min_duration_s
         self.wait_for_state("live", *range(2 * len(self.hosts)))
         self.check_containers(self.hosts)
         self.inject_faults()
@@ -159,9 +181,8 @@ class Scenario:
         wait_until("nothing is pinned",
                    lambda: not self.observer.get_status()["pool"]["pinned_bytes"])
         run_on_hosts(self.hosts[:-1], lambda host: host.stop_node("TERM"))
-        for host in self.hosts[:-1]:
-            host.wait_for_job(f"torture-{host.node}")
-        self.observer.wait_for_job("reference")
+        time.sleep(max(0, end_time - time.monotonic()))
+        self.stop_recorders(self.hosts[:-1])
         subprocess.run([RACKPOOL, "torture", "check", *self.shared_directory.glob("history-*"),
                         "--external-faults", self.shared_directory / "faults.txt"], check=True)
 
@@ -216,7 +237,8 @@ def main() -> None:
     parser.add_argument("--guests", type=int, default=3, choices=range(3, 33), metavar="3..32",
                         help="with containers; two more run the pool process and observe")
     parser.add_argument("--working-set-mb", type=int, default=384)
-    parser.add_argument("--duration-s", type=int, default=120, help="of the torture load")
+    parser.add_argument("--duration-s", type=int, default=120,
+                        help="the minimum duration of the torture load")
     parser.add_argument("--directory", type=Path, help="a new directory that keeps the logs")
     options = parser.parse_args()
     install_prerequisites()
