@@ -2,11 +2,13 @@
 
 #include <sys/stat.h>
 
+#include <bit>
 #include <unordered_map>
 #include <vector>
 
 #include "core/base/errors.h"
 #include "services/image/format/erofs_format.h"
+#include "services/image/format/table_format.h"
 
 namespace rackpool::mount {
 namespace {
@@ -38,12 +40,8 @@ class MetadataRewriter {
     for (std::size_t index = 0; index < directory_blocks_.size();)
       rewrite_entries(directory_blocks_[index++]);
     bytes_.append(-bytes_.size() % kBlockBytes, '\0');
-    for (auto [offset, blocks] : block_lists_) {
-      for (const std::uint32_t block : blocks) {
-        write_record<std::uint32_t>(offset, bytes_.size() / kBlockBytes + block);
-        offset += sizeof block;
-      }
-    }
+    for (const auto& [offset, block] : block_numbers_)
+      write_record<std::uint32_t>(offset, bytes_.size() / kBlockBytes + block);
     return std::move(bytes_);
   }
 
@@ -92,16 +90,21 @@ class MetadataRewriter {
     RACKPOOL_ASSERT(first_index + erofs::count_blocks(inode.size) <= data_blocks_.size());
     const auto blocks = data_blocks_.subspan(first_index, erofs::count_blocks(inode.size));
     if (blocks.size() == 1) {
-      block_lists_.emplace_back(offset + offsetof(erofs::Inode, first_block), blocks);
+      block_numbers_.emplace_back(offset + offsetof(erofs::Inode, first_block), blocks[0]);
       return offset;
     }
     const std::size_t new_offset = bytes_.append(-bytes_.size() % sizeof inode, '\0').size();
     bytes_ += bytes_.substr(offset, get_header_bytes(inode));
     inode.format = erofs::InodeFormat::chunked;
-    inode.first_block = 0;
+    const std::uint32_t blocks_per_chunk =
+        inode.size < kMinPageChunkedFileBytes ? 1 : image::kPageBytes / kBlockBytes;
+    // In a chunked inode, this field has the chunk format.
+    inode.first_block = std::countr_zero(blocks_per_chunk);
     write_record(new_offset, inode);
-    block_lists_.emplace_back(bytes_.size(), blocks);
-    bytes_.append(blocks.size_bytes(), '\0');
+    for (std::size_t index = 0; index < blocks.size(); index += blocks_per_chunk) {
+      block_numbers_.emplace_back(bytes_.size(), blocks[index]);
+      bytes_.append(sizeof(std::uint32_t), '\0');
+    }
     return new_offset;
   }
 
@@ -112,8 +115,8 @@ class MetadataRewriter {
   std::unordered_map<std::uint64_t, std::uint64_t> new_numbers_;
   // Offsets in `bytes_`.
   std::vector<std::size_t> directory_blocks_;
-  // Offsets in `bytes_`, and the blocks to write there once its size is final.
-  std::vector<std::pair<std::size_t, std::span<const std::uint32_t>>> block_lists_;
+  // Offsets in `bytes_`, and the block to write there once its size is final.
+  std::vector<std::pair<std::size_t, std::uint32_t>> block_numbers_;
 };
 
 }  // namespace

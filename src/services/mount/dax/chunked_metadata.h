@@ -9,6 +9,10 @@
 
 namespace rackpool::mount {
 
+// From this size on, a file has a block number for each page instead of each block, which shortens
+// its page faults. The blocks of its last page must then be consecutive too.
+inline constexpr std::uint64_t kMinPageChunkedFileBytes = 1 << 20;
+
 // `metadata` is LayerTree::get_metadata. For each block that follows it in the layer's image,
 // `data_blocks` has that block's distance from the end of the result, in blocks.
 [[nodiscard]] std::string build_chunked_metadata(Bytes metadata,

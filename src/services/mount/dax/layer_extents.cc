@@ -15,6 +15,8 @@ using page_cache::PagePinner;
 
 // After this long, a node verifies the layer itself instead of waiting for another.
 constexpr auto kVerificationWaitTimeout = std::chrono::seconds(5);
+// Each page of metadata needs a device-mapper target.
+constexpr std::size_t kMetadataPageBytes = 256 << 10;
 
 // The published page is an array of these.
 struct Extent {
@@ -40,8 +42,8 @@ class LayerVerifier {
 
     const std::string metadata = build_chunked_metadata(layer.get_metadata(), data_blocks);
     std::vector<Extent> extents;
-    for (std::size_t offset = 0; offset < metadata.size(); offset += kPageBytes) {
-      RACKPOOL_ASSIGN(page, insert_derived_page(metadata.substr(offset, kPageBytes)));
+    for (std::size_t offset = 0; offset < metadata.size(); offset += kMetadataPageBytes) {
+      RACKPOOL_ASSIGN(page, insert_derived_page(metadata.substr(offset, kMetadataPageBytes)));
       extents.push_back(page);
     }
     RACKPOOL_TRY(pin_pages(extents, verified_bytes));
@@ -60,9 +62,11 @@ class LayerVerifier {
   };
 
   Status add_file(const image::FileRecord& file) {
-    std::uint64_t offset = 0;
+    const bool has_page_chunks = file.size >= kMinPageChunkedFileBytes;
     // The pool aligns only pages of more than one block.
-    while (offset + kBlockBytes < file.size) {
+    const std::uint32_t min_page_bytes = has_page_chunks ? kPageBytes : kBlockBytes + 1;
+    std::uint64_t offset = 0;
+    while (offset + min_page_bytes <= file.size) {
       const image::PageRecord* page =
           chain_.get_tree().find_page(file.layer_index, file.first_page + offset / kPageBytes);
       if (page == nullptr) return make_error(ErrorCode::corrupt, "a tree table lacks a page");
@@ -73,17 +77,19 @@ class LayerVerifier {
       offset += size;
     }
     if (offset == file.size) return {};
+    const std::size_t tail_bytes = image::erofs::count_blocks(file.size - offset) * kBlockBytes;
+    if (tails_.size() + tail_bytes > kPageBytes) RACKPOOL_TRY(insert_tails());
     if (tails_.empty()) {
       tail_page_index_ = pages_.size();
       pages_.emplace_back();
     }
-    runs_.push_back({tail_page_index_, tails_.size(), kBlockBytes});
-    tails_.append(kBlockBytes, '\0');
+    runs_.push_back({tail_page_index_, tails_.size(), tail_bytes});
+    tails_.append(tail_bytes, '\0');
     if (!chain_.read_cached({layer_index_, std::uint64_t{file.first_block} * kBlockBytes + offset,
-                             std::as_writable_bytes(std::span(tails_)).last(kBlockBytes)})) {
+                             std::as_writable_bytes(std::span(tails_)).last(tail_bytes)})) {
       return make_error(ErrorCode::not_found, "a page is not in the pool");
     }
-    return tails_.size() == kPageBytes ? insert_tails() : Status{};
+    return {};
   }
 
   Status insert_tails() {
@@ -103,7 +109,7 @@ class LayerVerifier {
 
   // Completes the range of each of `pages`, which has only its size.
   Status pin_pages(std::span<Extent> pages, std::uint64_t& verified_bytes) {
-    std::vector<std::byte> buffer(kPageBytes);
+    std::vector<std::byte> buffer(kMetadataPageBytes);
     for (Extent& page : pages) {
       RACKPOOL_ASSIGN(range, pinner_.pin_page(make_content_key(page.digest),
                                               std::span(buffer).first(page.range.size)));

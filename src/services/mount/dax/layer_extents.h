@@ -2,7 +2,7 @@
 // and then one range for each segment with its files' blocks.
 //
 // Most blocks are in the pages of file contents. The others are the packed files and each file's
-// last, partial block. A mapping of those would show foreign bytes past the file's end, so they are
+// last, partial chunk. A mapping of those would show foreign bytes past the file's end, so they are
 // padded with zeros and joined into derived pages.
 //
 // One node verifies all these pages and publishes the ranges, in a page. The others only pin them.

@@ -69,7 +69,7 @@ Result<DeviceMapper::Reply> DeviceMapper::send_command(unsigned long command, st
                                                        std::string_view targets,
                                                        std::uint32_t target_count) const {
   const std::string full_name = concatenate(prefix_, name);
-  for (std::size_t reply_bytes = 16 << 10;; reply_bytes *= 4) {
+  for (std::size_t reply_bytes = 1 << 10;; reply_bytes *= 8) {
     std::string buffer(sizeof(dm_ioctl) + targets.size() + reply_bytes, '\0');
     dm_ioctl header{.version = {DM_VERSION_MAJOR},
                     .data_size = static_cast<std::uint32_t>(buffer.size()),
@@ -137,9 +137,11 @@ Result<DeviceTable> DeviceMapper::read_table(std::string_view name) const {
   if (has_error(reply, ErrorCode::not_found)) return DeviceTable{};
   RACKPOOL_TRY(reply);
   DeviceTable table{.has_targets = reply->header.target_count != 0};
+  std::istringstream parameters;
   for (std::size_t index = 0, offset = 0; index < reply->header.target_count; ++index) {
     const auto target = read_record<dm_target_spec>(reply->data, offset);
-    std::istringstream parameters(&reply->data[offset + sizeof target]);
+    parameters.clear();
+    parameters.str(&reply->data[offset + sizeof target]);
     unsigned major_number = 0;
     unsigned minor_number = 0;
     std::uint64_t sector = 0;
