@@ -33,6 +33,7 @@ from working_set import write_lists  # noqa: E402
 REGISTRY_NAME = "registry.invalid"
 # Where the data of an NVDIMM namespace starts.
 NAMESPACE_OFFSET = 2 << 20
+COPY_BYTES = 2 << 20
 TIMEOUT_S = 3600
 # The column of each count that zero_copy_guest.py records.
 WORK_COLUMNS = {"page_faults": "Page faults", "cache_growth_mb": "Page cache (MB)",
@@ -65,7 +66,8 @@ def write_settings(path: Path, mirror: str) -> None:
 
 def load_pool(directory: Path, images: list[Image], mirror: str) -> Path:
     """Returns a pool file with the images. Loading them under emulation would take far longer."""
-    pool_bytes = (3 * images[1].contents.uncompressed_bytes >> 30) + 1 << 30
+    # At most half of a pool is pinned.
+    pool_bytes = (int(2.6 * images[1].contents.uncompressed_bytes) >> 30) + 1 << 30
     write_settings(directory / "host.toml", mirror)
     command = [str(RACKPOOL), f"--rack={directory}/rack"]
     subprocess.run([*command, "up", "--transport=native", "--nodes=2", "--renew-deadline=60s",
@@ -92,10 +94,12 @@ def build_erofs_image(directory: Path, image: Image) -> Path:
 
 
 def move_to_device(path: Path, namespace_offset: int) -> None:
-    subprocess.run(["dd", f"if={path}", f"of={path.with_name('device')}", "bs=2M",
-                    f"seek={NAMESPACE_OFFSET + namespace_offset}", "oflag=seek_bytes",
-                    "conv=notrunc,sparse", "status=none"], check=True)
-    path.unlink()
+    """Truncates `path` while it copies, so that memory holds no byte twice."""
+    with path.open("r+b") as source, path.with_name("device").open("r+b") as device:
+        for offset in reversed(range(0, path.stat().st_size, COPY_BYTES)):
+            if (chunk := os.pread(source.fileno(), COPY_BYTES, offset)) != bytes(COPY_BYTES):
+                os.pwrite(device.fileno(), chunk, NAMESPACE_OFFSET + namespace_offset + offset)
+            source.truncate(offset)
 
 
 def run_guests(directory: Path, options: argparse.Namespace) -> str:
