@@ -3,6 +3,7 @@
 
 #include "image/store_fixture.h"
 #include "services/image/pull/tree_provider.h"
+#include "services/mount/prefetch/file_read_ahead.h"
 
 namespace rackpool::image::testing {
 namespace {
@@ -67,6 +68,30 @@ TEST_F(TreeDescriptorTest, DescriptorsOfAnotherChainAreIgnored) {
                           tables / make_descriptor_table_name(image_.layers.back()));
   const Chain chain = get_store(0).open_chain("a", image_.chain_id).value();
   EXPECT_TRUE(chain.get_tree().layers[1].has_origin(chain.list_diff_ids()));
+}
+
+TEST_F(TreeDescriptorTest, DescriptorsGiveAnotherTenantNoAccess) {
+  std::ignore = registry_.set_password("app", "secret");
+  EXPECT_FALSE(start_image(1, reference_, "b"));
+  EXPECT_FALSE(get_store(0).open_chain("b", image_.chain_id));
+}
+
+TEST_F(TreeDescriptorTest, ReadAheadAcceptsARecordFromAnotherChainsTable) {
+  const auto other_reference = registry_.push_image("other", {make_layer("other", 1), top_});
+  ASSERT_THAT(get_store(0).pull({"a", other_reference}), IsOk());
+  const std::array chains{start_image(1, reference_).value(),
+                          start_image(1, other_reference).value()};
+  mount::ServedLayers layers;
+  layers.add_tree(std::make_shared<mount::Tree>(mount::Tree{1, "a", chains[0], {1, 3}}));
+  layers.add_tree(std::make_shared<mount::Tree>(mount::Tree{2, "a", chains[1], {2, 3}}));
+  const auto layer = layers.find_layer(3);
+
+  ASSERT_THAT(chains[1].load_tables(), IsOk());
+  const FileRecord& file = layer->get_tree().get_files().back();
+  ASSERT_THAT(chains[0].load_tables(), IsOk());
+  ASSERT_NE(&file, &layer->get_tree().get_files().back());
+  EXPECT_TRUE(mount::choose_read_ahead(*layer, file).empty());
+  EXPECT_TRUE(layer->is_file_requested->back());
 }
 
 TEST_F(TreeDescriptorTest, MountCommandKeepsTheTablesOnDisk) {

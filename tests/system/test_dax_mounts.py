@@ -199,7 +199,8 @@ def test_kernel_that_ignores_page_references_gets_the_ordinary_mount(host):
 
 def test_layers_that_another_node_verified_equal_the_ordinary_mount(host):
     generator = random.Random(1)
-    sizes = (0, 1, 4095, 4096, 4097, 8192, 65535, 65536, 65537, 69632, 69633, 5_000_000)
+    sizes = (0, 1, 4095, 4096, 4097, 8192, 65535, 65536, 65537, 69632, 69633,
+             *((1 << 20) + excess for excess in (-1, 0, 1, 30_000, 65535)))
     image = host.push_image("files:1", [
         [*(Entry(f"sizes/{size}", generator.randbytes(size)) for size in sizes),
          *(Entry(f"many/{index:0100}", generator.randbytes(index * 70)) for index in range(90)),

@@ -148,10 +148,11 @@ Result<FileTree> open_tree_descriptors(Context& context, const ImageRecord& reco
     std::span<const TreeDescriptor> descriptors;
     sections->get_records(0, descriptors);
     FileTree tree{std::vector<LayerTree>(descriptors.begin(), descriptors.end())};
-    // The tables of a chain that FUSE has served are on disk, and its next read needs them.
-    if (has_origins(tree, layers) &&
-        !context.tables.find_on_disk(make_tree_table_name(layers.back())))
-      return tree;
+    if (has_origins(tree, layers)) {
+      // The tables of a chain that FUSE has served are on disk, and its next read needs them.
+      if (!context.tables.find_on_disk(make_tree_table_name(layers.back()))) return tree;
+      return open_tree(context, record, layers, stop_token);
+    }
   }
   RACKPOOL_ASSIGN(tree, open_tree(context, record, layers, stop_token));
   // After a failure, the next call opens the tables too.

@@ -113,10 +113,11 @@ std::map<std::uint32_t, OpenDevice> DaxLayers::provide_devices(
       layer_devices.emplace(layer_indexes[index], std::move(*results[index]));
     } else {
       report_fallback(results[index].error());
+      const image::LayerTree& layer = chain.get_tree().layers[layer_indexes[index]];
+      const std::scoped_lock identities_lock(identities_mutex_);
+      mapped_identities_.erase(layer.get_identity().to_hex());
     }
   }
-  // A layer that has just failed still counts as mapped.
-  if (layer_devices.size() < results.size()) std::ignore = chain.load_tables();
   return layer_devices;
 }
 

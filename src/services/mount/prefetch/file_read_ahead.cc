@@ -14,8 +14,10 @@ constexpr std::uint64_t kReadAheadBytesPerFile = 256 << 10;
 
 std::vector<BlockRange> choose_read_ahead(const ServedLayer& layer, const image::FileRecord& file) {
   auto& is_requested = *layer.is_file_requested;
-  const auto files = layer.get_tree().get_files();
-  const std::size_t index = &file - files.data();
+  const image::LayerTree& tree = layer.get_tree();
+  const auto files = tree.get_files();
+  // `file` may be in the table of another user of the layer.
+  const std::size_t index = tree.find_file(file.first_block) - files.data();
   if (is_requested[index].exchange(true) || index < kSequentialFileCount) return {};
   for (std::size_t distance = 1; distance <= kSequentialFileCount; ++distance) {
     if (!is_requested[index - distance]) return {};
