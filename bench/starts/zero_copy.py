@@ -136,7 +136,7 @@ def run_guests(directory: Path, options: argparse.Namespace) -> str:
                 "env", f"PYTHONPATH={SOURCE_DIRECTORY}/scripts:{SOURCE_DIRECTORY}/tests/system",
                 f"RACKPOOL_BUILD_DIRECTORY={RACKPOOL.parents[1]}", f"PATH={os.defpath}:/usr/sbin",
                 "/usr/bin/python3", Path(__file__).resolve().with_name("zero_copy_guest.py"),
-                REGISTRY_NAME, mirror, options.repeat_count, timeout_s=TIMEOUT_S)
+                REGISTRY_NAME, mirror, options.repeat_count, options.idle_s, timeout_s=TIMEOUT_S)
             return (shared_directory / "starts.jsonl").read_text()
 
 
@@ -163,8 +163,9 @@ def write_report(output: str, options: argparse.Namespace) -> None:
                           f"{share:.1%}: {growth_mb} MB", share < 0.05)
     add_ratio("run: another image beside a first start", "run, other image beside a first start",
               1.2, "its time beside a second start", "run, other image beside a second start")
-    add_ratio("run: start after the idle timeout", "run, large, after the idle timeout",
-              1.2, "a second start", "run, large, second")
+    for case in ("after the idle timeout", f"after {options.idle_s} idle seconds"):
+        add_ratio(f"run: start {case}", f"run, large, {case}",
+                  1.2, "a second start", "run, large, second")
     report.add_table(
         "Time and work of each start",
         "The local files are the small image's, on tmpfs. The plain EROFS image has them too, "
@@ -179,10 +180,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--quick", action="store_true", help="use small images, and start once")
-    parser.set_defaults(image_mb=[600, 6000], working_set_mb=384, repeat_count=3)
+    parser.set_defaults(image_mb=[600, 6000], working_set_mb=384, repeat_count=3, idle_s=600)
     options = parser.parse_args()
     if options.quick:
         options.image_mb, options.working_set_mb, options.repeat_count = [150, 1500], 32, 1
+        options.idle_s = 15
     install_prerequisites()
     with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="zero-copy-") as directory:
         print(output := run_guests(Path(directory), options))

@@ -1,6 +1,6 @@
 """The part of zero_copy.py that runs in the measured guest, beside its node 0.
 
-Usage: zero_copy_guest.py REGISTRY_NAME MIRROR REPEAT_COUNT
+Usage: zero_copy_guest.py REGISTRY_NAME MIRROR REPEAT_COUNT IDLE_S
 """
 
 import json
@@ -123,6 +123,16 @@ def measure_run(rack: Rack, images: list[Image], repeat_count: int) -> None:
         rack.remove_image(large, 0)
 
 
+def measure_idle_start(rack: Rack, image: Image, idle_s: int) -> None:
+    def start_image() -> Start:
+        return rack.start_container(image, image.get_command(0), 0)
+
+    earlier_start = start_image()
+    time.sleep(idle_s)
+    name = f"run, {image.repository}, after {idle_s} idle seconds"
+    check_outputs(earlier_start, record_start(rack, name, start_image))
+
+
 def start_containerd(name: str, sandbox: str, mirror: str, socket: str | None) -> Containerd:
     containerd = Containerd(Path("/run", name), sandbox, socket)
     containerd.stop_process()
@@ -173,7 +183,7 @@ def measure_containerd(rack: Rack, images: list[Image], repeat_count: int, mirro
 
 
 def main() -> None:
-    registry_name, mirror, repeat_count = sys.argv[1:]
+    registry_name, mirror, repeat_count, idle_s = sys.argv[1:]
     images = pickle.loads(Path("/shared/images.pickle").read_bytes())
     rack = Rack(Path("/run/rackpool"), 1, Registry(registry_name, Path()))
     # The node has just started, so its background flush has a backlog of the whole pool.
@@ -183,6 +193,7 @@ def main() -> None:
         time.sleep(5 * SETTLE_S)
     measure_run(rack, images, int(repeat_count))
     measure_containerd(rack, images, int(repeat_count), mirror)
+    measure_idle_start(rack, images[1], int(idle_s))
 
 
 if __name__ == "__main__":

@@ -85,6 +85,7 @@ def booted_host(tmp_path_factory):
         host, server = (DaxHost(guest, 0, directory / "shared") for guest in guests)
         host.server = server
         run_on_hosts([host, server], Host.create_devices)
+        run_on_hosts([host, server], Host.cache_programs)
         program = host.shared_directory / "hold_mapping"
         subprocess.run(["cc", "-static", "-o", program,
                         SOURCE_DIRECTORY / "tests/system/data/hold_mapping.c"], check=True)
@@ -185,6 +186,10 @@ def test_fsdax_device_without_the_pool_header_gets_the_ordinary_mount(host):
         r"printf '0 8 linear /dev/pmem1 400000\n8 300000 linear /dev/pmem1 8\n' | "
         "dmsetup create --noudevsync other; dmsetup mknodes other; "
         f"{NODE_COMMAND} --fsdax-device /dev/mapper/other")
+    assert host.hash_file_in_container() == FILE_DIGEST
+    # The removal deletes the node's tree tables, so the next start begins with only descriptors.
+    host.run_script(f"{RACKPOOL} remove --node 0 {host.image}")
+    wait_until(lambda: not host.run_script("ls /run/rackpool/nodes/0/images/tables"), TIMEOUT_S)
     assert host.hash_file_in_container() == FILE_DIGEST
     assert host.read_dax_counters(0)["targets"] == 0
     assert "holds another pool" in host.run_script("cat /run/rackpool/nodes/0/process.log")
