@@ -97,6 +97,7 @@ bool has_origins(const FileTree& tree, std::span<const ImageLayer> layers) {
 
 Status publish_descriptors(TableStore& tables, const std::string& name, const FileTree& tree) {
   std::vector<TreeDescriptor> descriptors;
+  descriptors.reserve(tree.layers.size());
   for (const LayerTree& layer : tree.layers) descriptors.push_back(layer.get_descriptor());
   const auto write_table = [&](int file_descriptor) {
     TableWriter writer(file_descriptor);
