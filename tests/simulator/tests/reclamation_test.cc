@@ -353,6 +353,37 @@ TEST(Allocation, CountsPausesTowardsItsTimeoutOnACongestedLink) {
   });
 }
 
+TEST(Allocation, KeepsItsTimeoutWhenAnotherSessionTakesEachSegment) {
+  expect_no_violation({}, [](Scenario& scenario) {
+    bool is_refused = false;
+    const Task& allocation = scenario.start_client(0, [&](Client&, Member& member) {
+      // This heap never gets a segment, so its appender loses each race.
+      Heap empty_heap(member.port, member.layout, member.segments, [] {});
+      Appender appender(empty_heap);
+      const AllocationRequest request{ObjectKind::value, kSegmentBytes, "tenant", true};
+      is_refused =
+          has_error(member.allocator.append(appender, request, [](PoolOffset) {}), ErrorCode::full);
+    });
+    // Long grace periods make the allocation wait for most of the time.
+    const Task& reader = scenario.start_client(1, [&](Client& client, Member&) {
+      while (!allocation.is_finished) {
+        const ReadSection section = client.get_session().begin_read();
+        scenario.sleep_for(500ms);
+      }
+    });
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      for (; !allocation.is_finished; scenario.sleep_for(1ms)) {
+        if (member.heap.has_capacity(ObjectKind::value, kSegmentBytes))
+          client.put_value(0, kLargeValueBytes);
+        scenario.require_condition(scenario.get_time() < 14s,
+                                   "the allocation still waits after seven leases");
+      }
+    });
+    while (!reader.is_finished) scenario.sleep_for(100ms);
+    scenario.require_condition(is_refused, "the allocation did not fail with `full`");
+  });
+}
+
 TEST(Allocation, DoesNotRepeatAnOldRefusalAfterItsClockHasStopped) {
   expect_no_violation({}, [](Scenario& scenario) {
     scenario.run_client(1, [&](Client& client, Member&) {
