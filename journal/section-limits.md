@@ -5,4 +5,4 @@
 An earlier series of these runs was interrupted, and its results were not recorded.
 
 `89d7aee`, separate machines, slowest fence/rollback in ms: 1029/1131 (112,000 segments/s, 1% steal), 998/1085 (113,000, 1%),
-1037/1166 (104,000, 4%). All passed. `slow_network.py`, so far: 1158/1389, 1231/1400, 1274/1434. All passed.
+1037/1166 (104,000, 4%). All passed. `slow_network.py`, ten runs, all passed: 1158/1389, 1231/1400, 1274/1434, 1230/1379, 1236/1586, 1149/1276, 1317/1468, 1193/1343, 1276/1472, 1177/1298.
