@@ -1,6 +1,7 @@
 // Several hosts of one native pool, as identities in this process. tests/native_simulator explores
 // their interleavings.
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <fstream>
 #include <set>
@@ -59,12 +60,16 @@ class NamedHost final : public Host {
   [[nodiscard]] Runtime& get_runtime() const override { return *runtime_; }
   void set_runtime(Runtime& runtime) { runtime_ = &runtime; }
   Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) override {
-    return host_->map_pool(incarnation);
+    auto mapping = host_->map_pool(incarnation);
+    if (mapping) on_map(**mapping);
+    return mapping;
   }
   [[nodiscard]] bool is_locked(Incarnation) const override { return true; }
   Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     return host_->map_pool_for_server();
   }
+
+  std::function<void(const Mapping&)> on_map = [](const Mapping&) {};
 
  private:
   std::shared_ptr<Host> host_;
@@ -300,6 +305,28 @@ TEST_F(NativeHostsTest, NodeThatLeavesWithoutAPoolProcessIsReleasedAndItsHostSta
   EXPECT_EQ(agent_call_count_, 0);
   server = MailboxServer::start(survivor_).value();
   EXPECT_TRUE(wait_until([&] { return fabric_->load_port_lines()[0].get_port().is_free(); }));
+}
+
+TEST_F(NativeHostsTest, PoolProcessReleasesOtherHostsPortsWithoutFlushingTheirSegments) {
+  const auto server_host = make_host("survivor", 2);
+  server_host->on_map = [&](const Mapping& mapping) {
+    const Geometry& geometry = fabric_->get_geometry();
+    const std::uint64_t position =
+        fabric_->get_layout().get_position(geometry.get_segment_offset(SegmentId{0}));
+    EXPECT_EQ(mprotect(mapping.for_loads + position, 2 * geometry.get_segment_bytes(), PROT_NONE),
+              0);
+  };
+  const auto server = MailboxServer::start(server_host).value();
+  TestPort departed(*register_host(make_host("departed", 3)), get_system_runtime(), 0);
+  TestPort victim(*register_host(make_host("victim", 4)), get_system_runtime(), 1);
+  departed.claim_segment(0);
+  victim.claim_segment(1);
+  table_.store_departure({to_integer(departed.get_incarnation()), 0});
+  table_.mark_off(table_.load_hosts().back());
+  EXPECT_TRUE(wait_until([&] {
+    const std::vector<PortLine> lines = fabric_->load_port_lines();
+    return lines[0].get_port().is_free() && lines[1].get_port().is_free();
+  }));
 }
 
 TEST_F(NativeHostsTest, SilentHostIsFencedForItsPinsAlone) {

@@ -166,8 +166,11 @@ void NativeFabric::record_departure(NodeId node_id) {
     release_own_incarnation(line.get_port().incarnation, /*has_left=*/true);
 }
 
+// The open segments of a rack can take seconds to flush, so it flushes only those that may have
+// dirty lines on this host.
 void NativeFabric::release_unmapped_incarnations() const {
-  std::vector<Incarnation> incarnations;
+  std::vector<Incarnation> clean_incarnations;
+  std::vector<Incarnation> dirty_incarnations;
   const std::vector<HostEntry> hosts = host_table_.load_hosts();
   if (RACKPOOL_MUTANT(load_off_mark_before_port)) get_runtime().sleep_for(10ms);
   const std::vector<Departure> departures = host_table_.load_departures();
@@ -177,16 +180,19 @@ void NativeFabric::release_unmapped_incarnations() const {
     if (port.is_free()) continue;
     const HostEntry* const host = find_host(hosts, lines[id].host);
     const bool was_host_off = host != nullptr && host->is_off();
-    if (RACKPOOL_MUTANT(load_off_mark_before_port) && was_host_off)
-      incarnations.push_back(port.incarnation);
     if (departures[id].incarnation == to_integer(port.incarnation) ||
-        (port.is_quarantined && is_unmapped(lines[id])) ||
-        (was_host_off && is_on_fenced_host(lines[id]))) {
-      incarnations.push_back(port.incarnation);
+        (was_host_off &&
+         (RACKPOOL_MUTANT(load_off_mark_before_port) || is_on_fenced_host(lines[id])))) {
+      clean_incarnations.push_back(port.incarnation);
+    } else if (port.is_quarantined && is_unmapped(lines[id])) {
+      dirty_incarnations.push_back(port.incarnation);
     }
   }
   // The next call repeats what fails.
-  if (!incarnations.empty()) std::ignore = release_incarnations(incarnations);
+  for (const Incarnation incarnation : clean_incarnations) {
+    if (!send_release(incarnation, kRequestTimeout)) return;
+  }
+  if (!dirty_incarnations.empty()) std::ignore = release_incarnations(dirty_incarnations);
 }
 
 void NativeFabric::maintain_host(bool is_server) {
