@@ -2,11 +2,16 @@
 """Fails each host of a native pool in turn, on QEMU guests that share one memory device.
 
 Every guest runs a standby pool process, a node with a container that maps its image from the pool,
-and a node of `rackpool torture`. All guests are renamed, stall, and resume one by one. The serving
-pool process is killed and restarts under a container's name, and the next one hangs. Then each
-guest is frozen or killed, a fence agent powers it off, and it boots again. The last line of output
-is a JSON summary. The exit code is 0 only if the agent ran for the failed hosts alone, every
-container read the right bytes, and the history has no violation.
+and a node of `rackpool torture`. The faults are, in order:
+
+1. All guests are renamed, stall, and resume one by one.
+2. The serving guest freezes, the fence agent hangs and then fails, and the guest resumes.
+3. The serving pool process is killed and restarts under a container's name. The next one hangs.
+4. Each guest is frozen or killed, the agent powers it off, and it boots again.
+5. The serving guest is killed, and so is the guest that runs the agent for it.
+
+The last line of output is a JSON summary. The exit code is 0 only if the agent ran for the failed
+hosts alone, every container read the right bytes, and the history has no violation.
 """
 
 import argparse
@@ -31,16 +36,22 @@ from real_image import build_image, plan_layers
 MEMORY_MIB = 1024
 # On one emulated core, the pool process's real-time polling slows the other programs up to tenfold.
 CORE_COUNT = 2
-# It asks this machine to end the guest's QEMU process, and waits for the answer.
+# It writes its host's name to a request file, and succeeds once this machine has deleted that file.
 FENCE_AGENT = """#!/bin/sh
+[ ! -e /shared/agent-fails ] || exit 1
 request=/shared/power-off/$(sed -n 's/^plug=//p')
-: >"$request"
+hostname >"$request"
 while [ -e "$request" ]; do sleep 0.05; done
 """
 
 
 def get_name(host: Host) -> str:
     return f"host{host.node // 2}"
+
+
+def read_health(host: Host) -> str:
+    address = host.get_status()["nodes"][host.node]["metrics_address"]
+    return host.run_script(f"curl --silent --noproxy '*' http://{address}/healthz")
 
 
 def print_host_logs(host: Host) -> None:
@@ -104,17 +115,26 @@ class FailoverScenario(Scenario):
         self.check_containers(self.hosts)
         run_on_hosts(self.hosts, self.rename_host)
 
-    def start_recorders(self) -> None:
+    def start_recorders(self, hosts: list[Host]) -> None:
+        run_on_hosts(hosts, self.start_history)
+        self.wait_for_state("live", *(host.node for host in hosts),
+                            *(host.torture_node for host in hosts))
+
+    def start_reference(self) -> None:
         # The observer never fails, so its history avoids a 9P round trip for each record.
         self.start_recorder(self.observer, "reference", "--reference --history /run/history")
         wait_until("the reference has started",
                    lambda: self.observer.run_script("ls /run/history/workload.json || true"))
-        run_on_hosts(self.hosts, self.start_history)
-        self.wait_for_state("live", *range(2 * len(self.hosts)))
 
     def find_server(self) -> Host | None:
         name = self.observer.get_status()["pool"]["host"]
         return next((host for host in self.hosts if get_name(host) == name), None)
+
+    def partition_hosts(self) -> tuple[Host, list[Host]]:
+        """Returns the serving host, and the others."""
+        server = self.find_server()
+        assert server is not None
+        return server, [host for host in self.hosts if host is not server]
 
     def list_incarnations(self, hosts: list[Host]) -> list[tuple[int, str]]:
         nodes = self.observer.get_status()["nodes"]
@@ -126,11 +146,11 @@ class FailoverScenario(Scenario):
                         f"the healthy nodes changed from {expected} to {current}")
 
     def fail_pool_process(self, signal_name: str) -> None:
-        incarnations, server = self.list_incarnations(self.hosts), self.find_server()
-        assert server is not None
+        incarnations = self.list_incarnations(self.hosts)
+        server, standbys = self.partition_hosts()
         server.run_script(f"kill -{signal_name} {server.get_status()['pool']['pid']}")
         start_time = time.monotonic()
-        wait_until("a standby serves", lambda: self.find_server() not in (None, server))
+        wait_until("a standby serves", lambda: self.find_server() in standbys)
         self.summary["takeovers"].append(
             {"signal": signal_name, "observed_after_s": round(time.monotonic() - start_time, 2)})
         self.start_standby(server, is_in_container=signal_name == "KILL")
@@ -147,7 +167,57 @@ class FailoverScenario(Scenario):
         self.wait_for_state("live", *(host.node for host in self.hosts))
         check_condition(not any(self.requests_directory.iterdir()), "the stall ran the agent")
 
-    def fail_host(self, victim: Host, survivors: list[Host], fault: signal.Signals) -> None:
+    def wait_for_agent(self, victim: Host, survivors: list[Host]) -> Host:
+        """Returns the survivor that runs the agent for `victim`."""
+        request = self.requests_directory / get_name(victim)
+        host_by_line = {get_name(host) + "\n": host for host in survivors}
+        wait_until(f"the agent runs for {request.name}",
+                   lambda: request.exists() and request.read_text() in host_by_line)
+        return host_by_line[request.read_text()]
+
+    def wait_for_health(self, hosts: list[Host], text: str) -> None:
+        wait_until(f"/healthz contains '{text}'",
+                   lambda: all(text in health for health in run_on_hosts(hosts, read_health)))
+
+    def fail_agent(self) -> None:
+        """Starts the frozen host's recorder last, because a frozen call would count as blocked."""
+        server, survivors = self.partition_hosts()
+        self.start_recorders(survivors)
+        prefix = f"the pool process waits until the silent host {get_name(server)} is off: "
+        with self.record_fault(0, 2 * len(self.hosts) - 1):
+            server.guest.process.send_signal(signal.SIGSTOP)
+            fencer = self.wait_for_agent(server, survivors)
+            (self.shared_directory / "agent-fails").touch()
+            self.wait_for_health(survivors,
+                                 f"{prefix}the fence agent is running on host {get_name(fencer)}")
+            self.wait_for_health(survivors, f"{prefix}the fence agent has failed")
+            wait_until("the agent has run again", lambda: any(
+                host.run_script("grep -r 'exited with 1' /run/rackpool/nodes/*/*.log || true")
+                for host in survivors))
+            check_condition(self.find_server() is server, "a second pool process serves")
+            self.check_pins(server)
+            self.check_containers(survivors)
+            server.guest.process.send_signal(signal.SIGCONT)
+            self.wait_for_state("live", *(host.node for host in self.hosts),
+                                *(host.torture_node for host in survivors))
+        wait_until("every node is healthy",
+                   lambda: set(run_on_hosts(self.hosts, read_health)) == {"ok\n"})
+        self.check_containers(self.hosts)
+        (self.requests_directory / get_name(server)).unlink()
+        (self.shared_directory / "agent-fails").unlink()
+        self.start_recorders([server])
+
+    def check_pins(self, host: Host) -> None:
+        check_condition(self.observer.get_status()["nodes"][host.node]["pinned_bytes"] > 0,
+                        f"node {host.node} has no pins")
+
+    def power_off(self, victim: Host, survivors: list[Host]) -> None:
+        self.wait_for_agent(victim, survivors)
+        victim.guest.close()
+        (self.requests_directory / get_name(victim)).unlink()
+
+    def measure_recovery(self, survivors: list[Host]) -> float:
+        """Returns an upper bound in seconds, which includes one or two runs of `status`."""
         def has_recovered() -> bool:
             status = self.observer.get_status()
             return status["pool"]["quarantined_bytes"] == 0 and all(
@@ -155,10 +225,14 @@ class FailoverScenario(Scenario):
                 node["is_revoked"] and not node["is_quarantined"] and not node["pinned_bytes"]
                 for node in status["nodes"][:2 * len(self.hosts)])
 
+        start_time = time.monotonic()
+        wait_until("the rack has recovered", has_recovered, interval_s=0)
+        return round(time.monotonic() - start_time, 2)
+
+    def fail_host(self, victim: Host, survivors: list[Host], fault: signal.Signals) -> None:
         was_serving = self.find_server() is victim
         incarnations = self.list_incarnations(survivors)
-        check_condition(self.observer.get_status()["nodes"][victim.node]["pinned_bytes"] > 0,
-                        f"node {victim.node} has no pins")
+        self.check_pins(victim)
         # The logs are in the guest's memory.
         print_host_logs(victim)
         # Every node's lease expires while the serving host is silent.
@@ -166,21 +240,32 @@ class FailoverScenario(Scenario):
                                  (victim.node, victim.torture_node))):
             victim.guest.process.send_signal(fault)
             fault_time = time.monotonic()
-            request = self.requests_directory / get_name(victim)
-            wait_until(f"the agent runs for {request.name}", request.exists)
-            victim.guest.close()
-            request.unlink()
-            off_time = time.monotonic()
-            wait_until("the rack has recovered", has_recovered, interval_s=0)
+            self.power_off(victim, survivors)
             self.summary["host_failures"].append({
-                "host": request.name, "signal": fault.name, "was_serving": was_serving,
-                "agent_after_s": round(off_time - fault_time, 2),
-                "observed_recovery_after_agent_s": round(time.monotonic() - off_time, 2)})
-        check_condition(self.observer.get_status()["nodes"][victim.node]["host"] == request.name,
+                "host": get_name(victim), "signal": fault.name, "was_serving": was_serving,
+                "agent_after_s": round(time.monotonic() - fault_time, 2),
+                "observed_recovery_after_agent_s": self.measure_recovery(survivors)})
+        last_host = self.observer.get_status()["nodes"][victim.node]["host"]
+        check_condition(last_host == get_name(victim),
                         f"node {victim.node} does not name its last host")
         self.check_containers(survivors)
         if not was_serving:
             self.check_incarnations(survivors, incarnations)
+
+    def fail_fencing_host(self) -> list[Host]:
+        """Returns the survivors."""
+        server, survivors = self.partition_hosts()
+        self.print_logs()
+        with self.record_fault(0, 2 * len(self.hosts) - 1):
+            server.guest.close()
+            fencer = self.wait_for_agent(server, survivors)
+            fencer.guest.close()
+            survivors.remove(fencer)
+            run_on_hosts([server, fencer], lambda host: self.power_off(host, survivors))
+            self.summary["fencing_host_failure"] = {
+                "observed_recovery_after_agent_s": self.measure_recovery(survivors)}
+        self.check_containers(survivors)
+        return survivors
 
     def restart_host(self, host: Host) -> None:
         check_condition(set(host.list_digests()) == {self.expected_digest},
@@ -189,8 +274,7 @@ class FailoverScenario(Scenario):
         self.start_standby(host)
         host.start_node()
         self.start_workloads(host)
-        self.start_history(host)
-        self.wait_for_state("live", host.node, host.torture_node)
+        self.start_recorders([host])
         self.check_containers([host])
         self.rename_host(host)
 
@@ -219,6 +303,7 @@ def write_shared_files(directory: Path, registry: str, pool_bytes: int,
         file = "/dev/dax0.0"
         standby = true
         fence_command = "/shared/fence_guest"
+        fence_timeout = "30s"
         nodes = {2 * options.guests}
         size = "{pool_bytes}B"
         renew_deadline = "{options.renew_deadline_s}s"
@@ -247,9 +332,13 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
             reference, digest)
         stack.callback(scenario.print_logs)
         scenario.start_hosts()
-        if not options.short:
+        if options.short:
+            scenario.start_reference()
+            scenario.start_recorders(scenario.hosts)
+        else:
             scenario.stall_hosts(5 * options.renew_deadline_s)
-        scenario.start_recorders()
+            scenario.start_reference()
+            scenario.fail_agent()
         for signal_name in ("KILL", "STOP"):
             scenario.fail_pool_process(signal_name)
         running, remaining = list(scenario.hosts), list(scenario.hosts)
@@ -266,6 +355,8 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
                     closing(Guest(directory, victim.node // 2, CORE_COUNT, MEMORY_MIB)))
                 scenario.restart_host(victim)
                 running.append(victim)
+        if len(running) > 2:
+            running = scenario.fail_fencing_host()
         print(json.dumps(scenario.summary), flush=True)
         run_on_hosts(running, scenario.remove_image)
         wait_until("nothing is pinned",
@@ -280,7 +371,7 @@ def main() -> None:
     parser.add_argument("--guests", type=int, default=3, choices=range(2, 33), metavar="2..32",
                         help="that fail; one more observes")
     parser.add_argument("--short", action="store_true",
-                        help="omit the stall, reboot no guest, and let the last one survive")
+                        help="omit the stall, faults 2 and 5, and the last guest's failure")
     parser.add_argument("--renew-deadline-s", type=int, default=5)
     parser.add_argument("--directory", type=Path, help="a new directory that keeps the logs")
     options = parser.parse_args()
