@@ -85,3 +85,11 @@ At 20,000 calls/s and 1,000 nodes a node is inside a call 0.02% of the time. A v
 unpaced for 20 ms around its fault. At first that burst used the normal mix, whose sleeps and page
 loads took nearly all of its time: 7 writes were interrupted by 110 faults. A burst now repeats one
 randomly chosen operation.
+
+## A false violation between machines
+
+A run with 32 recorders reported five conditional writes of "a value that was not current". The three that it printed lay on
+the boundary of a slice, and were linearizable by their raw timestamps. Clock alignment widens each machine's calls by another
+amount, so a replace can appear to start before the write that it replaces. The checker decided at the replace's start that this
+write was missing, and now decides at its end. The generated histories never had that order, and now do. The
+checker rejects as many wrong histories as before: 7,394 of 7,893.

@@ -147,5 +147,19 @@ TEST(ExhaustiveSearchTest, AcceptsLongLinearizableHistories) {
   }
 }
 
+// Clock alignment widens the calls of each machine by another amount.
+TEST(ExhaustiveSearchTest, AcceptsLinearizableHistoriesWithWidenedCalls) {
+  Random random(3);
+  for (int trial = 0; trial < 300; ++trial) {
+    History history = generate_history(random, kAllKinds, 300, 0);
+    for (Record& call : history) {
+      call.start -= static_cast<Timestamp>(random.draw_below(50));
+      call.end += static_cast<Timestamp>(random.draw_below(50));
+    }
+    ASSERT_TRUE(is_accepted(history, static_cast<Timestamp>(random.draw_between(5, 500))))
+        << "trial " << trial;
+  }
+}
+
 }  // namespace
 }  // namespace rackpool::torture

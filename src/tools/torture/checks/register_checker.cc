@@ -105,7 +105,7 @@ std::optional<Violation> RegisterChecker::advance(Timestamp watermark, const Tim
   }
   admit_writes(watermark, timeline);
   Finding finding = admit_reads(watermark);
-  if (!finding) finding = link_chains();
+  if (!finding) finding = link_chains(watermark);
   if (!finding) finding = check_zones();
   if (!finding) finding = check_consumers(RecordKind::insert, watermark);
   if (!finding) finding = check_consumers(RecordKind::erase, watermark);
@@ -116,7 +116,6 @@ std::optional<Violation> RegisterChecker::advance(Timestamp watermark, const Tim
 }
 
 void RegisterChecker::admit_writes(Timestamp watermark, const Timeline& timeline) {
-  std::vector<Period*> replaces;
   std::erase_if(pending_calls_, [&](const Record& call) {
     if (!is_write(call) || call.start >= watermark) return false;
     const bool is_certain = call.outcome == Outcome::ok;
@@ -124,14 +123,13 @@ void RegisterChecker::admit_writes(Timestamp watermark, const Timeline& timeline
         call.kind == RecordKind::erase ? kEraseIdBit | erase_count_++ : call.value;
     Period& period =
         periods_[id] = {call, call.start, is_certain ? call.end : kMaxTimestamp, is_certain};
-    if (has_expected_value(call)) replaces.push_back(&period);
+    period.is_predecessor_missing = has_expected_value(call);
     return true;
   });
-  for (Period* period : replaces) {
-    period->is_predecessor_missing = !periods_.contains(period->write.expected);
-  }
-  // An interrupted write takes effect before its incarnation is revoked, or never.
   for (auto& [id, period] : periods_) {
+    if (period.is_predecessor_missing)
+      period.is_predecessor_missing = !periods_.contains(period.write.expected);
+    // An interrupted write takes effect before its incarnation is revoked, or never.
     if (period.write.outcome != Outcome::unknown) continue;
     period.earliest_end =
         std::min(period.earliest_end, timeline.get_revocation_time(period.write.incarnation));
@@ -192,7 +190,7 @@ RegisterChecker::Finding RegisterChecker::admit_conflict(const Record& replace) 
                      describe_record(replace), describe_periods(replace.start, replace.end));
 }
 
-RegisterChecker::Finding RegisterChecker::link_chains() {
+RegisterChecker::Finding RegisterChecker::link_chains(Timestamp watermark) {
   std::vector<Period*> unlinked;
   for (auto& [id, period] : periods_) {
     period.successor = nullptr;
@@ -203,7 +201,9 @@ RegisterChecker::Finding RegisterChecker::link_chains() {
     Period& period = *unlinked.back();
     unlinked.pop_back();
     const auto found = periods_.find(period.write.expected);
-    if (period.is_predecessor_missing ||
+    // Until then, a write that starts after `watermark` can still be the predecessor.
+    const bool has_ended = period.earliest_end < watermark || watermark == kMaxTimestamp;
+    if ((period.is_predecessor_missing && has_ended) ||
         (found != periods_.end() && found->second.successor != nullptr)) {
       return fmt::format("a conditional write replaced a value that was not current: {}{}",
                          describe_record(period.write),

@@ -54,7 +54,7 @@ class RegisterChecker {
     Timestamp earliest_end;
     // False while the write's outcome is unknown and no call has seen its effect.
     bool is_certain;
-    // The expected value of a replace had been superseded before the replace started.
+    // A replace expects a value that was superseded before it started, or that has no write yet.
     bool is_predecessor_missing = false;
     // The earliest end of a conflict which shows that this period was over.
     Timestamp ended_by = kMaxTimestamp;
@@ -72,7 +72,7 @@ class RegisterChecker {
   [[nodiscard]] Finding admit_reads(Timestamp watermark);
   [[nodiscard]] Finding admit_value_read(const Record& read);
   [[nodiscard]] Finding admit_conflict(const Record& replace);
-  [[nodiscard]] Finding link_chains();
+  [[nodiscard]] Finding link_chains(Timestamp watermark);
   [[nodiscard]] Finding check_zones() const;
   [[nodiscard]] std::optional<Violation> check_causes(const Timeline& timeline) const;
   [[nodiscard]] Finding check_consumers(RecordKind kind, Timestamp watermark) const;
