@@ -45,9 +45,11 @@ std::string read_last_log_line(const ProcessLayout& layout) {
 
 Status wait_until_ready(const Process& process, const ProcessLayout& layout, std::string_view name,
                         const std::function<bool()>& is_ready) {
-  const TimePoint deadline = Clock::now() + kStartTimeout;
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + kStartTimeout;
   while (!is_ready()) {
-    if (process.wait_for_exit(Clock::now() + kPollInterval)) {
+    // The interval grows, so that polling does not take a slow core from the process.
+    if (process.wait_for_exit(Clock::now() + kPollInterval + (Clock::now() - start_time) / 16)) {
       return make_error(ErrorCode::io_error,
                         concatenate(name, " failed to start: ", read_last_log_line(layout)));
     }
