@@ -24,7 +24,7 @@ namespace rackpool {
 // processor without the instruction ignores it.
 [[gnu::always_inline]] inline void prefetch_for_store(const void* line) {
 #ifdef __x86_64__
-  asm volatile("prefetchw %a0" : : "p"(line));
+  asm volatile("prefetchw (%0)" : : "r"(line));
 #else
   __builtin_prefetch(line, 1);
 #endif
