@@ -25,9 +25,19 @@ across `mprotect`. The cleaner could thus wait for the mmap lock without allocat
 writers did not hit that window; a test that blocks in `mprotect` does. Only a change from or to a writable permission
 takes the mutex now.
 
+## TCP
+
+A node's ninth and further connections were opened by the round trip that lacked one, handshake included. That round trip
+now waits for a connection, and the next admission, which precedes a section, opens one.
+
+OpenSSL holds three blocks of 40 bytes while it encrypts a record. Its allocator can be replaced only for the whole process,
+and encrypting records without it would mean a record layer of our own. Each admission instead allocates and frees such
+blocks, which leaves them in malloc's thread cache. The test models that cache as empty before each call. Comparing addresses
+instead gave false failures, because malloc also refills the cache from its bins. Two blocks were not enough.
+
+An admission can now throw `bad_alloc`, so a section counts as open only after it. In a burst of 250 threads with round
+trips of 50 ms, three lookups each took 8.2 to 8.8 s against 7.3 to 8.8 s before, with no fence (three runs each).
+
 ## Left
 
-Over TCP, OpenSSL allocates and frees a block of at most 64 bytes for each record, which malloc's thread cache serves
-after the first time. Its allocator can be replaced only for the whole process. A node's ninth and further connections
-are opened on demand, possibly inside a section. A page fault can also wait for the mmap lock, on kernels without
-per-area locks.
+A page fault can wait for the mmap lock, on kernels without per-area locks.

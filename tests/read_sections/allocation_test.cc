@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <fstream>
+#include <latch>
 
 #include "core/fabric/native/mailbox_server.h"
 #include "core/fabric/pool_file/pool_file.h"
@@ -18,12 +19,43 @@ namespace {
 constinit thread_local const rackpool::SectionStack* watched_sections = nullptr;
 constinit thread_local int allocation_count = 0;
 constinit std::atomic<int> lease_thread_allocation_count = 0;
-constinit std::size_t min_counted_bytes = 0;
+// Only OpenSSL may use malloc's thread cache, which takes no lock.
+constinit bool accepts_cached_blocks = false;
 
-void* count_allocation(void* block, std::size_t size) {
-  if (watched_sections != nullptr && watched_sections->is_open() && size >= min_counted_bytes)
-    ++allocation_count;
-  if (rackpool::is_lease_thread() && size >= min_counted_bytes) ++lease_thread_allocation_count;
+// Counts the small blocks that the thread has freed and not allocated again, by size class.
+class ThreadCacheModel {
+ public:
+  // Returns whether the cache had a block for `size`.
+  bool record_allocation(void* block, std::size_t size) {
+    const std::size_t size_class = (std::max<std::size_t>(size, 9) - 9) / 16;
+    if (size_class >= cached_counts_.size()) return false;
+    const std::size_t index = allocation_count_++ % blocks_.size();
+    blocks_[index] = block;
+    size_classes_[index] = size_class;
+    if (cached_counts_[size_class] == 0) return false;
+    --cached_counts_[size_class];
+    return true;
+  }
+
+  void record_free(void* block) {
+    const std::size_t index = std::ranges::find(blocks_, block) - blocks_.begin();
+    if (block == nullptr || index == blocks_.size()) return;
+    blocks_[index] = nullptr;
+    ++cached_counts_[size_classes_[index]];
+  }
+
+ private:
+  std::array<int, 4> cached_counts_{};
+  // The latest small allocations.
+  std::array<void*, 16> blocks_{};
+  std::array<std::size_t, 16> size_classes_{};
+  std::size_t allocation_count_ = 0;
+};
+constinit thread_local ThreadCacheModel thread_cache;
+
+void* count_allocation(void* block) {
+  if (watched_sections != nullptr && watched_sections->is_open()) ++allocation_count;
+  if (rackpool::is_lease_thread()) ++lease_thread_allocation_count;
   return block;
 }
 
@@ -31,18 +63,27 @@ void* count_allocation(void* block, std::size_t size) {
 
 // NOLINTBEGIN: the C library names them.
 extern "C" {
+void __libc_free(void* block);
 void* __libc_malloc(std::size_t size);
 void* __libc_memalign(std::size_t alignment, std::size_t size);
 
-void* malloc(std::size_t size) noexcept { return count_allocation(__libc_malloc(size), size); }
+void free(void* block) noexcept {
+  thread_cache.record_free(block);
+  __libc_free(block);
+}
+void* malloc(std::size_t size) noexcept {
+  void* const block = __libc_malloc(size);
+  if (accepts_cached_blocks && thread_cache.record_allocation(block, size)) return block;
+  return count_allocation(block);
+}
 void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
-  return count_allocation(__libc_memalign(alignment, size), size);
+  return count_allocation(__libc_memalign(alignment, size));
 }
 int posix_memalign(void** block, std::size_t alignment, std::size_t size) noexcept {
-  return (*block = count_allocation(__libc_memalign(alignment, size), size)) == nullptr ? ENOMEM
-                                                                                        : 0;
+  return (*block = count_allocation(__libc_memalign(alignment, size))) == nullptr ? ENOMEM : 0;
 }
 }
+void* operator new(std::size_t size) { return count_allocation(__libc_malloc(size)); }
 // NOLINTEND
 
 namespace rackpool::test {
@@ -72,8 +113,7 @@ class AllocationTest : public RackFixture, public testing::WithParamInterface<st
           {directory_ / "pool", "127.0.0.1:0", directory_ / "credentials", 2}));
       std::ofstream(directory_ / "pool.address") << tcp_server_->get_address();
     }
-    // For each record, OpenSSL takes a small block from malloc's thread cache and returns it.
-    min_counted_bytes = options.is_remote ? 65 : 0;
+    accepts_cached_blocks = options.is_remote;
     Session session = get_or_throw(node_.emplace(join_node(0)).open_session());
     for (std::size_t index = 0; index < kKeyCount; ++index) {
       names_.push_back(std::to_string(index) + std::string(index, 'n'));
@@ -88,6 +128,7 @@ class AllocationTest : public RackFixture, public testing::WithParamInterface<st
   [[nodiscard]] Key get_key(std::size_t index) const { return {"tenant", names_[index]}; }
 
   static int count_allocations(Session& session, const std::function<void(Session&)>& call) {
+    thread_cache = {};
     allocation_count = 0;
     watched_sections = &detail::Access::get_state(session).get_sections();
     call(session);
@@ -148,6 +189,26 @@ TEST_P(AllocationTest, SingleLookups) {
               }),
               0);
   }
+}
+
+// Over TCP, only the first eight threads have opened a connection when they registered.
+TEST_P(AllocationTest, ConcurrentLookups) {
+  constexpr int kThreadCount = 24;
+  std::latch start(kThreadCount);
+  std::atomic<int> total_count = 0;
+  std::vector<std::jthread> threads(kThreadCount);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      Session reader = get_or_throw(node_->open_session());
+      start.arrive_and_wait();
+      for (int round = 0; round < 50; ++round) {
+        total_count += count_allocations(
+            reader, [&](Session& session) { EXPECT_TRUE(session.get_string(get_key(1))); });
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(total_count, 0);
 }
 
 TEST_P(AllocationTest, BatchWithAnInvalidKey) {

@@ -104,8 +104,9 @@ class SectionStack {
 
   void enter() {
     if (RACKPOOL_MUTANT(reenter_nested_section) && is_open()) open_section();
-    if (depth_++ == 0) return open_section();
-    try_renew();
+    // The admission can throw, and a depth without a published epoch would protect no later read.
+    if (!is_open()) open_section();
+    if (depth_++ != 0) try_renew();
   }
   void leave() {
     if (--depth_ == 0) {

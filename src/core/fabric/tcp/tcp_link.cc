@@ -48,9 +48,12 @@ Connection* TcpLink::acquire_connection() {
   if (!idle_connections_.empty()) {
     connection = idle_connections_.back();
     idle_connections_.pop_back();
-  } else if (connections_.size() < max_connection_count_) {
+  } else if (connections_.size() <
+             (lease_connection_ == nullptr ? max_connection_count_ : kMinConnectionCount)) {
     connection = add_connection(lock);
   } else {
+    // The caller may be in a read section, so the next admission opens the connection.
+    needs_connection_.store(connections_.size() < max_connection_count_);
     connection = wait_for_connection(lock);
   }
   if (connection != nullptr) connection->set_deadline(compute_deadline());
@@ -77,10 +80,27 @@ void TcpLink::register_thread() {
   ERR_peek_error();
   if (is_lease_thread() || lease_connection_ == nullptr) return;
   std::unique_lock lock(mutex_);
-  const std::size_t required_count =
-      1 +
-      std::min({++registered_thread_count_, kMaxEagerConnectionCount, max_connection_count_ - 1});
-  if (is_detached_.load() || connections_.size() >= required_count) return;
+  provide_connection(1 + std::min(++registered_thread_count_, kMaxEagerConnectionCount), lock);
+}
+
+void TcpLink::wait_for_admission(Duration timeout) {
+  pacer_.wait_for_admission(timeout);
+  if (needs_connection_.load() && !is_lease_thread() && needs_connection_.exchange(false)) {
+    std::unique_lock lock(mutex_);
+    provide_connection(connections_.size() + 1, lock);
+  }
+  // OpenSSL allocates and frees three such blocks for each record. After this, the allocator's
+  // thread cache has them, so the read section neither locks nor grows the heap.
+  constexpr std::size_t kSubPacketBytes = 40;
+  std::array<void*, 4> blocks{};
+  for (void*& block : blocks) block = OPENSSL_malloc(kSubPacketBytes);
+  for (void* block : blocks) OPENSSL_free(block);
+}
+
+void TcpLink::provide_connection(std::size_t required_count,
+                                 std::unique_lock<PriorityInheritingMutex>& lock) {
+  if (is_detached_.load() || connections_.size() >= std::min(required_count, max_connection_count_))
+    return;
   Connection* const connection = add_connection(lock);
   connection != nullptr ? release_connection(connection) : detach();
 }

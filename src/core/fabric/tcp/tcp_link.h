@@ -1,6 +1,6 @@
 // One incarnation's link to the pool process.
 //
-// Each round trip borrows a connection, and the link opens another when all are in use. So many
+// Each round trip borrows a connection, and the link opens another after all were in use. So many
 // threads have round trips in flight, and one node can use many cores of the pool process. The
 // lease threads share a connection of their own, so a renewal never waits for a page read, a
 // handshake or a preempted thread. Any failure detaches the link and closes all connections.
@@ -50,7 +50,7 @@ class TcpLink final : public Link {
   void reserve_lease_channel() override;
   void register_thread() override;
   [[nodiscard]] bool has_network_latency() const override { return true; }
-  void wait_for_admission(Duration timeout) override { pacer_.wait_for_admission(timeout); }
+  void wait_for_admission(Duration timeout) override;
   [[nodiscard]] Duration get_renewal_cost() const override { return pacer_.get_renewal_cost(); }
   [[nodiscard]] const std::atomic<bool>* get_loss_flag() const override { return &is_detached_; }
 
@@ -70,6 +70,9 @@ class TcpLink final : public Link {
   [[nodiscard]] Connection* wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock);
   // Opens another connection, and unlocks `lock` first. Returns null on failure.
   [[nodiscard]] Connection* add_connection(std::unique_lock<PriorityInheritingMutex>& lock);
+  // Adds one idle connection if the link has fewer than `required_count`. It may unlock `lock`.
+  void provide_connection(std::size_t required_count,
+                          std::unique_lock<PriorityInheritingMutex>& lock);
   void release_connection(Connection* connection);
   // Sends `entries` as a pipeline of frames and receives their responses. Returns false, with the
   // link detached, unless all of them succeeded.
@@ -83,6 +86,8 @@ class TcpLink final : public Link {
   Duration timeout_;
   std::weak_ptr<SpareConnection> spare_;
   std::atomic<bool> is_detached_{false};
+  // Whether a round trip has waited for a connection that the link could have had.
+  std::atomic<bool> needs_connection_{false};
 
   // Guards the use of `lease_connection_`.
   std::mutex lease_mutex_;
