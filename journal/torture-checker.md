@@ -93,3 +93,10 @@ the boundary of a slice, and were linearizable by their raw timestamps. Clock al
 amount, so a replace can appear to start before the write that it replaces. The checker decided at the replace's start that this
 write was missing, and now decides at its end. The generated histories never had that order, and now do. The
 checker rejects as many wrong histories as before: 7,394 of 7,893.
+
+## Exports after a wild store
+
+Six of 15 short runs completed no export, which failed `test_rack_keeps_every_promise`. The guess was that slow nodes
+abandoned them, and two changes of the timing had not removed it. But a value that a wild store damages can outlast the
+run, and each later scan ends with `corrupt`. Such an export now checks the keys that it saw, and claims nothing about the others.
+All of 15 runs then completed at least seven exports.

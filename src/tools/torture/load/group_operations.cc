@@ -55,14 +55,7 @@ void ValueOperations::run_group_read() {
   // An export reads the whole index, which a bulk load makes too large for a call.
   if (!workload_.load.has_bulk_load() && get_timestamp() >= next_export_time_) {
     next_export_time_ = draw_export_time();
-    std::vector<std::uint32_t> keys(std::size_t{kGroupCount} * kGroupSize);
-    std::iota(keys.begin(), keys.end(), workload_.load.key_count);
-    const SeenValues values = export_keys(keys);
-    for (std::uint32_t first = 0; first < values.size(); first += kGroupSize) {
-      check_group(Check::export_atomicity, first / kGroupSize,
-                  SeenValues(values.begin() + first, values.begin() + first + kGroupSize));
-    }
-    return;
+    return run_export();
   }
   const std::uint32_t group = random_.draw_log_uniform(kGroupCount);
   const std::vector<std::uint32_t> keys = draw_group_keys(group);
@@ -78,8 +71,10 @@ Timestamp ValueOperations::draw_export_time() {
   return get_timestamp() + random_.draw_between(Duration{}, max_interval).count();
 }
 
-ValueOperations::SeenValues ValueOperations::export_keys(std::span<const std::uint32_t> keys) {
+void ValueOperations::run_export() {
   constexpr std::uint64_t kPartCount = 16;
+  std::vector<std::uint32_t> keys(std::size_t{kGroupCount} * kGroupSize);
+  std::iota(keys.begin(), keys.end(), workload_.load.key_count);
   const std::vector<KeyName> names(keys.begin(), keys.end());
   const auto find_key = [&](Key key) -> std::size_t {
     return std::ranges::find_if(names,
@@ -118,18 +113,31 @@ ValueOperations::SeenValues ValueOperations::export_keys(std::span<const std::ui
     const Timestamp now = get_timestamp();
     return now - std::exchange(step_time, now) < workload_.lease_duration_ns / 20;
   };
-  bool is_complete = amender.start().has_value();
-  for (std::uint64_t part = 0; is_complete && part < kPartCount; ++part) {
+  if (!amender.start()) return;
+  // A value that a wild store has damaged can outlast the run, and every scan then reports it.
+  bool has_damage = false;
+  for (std::uint64_t part = 0; part < kPartCount; ++part) {
     const ScanOptions options{.reads_values = true, .part_index = part, .part_count = kPartCount};
     // The scan of a small index would otherwise overlap no atomic publish.
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    is_complete =
-        is_step_fast() && session_.get_session().scan(options, visit_entry) && amender.poll();
+    if (!is_step_fast()) return;
+    const Status status = session_.get_session().scan(options, visit_entry);
+    if ((!status && !has_error(status, ErrorCode::corrupt)) || !amender.poll()) return;
+    has_damage |= !status;
   }
-  if (!is_complete || !amender.finish()) return {};
-  for (Record& read : reads) read.end = get_timestamp();
+  if (!amender.finish()) return;
+  const auto may_be_damaged = [&](const Record& read) {
+    return has_damage && read.outcome == Outcome::not_found;
+  };
+  std::array<SeenValues, kGroupCount> groups;
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    reads[i].end = get_timestamp();
+    if (is_amended[i] || !may_be_damaged(reads[i])) groups[i / kGroupSize].push_back(values[i]);
+  }
+  std::erase_if(reads, may_be_damaged);
   session_.append_records(reads);
-  return values;
+  for (std::uint32_t group = 0; group < kGroupCount; ++group)
+    check_group(Check::export_atomicity, group, groups[group]);
 }
 
 void ValueOperations::check_group(Check check, std::uint32_t group, const SeenValues& values) {

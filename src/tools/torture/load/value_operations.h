@@ -50,7 +50,7 @@ class ValueOperations {
   // Between two of `keys`, the batch has `stride` - 1 lookups of an absent key.
   SeenValues read_batch(std::span<const std::uint32_t> keys, std::size_t stride = 1);
   Timestamp draw_export_time();
-  SeenValues export_keys(std::span<const std::uint32_t> keys);
+  void run_export();
   void check_group(Check check, std::uint32_t group, const SeenValues& values);
   [[nodiscard]] std::vector<PlannedWrite> plan_writes(std::span<const std::uint32_t> keys);
   // The keys are distinct, and all their values get the same id. Returns whether all succeeded.
