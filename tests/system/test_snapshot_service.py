@@ -100,6 +100,16 @@ def test_stacks_layers_and_keeps_them_across_restart(snapshots):
     assert list(snapshots.directory.glob("data/*/fs")) == [Path(bottom.source)]
 
 
+def test_record_that_an_older_version_rewrote_opens(snapshots):
+    """Version 0.1.0 does not know the checksum's field, and writes it back after the others."""
+    snapshots.get_mount("Prepare", "key", color="blue")
+    path = next(snapshots.directory.glob("records/*"))
+    checksum_field, other_fields = path.read_bytes()[:9], path.read_bytes()[9:]
+    path.write_bytes(other_fields.replace(b"blue", b"pink") + checksum_field)
+    snapshots.restart_node()
+    assert snapshots.list_snapshots() == {"key": (ACTIVE, "", {"color": "pink"})}
+
+
 def test_cleanup_removes_tree_that_is_deeper_than_the_descriptor_limit(snapshots):
     Path(snapshots.get_mount("Prepare", "key").source, *["d"] * 600).mkdir(parents=True)
     resource.prlimit(snapshots.rack.get_node_status(0)["pid"], resource.RLIMIT_NOFILE, (256, 256))

@@ -57,9 +57,11 @@ std::string prepend_checksum(std::string_view fields) {
 
 bool parse_record(const std::string& bytes, Record& record) {
   constexpr std::size_t kChecksumFieldBytes = 9;
+  // After a downgrade, version 0.1.0 writes the outdated checksum back as the last field.
+  const bool has_checksum = bytes.starts_with(prepend_checksum({}).front());
   const bool is_valid =
       record.ParseFromString(bytes) &&
-      (!record.has_checksum() || bytes == prepend_checksum(bytes.substr(kChecksumFieldBytes)));
+      (!has_checksum || bytes == prepend_checksum(bytes.substr(kChecksumFieldBytes)));
   record.clear_checksum();
   return is_valid;
 }
