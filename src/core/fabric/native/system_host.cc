@@ -138,7 +138,7 @@ Result<HostId> identify_host(const std::filesystem::path& path, const PoolFile& 
   if (boot_id.empty()) return make_system_error("cannot read /proc/sys/kernel/random/boot_id");
   // Machines that were installed from one image can share their name and their machine id, so the
   // token is created on first use. Without one, this host does not recognise its earlier boots.
-  const std::string token = provide_line("/var/lib/rackpool-host/token",
+  const std::string token = provide_line(concatenate(kHostStateDirectory, "/token"),
                                          std::to_string(get_system_runtime().get_random()));
   // Pins outlast a process, so a rename must not change the identity before the next boot. The
   // string is never destroyed, because a node may have static storage duration.
