@@ -13,11 +13,13 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <memory>
 #include <vector>
 
 #include "core/fabric/cache/sequence_lock.h"
 #include "core/fabric/operations.h"
+#include "core/fabric/sanitizers.h"
 
 namespace rackpool {
 
@@ -27,6 +29,8 @@ struct alignas(kLineBytes) CacheGroup {
 
   SequenceLock lock;
   std::uint32_t generation = 0;
+  // Whether a thread waits for one of the `writing` lines.
+  bool has_write_waiter = false;
   // One bit per line.
   std::uint64_t dirty = 0;
   std::uint64_t writing = 0;
@@ -59,6 +63,18 @@ struct CacheChunk {
       resident |= std::uint64_t{group->tags[line] == tag} << line;
     }
     return resident;
+  }
+  // Copies the chunk to `output` if all its lines are resident, without writing to the group.
+  [[nodiscard, gnu::always_inline]] bool try_load_resident(std::byte* output) const {
+    [[maybe_unused]] const IgnoredRaceScope ignored_races;
+    const std::uint32_t sequence = group->lock.get_sequence();
+    if ((sequence & 1) != 0) return false;
+    for (std::uint32_t line = get_first_line(); line < get_end_line(); ++line) {
+      if (group->tags[line] != tag) return false;
+    }
+    std::memcpy(output, lines + begin, get_size());
+    order_loads();  // The copy, then the sequence.
+    return group->lock.get_sequence() == sequence;
   }
   void set_tags(std::uint32_t value) const {
     std::fill(group->tags.data() + get_first_line(), group->tags.data() + get_end_line(), value);

@@ -18,19 +18,6 @@ struct DirectLoader {
   // How many loads of a batch are prefetched together.
   static constexpr std::size_t kWindowSize = 64;
 
-  // Copies a chunk whose lines are all resident, without writing to the group.
-  [[gnu::always_inline]] static bool try_load_resident(const CacheChunk& chunk, std::byte* output) {
-    [[maybe_unused]] const IgnoredRaceScope ignored_races;
-    const std::uint32_t sequence = chunk.group->lock.get_sequence();
-    if ((sequence & 1) != 0) return false;
-    for (std::uint32_t line = chunk.get_first_line(); line < chunk.get_end_line(); ++line) {
-      if (chunk.group->tags[line] != chunk.tag) return false;
-    }
-    std::memcpy(output, chunk.lines + chunk.begin, chunk.get_size());
-    order_loads();  // The copy, then the sequence.
-    return chunk.group->lock.get_sequence() == sequence;
-  }
-
   // Fills the chunk's lines from `frame`, and copies its bytes to `output` in the same pass.
   // `remaining_bytes` counts from the chunk's start to the end of the whole load.
   [[gnu::always_inline]] static void fill_and_copy(const CacheChunk& chunk, const std::byte* frame,
@@ -171,7 +158,7 @@ struct DirectLoader {
     for (std::size_t position = 0; position < load.output.size();) {
       const CacheChunk chunk =
           cache.storage_.get_chunk(load.offset + position, load.output.size() - position);
-      if ((load.invalidate_first || !try_load_resident(chunk, load.output.data() + position)) &&
+      if ((load.invalidate_first || !chunk.try_load_resident(load.output.data() + position)) &&
           !load_missing(cache, chunk, load, position)) {
         return false;
       }

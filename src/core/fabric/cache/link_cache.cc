@@ -68,6 +68,7 @@ void LinkCache::plan_load(const CachedLoad& load, std::uint32_t load_index,
   const auto plan_chunk = [&](const CacheChunk& chunk, std::size_t position) {
     CacheGroup& group = *chunk.group;
     std::byte* const output = load.output.data() + position;
+    if (!load.invalidate_first && chunk.try_load_resident(output)) return;
     std::unique_lock lock(group.lock);
     std::uint64_t hits = 0;
     if (load.invalidate_first) {
@@ -179,7 +180,7 @@ void LinkCache::write_back(std::span<const Flush> flushes, Selector select) {
       const std::scoped_lock lock(group.lock);
       const std::uint64_t selected =
           select(chunk, (group.dirty | group.writing) & chunk.get_mask());
-      must_wait |= (selected & group.writing) != 0;
+      if ((selected & group.writing) != 0) must_wait = group.has_write_waiter = true;
       const std::uint64_t claimed = selected & group.dirty;
       if (claimed == 0) return;
       group.dirty &= ~claimed;
@@ -197,11 +198,13 @@ void LinkCache::write_back(std::span<const Flush> flushes, Selector select) {
       continue;
     }
     link_.write_lines(writes);
+    bool has_waiter = false;
     for (const auto& [group, claimed] : claims) {
       const std::scoped_lock lock(group->lock);
       group->writing &= ~claimed;
+      has_waiter |= std::exchange(group->has_write_waiter, false);
     }
-    write_completions_.notify_all();
+    if (has_waiter) write_completions_.notify_all();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <climits>
 #include <ctime>
 #include <mutex>
 
@@ -14,7 +15,9 @@ namespace {
 
 // A holder copies at most 4 KiB, so a longer wait means that it was preempted.
 constexpr int kSpinCount = 200;
-constexpr std::chrono::microseconds kPollInterval(20);
+constexpr std::chrono::microseconds kStoreBufferDelay(20);
+// Ends the sleep of a thread that was given real-time priority meanwhile, or that `unlock` missed.
+constexpr timespec kSleepTimeout{.tv_sec = 0, .tv_nsec = 5'000'000};
 
 }  // namespace
 
@@ -23,13 +26,19 @@ void SequenceLock::acquire_contended(pid_t thread_id) {
        ++attempt) {
     if (attempt >= kSpinCount) {
       // Checked each time, because a read section can be boosted during its wait.
-      has_real_time_priority() ? wait_with_inheritance()
-                               : get_system_runtime().sleep_for(kPollInterval);
+      has_real_time_priority() ? wait_with_inheritance() : sleep_until_unlocked();
     }
 #ifdef __x86_64__
     __builtin_ia32_pause();
 #endif
   }
+}
+
+void SequenceLock::sleep_until_unlocked() {
+  const std::uint32_t sequence = sequence_.load();
+  may_have_sleepers_.store(1);
+  if (holder_.load() != 0)
+    syscall(SYS_futex, &sequence_, FUTEX_WAIT_PRIVATE, sequence, &kSleepTimeout);
 }
 
 void SequenceLock::wait_with_inheritance() {
@@ -39,7 +48,7 @@ void SequenceLock::wait_with_inheritance() {
   inheritance_futex_.store(holder);
   // `unlock` has no fence, so it can miss that store while its own is still in the store buffer.
   // The sleep outlasts any store buffer. Should it not, the futex's timeout ends the wait.
-  get_system_runtime().sleep_for(kPollInterval);
+  get_system_runtime().sleep_for(kStoreBufferDelay);
   if (holder_.load() == holder) {
     timespec deadline{};
     clock_gettime(CLOCK_REALTIME, &deadline);
@@ -51,7 +60,10 @@ void SequenceLock::wait_with_inheritance() {
   inheritance_futex_.store(0);
 }
 
-void SequenceLock::end_inheritance() {
+// The sleepers come first, because the loss of an inherited priority can preempt this thread.
+void SequenceLock::wake_waiters() {
+  if (may_have_sleepers_.exchange(0) != 0)
+    syscall(SYS_futex, &sequence_, FUTEX_WAKE_PRIVATE, INT_MAX);
   if ((inheritance_futex_.load() & FUTEX_TID_MASK) != get_current_thread_id()) return;
   // Fails harmlessly if the waiter has reset the futex since.
   syscall(SYS_futex, &inheritance_futex_, FUTEX_UNLOCK_PI_PRIVATE);

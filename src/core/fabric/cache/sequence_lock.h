@@ -31,10 +31,11 @@ class SequenceLock {
   void unlock() {
     sequence_.store(sequence_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
     holder_.store(0, std::memory_order_release);
-    // The store, then the load, in program order only. See `wait_with_inheritance`.
+    // The store, then the loads, in program order only. See `wait_with_inheritance`.
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    if (inheritance_futex_.load(std::memory_order_relaxed) != 0) [[unlikely]] {
-      end_inheritance();
+    if ((inheritance_futex_.load(std::memory_order_relaxed) |
+         may_have_sleepers_.load(std::memory_order_relaxed)) != 0) [[unlikely]] {
+      wake_waiters();
     }
   }
   // Odd means locked.
@@ -50,7 +51,9 @@ class SequenceLock {
   [[gnu::cold]] void acquire_contended(pid_t thread_id);
   // Raises the current holder's priority to the caller's until it unlocks. May return early.
   void wait_with_inheritance();
-  [[gnu::cold]] void end_inheritance();
+  // The wait of a thread of normal priority. May return early.
+  void sleep_until_unlocked();
+  [[gnu::cold]] void wake_waiters();
 
   // The holder's thread id, or 0.
   std::atomic<pid_t> holder_{0};
@@ -58,6 +61,8 @@ class SequenceLock {
   std::atomic<std::uint32_t> sequence_{0};
   // A priority-inheriting futex that a waiter locks on the holder's behalf, and the holder unlocks.
   std::atomic<pid_t> inheritance_futex_{0};
+  // Set by each waiter of normal priority, and cleared by the `unlock` that wakes them.
+  std::atomic<int> may_have_sleepers_{0};
   // Admits one real-time waiter at a time to `inheritance_futex_`.
   PriorityInheritingMutex waiter_mutex_;
 };
