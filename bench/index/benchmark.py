@@ -162,8 +162,8 @@ def compare_with_peers(benchmark: Benchmark) -> None:
 
 
 def compare_sizes(benchmark: Benchmark) -> None:
-    """The C interface with other sizes. It takes about 5 minutes and 1 GB of memory a core."""
-    lookups: Json = {"updates_per_s": UPDATES_PER_S / 10}
+    """The C interface with other sizes. It takes about 4 minutes and 1 GB of memory a core."""
+    lookups: Json = {"updates_per_s": UPDATES_PER_S / 10, "seconds": 0.3}
     phases: dict[str, Json] = {
         "Single lookups": lookups,
         "Batched lookups": {**lookups, "batch_size": BATCH_SIZE},
