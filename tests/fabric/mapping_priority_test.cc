@@ -7,6 +7,7 @@
 
 #include "core/base/priority_boost.h"
 #include "core/fabric/pool_file/pool_mapping.h"
+#include "core/membership/section_table.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"
@@ -67,6 +68,22 @@ TEST_F(MappingPriorityTest, EachChangeHasRealTimePriority) {
 
 TEST_F(MappingPriorityTest, DefaultPriorityIsRestored) {
   EXPECT_TRUE(map_pool()->set_writable(0, 4096, true));
+  EXPECT_TRUE(has_default_priority(gettid()));
+}
+
+// A thread that is boosted right after a mapping change has read its priority ends both boosts.
+TEST_F(MappingPriorityTest, LateSectionIsBoostedAgainAfterItsThreadEndedTheBoost) {
+  const std::shared_ptr<Fabric> fabric = pool_.open_pool().value();
+  const std::unique_ptr<Port> port = open_inspection_port(*fabric, get_system_runtime());
+  SectionTable sections(Epoch{1}, *port);
+  SectionTable::Slot& slot = sections.claim_slot();
+  std::ignore = sections.enter(slot);
+  sections.boost_sections_before(Epoch{2});
+  set_priority_boost(gettid(), false);
+
+  sections.boost_sections_before(Epoch{2});
+  EXPECT_FALSE(has_default_priority(gettid()));
+  SectionTable::leave(slot);
   EXPECT_TRUE(has_default_priority(gettid()));
 }
 

@@ -54,7 +54,11 @@ void SectionTable::boost_sections_before(Epoch epoch) {
     const Epoch section_epoch = slot->epoch.load();
     const bool is_late = has_late_section && section_epoch < epoch;
     if (slot->boosted_thread_id != 0) {
-      if (is_late && section_epoch == slot->boosted_epoch && slot->is_boosted.load()) continue;
+      // The end of a ScopedPriorityBoost in that thread can have ended this boost too.
+      if (is_late && section_epoch == slot->boosted_epoch && slot->is_boosted.load() &&
+          !has_default_priority(slot->boosted_thread_id)) {
+        continue;
+      }
       // A thread that left its section while it was being boosted has not ended that boost itself.
       slot->is_boosted.store(false);
       set_priority_boost(std::exchange(slot->boosted_thread_id, 0), false);
