@@ -101,13 +101,24 @@ class NodeThread {
     const PoolOffset line = geometry_.get_control_offset();
     const std::uint64_t minimum = device_.get_word(line);
     std::array<std::uint64_t, kWordsPerLine> words{};
-    switch (random_.draw_below(3)) {
+    switch (random_.draw_below(5)) {
       case 0:
         port_.load_word_lines({&line, 1}, words);
         break;
       case 1:
         port_.load_words(line, words);
         break;
+      case 2:
+        port_.invalidate(line, kLineBytes);
+        port_.barrier();
+        port_.load(line, std::as_writable_bytes(std::span(words)));
+        break;
+      case 3: {
+        WordOperation load{.offset = line};
+        port_.execute_unordered({&load, 1});
+        words[0] = load.result;
+        break;
+      }
       default:
         port_.load_batch({{CachedLoad{line, std::as_writable_bytes(std::span(words)), true}}});
     }

@@ -305,7 +305,7 @@ IncoherentMemory::Line IncoherentMemory::load_line(HostState& host, std::uint64_
     return dirty->second.words;
   }
   CachedLine& cached = host.lines[line_index];
-  if (!cached.is_present || random_.draw_percent(2)) cached = {time_, true};
+  if (!cached.is_present || random_.draw_percent(eviction_percent_)) cached = {time_, true};
   cached.fill_time = std::min(cached.fill_time, host.loss_time.value_or(kAllOnes));
   if (Line line{}; host.word_after_loss) {
     line.fill(*host.word_after_loss);

@@ -108,6 +108,8 @@ class IncoherentMemory {
   Geometry geometry_;
   native::MailboxLayout layout_;
   Random random_;
+  // The chance that a load finds its line evicted. A real cache may keep a polled line for ever.
+  std::uint64_t eviction_percent_ = random_.draw_from({0, 2});
   LandingObserver observer_;
   FileDescriptor file_;
   std::uint64_t* words_ = nullptr;

@@ -54,8 +54,8 @@ std::vector<HostEntry> HostTable::load_hosts() const {
     const std::byte* const heartbeat = mapping_.for_loads + layout_.heartbeats + index * kWordBytes;
     HostRecord record{};
     invalidate_lines([&] {
-      flush_range(address, sizeof record);
-      flush_range(heartbeat, kWordBytes);
+      if (!RACKPOOL_MUTANT(trust_cached_host_record)) flush_range(address, sizeof record);
+      if (!RACKPOOL_MUTANT(trust_cached_heartbeat)) flush_range(heartbeat, kWordBytes);
     });
     load_cached_lines(address, std::as_writable_bytes(std::span(&record, 1)));
     if (record.gate != 1) break;

@@ -95,12 +95,13 @@ bool Mailbox::wait_for_responses(std::uint64_t end) {
 }
 
 void Mailbox::collect_responses(std::uint64_t end) {
-  invalidate_range(get_response_line(end - 1), kLineBytes);
+  if (!RACKPOOL_MUTANT(skip_response_flush))
+    invalidate_range(get_response_line(end - 1), kLineBytes);
   if (!load_response(end - 1)) return;
   if (const std::uint64_t first = collected_count_.load(); first + 1 < end) {
     invalidate_lines([&] {
       for (auto sequence = first; sequence + 1 < end; ++sequence) {
-        flush_line(get_response_line(sequence));
+        if (!RACKPOOL_MUTANT(flush_only_last_response)) flush_line(get_response_line(sequence));
       }
     });
     for (auto sequence = first; sequence + 1 < end; ++sequence) {

@@ -81,7 +81,8 @@ Status MailboxServer::shut_down() {
 }
 
 void MailboxServer::recover_state() {
-  invalidate_range(device_.get_address(PoolOffset{0}), clients_.size() * kLineBytes);
+  if (!RACKPOOL_MUTANT(trust_cached_ports))
+    invalidate_range(device_.get_address(PoolOffset{0}), clients_.size() * kLineBytes);
   log_.recover_round();
   for (std::uint32_t id = 0; id < clients_.size(); ++id) {
     Client& client = clients_[id];
@@ -90,7 +91,7 @@ void MailboxServer::recover_state() {
     if (client.port.state != PortState::attached) continue;
     attached_ids_.push_back(NodeId{id});
     const std::byte* const ring = mapping_->for_loads + layout_.get_response(NodeId{id}, 0);
-    invalidate_range(ring, MailboxLayout::kRingBytes);
+    if (!RACKPOOL_MUTANT(trust_cached_responses)) invalidate_range(ring, MailboxLayout::kRingBytes);
     for (std::uint64_t line = 0; line < kRingLineCount; ++line) {
       const auto response = load_cached_message<Response>(ring + line * kLineBytes);
       if (!response || response->incarnation != client.port.incarnation) continue;
@@ -147,10 +148,12 @@ void MailboxServer::begin_poll(bool should_poll_all) {
     const Client& client = clients_[to_integer(id)];
     for (auto sequence = client.first_cached_sequence;
          sequence < client.next_sequence + client.prefetched_line_count; ++sequence) {
-      flush_line(get_request_line(id, sequence));
+      if (!RACKPOOL_MUTANT(skip_request_flush)) flush_line(get_request_line(id, sequence));
     }
   }
-  flush_range(get_host_request_line(first_polled_host_line_), polled_host_line_count_ * kLineBytes);
+  if (!RACKPOOL_MUTANT(skip_host_request_flush))
+    flush_range(get_host_request_line(first_polled_host_line_),
+                polled_host_line_count_ * kLineBytes);
   fence_memory();
   for (const NodeId id : polled_ids_) {
     Client& client = clients_[to_integer(id)];

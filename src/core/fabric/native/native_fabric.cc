@@ -132,6 +132,7 @@ void NativeFabric::flush_incarnations(std::span<const Incarnation> incarnations)
       flush_range(device_.get_address(geometry.get_segment_offset(SegmentId{index}) + size),
                   segment_bytes - size);
     }
+    if (RACKPOOL_MUTANT(confirm_without_ring_flush)) return;
     for (const Incarnation incarnation : incarnations) {
       flush_range(mapping_->for_loads + layout_.get_request(get_node_id(incarnation), 0),
                   MailboxLayout::kRingBytes);

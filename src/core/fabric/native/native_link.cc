@@ -78,7 +78,9 @@ void NativeLink::execute_loads(std::span<WordOperation> operations, bool is_orde
   if (RACKPOOL_MUTANT(flush_ordered_loads_at_once)) is_ordered = false;
   if (!is_ordered) {
     invalidate_lines([&] {
-      for (const WordOperation& load : operations) flush_line(device_.get_address(load.offset));
+      for (const WordOperation& load : operations)
+        if (!RACKPOOL_MUTANT(skip_unordered_load_flush))
+          flush_line(device_.get_address(load.offset));
     });
   }
   for (WordOperation& operation : operations) {
@@ -124,7 +126,7 @@ void NativeLink::change_permission(WordOperation& operation) {
   }
   if (loses_access) remove_access();
   execute_in_pool_process({&operation, 1});
-  invalidate_range(word, kWordBytes);
+  if (!RACKPOOL_MUTANT(trust_cached_permission)) invalidate_range(word, kWordBytes);
   if (operation.result == operation.expected) set_writable(change.gained, true);
 }
 
@@ -132,7 +134,8 @@ void NativeLink::read_lines(std::span<const LineRead> reads) {
   wait_for_link();
   for (const LineRead& read : reads) {
     if (device_.is_line_range(read.offset, read.bytes.size())) {
-      invalidate_range(device_.get_address(read.offset), read.bytes.size());
+      if (!RACKPOOL_MUTANT(skip_line_read_flush))
+        invalidate_range(device_.get_address(read.offset), read.bytes.size());
       load_cached_lines(device_.get_address(read.offset), read.bytes);
     } else {
       detach();

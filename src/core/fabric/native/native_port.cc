@@ -18,6 +18,7 @@ bool NativePort::perform_loads(std::span<const CachedLoad> loads, Copier copy) {
     has_invalidation |= load.invalidate_first;
     if (!is_range_below(load.offset, load.output.size(), end_offset_)) detach();
   }
+  if (RACKPOOL_MUTANT(ignore_invalidate_first)) has_invalidation = false;
   if (link_.appears_attached()) [[likely]] {
     if (has_invalidation) {
       invalidate_lines([&] {
@@ -66,7 +67,7 @@ void NativePort::load_and_hash(std::span<const CachedLoad> loads, std::span<std:
 
 void NativePort::invalidate(PoolOffset offset, std::uint64_t size) {
   if (!is_range_below(offset, size, end_offset_)) return detach();
-  invalidate_range(memory_ + to_integer(offset), size);
+  if (!RACKPOOL_MUTANT(ignore_invalidate)) invalidate_range(memory_ + to_integer(offset), size);
 }
 
 void NativePort::load_word_lines(std::span<const PoolOffset> lines,
@@ -78,7 +79,8 @@ void NativePort::load_word_lines(std::span<const PoolOffset> lines,
   }
   if (link_.appears_attached()) [[likely]] {
     invalidate_lines([&] {
-      for (const PoolOffset line : lines) flush_line(memory_ + to_integer(line));
+      for (const PoolOffset line : lines)
+        if (!RACKPOOL_MUTANT(skip_word_line_flush)) flush_line(memory_ + to_integer(line));
     });
     for (const PoolOffset line : lines) __builtin_prefetch(memory_ + to_integer(line));
     for (std::size_t index = 0; index < lines.size(); ++index) {

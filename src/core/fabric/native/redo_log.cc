@@ -33,7 +33,7 @@ void RedoLog::apply_round(std::span<const WordWrite> writes, std::size_t first_i
     if (write.starts_checkpoint != 0) {
       // One word, so that a failure leaves the old checkpoint or the new one.
       stream_word(checkpoint_line_, round_ << kIndexBits | index);
-      fence_stores();
+      if (!RACKPOOL_MUTANT(write_words_before_checkpoint)) fence_stores();
     }
     stream_word(memory_ + layout_.get_position(PoolOffset{write.offset}), write.value);
   }
@@ -47,7 +47,7 @@ void RedoLog::apply_round(std::span<const WordWrite> writes, std::size_t first_i
 }
 
 void RedoLog::recover_round() {
-  invalidate_range(checkpoint_line_, 2 * kLineBytes);
+  if (!RACKPOOL_MUTANT(trust_cached_log_header)) invalidate_range(checkpoint_line_, 2 * kLineBytes);
   const std::uint64_t checkpoint = load_cached_word(checkpoint_line_);
   round_ = checkpoint >> kIndexBits;
   const std::optional<Header> header = load_cached_message<Header>(header_line_);
@@ -58,7 +58,7 @@ void RedoLog::recover_round() {
   const MutableBytes write_bytes = std::as_writable_bytes(std::span(writes));
   const MutableBytes response_bytes = std::as_writable_bytes(std::span(responses));
   const MutableBytes body = std::span(body_).first(write_bytes.size() + response_bytes.size());
-  invalidate_range(body_lines_, body.size());
+  if (!RACKPOOL_MUTANT(trust_cached_log_body)) invalidate_range(body_lines_, body.size());
   load_cached_bytes(body_lines_, body);
   if (hash_bytes(body) != header->body_checksum) return;
   std::ranges::copy(body.first(write_bytes.size()), write_bytes.begin());
