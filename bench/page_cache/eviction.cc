@@ -35,7 +35,8 @@ class EvictionRun {
   double measure_skewed_popularity() {
     constexpr int kReadCount = 150;
     const rackpool::ZipfSampler sampler(64, 0.99);
-    rackpool::Random random(1);
+    // Another sequence changes the ratio by several points.
+    rackpool::Random random(mix_bits(1));
     double total_percent = 0;
     for (int index = 0; index < 2 * kReadCount; ++index) {
       const double percent = read_layer(sampler.sample_rank(random), 1.0 / 16);
