@@ -61,6 +61,11 @@ Duration LeaseTiming::compute_takeover_delay(Duration iteration_duration, double
   return std::chrono::duration_cast<Duration>(delay * (1 + jitter / 2));
 }
 
+// Another node sees the last tick up to one interval late, and the end of its delay too.
+Duration LeaseTiming::compute_yield_duration(Duration iteration_duration) const {
+  return compute_takeover_delay(iteration_duration, 1) + 2 * parameters.tick_interval;
+}
+
 // From an eighth to a half of the time that is left for the fence, in steps. Each step is half as
 // likely as the next later one, so about one node of the rack takes the first.
 Duration LeaseTiming::compute_backup_scan_delay(std::uint64_t random) const {

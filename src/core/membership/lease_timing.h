@@ -21,6 +21,8 @@ struct LeaseTiming {
   // How long the epoch must stand still before this node ticks. `iteration_duration` is what the
   // round trips of its own last renewal took, and `jitter` is in [0, 1].
   [[nodiscard]] Duration compute_takeover_delay(Duration iteration_duration, double jitter) const;
+  // The same for a node that every other node should precede.
+  [[nodiscard]] Duration compute_yield_duration(Duration iteration_duration) const;
   // How long this node leaves an expired record to the ticker and to the other nodes.
   [[nodiscard]] Duration compute_backup_scan_delay(std::uint64_t random) const;
 

@@ -243,12 +243,14 @@ Epoch Membership::advance_epoch(Epoch epoch, TimePoint now) {
   extension_history_.record(epoch, now);
   extension_deadline_epoch_.store(extension_history_.get_deadline_epoch());
   const bool was_ticker = std::exchange(ticked_epoch_, std::nullopt) == epoch;
-  // A ticker that fences itself delays its own rollback, so any other node takes precedence.
+  // A ticker that fences itself delays its own rollback, so it yields once to any other node.
   const bool is_overdue = quiescent_epoch_ < history_.get_deadline_epoch();
   const bool should_tick =
-      (was_ticker && !is_overdue) ||
+      (was_ticker && (!is_overdue || has_yielded_)) ||
       now - history_.get_last_change_time() >=
-          timing_.compute_takeover_delay(iteration_duration_, is_overdue ? 1 : takeover_jitter_);
+          (is_overdue ? timing_.compute_yield_duration(iteration_duration_)
+                      : timing_.compute_takeover_delay(iteration_duration_, takeover_jitter_));
+  has_yielded_ = is_overdue && should_tick;
   is_ticker_.store(should_tick && epoch_counter_.increment_from(
                                       make_executor(port_), to_integer(epoch), to_integer(epoch)));
   if (!is_ticker_.load()) {

@@ -135,6 +135,8 @@ class Membership {
   Epoch quiescent_epoch_;
   TimePoint renewal_time_;
   std::optional<Epoch> ticked_epoch_;
+  // Whether this node ticks despite an overdue section, because no other node took over.
+  bool has_yielded_ = false;
   std::optional<std::uint64_t> recovered_revoked_count_;
   // In [0, 1). It spreads the nodes' takeovers.
   double takeover_jitter_;

@@ -75,8 +75,8 @@ class Scenario {
 };
 
 void expect_no_violation(LinkOptions links, void (*script)(Scenario&),
-                         std::uint32_t node_count = 40,
-                         std::uint32_t segment_count = kSegmentCount) {
+                         std::uint32_t node_count = 40, std::uint32_t segment_count = kSegmentCount,
+                         std::uint64_t seed_count = kSeedCount) {
   const auto run_seed = [&](std::uint64_t seed) {
     const Configuration configuration{
         .seed = seed,
@@ -100,7 +100,7 @@ void expect_no_violation(LinkOptions links, void (*script)(Scenario&),
     };
     return run_script(configuration, nullptr, run_scenario).violation;
   };
-  for (const FailedCase& failure : run_campaign({.case_count = kSeedCount}, run_seed).failures) {
+  for (const FailedCase& failure : run_campaign({.case_count = seed_count}, run_seed).failures) {
     ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
   }
 }
@@ -149,14 +149,34 @@ TEST(Audit, DoesNotDelayATakeoverOnACongestedLink) {
   });
 }
 
+// The outcome depends on the other nodes' takeover delays, so it takes many seeds.
 TEST(Ticker, IsReplacedBeforeItsOwnSectionGetsItFenced) {
-  expect_no_violation({.is_remote = true}, [](Scenario& scenario) {
+  const auto script = [](Scenario& scenario) {
+    scenario.request_leave(2);
     scenario.run_client(0, [&](Client& client, Member& member) {
       scenario.require_condition(member.membership.is_ticker(), "node 0 does not tick");
       const ReadSection section = client.get_session().begin_read();
       scenario.sleep_for(1200ms);
       scenario.require_condition(member.port.is_attached() && !member.membership.is_ticker(),
                                  "node 0 is fenced, or still ticks");
+      scenario.run_client(1, [&](Client&, Member& other) {
+        scenario.require_condition(other.membership.is_ticker(), "node 1 does not tick");
+      });
+    });
+  };
+  expect_no_violation({.is_remote = true}, script, 40, kSegmentCount, /*seed_count=*/32);
+}
+
+TEST(Ticker, ResumesItsRateIfNoOtherNodeTakesOver) {
+  expect_no_violation({.is_remote = true}, [](Scenario& scenario) {
+    for (const std::uint32_t id : {1, 2}) scenario.request_leave(id);
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      const ReadSection section = client.get_session().begin_read();
+      scenario.sleep_for(1200ms);
+      const Epoch epoch = member.membership.get_sections().get_node_epoch();
+      scenario.sleep_for(100ms);
+      scenario.require_condition(member.membership.get_sections().get_node_epoch() >= epoch + 9,
+                                 "node 0 ticked fewer than 9 times in 10 intervals");
     });
   });
 }
