@@ -30,6 +30,9 @@ the mount keeper now does it too, for a node that is paused or dead. Two cases r
 blank device holds no trace of its users, so a host that never used it cannot tell it from a new one. And a host that is
 frozen as a whole resumes its containers together with its monitors.
 
+The keeper first read the pool id through the fsdax device, for which the kernel invalidates no line. A stale id would have
+kept the mappers alive. A monitor now treats a pool that it saw in its own device, and sees no longer, as lost.
+
 ## A device that is missing
 
 A pool process that started before `/dev/dax0.0` existed created a regular file of that name, and served a pool of its

@@ -123,10 +123,13 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
     if node_state != "running":
         host.stop_node("KILL")
     host.kill_pool_process()
+    # A read through the fsdax device can return stale lines, so no monitor may depend on one.
+    host.run_script("mv /dev/pmem1 /dev/pmem1.hidden")
     host.format_device()
     # The keeper does this if the node is not running.
     for name in ("container", "process", "thread"):
         wait_until(lambda: host.read_job_file(f"{name}.exit") == "137\n", TIMEOUT_S)
+    host.run_script("mv /dev/pmem1.hidden /dev/pmem1")
     if node_state != "running":
         host.run_script(NODE_COMMAND)
     wait_until(lambda: host.get_status()["nodes"][0]["state"] == "live", TIMEOUT_S)

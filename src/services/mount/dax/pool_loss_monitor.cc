@@ -101,6 +101,8 @@ void PoolLossMonitor::check_device() {
 Result<bool> PoolLossMonitor::is_pool_lost(std::uint64_t pool_id, dev_t underlying_device) const {
   RACKPOOL_ASSIGN(own_pool_id, native::read_pool_id(options_.pool_device));
   if (pool_id == own_pool_id) return false;
+  // The keeper knows no alias, but it has seen the pool in its own device.
+  if (pool_id == checked_pool_id_) return true;
   struct stat alias = {};
   ::stat(options_.alias_device.c_str(), &alias);
   if (underlying_device == 0 || underlying_device == alias.st_rdev) return true;
