@@ -187,13 +187,15 @@ void MailboxServer::select_ports(bool should_poll_all) {
   }
 }
 
-std::optional<Request> MailboxServer::load_request(NodeId node_id) const {
-  const Client& client = clients_[to_integer(node_id)];
+bool MailboxServer::receive_request(NodeId node_id) {
+  Client& client = clients_[to_integer(node_id)];
   const std::byte* const line = get_request_line(node_id, client.next_sequence);
   const std::uint64_t tag = Request::make_tag(client.port.incarnation, client.next_sequence);
-  if (load_cached_word(line) != tag) return std::nullopt;
+  if (load_cached_word(line) != tag) return false;
   const std::optional<Request> request = load_cached_message<Request>(line);
-  return request && request->tag == tag ? request : std::nullopt;
+  if (!request || request->tag != tag) return false;
+  requests_.emplace_back(*request, client.port.incarnation, client.next_sequence++);
+  return true;
 }
 
 // The first pass only prefetches what each first line announces, so that the misses of all ports
@@ -219,12 +221,10 @@ void MailboxServer::receive_requests() {
     if (std::exchange(client.last_active_poll, poll_count_ + kActivePollCount) == 0) {
       active_ids_.push_back(id);
     }
-    while (requests_.size() < kMaxRoundLineCount) {
-      const std::optional<Request> request = load_request(id);
-      if (!request) break;
-      requests_.push_back({*request, client.port.incarnation, client.next_sequence++});
-      client.prefetched_line_count = request->operations[0].following_line_count + 1U;
-      for (const Request::Operation& operation : request->operations) {
+    while (requests_.size() < kMaxRoundLineCount && receive_request(id)) {
+      const Request& request = requests_.back().request;
+      client.prefetched_line_count = request.operations[0].following_line_count + 1U;
+      for (const Request::Operation& operation : request.operations) {
         __builtin_prefetch(device_.get_address(PoolOffset{0}) + operation.offset);
       }
     }

@@ -60,7 +60,8 @@ class MailboxServer {
     return mapping_->for_loads + layout_.host_requests + index * kLineBytes;
   }
   // Returns nullopt if the port's next line has not arrived.
-  [[nodiscard]] std::optional<Request> load_request(NodeId node_id) const;
+  // Returns whether it has appended the port's next request to `requests_`.
+  [[nodiscard]] bool receive_request(NodeId node_id);
   void receive_requests();
   [[nodiscard]] std::uint64_t execute_operation(Incarnation issuer,
                                                 const Request::Operation& encoded);

@@ -151,12 +151,18 @@ struct alignas(kLineBytes) MessageLine {
   std::uint64_t checksum = 0;
 };
 
+// A batch is encoded in place: a copy would reload the checksum with a wider load, which stalls.
 template <typename Message>
-[[nodiscard]] MessageLine encode_message(const Message& message) {
-  MessageLine line;
+void encode_message(const Message& message, MessageLine& line) {
   static_assert(sizeof message <= sizeof line.payload);
   std::memcpy(line.payload.data(), &message, sizeof message);
   line.checksum = hash_bytes(line.payload);
+}
+
+template <typename Message>
+[[nodiscard]] MessageLine encode_message(const Message& message) {
+  MessageLine line;
+  encode_message(message, line);
   return line;
 }
 

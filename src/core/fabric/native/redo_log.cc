@@ -20,7 +20,8 @@ void RedoLog::commit_round(std::span<const WordWrite> writes, std::span<const Re
 
 void RedoLog::encode_responses(std::span<const Response> responses) {
   response_lines_.clear();
-  for (const Response& response : responses) response_lines_.push_back(encode_message(response));
+  for (const Response& response : responses)
+    encode_message(response, response_lines_.emplace_back());
 }
 
 void RedoLog::apply_round(std::span<const WordWrite> writes, std::size_t first_index,

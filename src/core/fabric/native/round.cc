@@ -36,7 +36,7 @@ void Round::add_write(Word& word) {
   stage.has_repeated_word |= word.write_stage != kNoStage;
   word.write_stage = word.access_stage;
   word.write_index = static_cast<std::uint32_t>(stage.writes.size());
-  stage.writes.push_back({to_integer(word.offset), 0, 0, word.value});
+  stage.writes.emplace_back(to_integer(word.offset), 0, 0, word.value);
 }
 
 std::span<const WordWrite> Round::finish_round() {
