@@ -130,3 +130,76 @@ These are medians of three runs on a shared file, with 32 idle virtual cores.
 | One publish | Under 3 us | 2.5 us | `native_benchmark` |
 | Publishes in batches of 32 | 10M/s | 7.4M/s | `native_benchmark` |
 | Tundra's load on 32 nodes | All of it, with 2 cores in the pool process | 80% of it, with 1 core | `rackpool replay --transport native` |
+
+## Sleeps, rounds and priorities
+
+Three commits followed that release. Their first measurements were lost, so only the first has a gain by itself.
+
+- **315a350, with the yield of 057bcb5.** The pool process yielded for about 70 us every 1,024 rounds, and a node spun
+  for only 40 us. So each yield put every waiting thread to sleep, and on a full machine each then waited for a core.
+  Nodes now spin for 150 us, and the yield comes every 4,096 rounds. In the alternating run of the next section, steps
+  of over 80 us cost 9.1 us per step with the old values, and 5.4 to 8.1 us in the ten variants with the new ones.
+- **057bcb5** lets one fence complete both the responses and the next poll's flushes.
+- **4eb6d48** changes mappings at real-time priority. All nodes of a host share the file's `i_mmap_rwsem`, and wait for it
+  while they hold the `mmap_lock` that their lease threads need.
+
+A review found one defect. If the agent boosted a late section right after a mapping change had read its thread's priority,
+the end of that change ended both boosts, and the agent never boosted that section again. It now checks the priority on each tick.
+
+`torture` was then confined to 2 cores of a machine with 100 to 270 runnable threads. With 8 nodes and no privilege it passed
+its one run. With 32 nodes it passed four runs of five, and three of three without 315a350 and 4eb6d48. **The failed run
+had 8 false fences,** at a third of the others' throughput, and was not diagnosed, because its history was not kept.
+
+## Why the index load falls behind beside container starts
+
+A step of the load is a batch of 30 lookups and 3 single puts, and 20M lookups/s are 667,000 steps/s. Timers in the
+threads gave these means, in one run each on 32 virtual cores:
+
+| Threads | Beside | Batch | One put | Cores used | Threads that wait for a core | M lookups/s |
+|---|---|---|---|---|---|---|
+| 32 | Nothing | 10.0 us | 5.2 us | 18.6 | 1.0 | 19.9 |
+| 32 | 8 s of local starts, then 8 s of the rack's | 10.6 us | 5.5 us | 16.8 | 9.8 | 20.0, then 10.8 to 17.1 |
+| 16 | The same | 9.4 us | 4.4 us | 12.8 | 2.3 | 17.5 to 18.8, then 10.1 to 16.4 |
+
+So the machine is out of cores. The load needs 17 to 19, the pool process one, and 11.1 first starts/s at 1.4 s each
+need 15. The guess that the pool process was the limit was wrong: it serves 2M operations/s here, and 14 to 23M/s in batches.
+A third of a step is spinning for its three responses, and another third is the flush and reload of about 190 lines.
+In a rack, each node has its own cores for that.
+
+These changes were switched on in turn, for 7 ms each, during the run with 16 threads. None was kept.
+
+| Change | Batch (ns) | Put (ns) |
+|---|---|---|
+| None | 9,384 | 4,399 |
+| Load a second bucket only after a miss in the first | 9,140 | 4,407 |
+| Prefetch the stamps | 9,334 | 4,439 |
+| Flush a put's buckets before its object is written | 9,377 | 4,544 |
+| Poll 3 idle ports fewer, and the host requests in every eighth round | 9,414 | 4,319 |
+| Wait for 800 ns before the first poll of a response | 9,368 | 4,400 |
+| Do not poll a port in the round after its response | 9,393 | 4,390 |
+| Do not flush a single consumed request line | 9,406 | 4,403 |
+| Never yield | 9,404 | 4,383 |
+
+## Copies in the pool process
+
+Six threads that sent batches of 128 additions to random words saturated the pool process. Its profile had stalls where a
+response line, a request and a write were built on the stack and then copied with wider loads. Building them in place won seven of
+seven alternating runs on a busy machine, by a median of 22.7M/s against 13.8M/s for each run's second best 40 ms. An earlier series
+had the old code at up to 20M/s, so that overstates the gain. A hash table of 8 KiB instead of 128 KiB, and prefetching words 16 lines ahead of
+their execution, gained nothing.
+
+## Each flush and fence, removed in turn
+
+Each of the 42 flushes and fences was removed in turn for 1,000 seeds. Many that the simulator detected had no mutant, and about half survived:
+
+- The simulated cache evicted a line at 2% of all loads, so a polling loop needed no flush. Half of the runs now evict nothing.
+  The unchanged code passes those too.
+- The workload never called `invalidate`, or `execute_unordered` with only loads. It now does.
+
+That gave 19 more mutants, and all are detected. `trust_cached_heartbeat` needs the most seeds, about 2,500. These have none:
+
+- The fences after a request, a host request, a heartbeat, a host record's field, the claim of version 0.1 and the replay of the log.
+  A later fence or system call of the same thread completes those stores too.
+- The flushes before loads of the pool id, the standby's heartbeat and the claim of version 0.1, and that of old host requests in a new pool
+  process. The simulator replaces no pool, and runs no old version.
+- The flushes in `NativeFabric::load_lines` and `load_word`. Their removal was detected, as a failed attach and a failed operator command.

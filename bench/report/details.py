@@ -13,7 +13,7 @@ from report.results import Json, format_cell, format_table, get_commit, is_outda
 
 TITLES = {"replay": "Library reads, index load and faults", "page_cache": "Page cache and roofline",
           "space": "Space", "index": "Index", "starts": "Container starts",
-          "images": "Image pulls", "tcp": "TCP transport",
+          "images": "Image pulls", "tcp": "TCP transport", "native": "Native back end",
           "zero_copy": "Zero-copy starts (emulated)",
           "commands": "Daemons and commands", "scale": "Fill, failures and costs at scale"}
 

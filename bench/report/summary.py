@@ -36,6 +36,9 @@ SELECTIONS = {
         "Batched lookups, Zipf 0.99": "Batched lookups, Zipf 0.99",
         "Batched puts, uniform keys": "Batched publishes, uniform"},
     "replay": {"Recovery of 250 of 1,000 nodes": "1,000 nodes: 250 simultaneous failures"},
+    "native": {
+        "A publish on the native back end": "One publish",
+        "Its batched publishes": "Publishes in batches of 32"},
     "tcp": {
         "Lookups over TCP, in batches of 64": "Lookups over TCP, batches of 64",
         "Page reads over TCP, on one thread": "Page reads over TCP, 1 thread"},
