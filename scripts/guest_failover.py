@@ -31,11 +31,21 @@ from guest_commands import (RACKPOOL, Host, check_condition, install_prerequisit
 from guest_rack import Scenario
 from guests import HOST_ADDRESS, Guest, start_guests
 from loopback_registry import start_registry
-from real_image import build_image, plan_layers
+from real_image import LayerPlan, build_image, list_package_files, list_packages
 
 MEMORY_MIB = 1024
+POOL_BYTES = 384 << 20
 # On one emulated core, the pool process's real-time polling slows the other programs up to tenfold.
 CORE_COUNT = 2
+# Linux patches its code for its first TCP connection, its first container, and the end of its last
+# one. If the other core runs that code meanwhile, QEMU 7.2 can keep a stale translation, and the
+# guest panics. This script runs while that core is idle, and its container never ends.
+TRIGGER_KERNEL_PATCHES = """
+curl --silent --noproxy '*' http://{registry}/v2/
+mkdir -p /run/idle/rootfs; cd /run/idle; mount --bind / rootfs; runc spec
+sed -i 's/"terminal": true/"terminal": false/; s/"sh"/"sleep", "infinity"/' config.json
+taskset --cpu-list 0 runc run --detach idle </dev/null >log 2>&1 || (cat log; exit 1)
+"""
 # It writes its host's name to a request file, and succeeds once this machine has deleted that file.
 FENCE_AGENT = """#!/bin/sh
 [ ! -e /shared/agent-fails ] || exit 1
@@ -68,6 +78,7 @@ class FailoverScenario(Scenario):
     def prepare_host(self, host: Host) -> None:
         """Gives the guest what a machine keeps on its disk."""
         host.create_devices()
+        host.run_script(TRIGGER_KERNEL_PATCHES.format(registry=self.image.split("/")[0]))
         host.run_script(f"hostname old{host.node}; mkdir -p /run/lists /var/lib/rackpool-host; "
                         "hostname >/var/lib/rackpool-host/token; cp /shared/paths /run/lists")
         # Page faults through 9P can outlast the timeout of a start, or a read section's deadline.
@@ -294,8 +305,7 @@ class FailoverScenario(Scenario):
                         "--external-faults", self.shared_directory / "faults.txt"], check=True)
 
 
-def write_shared_files(directory: Path, registry: str, pool_bytes: int,
-                       options: argparse.Namespace) -> None:
+def write_shared_files(directory: Path, registry: str, options: argparse.Namespace) -> None:
     (directory / "fence_guest").write_text(FENCE_AGENT)
     (directory / "fence_guest").chmod(0o755)
     (directory / "node.toml").write_text(f"""
@@ -305,7 +315,7 @@ def write_shared_files(directory: Path, registry: str, pool_bytes: int,
         fence_command = "/shared/fence_guest"
         fence_timeout = "30s"
         nodes = {2 * options.guests}
-        size = "{pool_bytes}B"
+        size = "{POOL_BYTES}B"
         renew_deadline = "{options.renew_deadline_s}s"
         tick_interval = "{20 * options.renew_deadline_s}ms"
         [registry.hosts."{registry}"]
@@ -313,19 +323,20 @@ def write_shared_files(directory: Path, registry: str, pool_bytes: int,
 
 
 def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
-    plans = plan_layers(40_000_000)
-    image = build_image(plans)
-    pool_bytes = (3 * image.uncompressed_bytes >> 27) + 1 << 27
-    paths = [path for plan in plans for path in plan.sizes_by_path
+    packages, _ = list_packages(("coreutils", "dash"))
+    sizes_by_path = {path: size for path, size in list_package_files(packages)
+                     if not path.startswith("/usr/share/") and "/gconv/" not in path}
+    image = build_image([LayerPlan(sizes_by_path, is_base=True)])
+    paths = [path for path in sizes_by_path
              if not Path(path).is_symlink() and path.replace("/", "").replace(".", "").isalnum()]
     paths = paths[::len(paths) // 20 + 1]
     digest = hashlib.md5(b"".join(Path(path).read_bytes() for path in paths)).hexdigest()
     with ExitStack() as stack:
         registry = stack.enter_context(start_registry(directory / "registry"))
         guests = stack.enter_context(start_guests(
-            directory, options.guests + 1, pool_bytes + (128 << 20), CORE_COUNT, MEMORY_MIB))
+            directory, options.guests + 1, POOL_BYTES + (128 << 20), CORE_COUNT, MEMORY_MIB))
         reference = registry.link_image(image.layout, "app", "1").replace("127.0.0.1", HOST_ADDRESS)
-        write_shared_files(directory / "shared", reference.split("/")[0], pool_bytes, options)
+        write_shared_files(directory / "shared", reference.split("/")[0], options)
         (directory / "shared/paths").write_text("\n".join(paths))
         scenario = FailoverScenario(
             [Host(guest, index, directory / "shared") for index, guest in enumerate(guests)],
