@@ -27,6 +27,7 @@ FAULT_CYCLE = (("pause", "resume"), ("kill", "restart"), ("cut", "heal"))
 FAULT_DURATION_S = 2.5
 # The fault follows a start on its node by this time, so that it hits the start's reads.
 FAULT_DELAY_S = 0.08
+BURST_RADIUS_S = 0.25
 
 
 def read_steal_seconds() -> float:
@@ -43,6 +44,9 @@ class SustainedRun:
     starts: dict[tuple[Image, str], Start] = field(default_factory=dict)
     served_bytes: dict[int, float] = field(default_factory=dict)
     first_s: list[float] = field(default_factory=list)
+    # The scheduled arrival of each start in `first_s`.
+    due_times: list[float] = field(default_factory=list)
+    results_lock: threading.Lock = field(default_factory=threading.Lock)
     local_s: list[float] = field(default_factory=list)
     fault_count: int = 0
     survived_fault_count: int = 0
@@ -74,7 +78,15 @@ class SustainedRun:
         self.rack.remove_image(image, node)
         # Hard links make the distinct bytes slightly fewer than the bytes read.
         if self.release_node(node) > 0.9 * self.harness.image_bytes * WORKING_SET_SHARE:
-            self.first_s.append(seconds)
+            with self.results_lock:
+                self.first_s.append(seconds)
+                self.due_times.append(due_time)
+
+    def count_nearby_arrivals(self, min_seconds: float) -> float:
+        """Returns the median, over the starts that took at least `min_seconds`."""
+        return median(sum(abs(other - due_time) < BURST_RADIUS_S for other in self.due_times)
+                      for due_time, seconds in zip(self.due_times, self.first_s)
+                      if seconds >= min_seconds)
 
     def inject_faults(self, executor: ThreadPoolExecutor, stop: threading.Event) -> None:
         image = self.harness.images[0]
@@ -164,12 +176,14 @@ def measure_sustained_load(harness: Harness, name: str, *flags: str) -> None:
         f"is paused, killed or cut off for {FAULT_DURATION_S:g} s during a start of its own. That "
         "start is not timed; it fails if its node dies before the container exists.",
         ["Starts", "Median", "p99", "Local median", "Local p99", "Ratio of p99", "M lookups/s",
-         "M updates/s", "Starts that survived their node's fault", "Steal time"],
+         "M updates/s", "Starts that survived their node's fault", "Steal time",
+         f"Arrivals within {BURST_RADIUS_S:g} s: all starts; slowest 1%"],
         [[f"{len(run.first_s)} of {len(run.local_s)}",
           *(format_seconds(seconds) for times_s in (run.first_s, run.local_s)
             for seconds in (median(times_s), get_p99(times_s))),
           f"{ratio:.2f}x", round(run.lookups_per_s / 1e6, 1), round(run.updates_per_s / 1e6, 2),
-          f"{run.survived_fault_count} of {run.fault_count}", format_seconds(run.steal_s)]
+          f"{run.survived_fault_count} of {run.fault_count}", format_seconds(run.steal_s),
+          f"{run.count_nearby_arrivals(0):g}; {run.count_nearby_arrivals(get_p99(run.first_s)):g}"]
          for run, ratio in zip(runs, ratios)])
     p99_s = median(get_p99(run.first_s) for run in runs)
     harness.report.add_target(
