@@ -43,6 +43,30 @@ def test_next_node_caches_what_the_first_start_read_and_no_more(rack, image):
     assert count_served_bytes(rack, 2) < FILE_BYTES + SHELL_BYTES
 
 
+def test_replay_reads_exactly_the_ranges_inside_a_file(rack, image):
+    script = "; ".join(f"dd if=/used of=/dev/null bs=4k skip={index * 401} count={block_count}"
+                       for index, block_count in enumerate([1, 5, 17, 40, 70, 130, 250]))
+    # The shell is then cached, and so in no trace.
+    for node in range(3):
+        for path in rack.mount_image(image, node=node, tenant="other").glob("*/**/*"):
+            if not path.is_symlink() and path.is_file():
+                path.read_bytes()
+    run_shell(rack, image, script)
+    wait_until(lambda: count_replayed_bytes(rack, image) >= 1 << 20)
+
+    def count_bytes():
+        metrics = rack.get_metrics(2)
+        return [metrics[f"rackpool_mount_{name}_bytes_total"] for name in ("read", "replayed")]
+
+    def is_replay_complete():
+        served, replayed = (new - old for new, old in zip(count_bytes(), initial_counts))
+        return served == replayed >= 1 << 20
+
+    initial_counts = count_bytes()
+    run_shell(rack, image, "", node=2)
+    wait_until(is_replay_complete)
+
+
 @pytest.mark.parametrize("files", [{"moved": FILES["used"]}, {"used": generate_bytes(FILE_BYTES)}],
                          ids=["moved", "changed"])
 def test_new_version_inherits_the_trace(rack, registry, image, files):

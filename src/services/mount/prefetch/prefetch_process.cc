@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
-#include <sys/sendfile.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <map>
 #include <optional>
@@ -24,60 +24,95 @@ namespace {
 using image::erofs::kBlockBytes;
 
 // Of one tree. With fewer threads, containers on a busy machine overtake their replay.
-constexpr std::size_t kMaxThreadCount = 16;
+constexpr std::size_t kMaxThreadCount = 4;
 constexpr std::size_t kMinRangesPerThread = 8;
 // These bound what one round of a thread queues ahead of a container's own request.
-constexpr std::size_t kMaxOpenRangeCount = 4;
+constexpr std::size_t kMaxOpenRangeCount = 8;
 constexpr int kMaxNewRangeCount = 32;
-// The kernel's read-ahead window.
+// The kernel's largest read-ahead window. POSIX_FADV_SEQUENTIAL doubles it.
 constexpr off_t kWindowBytes = 128 << 10;
-// EROFS sends 16 folios in a request.
-constexpr off_t kSinglePageRequestBytes = 16 * kBlockBytes;
+// A miss after this many cached bytes starts the kernel's read-ahead, with one block more.
+constexpr off_t kHeadBytes = 7 * kBlockBytes;
+constexpr off_t kMinReadAheadRangeBytes = 2 * (kHeadBytes + kBlockBytes) + kWindowBytes;
+
+// Includes the pages that are being read. Returns 0 after an error.
+off_t count_cached_bytes(const FileDescriptor& file, off_t offset, off_t size) {
+  // cachestat(2) of Linux 6.5, which Debian 12's headers lack.
+  constexpr long kCachestatNumber = 451;
+  const std::array range{offset, size};
+  std::array<off_t, 5> page_counts{};
+  ::syscall(kCachestatNumber, file.get(), range.data(), page_counts.data(), 0);
+  return page_counts[0] * kBlockBytes;
+}
 
 class OpenRange {
  public:
   // The range is empty if its file cannot be opened.
   OpenRange(const FileDescriptor& roots, const PrefetchRange& range)
-      : start_(off_t{range.first_block} * kBlockBytes) {
+      : offset_(off_t{range.first_block} * kBlockBytes) {
     const open_how how{.flags = O_RDONLY, .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
     file_ =
         FileDescriptor(::syscall(SYS_openat2, roots.get(), range.path.c_str(), &how, sizeof how));
     const off_t file_size = ::lseek(file_.get(), 0, SEEK_END);
-    end_ = std::min(file_size, start_ + off_t{range.block_count} * kBlockBytes);
-    // The kernel's read-ahead is up to two windows ahead, but ends with the file.
-    sequential_end_ = end_ - (end_ == file_size ? kSinglePageRequestBytes : 2 * kWindowBytes);
+    end_ = std::min(file_size, offset_ + off_t{range.block_count} * kBlockBytes);
+    ends_with_file_ = end_ == file_size;
+    request_pages(end_ - offset_ < kMinReadAheadRangeBytes ? end_ : offset_ + kHeadBytes);
+    trigger_offset_ = offset_;
   }
 
-  // Waits for the previous part, requests the next, and returns whether that was the last.
-  //
-  // POSIX_FADV_WILLNEED reads single pages, which cost more to cache, to map and to free than the
-  // large folios that the kernel gives a sequential reader. So this acts as one, from a single page
-  // on, for as long as the kernel's read-ahead stays inside the range.
+  // Requests the next part, waits for the previous one, and returns whether all are requested.
   bool request_part() {
-    static const FileDescriptor null_device(::open("/dev/null", O_WRONLY));
-    const off_t size = std::min(std::clamp<off_t>(offset_ - start_, kBlockBytes, kWindowBytes),
-                                sequential_end_ - offset_);
-    if (size > 0 && ::sendfile(null_device.get(), file_.get(), &offset_, size) > 0) return false;
-    // The kernel limits each call to one window.
-    for (; offset_ < end_; offset_ += kWindowBytes) {
-      ::posix_fadvise(file_.get(), offset_, std::min(kWindowBytes, end_ - offset_),
-                      POSIX_FADV_WILLNEED);
-    }
-    return true;
+    if (offset_ < end_ && !request_window()) request_pages(end_);
+    return offset_ >= end_;
   }
 
-  void wait_for_end() const {
-    char last_byte = 0;
-    std::ignore = ::pread(file_.get(), &last_byte, 1, end_ - 1);
-  }
+  void wait_for_end() const { std::ignore = read_byte(end_ - 1); }
 
  private:
+  [[nodiscard]] bool read_byte(off_t offset) const {
+    char byte = 0;
+    return ::pread(file_.get(), &byte, 1, offset) == 1;
+  }
+
+  // Single pages cost more to cache, to map and to free than large folios, and EROFS sends only 16
+  // folios in a request.
+  void request_pages(off_t end) {
+    // The kernel limits each call to one window.
+    for (; offset_ < end; offset_ = std::min(end, offset_ + kWindowBytes)) {
+      ::posix_fadvise(file_.get(), offset_, std::min(kWindowBytes, end - offset_),
+                      POSIX_FADV_WILLNEED);
+    }
+  }
+
+  // Only the kernel's own read-ahead allocates large folios. It marks one page of each window, and
+  // a read of that page requests the next window, unless a window's worth after it is cached. So
+  // more than that must remain of the range, or the container would request bytes beyond it.
+  // Returns whether it has requested anything.
+  bool request_window() {
+    const off_t remaining_bytes = end_ - offset_;
+    if (!ends_with_file_ && remaining_bytes < std::max(kWindowBytes + 1, window_bytes_))
+      return false;
+    // Windows end at multiples of their size and never shrink, so doubled ones can leave more.
+    const bool is_doubled = ends_with_file_ || (remaining_bytes >= 2 * kWindowBytes &&
+                                                end_ % (2 * kWindowBytes) <= kWindowBytes);
+    ::posix_fadvise(file_.get(), 0, 0, is_doubled ? POSIX_FADV_SEQUENTIAL : POSIX_FADV_NORMAL);
+    if (!read_byte(trigger_offset_)) return false;
+    window_bytes_ = count_cached_bytes(file_, offset_, std::min(remaining_bytes, 2 * kWindowBytes));
+    // The mark is on the last page of the first window, and on the first page of later ones.
+    trigger_offset_ = trigger_offset_ == offset_ ? offset_ + window_bytes_ - kBlockBytes : offset_;
+    offset_ += window_bytes_;
+    return window_bytes_ > 0;
+  }
+
   FileDescriptor file_;
-  off_t start_ = 0;
-  // The bytes before it have arrived.
-  off_t offset_ = start_;
-  off_t sequential_end_ = 0;
+  // The bytes before it have been requested.
+  off_t offset_ = 0;
   off_t end_ = 0;
+  // A read of this byte requests the next window.
+  off_t trigger_offset_ = 0;
+  // Of the latest window.
+  off_t window_bytes_ = 0;
+  bool ends_with_file_ = false;
 };
 
 // Each tree has its own queue and threads, so that no replay waits for another.
