@@ -47,11 +47,13 @@ Result<ImageServices*> LazyImageServices::open_services() {
     if (container_count != 0)
       spdlog::error("killed {} containers whose mount was lost", container_count);
   };
-  const mount::MountOptions mount_options{.directory = layout_.get_mount_directory(),
-                                          .idle_timeout = settings_.mount_idle_timeout,
-                                          .on_lost_mount = kill_containers,
-                                          .dax_layers = services->dax_layers.get(),
-                                          .pool_path = pool_path};
+  const mount::MountOptions mount_options{
+      .directory = layout_.get_mount_directory(),
+      .idle_timeout = settings_.mount_idle_timeout,
+      .on_lost_mount = kill_containers,
+      .dax_layers = services->dax_layers.get(),
+      .pool_path = pool_path,
+      .has_network_latency = settings_.transport == Transport::tcp};
   RACKPOOL_ASSIGN(mounts, mount::MountServer::open(*services->store, mount_options));
   services->mounts = std::move(mounts);
   services_ = std::move(services);

@@ -35,6 +35,8 @@ struct MountOptions {
   DaxLayers* dax_layers = nullptr;
   // If this absolute path names a DAX device, the keeper runs a PoolLossMonitor for it.
   std::filesystem::path pool_path;
+  // Whether each read of the pool waits for a round trip.
+  bool has_network_latency = false;
 };
 
 // A tree whose mounted layers have just been compared with its manifest.

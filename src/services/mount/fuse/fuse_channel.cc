@@ -17,6 +17,10 @@ constexpr auto kSpinDuration = std::chrono::microseconds(100);
 // A worker wakes another after finding this many requests in a row already waiting. One miss sends
 // up to three, which one worker answers sooner than it wakes a second.
 constexpr std::size_t kMinBacklogCount = 3;
+// The workers of a mapped pool never wait for it, and this many keep up with a replay. More only
+// wake each other, and wait for the lock that a preempted one holds.
+constexpr std::size_t kMinCopyingWorkerCount = 4;
+constexpr std::size_t kCoresPerCopyingWorker = 8;
 
 // The request that this thread's handler is answering.
 thread_local Bytes current_request;
@@ -25,8 +29,14 @@ thread_local Bytes current_request;
 
 Result<std::unique_ptr<FuseChannel>> FuseChannel::create(MountDescriptors descriptors,
                                                          const fuse_lowlevel_ops& operations,
-                                                         void* user_data) {
+                                                         void* user_data,
+                                                         bool has_network_latency) {
   std::unique_ptr<FuseChannel> channel(new FuseChannel);
+  const std::size_t core_count = std::thread::hardware_concurrency();
+  const std::size_t copying_count =
+      std::max(std::min(core_count, kMinCopyingWorkerCount), core_count / kCoresPerCopyingWorker);
+  channel->worker_limit_ =
+      std::clamp<std::size_t>(has_network_latency ? core_count : copying_count, 2, kMaxWorkerCount);
   RACKPOOL_ASSIGN(journal, RequestJournal::open(descriptors.journal));
   channel->journal_ = std::move(journal);
 
@@ -81,14 +91,12 @@ Status FuseChannel::start() {
 }
 
 void FuseChannel::request_worker() {
-  static const std::size_t worker_limit =
-      std::clamp<std::size_t>(std::thread::hardware_concurrency(), 2, kMaxWorkerCount);
   const std::scoped_lock lock(mutex_);
   if (has_poller_ || is_wakeup_pending_ || !is_started_ || is_stopping_) return;
   if (parked_count_ > 0) {
     is_wakeup_pending_ = true;
     wakeup_.notify_one();
-  } else if (workers_.size() < worker_limit) {
+  } else if (workers_.size() < worker_limit_) {
     try {
       workers_.emplace_back(&FuseChannel::run_worker, this, workers_.size());
     } catch (const std::system_error&) {

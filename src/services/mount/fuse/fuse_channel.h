@@ -19,8 +19,10 @@ namespace rackpool::mount {
 class FuseChannel {
  public:
   // `operations` get `user_data` as libfuse's user data. Nothing is answered before `start`.
+  // `has_network_latency` is that of the pool.
   [[nodiscard]] static Result<std::unique_ptr<FuseChannel>> create(
-      MountDescriptors descriptors, const fuse_lowlevel_ops& operations, void* user_data);
+      MountDescriptors descriptors, const fuse_lowlevel_ops& operations, void* user_data,
+      bool has_network_latency);
   FuseChannel(const FuseChannel&) = delete;
   ~FuseChannel();
 
@@ -54,6 +56,7 @@ class FuseChannel {
   std::mutex mutex_;
   std::condition_variable wakeup_;
   std::vector<std::jthread> workers_;
+  std::size_t worker_limit_ = 0;
   std::size_t parked_count_ = 0;
   // Whether a worker was woken or started, and has not yet looked for a request.
   bool is_wakeup_pending_ = false;
