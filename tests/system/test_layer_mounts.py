@@ -12,8 +12,8 @@ from pathlib import Path
 import pytest
 
 from container_fixtures import (  # noqa: F401
-    compute_sha256, count_served_bytes, create_registry, evict_pages, generate_bytes,
-    list_host_mounts, list_layer_mounts, push_shell_image, requires_containers,
+    LIBC, compute_sha256, count_read_requests, count_served_bytes, create_registry, evict_pages,
+    generate_bytes, list_host_mounts, list_layer_mounts, push_shell_image, requires_containers,
     run_in_layer_namespace, run_shell, start_shell)
 from image_builder import (Entry, build_image, make_directory, make_hard_link, make_opaque_marker,
                            make_symlink, make_whiteout)
@@ -42,16 +42,43 @@ void _start(void) {
 }
 """
 LOOP_MAJOR = 7
+MS_REMOUNT = 32
 # Refuses the mount option as Linux 6.11 does.
 OLD_KERNEL_SOURCE = r"""
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int mount(char* source, char* target, char* type, long flags, char* options) {
-  if (options && strcmp(options, "directio") == 0) options = "unknown";
+  if (options && strstr(options, "directio")) options = "unknown";
   return syscall(SYS_mount, source, target, type, flags, options);
 }
 """
+
+
+def count_metadata_device_blocks(rack):
+    status = run_in_layer_namespace(rack, lambda: os.statvfs("/"))
+    return status.f_blocks - status.f_bfree
+
+
+@pytest.mark.parametrize("has_budget", [True, False])
+def test_metadata_device_saves_requests_within_its_memory_budget(rack, registry, has_budget):
+    rack.mount_image(push_shell_image(registry, name="base"))
+    if not has_budget:
+        assert run_in_layer_namespace(
+            rack, lambda: LIBC.mount(None, b"/", None, MS_REMOUNT, b"size=8m")) == 0
+    # These take about 280 blocks of inodes and of directory entries.
+    files = {f"tree/{index % 20}/{index:0200}": b"%d" % index for index in range(4000)}
+    image = push_shell_image(registry, files)
+    root = rack.mount_image(image)
+    assert (count_metadata_device_blocks(rack) > 200) == has_budget
+    rack.inject_fault("kill", 0)
+    rack.inject_fault("restart", 0)
+    assert {str(path.relative_to(root)): path.stat().st_size for path in root.glob("tree/*/*")} == {
+        path: len(data) for path, data in files.items()}
+    assert (count_read_requests(rack) < 20) == has_budget
+    assert {path: (root / path).read_bytes() for path in files} == files
+    rack.run_command("remove", image)
+    wait_until(lambda: count_metadata_device_blocks(rack) == 0)
 
 
 def test_images_and_tenants_share_one_cached_copy_of_a_layer(rack, registry):

@@ -6,6 +6,7 @@
 #include "core/base/errors.h"
 #include "core/base/units.h"
 #include "services/image/format/erofs_format.h"
+#include "services/mount/layers/metadata_device.h"
 #include "services/mount/prefetch/file_read_ahead.h"
 
 namespace rackpool::mount {
@@ -25,7 +26,7 @@ FileSystem& get_file_system(fuse_req_t request) {
 // Replies with `error_number` and returns null if the layer is not served.
 std::shared_ptr<const ServedLayer> find_layer(fuse_req_t request, std::uint64_t number,
                                               int error_number) {
-  auto layer = get_file_system(request).layers.find_layer(number);
+  auto layer = get_file_system(request).layers.find_layer(number & ~kTwoDeviceFlag);
   if (!layer) ::fuse_reply_err(request, error_number);
   return layer;
 }
@@ -39,8 +40,8 @@ struct stat build_attributes(fuse_ino_t inode_number, mode_t mode, std::uint64_t
   return status;
 }
 
-struct stat build_attributes(const ServedLayer& layer) {
-  return build_attributes(layer.number, S_IFREG | S_IRUSR, layer.get_tree().get_image_bytes());
+struct stat build_attributes(fuse_ino_t inode_number, const ServedLayer& layer) {
+  return build_attributes(inode_number, S_IFREG | S_IRUSR, layer.get_tree().get_image_bytes());
 }
 
 void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
@@ -56,10 +57,11 @@ void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
 }
 
 void handle_lookup(fuse_req_t request, fuse_ino_t /*parent_number*/, const char* name) {
-  const auto layer = find_layer(request, parse_integer<std::uint64_t>(name).value_or(0), ENOENT);
+  const fuse_ino_t inode_number = parse_integer<std::uint64_t>(name).value_or(0);
+  const auto layer = find_layer(request, inode_number, ENOENT);
   if (!layer) return;
-  const fuse_entry_param entry{.ino = layer->number,
-                               .attr = build_attributes(*layer),
+  const fuse_entry_param entry{.ino = inode_number,
+                               .attr = build_attributes(inode_number, *layer),
                                .attr_timeout = kCacheTimeoutSeconds,
                                .entry_timeout = kCacheTimeoutSeconds};
   ::fuse_reply_entry(request, &entry);
@@ -70,7 +72,7 @@ void handle_getattr(fuse_req_t request, fuse_ino_t inode_number, fuse_file_info*
   if (inode_number != FUSE_ROOT_ID) {
     const auto layer = find_layer(request, inode_number, ESTALE);
     if (!layer) return;
-    status = build_attributes(*layer);
+    status = build_attributes(inode_number, *layer);
   }
   ::fuse_reply_attr(request, &status, kCacheTimeoutSeconds);
 }
@@ -94,6 +96,7 @@ struct LayerRead {
   std::uint64_t offset = 0;
   std::size_t size = 0;
   pid_t thread_id = 0;
+  bool is_two_device_image = false;
   TimePoint arrival_time = std::chrono::steady_clock::now();
 
   // The bytes are valid until the thread's next call.
@@ -105,8 +108,10 @@ struct LayerRead {
     return {buffer->data(), size};
   }
 
-  void reply_with_data(Bytes data) const {
-    if (offset >= layer->get_tree().get_metadata().size()) {
+  void reply_with_data(MutableBytes data) const {
+    const std::size_t metadata_bytes = layer->get_tree().get_metadata().size();
+    if (is_two_device_image && offset == 0) add_device_table(data, metadata_bytes);
+    if (offset >= metadata_bytes) {
       get_file_system(request).read_bytes.fetch_add(size, std::memory_order_relaxed);
     }
     get_file_system(request).read_durations.record_duration(std::chrono::steady_clock::now() -
@@ -175,8 +180,12 @@ void observe_miss(FileSystem& file_system, const LayerRead& read) {
 void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, off_t offset,
                  fuse_file_info* /*file*/) {
   const pid_t thread_id = ::fuse_req_ctx(request)->pid;
-  const LayerRead read{request, find_layer(request, inode_number, ESTALE),
-                       static_cast<std::uint64_t>(offset), size, thread_id};
+  const LayerRead read{request,
+                       find_layer(request, inode_number, ESTALE),
+                       static_cast<std::uint64_t>(offset),
+                       size,
+                       thread_id,
+                       (inode_number & kTwoDeviceFlag) != 0};
   if (!read.layer) return;
   FileSystem& file_system = get_file_system(request);
   if (size >= kLongReadBytes) file_system.channel->request_worker();

@@ -10,6 +10,7 @@
 #include "services/mount/fuse/keeper.h"
 #include "services/mount/layers/id_mapping.h"
 #include "services/mount/layers/layer_mounts.h"
+#include "services/mount/layers/metadata_device.h"
 #include "services/mount/prefetch/path_lookup.h"
 #include "services/mount/prefetch/prefetch_process.h"
 #include "services/support/process.h"
@@ -27,8 +28,11 @@ Status unmount_paths(const FileDescriptor& layer_namespace, const fs::path& dire
   Status status = remove_mount_points("/", relative_paths);
   // Before Linux 7.3, the kernel caches a layer's metadata with its image.
   for (const fs::path path : relative_paths) {
-    const FileDescriptor image(::openat(images.get(), path.filename().c_str(), O_RDONLY));
-    ::posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
+    const std::string layer_name = path.filename();
+    for (const std::string& name : {layer_name, get_two_device_name(layer_name)}) {
+      const FileDescriptor image(::openat(images.get(), name.c_str(), O_RDONLY));
+      ::posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
   }
   return status;
 }

@@ -1,5 +1,6 @@
-// The part of the EROFS on-disk format that RackPool writes. Only images for DAX mounts use an
-// optional feature, so every kernel with EROFS reads the others. All fields are little-endian.
+// The part of the EROFS on-disk format that RackPool writes. Only images for DAX mounts and
+// two-device images use an optional feature, so every kernel with EROFS reads the others. All
+// fields are little-endian.
 #pragma once
 
 #include <array>
@@ -27,6 +28,7 @@ inline constexpr std::array<std::string_view, 7> kXattrPrefixes = {
 
 // In Superblock::incompatible_features.
 inline constexpr std::uint32_t kChunkedFileFeature = 4;
+inline constexpr std::uint32_t kDeviceTableFeature = 8;
 
 struct Superblock {
   std::uint32_t magic = 0xE0F5E1E2;
@@ -44,9 +46,21 @@ struct Superblock {
   std::array<std::uint8_t, 16> uuid{};
   std::array<std::uint8_t, 16> volume_name{};
   std::uint32_t incompatible_features = 0;
-  std::array<std::uint8_t, 44> unused{};
+  std::uint16_t compression_algorithms = 0;
+  // The image starts with a DeviceSlot for each.
+  std::uint16_t extra_device_count = 0;
+  std::array<std::uint8_t, 40> unused{};
 };
 static_assert(sizeof(Superblock) == 128);
+
+// Maps a range of the image's blocks to the start of an extra device.
+struct DeviceSlot {
+  std::array<std::uint8_t, 64> tag{};
+  std::uint32_t block_count = 0;
+  std::uint32_t first_block = 0;
+  std::array<std::uint8_t, 56> unused{};
+};
+static_assert(sizeof(DeviceSlot) == 128);
 
 enum class InodeFormat : std::uint16_t {
   // The contents are consecutive blocks.

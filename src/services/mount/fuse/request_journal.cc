@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/errors.h"
 
@@ -20,8 +21,10 @@ constexpr std::size_t kResidentBufferBytes = 2 * kMemoryPageBytes;
 constexpr std::size_t kDeferredBufferBytes = 128;
 static_assert(kDeferredBufferBytes >= sizeof(fuse_in_header) + sizeof(fuse_read_in));
 // The file has this many bytes beyond its layout. Raise it when the meaning of a request changes,
-// so that a server never takes over the mount of another version.
-constexpr std::size_t kJournalVersion = 2;
+// so that a server never takes over a mount whose requests it cannot answer.
+constexpr std::size_t kJournalVersion = 3;
+// Version 3 only added the inode numbers of two-device images.
+constexpr std::size_t kOldestJournalVersion = 2;
 
 }  // namespace
 
@@ -71,9 +74,13 @@ Result<FileDescriptor> RequestJournal::create_file() {
 }
 
 Result<std::unique_ptr<RequestJournal>> RequestJournal::open(const FileDescriptor& file) {
-  if (struct stat status{};
-      ::fstat(file.get(), &status) != 0 || status.st_size != sizeof(Layout) + kJournalVersion) {
+  if (struct stat status{}; ::fstat(file.get(), &status) != 0 ||
+                            std::cmp_less(status.st_size, sizeof(Layout) + kOldestJournalVersion) ||
+                            std::cmp_greater(status.st_size, sizeof(Layout) + kJournalVersion)) {
     return make_error(ErrorCode::corrupt, "the FUSE request journal has another version's layout");
+  }
+  if (::ftruncate(file.get(), sizeof(Layout) + kJournalVersion) != 0) {
+    return make_system_error("set the version of the FUSE request journal");
   }
   void* address =
       ::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);

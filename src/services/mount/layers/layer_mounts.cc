@@ -13,6 +13,7 @@
 #include "core/base/parallel.h"
 #include "core/base/waiting.h"
 #include "services/mount/layers/device_mapper.h"
+#include "services/mount/layers/metadata_device.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
@@ -47,6 +48,16 @@ Status mount_through_loop_device(const fs::path& image, const fs::path& target) 
   return make_system_error(concatenate("mount ", image, " through a loop device"));
 }
 
+// Returns whether the layer has been mounted. The plain image is only slower.
+bool mount_two_device_image(const std::string& name, const fs::path& target) {
+  if (::access(kLoopMarkerName, F_OK) == 0) return false;
+  const fs::path image = fs::path(kImagesName) / get_two_device_name(name);
+  const Result<FileDescriptor> device = create_metadata_device(image, "/");
+  return device &&
+         ::mount(image.c_str(), target.c_str(), "erofs", kReadOnlyFlags,
+                 concatenate("directio,device=/proc/self/fd/", device->get()).c_str()) == 0;
+}
+
 // The working directory is MountOptions::directory of the host, and the root is the layer
 // namespace's.
 Status mount_layer(const std::string& name) {
@@ -54,7 +65,7 @@ Status mount_layer(const std::string& name) {
   const fs::path target = fs::path("/") / kLayersName / name;
   RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(target));
   // Without `directio`, the kernel would cache each byte for the image as well as for its file.
-  if (is_mounted ||
+  if (is_mounted || mount_two_device_image(name, target) ||
       ::mount(image.c_str(), target.c_str(), "erofs", kReadOnlyFlags, "directio") == 0) {
     return {};
   }
