@@ -1,0 +1,87 @@
+# The processor time of a first start
+
+## Problem
+
+The p99 of first starts under load was 2.41x the limit without steal time, and up to 6.18x with it
+([start-benchmark.md](start-benchmark.md)). One machine stands for the rack: 11.1 starts/s of 1.7 processor
+seconds take 19 of its 32 virtual cores, and the index load 7.5 to 10. The arrivals have bursts of 11 in half
+a second, which need more than the machine has. So the slowest starts wait for processors.
+
+## Method
+
+Settings were switched inside one running rack of 32 nodes, on Linux 6.18 with almost no steal time. Each got
+the same 5 s of the benchmark's arrivals, with two of its bursts, beside the index load and without faults.
+Each cell lists all series, which come from two racks. The limit's median was 245 and 231 ms, and its slowest
+start took 296 and 308 ms. Processor time includes the removal of the image.
+
+## Gains, each by itself
+
+| Setting | Median, ms | Second slowest, ms | Processor seconds | Thousand context switches |
+|---|---|---|---|---|
+| Before | 587, 593 | 858, 780 | 1.71, 1.70 | 12.5, 12.6 |
+| **All changes** | 468, 495, 493, 514 | 620, 710, 648, 668 | 1.39, 1.53, 1.46, 1.52 | 4.4 to 4.6 |
+| All but the metadata device | 704, 703 | 956, 1,023 | 1.65, 1.68 | 11.6, 11.6 |
+| All but one read for each window | 636, 608 | 860, 856 | 1.68, 1.65 | 6.7, 6.8 |
+| All, with 16 replay threads and 16 FUSE workers instead of 4 and 4 | 563, 547 | 738, 736 | 1.66, 1.58 | 6.3, 6.3 |
+
+Fewer threads had lost [earlier](start-traces.md), because each slept for every metadata block and every part
+of a range. They win only once those sleeps are gone. Over TCP the workers wait for round trips, so their
+limit stays.
+
+**The metadata device.** EROFS reads inodes and directories one block at a time: 2,700 of a start's 11,500
+requests. It refuses a file on tmpfs as its image, but takes one as an extra device. The node serves a second
+view of each layer, whose superblock maps the metadata blocks to that device, so no stored table changes.
+
+- The table file cannot be the device, because a device cannot start at block 0 of the image.
+- The copy is unreclaimable, so a node's devices have a budget of 1/64 of the memory.
+- The copy delays the mount. On one thread for each layer it took about 13 ms (20 and 21 against 7, on a
+  machine with much steal time), so each layer is now copied in parts of 1 MiB on four threads.
+- The first version read the image with the kernel's read-ahead, which continues into file contents. A mount
+  could then have waited for a registry.
+
+**One read for each window.** Only the kernel's own read-ahead allocates large folios. `sendfile` got them by
+reading every part, which slept for each, and ended a range with 256 KiB of single pages. The replay now reads
+one byte of the page that triggers the next window, and asks `cachestat` how far that window reaches. Without
+`cachestat` it requests single pages.
+
+## Tried without a gain
+
+| Setting | Median, ms | Second slowest, ms |
+|---|---|---|
+| Freeing the caches of unmounted layers in parallel, as the code does. The other rows with the changes free them one at a time | 498, 512 | 643, 661 |
+| 3 threads and 3 workers; 2 and 2 | 559; 619 | 741; 795 |
+| No spinning before `poll` | 548, 548 | 722, 713 |
+| Spinning without `sched_yield` | 538, 494 | 715, 673 |
+| Workers in `SCHED_FIFO`, spinning 0 and 20 us | 546, 540 | 799, 799 |
+| Workers with a slice of 100 us, without spinning | 503 | 676 |
+| The node's scheduling group at nice -10; the replay's too | 552; 552 | 853; 1,208 |
+| No lookups ahead in the container's overlay | 575 | 770 |
+
+The wrong guess was that misses wait for a worker to be scheduled. Priority only moves the wait to runc.
+
+A second series tried two spinning workers, waking a worker for 64 KiB, 16 open ranges, smaller table buffers,
+unpopulated table mappings and other thread counts. Its host withheld 30 to 175 processor seconds during each
+setting, and the unchanged code had medians of 1.0 to 5.3 s, so it decides nothing.
+
+## What remains
+
+| Mean of a step, ms | Limit under load | Idle first start | Under load |
+|---|---|---|---|
+| The command, tables and mounts | | 35 | 88 |
+| runc | 56 | 68 | 98 |
+| The common 346 MB | 162 | 101 | 160 |
+| The differing 38 MB | 19 | 60 | 137 |
+
+The replayed bytes now cost the container nothing. Half of the excess is its own misses, one after another.
+
+| Processor time under load | ms |
+|---|---|
+| FUSE workers, of which 180 are the two copies and the checksum | 420 |
+| The replay, the mounts and the unmounts: mostly allocating and freeing pages | 380 |
+| The container | 200 |
+| The commands, and the lookups in the container's overlay | 190 |
+| The node's other threads: mostly tables | 120 |
+
+A new trace also holds the differing tenth of the start that recorded it: 413 MB are replayed for the common
+346 MB. Sampling removes 1/61 of that excess every 10 s at most, so no benchmark sees a settled trace. Faster
+sampling would slow the starts that sample, and was not tried.
