@@ -289,8 +289,7 @@ def measure_switch_latency(benchmark: Benchmark) -> None:
     phases = make_lookup_phases()
     result = benchmark.run_scenario(list(phases.values()), latency_ns=SWITCH_LATENCY_NS,
                                     measures_costs=True)
-    for key in ("fabric_operations", "index_scan_slots_per_s"):
-        benchmark.report[key] = result[key]
+    benchmark.report["fabric_operations"] = result["fabric_operations"]
     benchmark.report["tables"].append({
         "title": f"Lookups with the latency profile at {SWITCH_LATENCY_NS} ns",
         "columns": ["Load", "Lookups, M/s", "Updates, M/s"],

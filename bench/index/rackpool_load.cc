@@ -54,7 +54,7 @@ void run_node_threads(auto& node, const Scenario& scenario, std::span<PhaseState
   _exit(node.get_counters().fence_count == 0 ? 0 : 1);
 }
 
-// Joins after every node has exited, times the recovery of all their segments, and then counts the
+// Joins after every node has exited, awaits the recovery of their segments, and then counts the
 // fabric operations of each call. Counting needs the latency profile.
 nlohmann::json measure_costs(const Scenario& scenario, const std::filesystem::path& directory) {
   Inspector inspector = get_or_throw(Inspector::open({directory}));
@@ -62,11 +62,9 @@ nlohmann::json measure_costs(const Scenario& scenario, const std::filesystem::pa
   while (get_or_throw(inspector.get_status()).unrecovered_segment_count == 0) {
     std::this_thread::sleep_for(200us);
   }
-  const Clock::time_point start_time = Clock::now();
   while (get_or_throw(inspector.get_status()).unrecovered_segment_count != 0) {
     std::this_thread::sleep_for(1ms);
   }
-  const double scan_seconds = std::chrono::duration<double>(Clock::now() - start_time).count();
   std::this_thread::sleep_for(500ms);
 
   Client<SizedName<8>, SizedValue<64>> client(node);
@@ -99,8 +97,7 @@ nlohmann::json measure_costs(const Scenario& scenario, const std::filesystem::pa
       count_operations([&] { return client.put_values({names.data(), 1}, values.data()); });
   operations["erase"] =
       count_operations([&] { return client.get_session().erase(make_key(names[0])).has_value(); });
-  const auto slot_count = static_cast<double>(member.layout.index.bucket_count * kWordsPerLine);
-  return {{"fabric_operations", operations}, {"index_scan_slots_per_s", slot_count / scan_seconds}};
+  return {{"fabric_operations", operations}};
 }
 
 // A pool in a temporary directory, which is removed with it.

@@ -56,7 +56,7 @@ struct Scenario {
   bool is_adversarial = false;
   bool uses_stamps = true;
   bool supersedes_writes = true;
-  // Whether to count fabric operations and time an index scan after the phases.
+  // Whether to count fabric operations after the phases.
   bool measures_costs = false;
   std::vector<Phase> phases;
 };

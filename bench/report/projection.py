@@ -4,9 +4,6 @@ from report.results import Json, format_table
 
 NODES_PER_RACK = 32
 CORES_PER_RACK = 4096
-KEY_COUNT = 10**9
-INDEX_LOAD_FACTOR = 0.6
-SLOT_BYTES = 8
 ROUND_TRIP_SECONDS = 750e-9
 # An x8 link at 32 GT/s, in one direction and before protocol overhead.
 LINK_BYTES_PER_S = 32e9
@@ -28,12 +25,6 @@ def list_index_rows(index_result: Json) -> list[list[str]]:
             f"{seconds * 1e6:.1f} µs. {rate / 1e6:.0f}M/s occupy {rate * seconds:.0f} cores and "
             f"issue {rate * counts['atomics'] / 1e6:.1f}M atomics/s; all cores could issue "
             f"{CORES_PER_RACK / seconds / 1e6:,.0f}M/s"])
-    slot_count = KEY_COUNT / INDEX_LOAD_FACTOR
-    scan_rate = min(index_result["index_scan_slots_per_s"], LINK_BYTES_PER_S / SLOT_BYTES)
-    rows.append([
-        "Index scan of a recovery", f"{scan_rate / 1e6:,.0f}M slots/s on one thread",
-        f"{slot_count / scan_rate:.1f} s for {slot_count * SLOT_BYTES / 1e9:.1f} GB of slots. "
-        "Locks and saved values do not wait for it; the failed node's free space does"])
     return rows
 
 
