@@ -171,3 +171,109 @@ third-level cache, and our buckets have 16.
   key published, 74% for one lock. They were 77%, 64% and 46%. The latency profile spins through each round trip, so
   32 threads already fill the 32 cores and more can only add cost. The clock loop took 43% and 31% of the first two
   profiles, and thread switches 6% and 11%; the lock leaves the machine 86% idle. Why the first two fell is unknown.
+
+## The cores of Tundra's load
+
+Container starts run beside this load, so its processor time adds to their queueing. `containers_index_load` is the
+load alone: 20M batched lookups and 2M single puts a second, Zipf 0.99, values of 32 to 400 bytes, all checked.
+
+Each gain by itself: the five builds ran at the same time on a busy Zen 5, each with two nodes and a tenth of the load.
+The figure is the process's time for one lookup and its tenth of a put, as the median and range of six runs.
+
+| Build | Change | ns |
+|---|---|---|
+| Before | | 359 (351 to 394) |
+| `b67a2fb` | `memcpy` instead of a range copy that GCC ended with single bytes | 354 (326 to 377), within the noise |
+| `c546528` | Both buckets at once, which undoes the deferral above, and a prefetch of the stamp | 330 (317 to 363) |
+| `3d214b1` | A load before the first store to a page, since its fault maps 16 pages; exclusive prefetches; no branch on a size in a prefetch loop | 302 (282 to 326) |
+| `f94113b` | XXH3 of 129 to 1,024 bytes with masked AVX-512, and whole-word stores of the header | 295 (285 to 321), within the noise |
+
+Together, in three alternating runs on 32 idle cores: 7.6, 8.3, 8.8 cores before, and 6.9, 7.6, 7.8 after. Another
+machine, a Zen 3, gave the stored 6.8, 6.9, 6.9. `rackpool replay`, where the 13.5 cores were measured, also copies 11.1
+starts a second and has a failing node. It takes 9.9, 10.6, 10.8 cores on the first of these machines.
+
+What is left has no single cause. In a profile of eight nodes:
+
+| Part | Share |
+|---|---|
+| Loading objects through the simulated cache; a third of it is the stall at the first prefetch, and an eighth the lock | 30% |
+| The lookup's own code, with the checksums of up to 128 bytes | 15% |
+| The benchmark's choice of keys and check of values | 12% |
+| Loading buckets | 8% |
+| Longer checksums | 8% |
+| Cleaner, sealer and lease threads | 10% |
+| Puts, and the kernel's switches between threads | the rest |
+
+### Checks of those four commits
+
+| Risk | Check | Result |
+|---|---|---|
+| Checksums differ from those in stored pools | 420,200 inputs of 0 to 2,100 bytes against libxxhash, next to an unmapped page on either side, with patterns that maximise carries. Also the tests of released pools | Equal |
+| Sanitizers | Those inputs under GCC's and Clang's address and undefined-behaviour sanitizers, and Clang's thread sanitizer | No report |
+| No AVX-512 | Those inputs on QEMU's `qemu64`, `Nehalem` and `Haswell`, and the stored results, which come from a Zen 3 | Equal |
+| The simulated cache hides a missing invalidation | Every mutant of both simulators, and those of the real processes. The new prefetches and the load of each page fill no simulated line | All caught |
+
+## 128 threads on each core
+
+**Wrong guess.** The fall at 32 x 128 threads was blamed on the 32 cores above. In a trace of thread switches under Zipf
+lookups, nine in ten came from the simulated cache's `SequenceLock`. When its holder was preempted, the node's
+other threads reached the same lock, and each woke every 20 µs to poll it.
+
+Processor time of one operation in µs, with 4 x 128 threads on four busy cores, in three alternating runs. With one
+thread on each node, a lookup takes 2.7 and a publish 4.8 to 5.5.
+
+| Option | Zipf lookup | Publish of one key |
+|---|---|---|
+| Polling | 3.4, 3.6, 3.8 | 10.2, 11.3, 14.8 |
+| A futex with a timeout of 1 ms | 3.3, 3.5, 3.5 | 7.6, 7.9, 8.3 |
+| **5 ms** | 3.0, 3.2, 3.7 | 7.2, 7.9, 8.3 |
+| 20 ms | 3.0, 3.1, 3.1 | 7.1, 7.5, 7.8 |
+| 5 ms, and **hits take no lock** on the link path either | 2.9, 3.0, 3.5 | 7.7, 8.4, 8.5 |
+| That, and **a write-back notifies only if its group has a waiter** | | 7.5, 7.7, 8.4, against 7.6, 8.1, 8.7 in the same runs |
+
+The last two gains are within the noise. They stay because they remove writes to shared lines, and the first reuses
+the direct path's code. The timeout is 5 ms, not 20, since a boosted read section notices its priority only then, and a
+lease may last 100 ms. The futex is the sequence word, so that an unlock and a new lock before the sleep also end it.
+
+Share of the rate at 32 x 1 threads, in three alternating runs on 32 idle cores:
+
+| Load | Before | After | Target |
+|---|---|---|---|
+| Zipf lookups | 64%, 66%, 68% | 82%, 83%, 85% | Met |
+| One key published | 52%, 52%, 54% | 70%, 71%, 72% | Missed |
+| One lock | 74%, 75%, 78% | 73%, 75%, 76%, and 71% in the stored sweep | Missed |
+
+- **One key published** still waits for preempted threads, which 4,096 cores would not have. Before the last change,
+  about 30% of the switches were for a line whose write-back was preempted, 16% for a group's lock, 14% for the list of
+  pending flushes, and 17% for the heap's mutexes. All but the last are parts of the simulated cache.
+- **One lock** ends each phase of 0.7 s with 4,096 queued threads, each of which needs a wake-up while the lock is free.
+  One run with a phase of 4 s kept 88%. The benchmark keeps its 0.7 s, so that its results stay comparable.
+
+## What stays missed
+
+From `bench/results/index.json`: 32 virtual cores of a Zen 3, medians of three runs that alternate with Boost 1.91. The
+previous stored results were from a Zen 5, where uniform batches reached 0.93x and single lookups 0.46x, so the two sets
+are not comparable.
+
+The best rate of random lines on this machine was 920M/s: two buckets for each of 461M absent keys a second, among 100M
+keys. The bounds below divide that rate by the lines of an operation. They are estimates, not the hardware's limit.
+
+| Load | Measured | Target | Bottleneck |
+|---|---|---|---|
+| Batched lookups, uniform | 190M/s, 0.72x; 1.93x under Zipf | 1x | Memory: a node does 9.5M/s alone, and 5.9M/s among 32. Four lines bound it at 230M/s |
+| Single lookups | 57M/s, 0.58x | 0.7x | Two dependent misses against Boost's one: 560 ns, inside the first roofline's 45 to 60M/s. liburcu has the same two, and does 56M/s |
+| `put_batch`, uniform | 59M/s, 0.23x; 1.71x under Zipf | 0.8x | Twelve transfers bound it at 77M/s: three for the buckets, the old key, four for the new object, and four for the cleaner. The cleaner takes a quarter of the time |
+| Ten times the lookups, beside the starts (`rackpool replay`, on another machine and not stored) | 108, 111, 111M of 196M/s; the starts' p99 is 1.7 times that at Tundra's load | All, 2 times | 31 of 32 cores are busy, at 280 ns a lookup with the starts included. The target allows 160 ns |
+| Ten times the lookups and the updates, without starts | 79M of 200M/s | All | The same, with 7.9M single puts a second |
+
+The C interface against Boost:
+
+| Keys | Key, value bytes | Single | Batch | Absent, single | Absent, batch | Put | Batch of puts |
+|---|---|---|---|---|---|---|---|
+| 16M | 8, 8 | 0.50 | 0.61 | 0.30 | 0.28 | 0.43 | 0.20 |
+| 16M | 8, 64 | 0.57 | 0.68 | 0.28 | 0.29 | 0.50 | 0.23 |
+| 4M | 8, 512 | 0.50 | 0.65 | 0.19 | 0.34 | 0.38 | 0.37 |
+| 0.5M | 8, 4,096 | 0.87 | 0.87 | 0.32 | 0.37 | 0.52 | 0.48 |
+| 16M | 40, 64 | 0.55 | 0.62 | 0.31 | 0.35 | 0.43 | 0.22 |
+| 8M | 200, 64 | 0.58 | 0.80 | 0.28 | 0.52 | 0.39 | 0.26 |
+| 100M | 8, 64 | 0.53 | 0.81 | 0.57 | 0.62 | 0.45 | 0.45 |
