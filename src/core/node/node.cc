@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "core/base/code_pages.h"
 #include "core/base/errors.h"
 #include "core/base/rack_directory.h"
 #include "core/node/node_core.h"
@@ -45,6 +46,7 @@ Status validate_cache_bytes(std::string_view name, std::uint64_t cache_bytes) {
 
 Result<Node> detail::Access::create_node(const JoinOptions& options) {
   RACKPOOL_TRY(validate_cache_bytes("cache_bytes", options.cache_bytes));
+  populate_code_pages();
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
   PoolLocation location = options.location;
   location.rack_directory = resolve_rack_directory(location.rack_directory);

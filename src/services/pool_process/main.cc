@@ -10,6 +10,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "core/base/code_pages.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/fabric/pool_file/pool_file.h"
@@ -55,6 +56,7 @@ Status serve_until_signal(const PoolServerOptions& options) {
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   raise_limits();
+  populate_code_pages();
   RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
   if (file.get_geometry().is_native != 0) return serve_mailboxes(options.pool_file, signals);
