@@ -105,6 +105,12 @@ def test_layers_of_old_snapshots_leave_the_host_and_return_on_demand(snapshots, 
     unpacking = snapshots.get_mount("Prepare", "k8s.io/2/extract-local x",
                                     unpack_image(snapshots, registry, {"base": b""}))
     snapshots.restart_node()
+    # containerd has mounted the overlay of one of these containers.
+    delayed, started = (
+        snapshots.get_mount("Prepare", name, unpack_image(snapshots, registry, {name: b""}, name))
+        for name in ("delayed", "started"))
+    with mount_snapshot(started, tmp_path / "root") as root:
+        assert os.listdir(root) == ["started"]
     mounts = [
         snapshots.get_mount("View", name, unpack_image(snapshots, registry, {name: b""}, name))
         for name in map(str, range(RETAINED_LAYER_COUNT + 3))]
@@ -115,6 +121,9 @@ def test_layers_of_old_snapshots_leave_the_host_and_return_on_demand(snapshots, 
         assert os.listdir(root) == ["0"]
     # An empty mount point would give a late overlay a tree without the layer.
     assert not os.path.exists(get_top_layer(mounts[1]))
+    assert not os.path.exists(get_top_layer(started))
+    with mount_snapshot(delayed, tmp_path / "root") as root:
+        assert os.listdir(root) == ["delayed"]
     assert os.listdir(get_top_layer(unpacking)) == ["base"]
     assert snapshots.get_mount("Mounts", "1") == mounts[1]
     with mount_snapshot(mounts[1], tmp_path / "root") as root:

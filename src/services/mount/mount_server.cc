@@ -107,6 +107,11 @@ class MountServer::State {
     if (!work_directory.empty()) helper_.start_lookups(attachment.layout, work_directory);
   }
 
+  void expect_overlay(const fs::path& work_directory, std::span<const fs::path> lower_paths) {
+    const std::scoped_lock lock(mutex_);
+    host_layers_.expect_overlay(work_directory, lower_paths);
+  }
+
   void retain_host_layers(const TreeKey& key) {
     const std::scoped_lock lock(mutex_);
     retained_keys_.insert(key);
@@ -419,6 +424,7 @@ class MountServer::State {
           spdlog::error("the FUSE mount has no keeper: {}", status.error().describe());
         }
         helper_.reap_processes();
+        host_layers_.renew_expected_overlays();
       }
       maintain_trees();
       for (bool has_removed = true; has_removed; std::this_thread::yield()) {
@@ -476,6 +482,11 @@ void MountServer::prepare_start(const TreeKey& key) {
 void MountServer::begin_start(const TreeKey& key, const fs::path& work_directory) {
   // A start does not need its trace.
   std::ignore = catch_exceptions([&] { state_->begin_start(key, work_directory); });
+}
+
+void MountServer::expect_overlay(const fs::path& work_directory,
+                                 std::span<const fs::path> lower_paths) {
+  state_->expect_overlay(work_directory, lower_paths);
 }
 
 void MountServer::retain_host_layers(const TreeKey& key) { state_->retain_host_layers(key); }

@@ -89,6 +89,9 @@ class MountServer {
   // Does the same, and announces a container, whose misses may update the trace.
   // `work_directory`, unless it is empty, is that of an overlay which containerd will mount.
   void begin_start(const TreeKey& key, const std::filesystem::path& work_directory = {});
+  // Gives containerd time to mount an overlay of `lower_paths` with `work_directory`.
+  void expect_overlay(const std::filesystem::path& work_directory,
+                      std::span<const std::filesystem::path> lower_paths);
   // Keeps the tree's layers in the host's namespace until the snapshotter's `release`.
   void retain_host_layers(const TreeKey& key);
   // Ends the snapshotter's use of the tree or, for another owner, its idle timeout. Unmounts the

@@ -320,6 +320,9 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name, boo
     const auto layer_paths = std::span(lower_paths).first(lower_paths.size() - (chain ? 1 : 0));
     RACKPOOL_TRY(to_rpc_result(mount_server_.map_ids(id, maps->users, maps->groups, layer_paths)));
   }
+  if (kind == api::ACTIVE && (chain || needs_mapping)) {
+    mount_server_.expect_overlay(directory_.get_work_path(id), lower_paths);
+  }
   return build_mounts(kind, directory_.get_files_path(id), directory_.get_work_path(id),
                       lower_paths, chain.has_value());
 }

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
 
 #include "core/base/errors.h"
 
@@ -18,6 +19,15 @@ namespace fs = std::filesystem;
 constexpr std::size_t kRetainedLayerCount = 64;
 // The time that containerd has at least, from the snapshotter's reply to its mount.
 constexpr auto kOverlayTimeout = std::chrono::seconds(20);
+// Until containerd has mounted a writable overlay, it has longer than the kubelet waits for a
+// start. It may never start the container, so only the latest overlays get that: 110 pods' layers.
+constexpr auto kExpectedOverlayTimeout = std::chrono::minutes(5);
+constexpr std::size_t kMaxExpectedLayerCount = 1024;
+
+fs::file_time_type get_write_time(const fs::path& path) {
+  std::error_code error;
+  return fs::last_write_time(path, error);
+}
 
 // Returns 0 if `path` does not exist.
 dev_t get_device(const fs::path& path) {
@@ -68,6 +78,30 @@ Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path
     ::rmdir(path.c_str());
   }
   return status;
+}
+
+void HostLayers::expect_overlay(const fs::path& work_directory,
+                                std::span<const fs::path> lower_paths) {
+  expected_overlays_.push_front({work_directory,
+                                 get_write_time(work_directory),
+                                 {lower_paths.begin(), lower_paths.end()},
+                                 std::chrono::steady_clock::now() + kExpectedOverlayTimeout});
+}
+
+void HostLayers::renew_expected_overlays() {
+  std::set<std::string> names;
+  for (ExpectedOverlay& overlay : std::exchange(expected_overlays_, {})) {
+    if (names.size() >= kMaxExpectedLayerCount ||
+        std::chrono::steady_clock::now() > overlay.expiry_time) {
+      break;
+    }
+    if (get_write_time(overlay.work_directory) != overlay.write_time) continue;
+    for (const fs::path& path : overlay.lower_paths) {
+      if (use_times_.contains(path.filename())) names.insert(path.filename());
+    }
+    expected_overlays_.push_back(std::move(overlay));
+  }
+  for (const std::string& name : names) record_use(name);
 }
 
 bool HostLayers::remove_expired_layer(const FileDescriptor& other_namespace) {

@@ -4,6 +4,7 @@
 // mounted its overlay, and asks the snapshotter again before each mount, so a layer's copy expires.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <span>
 #include <string>
@@ -30,6 +31,11 @@ class HostLayers {
   void record_uses(std::span<const std::string> names) {
     for (const std::string& name : names) record_use(name);
   }
+  // Announces an overlay that containerd has yet to mount.
+  void expect_overlay(const std::filesystem::path& work_directory,
+                      std::span<const std::filesystem::path> lower_paths);
+  // Records a use of the layers of each overlay that is still expected.
+  void renew_expected_overlays();
   // Call it before the layer is unmounted in its own namespace. The removal of the last mount of a
   // layer waits for the server, so `remove_expired_layer` must never do that.
   void forget_layer(const std::string& name) { use_times_.erase(name); }
@@ -38,8 +44,18 @@ class HostLayers {
   bool remove_expired_layer(const FileDescriptor& other_namespace);
 
  private:
+  struct ExpectedOverlay {
+    std::filesystem::path work_directory;
+    // Of `work_directory`. The mount changes it, and so does the removal of the snapshot.
+    std::filesystem::file_time_type write_time;
+    std::vector<std::filesystem::path> lower_paths;
+    TimePoint expiry_time;
+  };
+
   const std::filesystem::path layers_directory_;
   std::map<std::string, TimePoint> use_times_;
+  // Latest first.
+  std::deque<ExpectedOverlay> expected_overlays_;
 };
 
 }  // namespace rackpool::mount
