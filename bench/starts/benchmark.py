@@ -42,6 +42,7 @@ SCENARIOS: dict[str, Callable[[Harness], None]] = {
     "crowded": measure_crowded_starts,
     "unusual": measure_unusual_starts,
     "slow_loader": waiting_starts.measure_slow_loaders,
+    "throttled_link": waiting_starts.measure_throttled_links,
     "slow_registry": waiting_starts.measure_slow_registry,
     "outage": waiting_starts.measure_outages,
     "cold_rack": waiting_starts.measure_cold_rack,

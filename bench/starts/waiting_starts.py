@@ -15,18 +15,22 @@ from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
 
+from built_programs import PROGRAM_DIRECTORY
 from harness import Harness, format_range, format_seconds
 from image_builder import build_image, build_layer, list_program_entries
-from outage_faults import OUTAGE_CASES, delay_link, inject_outage, throttle_process
+from outage_faults import (
+    OUTAGE_CASES, delay_link, enter_network_namespace, inject_outage, share_core, throttle_link,
+    throttle_process)
 from rack_driver import wait_until
 from registry_fixtures import Registry
-from runners import Rack, Start, check_outputs, time_command
+from runners import Rack, Start, check_outputs, run_command, time_command
 from slow_proxy import SlowProxy
 
 TRANSPORTS = ["file", "tcp", "native"]
 # Of `--image-bytes`: a layer of 256 MiB by default.
 LAYER_SHARE = (256 << 20) / 6e9
-SLOW_LOADERS = ["healthy", "1ms", "5ms", "50ms", "starved"]
+SLOW_LOADERS = ["healthy", "1ms", "5ms", "50ms", "starved", "a third of a core"]
+LINK_BYTES_PER_SECOND = [1e10, 200e6, 80e6, 20e6]
 STARVED_SHARE = 0.03
 MAX_EXTRA_S = 2
 MAX_OUTAGE_WAIT_S = 5
@@ -58,12 +62,13 @@ def push_image(registry: Registry, name: str, file_sizes: Sequence[float]) -> Da
 
 @contextmanager
 def start_rack(harness: Harness, node_count: int, transport: str,
-               pool_bytes: float) -> Iterator[Rack]:
+               pool_bytes: float, *flags: str) -> Iterator[Rack]:
     rack = Rack(harness.state_directory / "rack", node_count, harness.registry)
     try:
         # The timeout bounds the run of a build whose reads wait for the pool.
         rack.run_command("up", f"--nodes={node_count}", f"--transport={transport}",
-                         f"--pool-size={pool_bytes / 2**20 + 256:.0f}MiB", "--retry-timeout=20s")
+                         f"--pool-size={pool_bytes / 2**20 + 256:.0f}MiB", "--retry-timeout=20s",
+                         *flags)
         yield rack
     finally:
         rack.run_command("down")
@@ -101,9 +106,11 @@ def evict_image(rack: Rack, image: DataImage, fillers: Sequence[DataImage]) -> N
 def time_start_behind_loader(rack: Rack, image: DataImage, loader: str) -> float:
     with ThreadPoolExecutor(1) as executor:
         with ExitStack() as faults:
+            pid = json.loads(rack.run_command("status", "--json"))["nodes"][0]["pid"]
             if loader == "starved":
-                pid = json.loads(rack.run_command("status", "--json"))["nodes"][0]["pid"]
                 faults.enter_context(throttle_process(pid, STARVED_SHARE))
+            elif loader == "a third of a core":
+                faults.enter_context(share_core(pid, 2))
             elif loader != "healthy":
                 faults.enter_context(delay_link(rack, 0, loader))
             initial_bytes = get_metric(rack, 0, "registry_blob_bytes_total")
@@ -141,6 +148,29 @@ def measure_slow_loaders(harness: Harness, transports: Sequence[str] = TRANSPORT
     harness.report.add_target(
         "Time that a slow loader adds to a healthy node's start", f"At most {MAX_EXTRA_S} s",
         format_seconds(max(extra_times_s)), max(extra_times_s) <= MAX_EXTRA_S)
+
+
+def measure_throttled_links(harness: Harness) -> None:
+    layer_bytes = harness.image_bytes * LAYER_SHARE
+    times_s: dict[float, list[float]] = {rate: [] for rate in LINK_BYTES_PER_SECOND}
+    credentials = harness.state_directory / "link-credentials"
+    run_command([PROGRAM_DIRECTORY / "rackpool", "credentials", credentials])
+    with enter_network_namespace(), Registry(harness.state_directory / "links") as registry:
+        image = push_image(registry, "app", [layer_bytes])
+        for rate in LINK_BYTES_PER_SECOND * harness.run_count:
+            with start_rack(harness, 2, "tcp", layer_bytes, "--listen=0.0.0.0:0",
+                            f"--credentials={credentials}") as rack:
+                throttle_link(rack, 0, rate, credentials)
+                times_s[rate].append(time_start_behind_loader(rack, image, "healthy"))
+    harness.report.add_table(
+        "A healthy node's start behind a loader with a throttled link",
+        f"The layer has {layer_bytes / 2**20:.0f} MiB, and the transport is TCP.",
+        [f"{rate / 1e6:,.0f} MB/s" for rate in times_s], [[*map(format_range, times_s.values())]])
+    medians_s = [median(values) for values in times_s.values()]
+    extra_s = max(medians_s) - medians_s[0]
+    harness.report.add_target("Time that a loader's throttled link adds to a healthy node's start",
+                              f"At most {MAX_EXTRA_S} s", format_seconds(extra_s),
+                              extra_s <= MAX_EXTRA_S)
 
 
 def measure_slow_registry(harness: Harness) -> None:
@@ -227,6 +257,7 @@ def measure_cold_rack(harness: Harness, transports: Sequence[str] = TRANSPORTS) 
         for transport in transports:
             times_s: dict[str, list[float]] = {name: [] for name in COLD_CASES}
             processor_times_s: dict[str, list[float]] = {name: [] for name in COLD_CASES}
+            command_times_s: dict[str, list[float]] = {name: [] for name in COLD_CASES}
             download_counts = []
             for case in COLD_CASES * harness.run_count:
                 node_count = 1 if case == "one node" else harness.node_count
@@ -234,9 +265,10 @@ def measure_cold_rack(harness: Harness, transports: Sequence[str] = TRANSPORTS) 
                                 2 * layer_bytes + (1 << 30)) as rack:
                     for image in images if case == "all nodes, already loaded" else []:
                         rack.run_command("pull", "--tenant=loader", image.reference)
-                    initial_s = sum_processor_seconds(rack)
+                    initial_s, initial_command_s = sum_processor_seconds(rack), sum(os.times()[2:4])
                     times_s[case].append(time_cold_starts(rack, images, node_count))
                     processor_times_s[case].append(sum_processor_seconds(rack) - initial_s)
+                    command_times_s[case].append(sum(os.times()[2:4]) - initial_command_s)
                     download_counts.append(count_downloads(rack, layer_bytes))
                     for image in images:
                         for path in image.checksums:
@@ -245,11 +277,12 @@ def measure_cold_rack(harness: Harness, transports: Sequence[str] = TRANSPORTS) 
                 f"{harness.node_count} nodes start the same cold images, on {transport}",
                 times_s["all nodes"], times_s["one node"], 2, "one node's time")
             rows += [[transport, case, format_range(times_s[case]),
-                      format_range(processor_times_s[case]), f"{max(download_counts):.2f}"]
+                      format_range(processor_times_s[case]), format_range(command_times_s[case]),
+                      f"{max(download_counts):.2f}"]
                      for case in COLD_CASES]
     harness.report.add_table(
         "Every node starts the same cold images",
         f"Each node starts {COLD_IMAGE_COUNT} images of {image_bytes / 2**20:.0f} MiB for "
-        f"{len(TENANTS)} tenants at once. All nodes share this machine's cores. The processor "
-        "time is that of the nodes and the pool process.",
-        ["Transport", "Starts on", "Time", "Processor time", "Most downloads of a byte"], rows)
+        f"{len(TENANTS)} tenants at once. All nodes share this machine's cores.",
+        ["Transport", "Starts on", "Time", "Processor time of the nodes and the pool process",
+         "Processor time of the commands and their containers", "Most downloads of a byte"], rows)

@@ -6,8 +6,10 @@ import pytest
 
 from container_fixtures import create_registry, generate_bytes  # noqa: F401
 from image_builder import build_image, build_layer
-from outage_faults import CACHE_MODES, delay_link, throttle_process
-from rack_driver import wait_until
+from outage_faults import (
+    CACHE_MODES, delay_link, enter_network_namespace, throttle_link, throttle_process)
+from rack_driver import IS_SANITIZED, needs_root, wait_until
+from registry_fixtures import Registry
 from slow_proxy import SlowProxy
 
 LAYER = build_layer({"data": generate_bytes(16 << 20)}, "none")
@@ -41,6 +43,26 @@ def test_healthy_node_waits_at_most_2_s_for_a_slow_loader(make_rack, registry, t
         finish_pulls(pulls)
     arrival_time = proxy.list_request_times("/manifests/")[-1]
     assert proxy.list_request_times(LAYER.digest)[1] - arrival_time < MAX_WAIT_S
+
+
+@needs_root
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer limits the bandwidth of every node")
+@pytest.mark.parametrize("throttled_nodes, expected_load_count", [([0], 1), ([0, 1], 0)])
+def test_loader_with_little_bandwidth_is_taken_over_only_by_a_node_with_more(
+        create_rack, tmp_path, throttled_nodes, expected_load_count):
+    with enter_network_namespace(), Registry(tmp_path / "registry") as registry:
+        rack, credentials = create_rack(), tmp_path / "credentials"
+        rack.run_command("credentials", credentials)
+        rack.start_nodes(nodes=2, transport="tcp", cache_mode=None, listen="0.0.0.0:0",
+                         credentials=credentials)
+        for node in throttled_nodes:
+            throttle_link(rack, node, 10e6, credentials)
+        image = registry.push_image("app", build_image([
+            build_layer({"data": generate_bytes(48 << 20)}, "none")]))
+        pull = rack.spawn_command("pull", image, node=0)
+        wait_until(lambda: rack.get_metrics()["rackpool_registry_blob_bytes_total"] > 0)
+        finish_pulls([pull, rack.spawn_command("pull", image, node=1)])
+        assert rack.get_metrics(1)["rackpool_image_layer_loads_total"] == expected_load_count
 
 
 @pytest.mark.parametrize("delays", [("0ms", "0ms"), ("1ms", "0ms"), ("20ms", "20ms")])

@@ -1,15 +1,23 @@
 #include "core/locks/load_monitor.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace rackpool {
 namespace {
 
 using namespace std::chrono_literals;
 
-// A holder is slow if the waiter's credit exceeds this multiple of its own. A holder with a third
-// of a core and a fast link is thus never slow.
+// A holder is slow if the waiter's credit exceeds this multiple of its own.
 constexpr int kSlowdownFactor = 3;
+// A healthy load uses several cores. A holder that cannot get this share of one has at most
+// 1 / kSaturatedCreditDivisor of its credit, so a waiter with more than half a core takes over.
+constexpr double kMinCoreShare = 0.45;
+constexpr int kSaturatedCreditDivisor = 2 * kSlowdownFactor;
+// A holder with less is idle, or so starved that its lateness shows it.
+constexpr double kIdleCoreShare = 0.05;
+constexpr Duration kSaturationPeriod = 100ms;
+constexpr Duration kSaturationSpinDuration = 30ms;
 // A window has at least kMinWindowStepCount steps. A holder that was slow gets short windows for
 // kSlowLoaderMemory, since a reader may meet many of its locks in turn.
 constexpr Duration kSlowLoaderMemory = 3s;
@@ -24,6 +32,11 @@ constexpr Duration kSpinDuration = 80ms;
 constexpr Duration kFastRoundTrip = 200us;
 constexpr int kProbeRoundTripCount = 8;
 constexpr Duration kMinProbeInterval = 50ms;
+// A request of 128 KiB, at 330 MB/s. A holder is thus slow below 110 MB/s.
+constexpr std::size_t kBandwidthProbeLoadCount = 4096;
+constexpr Duration kFastBandwidthProbe = 400us;
+// Bounds the bandwidth probes of all waiters of a rack together.
+constexpr Duration kWaiterProbeIntervalPerNode = 100ms;
 
 Incarnation get_holder(const LoadMonitor::Watch& watch) {
   return Incarnation{watch.entry.word & kIncarnationMask};
@@ -83,40 +96,54 @@ Duration LoadMonitor::run_step() {
   const Watches watches = list_watches();
   if (watches.empty()) {
     step_time_.reset();
+    is_saturated_ = false;
     return Worker::kUntilWoken;
   }
   port_.register_thread();
-  const Duration processor_credit = measure_processor_credit();
+  const TimePoint start_time = runtime_.get_time();
+  const Duration elapsed = start_time - std::exchange(step_time_, start_time).value_or(start_time);
+  const Duration processor_credit = measure_processor_credit(elapsed);
   bool is_transferring = transfer_count_ != 0;
   if (RACKPOOL_MUTANT(charge_loader_for_slow_source)) is_transferring = true;
-  const std::uint64_t credit_us =
-      (is_transferring ? apply_round_trip(processor_credit) : processor_credit) / 1us;
+  const bool is_holder = std::ranges::count(watches, Role::holder, &Watch::role) != 0;
+  if (!is_holder) std::tie(usage_, is_saturated_) = std::pair(Usage{}, false);
+  update_saturation();
+  Duration credit = is_transferring ? apply_round_trip(processor_credit) : processor_credit;
+  if (is_saturated_) credit = std::min(credit, elapsed / kSaturatedCreditDivisor);
+  LoadProgress progress{.credit_us = static_cast<std::uint32_t>(credit / 1us)};
+  if (is_transferring && is_holder) {
+    progress.bandwidth_loss = static_cast<std::uint16_t>(static_cast<std::uint64_t>(
+        (1 - measure_bandwidth_share(kMinProbeInterval)) * credit / LoadProgress::kLossUnit));
+  }
   // Bounded, because a stall of the whole rack may reach the holder's credit a step later.
   const Duration own_credit = apply_round_trip(std::min(processor_credit, interval_));
 
   std::vector<WordOperation> operations;
   for (const auto& watch : watches) {
     using Kind = WordOperation::Kind;
-    const std::uint64_t report_count = watch->has_progress.exchange(false) ? 1 : 0;
+    progress.report_count = watch->has_progress.exchange(false) ? 1 : 0;
     operations.push_back({Kind::load, watch->entry.slot});
     operations.push_back({watch->role == Role::holder ? Kind::fetch_add : Kind::load,
                           get_progress_offset(layout_, watch->entry),
-                          credit_us << 32 | report_count});
+                          std::bit_cast<std::uint64_t>(progress)});
   }
-  const TimePoint start_time = runtime_.get_time();
+  const TimePoint send_time = runtime_.get_time();
   port_.execute(operations);
-  update_round_trip(runtime_.get_time() - start_time);
+  update_round_trip(runtime_.get_time() - send_time);
 
-  std::map<Incarnation, Duration> credits;
+  std::map<Incarnation, Credit> credits;
   for (std::size_t index = 0; index < watches.size(); ++index) {
     Watch& watch = *watches[index];
-    const auto total_us = static_cast<std::uint32_t>(operations[2 * index + 1].result >> 32);
-    const auto previous_us = std::exchange(watch.credit_us, total_us);
+    const std::uint64_t word = operations[2 * index + 1].result;
+    const auto previous_word = std::exchange(watch.progress_word, word);
     if (operations[2 * index].result != watch.entry.word) {
       end_watch(watch);
-    } else if (previous_us && get_holder(watch) != port_.get_incarnation()) {
-      Duration& credit = credits[get_holder(watch)];
-      credit = std::max<Duration>(credit, (total_us - *previous_us) * 1us);
+    } else if (previous_word && get_holder(watch) != port_.get_incarnation()) {
+      const auto increase = std::bit_cast<LoadProgress>(word - *previous_word);
+      Credit& holder_credit = credits[get_holder(watch)];
+      holder_credit = std::max(
+          holder_credit,
+          Credit{increase.credit_us * 1us, increase.bandwidth_loss * LoadProgress::kLossUnit});
     }
   }
   std::erase_if(credits, [&](const auto& entry) {
@@ -131,18 +158,30 @@ Duration LoadMonitor::run_step() {
   return interval_;
 }
 
-// Returns the time since the previous step, times the square of the share in which the thread was
+// Returns `elapsed` since the previous step, times the square of the share in which the thread was
 // not late: a scheduler delays a thread that mostly sleeps less than a loader. The process's own
 // processor time is a lower bound, because a load that occupies all cores delays this thread too.
-Duration LoadMonitor::measure_processor_credit() {
-  const TimePoint now = runtime_.get_time();
-  const Duration elapsed = now - std::exchange(step_time_, now).value_or(now);
+Duration LoadMonitor::measure_processor_credit(Duration elapsed) {
   const Duration processor_time = runtime_.get_processor_time();
   const Duration used_time = processor_time - std::exchange(processor_time_, processor_time);
   const Duration nominal = step_duration_ + interval_;
   const auto credit =
       std::chrono::duration_cast<Duration>(1.0 * nominal / std::max(elapsed, nominal) * nominal);
+  usage_ = {usage_.elapsed + elapsed, usage_.processor_time + used_time,
+            usage_.lateness + std::max(elapsed - nominal, Duration{})};
   return std::min(elapsed, std::max(credit, used_time));
+}
+
+// A load is limited by the processor, and not by its source, if a spinning thread adds little to
+// the process's share. A thread that is rarely late has no competition, and need not spin.
+void LoadMonitor::update_saturation() {
+  if (usage_.elapsed < kSaturationPeriod) return;
+  const Usage usage = std::exchange(usage_, {});
+  const double share = 1.0 * usage.processor_time / usage.elapsed;
+  is_saturated_ =
+      share > kIdleCoreShare && share < kMinCoreShare &&
+      (is_saturated_ || usage.lateness > usage.elapsed / 16) &&
+      runtime_.measure_processor_share(kSaturationSpinDuration) < (is_saturated_ ? 2 : 1.5) * share;
 }
 
 Duration LoadMonitor::apply_round_trip(Duration credit) const {
@@ -156,17 +195,36 @@ void LoadMonitor::update_round_trip(Duration sample) {
   round_trip_ = std::min(round_trip_, sample);
   const TimePoint start_time = runtime_.get_time();
   if (sample <= kFastRoundTrip || start_time < next_probe_time_) return;
+  round_trip_ = std::min(sample, probe_link(1, kFastRoundTrip));
+  next_probe_time_ =
+      start_time + std::max(kMinProbeInterval, 16 * (runtime_.get_time() - start_time));
+}
+
+Duration LoadMonitor::probe_link(std::size_t load_count, Duration fast_duration) {
+  std::vector loads(load_count, WordOperation{.offset = layout_.load_progress});
+  Duration shortest = Duration::max();
   is_probing_ = 1;
-  TimePoint now = start_time;
-  for (int count = 0; count < kProbeRoundTripCount && sample > kFastRoundTrip; ++count) {
-    std::ignore = port_.load_word(layout_.load_progress);
-    const TimePoint send_time = std::exchange(now, runtime_.get_time());
-    sample = std::min(sample, now - send_time);
+  for (int count = 0; count < kProbeRoundTripCount && shortest > fast_duration; ++count) {
+    const TimePoint send_time = runtime_.get_time();
+    port_.execute(loads);
+    shortest = std::min(shortest, runtime_.get_time() - send_time);
   }
   is_probing_ = 0;
   runtime_.wake_all(is_probing_);
-  round_trip_ = sample;
-  next_probe_time_ = start_time + std::max(kMinProbeInterval, 16 * (now - start_time));
+  return shortest;
+}
+
+// `apply_round_trip` has already charged for a probe that is slow in proportion to `round_trip_`.
+double LoadMonitor::measure_bandwidth_share(Duration max_age) {
+  const TimePoint start_time = runtime_.get_time();
+  if (port_.has_network_latency() && start_time - bandwidth_time_ >= max_age) {
+    const Duration fast_duration =
+        std::max(round_trip_, kFastRoundTrip) * (kFastBandwidthProbe / kFastRoundTrip);
+    bandwidth_share_ = 1.0 * fast_duration /
+                       std::max(fast_duration, probe_link(kBandwidthProbeLoadCount, fast_duration));
+    bandwidth_time_ = start_time + 32 * (runtime_.get_time() - start_time);
+  }
+  return bandwidth_share_;
 }
 
 void LoadMonitor::wait_for_probe() {
@@ -174,7 +232,7 @@ void LoadMonitor::wait_for_probe() {
 }
 
 bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
-                                  Duration holder_credit) {
+                                  const Credit& holder_credit) {
   const TimePoint now = runtime_.get_time();
   std::erase_if(holders_, [&](const auto& entry) {
     return now - entry.second.step_time > kSlowLoaderMemory;
@@ -182,17 +240,23 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
   auto& [window, step_time, slow_time] = holders_[incarnation];
   if (now - std::exchange(step_time, now) > std::max(kMaxWindowGap, 4 * interval_)) window = {};
   window.own_credit += own_credit;
-  window.holder_credit += holder_credit;
+  window.holder_credit.total += holder_credit.total;
+  window.holder_credit.bandwidth_loss += holder_credit.bandwidth_loss;
   const bool was_slow = slow_time && now - *slow_time < kSlowLoaderMemory;
   const Duration duration = was_slow ? kShortWindowDuration : kWindowDuration;
   if (++window.step_count < std::max(duration / interval_, kMinWindowStepCount)) return false;
   if (RACKPOOL_MUTANT(skip_slow_load_takeover)) return false;
   if (RACKPOOL_MUTANT(ignore_waiter_speed)) window.own_credit = window.step_count * interval_;
-  const Duration threshold = kSlowdownFactor * window.holder_credit;
-  bool is_slow = window.own_credit > threshold;
+  const Duration threshold = kSlowdownFactor * window.holder_credit.total;
+  const Duration net_threshold = threshold - kSlowdownFactor * window.holder_credit.bandwidth_loss;
+  bool is_slow = window.own_credit > net_threshold;
   // An idle process can wake promptly on cores that would starve its load just as much.
   if (is_slow && !was_slow) {
-    is_slow = window.own_credit * runtime_.measure_processor_share(kSpinDuration) > threshold;
+    const auto credit = window.own_credit * runtime_.measure_processor_share(kSpinDuration);
+    const Duration max_age =
+        kWaiterProbeIntervalPerNode * static_cast<std::int64_t>(layout_.parameters.node_count);
+    is_slow = credit > threshold ||
+              (credit > net_threshold && credit * measure_bandwidth_share(max_age) > net_threshold);
   }
   if (is_slow) slow_time = now;
   window = {};

@@ -4,8 +4,9 @@
 // Speed is compared through credit: the part of each interval in which a node could have loaded. A
 // node loses credit while it waits for a processor, and in proportion to its round-trip time. A
 // holder adds its credit to the progress word of each of its locks, and a waiter's node compares
-// that with its own. Neither a slow source nor a slow rack thus causes a second load. See
-// journal/slow-loaders.md.
+// that with its own. The credit that a network link's bandwidth costs is counted apart, because a
+// waiter knows its own only after a probe. Neither a slow source nor a slow rack thus causes a
+// second load. See journal/slow-loaders.md.
 #pragma once
 
 #include <map>
@@ -17,8 +18,16 @@
 
 namespace rackpool {
 
-// Bits 0-31 of a progress word count the holders' reports, and bits 32-63 their credit in
-// microseconds. Both wrap around.
+// The totals of all holders of a lock word, which wrap around. A carry adds one unit to the next.
+struct LoadProgress {
+  static constexpr Duration kLossUnit = std::chrono::microseconds(64);
+
+  std::uint16_t report_count = 0;
+  // The part of the credit that their links' bandwidth cost them, in kLossUnit.
+  std::uint16_t bandwidth_loss = 0;
+  std::uint32_t credit_us = 0;
+};
+
 [[nodiscard]] inline PoolOffset get_progress_offset(const Layout& layout, const LockEntry& entry) {
   return layout.load_progress + (entry.slot - layout.load_locks.offset);
 }
@@ -39,8 +48,8 @@ class LoadMonitor {
     std::atomic<bool> is_holder_slow{false};
     // The monitor sets it to 1 and wakes it when the lock word changes or the holder is slow.
     std::atomic<std::uint32_t> has_ended{0};
-    // Monitor only: the credit in the progress word at the previous step.
-    std::optional<std::uint32_t> credit_us;
+    // Monitor only: the progress word at the previous step.
+    std::optional<std::uint64_t> progress_word;
   };
 
   // Exists while a thread transfers pages. A holder's round trips cost it credit only then.
@@ -70,16 +79,29 @@ class LoadMonitor {
   void wait_for_probe();
 
  private:
+  struct Credit {
+    Duration total{};
+    Duration bandwidth_loss{};
+
+    friend auto operator<=>(const Credit&, const Credit&) = default;
+  };
   // The credits of one holder and of this node, over the steps in which this node waited for it.
   struct Window {
     std::int64_t step_count = 0;
     Duration own_credit{};
-    Duration holder_credit{};
+    Credit holder_credit;
   };
   struct Holder {
     Window window;
     TimePoint step_time;
     std::optional<TimePoint> slow_time;
+  };
+  // Sums over the steps since `is_saturated_` was updated.
+  struct Usage {
+    Duration elapsed{};
+    Duration processor_time{};
+    // Of the thread's wake-ups.
+    Duration lateness{};
   };
   using Watches = std::vector<std::shared_ptr<Watch>>;
 
@@ -87,12 +109,19 @@ class LoadMonitor {
   [[nodiscard]] bool start_thread();
   Duration run_step();
   [[nodiscard]] Watches list_watches();
-  [[nodiscard]] Duration measure_processor_credit();
+  [[nodiscard]] Duration measure_processor_credit(Duration elapsed);
+  void update_saturation();
   [[nodiscard]] Duration apply_round_trip(Duration credit) const;
   void update_round_trip(Duration sample);
+  // Returns the shortest of several round trips of `load_count` loads, with this node's stores held
+  // back. It ends at one of `fast_duration`.
+  [[nodiscard]] Duration probe_link(std::size_t load_count, Duration fast_duration);
+  // Returns the share of its credit that the link's bandwidth leaves this node. It repeats the
+  // probe if the previous one is older than `max_age`.
+  [[nodiscard]] double measure_bandwidth_share(Duration max_age);
   // Adds one step to the window of `incarnation`, and returns whether that proves it slow.
   [[nodiscard]] bool compare_credits(Incarnation incarnation, Duration own_credit,
-                                     Duration holder_credit);
+                                     const Credit& holder_credit);
   void end_watch(Watch& watch);
 
   Port& port_;
@@ -113,8 +142,14 @@ class LoadMonitor {
   std::optional<TimePoint> step_time_;
   Duration step_duration_{};
   Duration processor_time_{};
+  Usage usage_;
+  // Whether this node's loads use all the processor time that it can get, and that is little.
+  bool is_saturated_ = false;
   Duration round_trip_{};
   TimePoint next_probe_time_;
+  double bandwidth_share_ = 1;
+  // The age of `bandwidth_share_` counts from then.
+  TimePoint bandwidth_time_;
   std::map<Incarnation, Holder> holders_;
   Worker worker_;
 };

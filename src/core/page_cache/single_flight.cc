@@ -112,8 +112,8 @@ struct detail::LoadWaiterState {
       watch = member.load_monitor.watch_lock(entry, LoadMonitor::Role::waiter);
     }
     const TimePoint now = member.runtime.get_time();
-    const std::pair current(entry, static_cast<std::uint32_t>(member.port.load_word(
-                                       get_progress_offset(member.layout, entry))));
+    const std::uint64_t word = member.port.load_word(get_progress_offset(member.layout, entry));
+    const std::pair current(entry, std::bit_cast<LoadProgress>(word).report_count);
     if (std::exchange(progress, current) != current) progress_time = now;
     stall_duration = now - progress_time;
     if (RACKPOOL_MUTANT(skip_load_takeover)) return false;
@@ -136,7 +136,7 @@ struct detail::LoadWaiterState {
   Key key;
   Duration stall_timeout{};
   // The holder's entry and report count, and when either was last seen to change.
-  std::pair<LockEntry, std::uint32_t> progress;
+  std::pair<LockEntry, std::uint16_t> progress;
   TimePoint progress_time;
   Duration stall_duration{};
   // Of the monitor of `own_incarnation`. Null while the lock table is full.
