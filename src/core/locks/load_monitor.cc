@@ -35,6 +35,9 @@ constexpr Duration kMinProbeInterval = 50ms;
 // A request of 128 KiB, at 330 MB/s. A holder is thus slow below 110 MB/s.
 constexpr std::size_t kBandwidthProbeLoadCount = 4096;
 constexpr Duration kFastBandwidthProbe = 400us;
+// With a smaller share, queued stores delay a holder's credit by much of a window. A waiter with
+// such a link thus charges only itself for bandwidth.
+constexpr double kMinBandwidthShare = 0.15;
 // Bounds the bandwidth probes of all waiters of a rack together.
 constexpr Duration kWaiterProbeIntervalPerNode = 100ms;
 
@@ -107,7 +110,6 @@ Duration LoadMonitor::run_step() {
   if (RACKPOOL_MUTANT(charge_loader_for_slow_source)) is_transferring = true;
   const bool is_holder = std::ranges::count(watches, Role::holder, &Watch::role) != 0;
   if (!is_holder) std::tie(usage_, is_saturated_) = std::pair(Usage{}, false);
-  update_saturation();
   Duration credit = is_transferring ? apply_round_trip(processor_credit) : processor_credit;
   if (is_saturated_) credit = std::min(credit, elapsed / kSaturatedCreditDivisor);
   LoadProgress progress{.credit_us = static_cast<std::uint32_t>(credit / 1us)};
@@ -155,6 +157,8 @@ Duration LoadMonitor::run_step() {
     end_watch(*watch);
   }
   step_duration_ = runtime_.get_time() - start_time;
+  // Not part of the step, whose duration is credited even if the process was stopped in it.
+  update_saturation();
   return interval_;
 }
 
@@ -178,10 +182,15 @@ void LoadMonitor::update_saturation() {
   if (usage_.elapsed < kSaturationPeriod) return;
   const Usage usage = std::exchange(usage_, {});
   const double share = 1.0 * usage.processor_time / usage.elapsed;
+  const TimePoint start_time = runtime_.get_time();
+  const Duration processor_time = runtime_.get_processor_time();
   is_saturated_ =
       share > kIdleCoreShare && share < kMinCoreShare &&
       (is_saturated_ || usage.lateness > usage.elapsed / 16) &&
       runtime_.measure_processor_share(kSaturationSpinDuration) < (is_saturated_ ? 2 : 1.5) * share;
+  // Cancels the spin out of the next period's sums.
+  const Duration correction = start_time - runtime_.get_time();
+  usage_ = {correction, processor_time - runtime_.get_processor_time(), correction};
 }
 
 Duration LoadMonitor::apply_round_trip(Duration credit) const {
@@ -207,7 +216,10 @@ Duration LoadMonitor::probe_link(std::size_t load_count, Duration fast_duration)
   for (int count = 0; count < kProbeRoundTripCount && shortest > fast_duration; ++count) {
     const TimePoint send_time = runtime_.get_time();
     port_.execute(loads);
-    shortest = std::min(shortest, runtime_.get_time() - send_time);
+    const Duration sample = runtime_.get_time() - send_time;
+    // The stores that began before the probe are still leaving the link's queue.
+    if (sample < shortest / 4 * 3) count = 0;
+    shortest = std::min(shortest, sample);
   }
   is_probing_ = 0;
   runtime_.wake_all(is_probing_);
@@ -255,8 +267,9 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
     const auto credit = window.own_credit * runtime_.measure_processor_share(kSpinDuration);
     const Duration max_age =
         kWaiterProbeIntervalPerNode * static_cast<std::int64_t>(layout_.parameters.node_count);
-    is_slow = credit > threshold ||
-              (credit > net_threshold && credit * measure_bandwidth_share(max_age) > net_threshold);
+    const double share = credit > net_threshold ? measure_bandwidth_share(max_age) : 0;
+    is_slow = share < kMinBandwidthShare ? credit * share > threshold
+                                         : credit > threshold || credit * share > net_threshold;
   }
   if (is_slow) slow_time = now;
   window = {};
