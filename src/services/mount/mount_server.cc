@@ -276,7 +276,7 @@ class MountServer::State {
   }
 
   Status copy_root_to_host(const Attachment& attachment) const {
-    return copy_mounts_to_host(get_layer_namespace(), options_.directory, kRootsName,
+    return copy_mounts_to_host(mount_.get_namespaces(), options_.directory, kRootsName,
                                {&attachment.layout.name, 1});
   }
 
@@ -285,7 +285,7 @@ class MountServer::State {
     const auto names = attachment.get_layer_names();
     host_layers_.record_uses(names);
     RACKPOOL_TRY(
-        copy_mounts_to_host(get_layer_namespace(), options_.directory, kLayersName, names));
+        copy_mounts_to_host(mount_.get_namespaces(), options_.directory, kLayersName, names));
     RACKPOOL_TRY(prepare_mount_point(directory / attachment.layout.get_marker_name()));
     RACKPOOL_TRY(attachment.record.set_has_snapshot(true));
     return check_mounted_layers(attachment.tree->chain, key, directory, attachment.lower_names);
@@ -429,7 +429,7 @@ class MountServer::State {
       maintain_trees();
       for (bool has_removed = true; has_removed; std::this_thread::yield()) {
         const std::scoped_lock lock(mutex_);
-        has_removed = host_layers_.remove_expired_layer(get_layer_namespace());
+        has_removed = host_layers_.remove_expired_layer(mount_.get_namespaces().empty);
       }
     }
   }

@@ -36,13 +36,13 @@ dev_t get_device(const fs::path& path) {
 }
 
 Status attach_and_rename_mounts(const MountClones& clones, const fs::path& directory,
-                                const FileDescriptor& layer_namespace) {
+                                const FileDescriptor& empty_namespace) {
   RACKPOOL_TRY(attach_mounts(clones));
   // A late overlay would take an empty mount point for the layer, so each gets its name only now.
-  // Only another namespace may rename a mount point.
+  // Only another namespace may rename a mount point, and the kernel searches all its mounts for each.
   const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_CLOEXEC));
   if (!parent) return make_system_error(concatenate("open ", directory));
-  return run_in_namespace(layer_namespace, [&]() -> Status {
+  return run_in_namespace(empty_namespace, [&]() -> Status {
     for (const auto& [path, clone] : clones) {
       if (::renameat(parent.get(), path.filename().c_str(), parent.get(), path.stem().c_str()) !=
           0) {
@@ -55,13 +55,13 @@ Status attach_and_rename_mounts(const MountClones& clones, const fs::path& direc
 
 }  // namespace
 
-Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path& directory,
+Status copy_mounts_to_host(const MountNamespaces& namespaces, const fs::path& directory,
                            const char* subdirectory, std::span<const std::string> names) {
   std::map<std::string, dev_t> host_devices;
   for (const std::string& name : names)
     host_devices[name] = get_device(directory / subdirectory / name);
   MountClones clones;
-  RACKPOOL_TRY(run_in_namespace(layer_namespace, [&]() -> Status {
+  RACKPOOL_TRY(run_in_namespace(namespaces.layers, [&]() -> Status {
     for (const auto& [name, host_device] : host_devices) {
       const fs::path path = fs::path(subdirectory) / name;
       if (host_device != 0 && host_device == get_device(path)) continue;
@@ -71,7 +71,7 @@ Status copy_mounts_to_host(const FileDescriptor& layer_namespace, const fs::path
     return {};
   }));
   if (clones.empty()) return {};
-  Status status = attach_and_rename_mounts(clones, directory / subdirectory, layer_namespace);
+  Status status = attach_and_rename_mounts(clones, directory / subdirectory, namespaces.empty);
   if (status) return {};
   for (const auto& [path, clone] : clones) {
     ::umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
@@ -104,7 +104,7 @@ void HostLayers::renew_expected_overlays() {
   for (const std::string& name : names) record_use(name);
 }
 
-bool HostLayers::remove_expired_layer(const FileDescriptor& other_namespace) {
+bool HostLayers::remove_expired_layer(const FileDescriptor& empty_namespace) {
   if (use_times_.size() <= kRetainedLayerCount) return false;
   const auto oldest =
       std::ranges::min_element(use_times_, {}, [](const auto& entry) { return entry.second; });
@@ -112,7 +112,7 @@ bool HostLayers::remove_expired_layer(const FileDescriptor& other_namespace) {
   // After an unmount, a late overlay would take the empty mount point for the layer. An rmdir from
   // another namespace removes the mount and its mount point in one step.
   const FileDescriptor directory(::open(layers_directory_.c_str(), O_PATH | O_CLOEXEC));
-  const Status status = run_in_namespace(other_namespace, [&]() -> Status {
+  const Status status = run_in_namespace(empty_namespace, [&]() -> Status {
     if (::unlinkat(directory.get(), oldest->first.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT) {
       return {};
     }

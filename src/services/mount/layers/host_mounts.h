@@ -14,9 +14,9 @@
 
 namespace rackpool::mount {
 
-// Mounts "/`subdirectory`/NAME" of `layer_namespace` on "`directory`/`subdirectory`/NAME", for each
-// of `names` at which the host has any other file system.
-[[nodiscard]] Status copy_mounts_to_host(const FileDescriptor& layer_namespace,
+// Mounts "/`subdirectory`/NAME" of `namespaces.layers` on "`directory`/`subdirectory`/NAME", for
+// each of `names` at which the host has any other file system.
+[[nodiscard]] Status copy_mounts_to_host(const MountNamespaces& namespaces,
                                          const std::filesystem::path& directory,
                                          const char* subdirectory,
                                          std::span<const std::string> names);
@@ -40,8 +40,7 @@ class HostLayers {
   // layer waits for the server, so `remove_expired_layer` must never do that.
   void forget_layer(const std::string& name) { use_times_.erase(name); }
   // Removes the least recently used mount if it has expired, and returns whether it had.
-  // `other_namespace` is any mount namespace but the host's.
-  bool remove_expired_layer(const FileDescriptor& other_namespace);
+  bool remove_expired_layer(const FileDescriptor& empty_namespace);
 
  private:
   struct ExpectedOverlay {
