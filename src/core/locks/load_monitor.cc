@@ -35,6 +35,10 @@ constexpr Duration kMinProbeInterval = 50ms;
 // A request of 128 KiB, at 330 MB/s. A holder is thus slow below 110 MB/s.
 constexpr std::size_t kBandwidthProbeLoadCount = 4096;
 constexpr Duration kFastBandwidthProbe = 400us;
+// A holder reports no credit during a probe, which must thus be short beside a window.
+constexpr Duration kBandwidthProbeTimeout = kWindowDuration / 8;
+// Nobody waits long for a shorter load, and a probe would only delay it.
+constexpr Duration kBandwidthProbeDelay = 100ms;
 // With a smaller share, queued stores delay a holder's credit by much of a window. A waiter with
 // such a link thus charges only itself for bandwidth.
 constexpr double kMinBandwidthShare = 0.15;
@@ -100,6 +104,7 @@ Duration LoadMonitor::run_step() {
   if (watches.empty()) {
     step_time_.reset();
     is_saturated_ = false;
+    holding_duration_ = {};
     return Worker::kUntilWoken;
   }
   port_.register_thread();
@@ -113,7 +118,8 @@ Duration LoadMonitor::run_step() {
   Duration credit = is_transferring ? apply_round_trip(processor_credit) : processor_credit;
   if (is_saturated_) credit = std::min(credit, elapsed / kSaturatedCreditDivisor);
   LoadProgress progress{.credit_us = static_cast<std::uint32_t>(credit / 1us)};
-  if (is_transferring && is_holder) {
+  holding_duration_ = is_holder ? holding_duration_ + elapsed : Duration{};
+  if (is_transferring && holding_duration_ > kBandwidthProbeDelay) {
     progress.bandwidth_loss = static_cast<std::uint16_t>(static_cast<std::uint64_t>(
         (1 - measure_bandwidth_share(kMinProbeInterval)) * credit / LoadProgress::kLossUnit));
   }
@@ -204,14 +210,15 @@ void LoadMonitor::update_round_trip(Duration sample) {
   round_trip_ = std::min(round_trip_, sample);
   const TimePoint start_time = runtime_.get_time();
   if (sample <= kFastRoundTrip || start_time < next_probe_time_) return;
-  round_trip_ = std::min(sample, probe_link(1, kFastRoundTrip));
+  round_trip_ = std::min(sample, probe_link(1, kFastRoundTrip, Duration::max()));
   next_probe_time_ =
       start_time + std::max(kMinProbeInterval, 16 * (runtime_.get_time() - start_time));
 }
 
-Duration LoadMonitor::probe_link(std::size_t load_count, Duration fast_duration) {
+Duration LoadMonitor::probe_link(std::size_t load_count, Duration fast_duration, Duration timeout) {
   std::vector loads(load_count, WordOperation{.offset = layout_.load_progress});
   Duration shortest = Duration::max();
+  const TimePoint start_time = runtime_.get_time();
   is_probing_ = 1;
   for (int count = 0; count < kProbeRoundTripCount && shortest > fast_duration; ++count) {
     const TimePoint send_time = runtime_.get_time();
@@ -220,6 +227,7 @@ Duration LoadMonitor::probe_link(std::size_t load_count, Duration fast_duration)
     // The stores that began before the probe are still leaving the link's queue.
     if (sample < shortest / 4 * 3) count = 0;
     shortest = std::min(shortest, sample);
+    if (send_time + sample - start_time > timeout) break;
   }
   is_probing_ = 0;
   runtime_.wake_all(is_probing_);
@@ -232,8 +240,14 @@ double LoadMonitor::measure_bandwidth_share(Duration max_age) {
   if (port_.has_network_latency() && start_time - bandwidth_time_ >= max_age) {
     const Duration fast_duration =
         std::max(round_trip_, kFastRoundTrip) * (kFastBandwidthProbe / kFastRoundTrip);
-    bandwidth_share_ = 1.0 * fast_duration /
-                       std::max(fast_duration, probe_link(kBandwidthProbeLoadCount, fast_duration));
+    // A sixteenth of the request predicts the duration on a link that is too slow for all of it.
+    const Duration part_duration =
+        probe_link(kBandwidthProbeLoadCount / 16, fast_duration, kBandwidthProbeTimeout);
+    const Duration duration =
+        part_duration > 4 * fast_duration
+            ? 16 * part_duration
+            : probe_link(kBandwidthProbeLoadCount, fast_duration, kBandwidthProbeTimeout);
+    bandwidth_share_ = 1.0 * fast_duration / std::max(fast_duration, duration);
     bandwidth_time_ = start_time + 32 * (runtime_.get_time() - start_time);
   }
   return bandwidth_share_;

@@ -114,8 +114,9 @@ class LoadMonitor {
   [[nodiscard]] Duration apply_round_trip(Duration credit) const;
   void update_round_trip(Duration sample);
   // Returns the shortest of several round trips of `load_count` loads, with this node's stores held
-  // back. It ends at one of `fast_duration`.
-  [[nodiscard]] Duration probe_link(std::size_t load_count, Duration fast_duration);
+  // back. It ends at one of `fast_duration`, and starts none after `timeout`.
+  [[nodiscard]] Duration probe_link(std::size_t load_count, Duration fast_duration,
+                                    Duration timeout);
   // Returns the share of its credit that the link's bandwidth leaves this node. It repeats the
   // probe if the previous one is older than `max_age`.
   [[nodiscard]] double measure_bandwidth_share(Duration max_age);
@@ -142,6 +143,7 @@ class LoadMonitor {
   std::optional<TimePoint> step_time_;
   Duration step_duration_{};
   Duration processor_time_{};
+  Duration holding_duration_{};
   Usage usage_;
   // Whether this node's loads use all the processor time that it can get, and that is little.
   bool is_saturated_ = false;
