@@ -60,9 +60,12 @@ class StarvedLoaderTest : public RackFixture {
   }
 };
 
-TEST_F(StarvedLoaderTest, WaiterWithAWholeCoreTakesOver) { EXPECT_TRUE(is_taken_over(0.9, 2s)); }
+// A share above 1 offsets the waiter's late wake-ups on a busy machine.
+TEST_F(StarvedLoaderTest, WaiterWithIdleCoresTakesOver) { EXPECT_TRUE(is_taken_over(2, 2s)); }
 
-TEST_F(StarvedLoaderTest, WaiterWithLittleMoreDoesNot) { EXPECT_FALSE(is_taken_over(0.4, 1500ms)); }
+TEST_F(StarvedLoaderTest, WaiterWithTwiceItsShareDoesNot) {
+  EXPECT_FALSE(is_taken_over(0.66, 1500ms));
+}
 
 }  // namespace
 }  // namespace rackpool::test

@@ -11,9 +11,9 @@ using namespace std::chrono_literals;
 // A holder is slow if the waiter's credit exceeds this multiple of its own.
 constexpr int kSlowdownFactor = 3;
 // A healthy load uses several cores. A holder that cannot get this share of one has at most
-// 1 / kSaturatedCreditDivisor of its credit, so a waiter with more than half a core takes over.
+// 1 / kSaturatedCreditDivisor of its credit, so a waiter with three quarters of a core takes over.
 constexpr double kMinCoreShare = 0.45;
-constexpr int kSaturatedCreditDivisor = 2 * kSlowdownFactor;
+constexpr int kSaturatedCreditDivisor = kSlowdownFactor + 1;
 // A holder with less is idle, or so starved that its lateness shows it.
 constexpr double kIdleCoreShare = 0.05;
 constexpr Duration kSaturationPeriod = 100ms;
@@ -273,8 +273,13 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
   if (++window.step_count < std::max(duration / interval_, kMinWindowStepCount)) return false;
   if (RACKPOOL_MUTANT(skip_slow_load_takeover)) return false;
   if (RACKPOOL_MUTANT(ignore_waiter_speed)) window.own_credit = window.step_count * interval_;
-  const Duration threshold = kSlowdownFactor * window.holder_credit.total;
-  const Duration net_threshold = threshold - kSlowdownFactor * window.holder_credit.bandwidth_loss;
+  const auto [total, bandwidth_loss] = window.holder_credit;
+  const Duration threshold = kSlowdownFactor * total;
+  // A starved holder's probes are slow too, so its two losses must not multiply.
+  const double holder_share = 1 - 1.0 * bandwidth_loss / std::max<Duration>(total, 1us);
+  const Duration net_threshold = std::min(
+      threshold,
+      std::chrono::duration_cast<Duration>(kSlowdownFactor * holder_share * window.own_credit));
   bool is_slow = window.own_credit > net_threshold;
   // An idle process can wake promptly on cores that would starve its load just as much.
   if (is_slow && !was_slow) {

@@ -31,7 +31,7 @@ fs::file_time_type get_write_time(const fs::path& path) {
 
 // Returns 0 if `path` does not exist.
 dev_t get_device(const fs::path& path) {
-  struct stat status{};
+  struct stat status {};
   return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
 }
 
@@ -39,7 +39,8 @@ Status attach_and_rename_mounts(const MountClones& clones, const fs::path& direc
                                 const FileDescriptor& empty_namespace) {
   RACKPOOL_TRY(attach_mounts(clones));
   // A late overlay would take an empty mount point for the layer, so each gets its name only now.
-  // Only another namespace may rename a mount point, and the kernel searches all its mounts for each.
+  // Only another namespace may rename a mount point, and the kernel searches all its mounts for
+  // each.
   const FileDescriptor parent(::open(directory.c_str(), O_PATH | O_CLOEXEC));
   if (!parent) return make_system_error(concatenate("open ", directory));
   return run_in_namespace(empty_namespace, [&]() -> Status {
