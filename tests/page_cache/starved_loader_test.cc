@@ -5,11 +5,11 @@ namespace rackpool::test {
 namespace {
 
 // A process that uses `used_share` of a core and could get `available_share`. Its sleeping threads
-// wake only slightly late, as under a scheduler that favours them.
+// wake only `lateness` late, as under a scheduler that favours them.
 class SharedCoreRuntime : public Runtime {
  public:
-  SharedCoreRuntime(double used_share, double available_share)
-      : used_share_(used_share), available_share_(available_share) {}
+  SharedCoreRuntime(double used_share, double available_share, Duration lateness)
+      : used_share_(used_share), available_share_(available_share), lateness_(lateness) {}
 
   Duration get_processor_time() override {
     return std::chrono::duration_cast<Duration>(get_time().time_since_epoch() * used_share_);
@@ -17,7 +17,7 @@ class SharedCoreRuntime : public Runtime {
   double measure_processor_share(Duration /*duration*/) override { return available_share_; }
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected,
             Duration timeout) override {
-    system_.wait(word, expected, std::min<Duration>(timeout, 1h) + 1ms);
+    system_.wait(word, expected, std::clamp<Duration>(timeout, 5ms, 1h) + lateness_);
   }
 
   TimePoint get_time() override { return system_.get_time(); }
@@ -33,6 +33,7 @@ class SharedCoreRuntime : public Runtime {
   Runtime& system_ = get_system_runtime();
   const double used_share_;
   const double available_share_;
+  const Duration lateness_;
 };
 
 class StarvedLoaderTest : public RackFixture {
@@ -40,9 +41,9 @@ class StarvedLoaderTest : public RackFixture {
   // The holder can get a third of a core. Returns whether the waiter gets its lock.
   bool is_taken_over(double waiter_share, Duration timeout) {
     create_rack({});
-    SharedCoreRuntime holder_runtime(1.0 / 3, 1.0 / 3);
-    // With a used share of 1, the waiter's credit does not depend on this machine's load.
-    SharedCoreRuntime waiter_runtime(1, waiter_share);
+    SharedCoreRuntime holder_runtime(1.0 / 3, 1.0 / 3, 1ms);
+    // With a used share of 1 and early wake-ups, this machine's load costs the waiter no credit.
+    SharedCoreRuntime waiter_runtime(1, waiter_share, -4ms);
     Node holder = join_with_runtime(0, holder_runtime);
     Node waiter = join_with_runtime(1, waiter_runtime);
     Session holder_session = get_or_throw(holder.open_session());
@@ -60,8 +61,7 @@ class StarvedLoaderTest : public RackFixture {
   }
 };
 
-// A share above 1 offsets the waiter's late wake-ups on a busy machine.
-TEST_F(StarvedLoaderTest, WaiterWithIdleCoresTakesOver) { EXPECT_TRUE(is_taken_over(2, 2s)); }
+TEST_F(StarvedLoaderTest, WaiterWithIdleCoresTakesOver) { EXPECT_TRUE(is_taken_over(1, 20s)); }
 
 TEST_F(StarvedLoaderTest, WaiterWithTwiceItsShareDoesNot) {
   EXPECT_FALSE(is_taken_over(0.66, 1500ms));

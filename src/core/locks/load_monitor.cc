@@ -10,12 +10,12 @@ using namespace std::chrono_literals;
 
 // A holder is slow if the waiter's credit exceeds this multiple of its own.
 constexpr int kSlowdownFactor = 3;
-// A healthy load uses several cores. A holder that cannot get this share of one has at most
+// A healthy load uses several cores. A holder that cannot get this share of one has
 // 1 / kSaturatedCreditDivisor of its credit, so a waiter with three quarters of a core takes over.
 constexpr double kMinCoreShare = 0.45;
 constexpr int kSaturatedCreditDivisor = kSlowdownFactor + 1;
 // A holder with less is idle, or so starved that its lateness shows it.
-constexpr double kIdleCoreShare = 0.05;
+constexpr double kIdleCoreShare = 0.1;
 constexpr Duration kSaturationPeriod = 100ms;
 constexpr Duration kSaturationSpinDuration = 30ms;
 // A window has at least kMinWindowStepCount steps. A holder that was slow gets short windows for
@@ -41,7 +41,7 @@ constexpr Duration kBandwidthProbeTimeout = kWindowDuration / 8;
 constexpr Duration kBandwidthProbeDelay = 100ms;
 // With a smaller share, queued stores delay a holder's credit by much of a window. A waiter with
 // such a link thus charges only itself for bandwidth.
-constexpr double kMinBandwidthShare = 0.15;
+constexpr double kMinBandwidthShare = 0.5 / kSlowdownFactor;
 // Bounds the bandwidth probes of all waiters of a rack together.
 constexpr Duration kWaiterProbeIntervalPerNode = 100ms;
 
@@ -116,7 +116,7 @@ Duration LoadMonitor::run_step() {
   const bool is_holder = std::ranges::count(watches, Role::holder, &Watch::role) != 0;
   if (!is_holder) std::tie(usage_, is_saturated_) = std::pair(Usage{}, false);
   Duration credit = is_transferring ? apply_round_trip(processor_credit) : processor_credit;
-  if (is_saturated_) credit = std::min(credit, elapsed / kSaturatedCreditDivisor);
+  if (is_saturated_) credit = elapsed / kSaturatedCreditDivisor;
   LoadProgress progress{.credit_us = static_cast<std::uint32_t>(credit / 1us)};
   holding_duration_ = is_holder ? holding_duration_ + elapsed : Duration{};
   if (is_transferring && holding_duration_ > kBandwidthProbeDelay) {
@@ -275,8 +275,9 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
   if (RACKPOOL_MUTANT(ignore_waiter_speed)) window.own_credit = window.step_count * interval_;
   const auto [total, bandwidth_loss] = window.holder_credit;
   const Duration threshold = kSlowdownFactor * total;
-  // A starved holder's probes are slow too, so its two losses must not multiply.
-  const double holder_share = 1 - 1.0 * bandwidth_loss / std::max<Duration>(total, 1us);
+  // Probes are slow on starved cores too, so they count only for a waiter with half a core.
+  const double holder_share =
+      std::max(1 - 1.0 * bandwidth_loss / std::max<Duration>(total, 1us), kMinBandwidthShare);
   const Duration net_threshold = std::min(
       threshold,
       std::chrono::duration_cast<Duration>(kSlowdownFactor * holder_share * window.own_credit));

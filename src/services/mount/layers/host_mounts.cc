@@ -31,7 +31,7 @@ fs::file_time_type get_write_time(const fs::path& path) {
 
 // Returns 0 if `path` does not exist.
 dev_t get_device(const fs::path& path) {
-  struct stat status {};
+  struct stat status{};
   return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
 }
 
