@@ -1,7 +1,7 @@
 """Starts of a small image beside 2,000 mounted images and 200 running containers of the same node.
 
-The peer is the same node before it had them. The two cannot alternate, because the cost under test
-is that of the machine's mount table.
+The peer is an empty node. Each has a mount namespace of its own, so their starts can alternate.
+They still share the kernel's list of threads, which each `pivot_root` visits.
 """
 
 import hashlib
@@ -9,17 +9,18 @@ import json
 import random
 import subprocess
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
-from pathlib import Path
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
+from functools import partial
 
 from containerd_driver import Containerd
 from harness import Harness
 from idle_rack import SETTLE_S
 from image_builder import Layer, build_image, build_layer, list_program_entries
-from runners import Rack, Start, check_outputs, parse_start
+from runners import LIBC, Rack, Start, check_outputs, parse_start, run_command
 
+CLONE_NEWNS = 0x20000
 IMAGE_COUNT = 2000
 LAYER_COUNT = 8
 CONTAINER_COUNT = 200
@@ -30,6 +31,11 @@ QUIET_S = 25
 DATA = random.Random(0).randbytes(1 << 20)
 COMMAND = ["sha256sum", "/data"]
 EXPECTED = Start(0, f"{hashlib.sha256(DATA).hexdigest()}  /data")
+
+# Takes the index of an image and whether this is its first start, and returns the output.
+ContainerRunner = Callable[[int, bool], str]
+# Takes a unique name and whether the node is crowded.
+NodeFactory = Callable[[Harness, str, bool], AbstractContextManager[ContainerRunner]]
 
 
 class ImageFactory:
@@ -55,6 +61,13 @@ class ImageFactory:
         (self.layout / "index.json").write_text(json.dumps(index))
         return self.registry.link_image(self.layout, repository, "1")
 
+    def push_timed_images(self, run_count: int, rack: Rack | None) -> list[str]:
+        references = [self.push_image(DATA) for _ in range(STARTS_PER_RUN * run_count)]
+        for reference in references:
+            if rack:
+                rack.run_command("pull", "--node", 0, reference)
+        return references
+
     def add_other_images(self, mount_image: Callable[[str], object]) -> list[str]:
         references = [self.push_image() for _ in range(IMAGE_COUNT)]
         with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
@@ -62,85 +75,104 @@ class ImageFactory:
         return references
 
 
-def time_starts(references: Sequence[str],
-                run_container: Callable[[str, bool], str]) -> list[list[float]]:
-    """Returns the seconds of each image's first start, and those of its second."""
-    times_s: list[list[float]] = [[], []]
-    for reference in references:
-        for index in range(2):
-            time.sleep(SETTLE_S)
-            start_time = time.monotonic()
-            start = parse_start(run_container(reference, index == 0), start_time)
-            check_outputs(start, EXPECTED)
-            times_s[index].append(start.seconds)
-    return times_s
+@contextmanager
+def start_rack(harness: Harness, name: str, *flags: str) -> Iterator[Rack]:
+    rack = Rack(harness.state_directory / f"{name}-rack", 2, harness.registry)
+    try:
+        rack.run_command("up", "--nodes=2", "--pool-size=4GiB", *flags)
+        yield rack
+    finally:
+        rack.run_command("down", "--purge")
 
 
-def report_ratios(harness: Harness, path: str, crowded_s: list[list[float]],
-                  empty_s: list[list[float]]) -> None:
-    for name, times_s, peer_times_s in zip(("first", "second"), crowded_s, empty_s):
-        harness.report.add_ratio(
-            f"{path}: {name} start beside {IMAGE_COUNT:,} mounted images and {CONTAINER_COUNT} "
-            "running containers", times_s, peer_times_s, 1.2, "that on an empty node")
-
-
-def measure_run_command(harness: Harness) -> None:
-    factory, start_count = ImageFactory(harness, "run"), STARTS_PER_RUN * harness.run_count
-    with harness.start_rack([]) as rack, ExitStack() as containers:
-        def run_container(reference: str, _: bool) -> str:
-            return rack.run_command("run", "--node", 1, reference, "--", *COMMAND)
-
-        references = [factory.push_image(DATA) for _ in range(2 * start_count)]
-        for reference in references:
-            rack.run_command("pull", "--node", 0, reference)
-        empty_s = time_starts(references[:start_count], run_container)
-        others = factory.add_other_images(
-            lambda reference: rack.run_command("mount", "--node", 1, reference))
+@contextmanager
+def start_command_node(harness: Harness, name: str, is_crowded: bool) -> Iterator[ContainerRunner]:
+    factory = ImageFactory(harness, name)
+    with start_rack(harness, name) as rack, ExitStack() as containers:
+        references = factory.push_timed_images(harness.run_count, rack)
+        mount_image = partial(rack.run_command, "mount", "--node", 1)
+        others = factory.add_other_images(mount_image) if is_crowded else []
         for reference in others[:CONTAINER_COUNT]:
             process = containers.enter_context(subprocess.Popen(
                 rack.build_command("run", "--node", 1, reference, "--", "sh", "-c", "echo; read x"),
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE))
             assert process.stdout and process.stdout.readline() == b"\n"
-        crowded_s = time_starts(references[start_count:], run_container)
-    report_ratios(harness, "`rackpool run`", crowded_s, empty_s)
+        yield lambda index, _: rack.run_command("run", "--node=1", references[index], "--",
+                                                *COMMAND)
 
 
-def measure_containerd(harness: Harness, name: str, directory: Path, rack: Rack | None) -> None:
-    """Without `rack`, containerd uses overlayfs, which shows its own share of the slowdown."""
-    factory, start_count = ImageFactory(harness, name), STARTS_PER_RUN * harness.run_count
-    socket_path = f"{rack.directory}/nodes/1/snapshotter.sock" if rack else None
-    with closing(Containerd(directory, factory.push_image(), socket_path)) as containerd:
+@contextmanager
+def start_containerd_node(harness: Harness, name: str, is_crowded: bool,
+                          uses_pool: bool = True) -> Iterator[ContainerRunner]:
+    """Without `uses_pool`, containerd uses overlayfs, which shows its own share of the slowdown."""
+    factory, directory = ImageFactory(harness, name), harness.state_directory / name
+    with ExitStack() as stack:
+        rack, socket_path = None, None
+        if uses_pool:
+            config = directory.with_suffix(".toml")
+            config.write_text(f'snapshotter.containerd_socket = "{directory}/containerd.sock"\n')
+            rack = stack.enter_context(start_rack(harness, name, f"--config={config}"))
+            socket_path = f"{rack.directory}/nodes/1/snapshotter.sock"
+        containerd = stack.enter_context(
+            closing(Containerd(directory, factory.push_image(), socket_path)))
         pod = containerd.run_pod()
+        references = factory.push_timed_images(harness.run_count, rack)
+        pull_image = partial(containerd.pull_image, uses_proxy=True, namespace="default")
 
-        def pull_image(reference: str) -> None:
-            containerd.pull_image(reference, uses_proxy=True, namespace="default")
-
-        def run_container(reference: str, is_first: bool) -> str:
+        def run_container(index: int, is_first: bool) -> str:
             if is_first:
-                pull_image(reference)
-            return containerd.run_container(pod, reference, COMMAND)
+                pull_image(references[index])
+            return containerd.run_container(pod, references[index], COMMAND)
 
         def mount_image(reference: str) -> None:
             """The container's snapshot keeps the image mounted."""
             pull_image(reference)
             containerd.create_container(pod, reference, COMMAND)
 
-        references = [factory.push_image(DATA) for _ in range(2 * start_count)]
-        for reference in references:
-            if rack:
-                rack.run_command("pull", "--node", 0, reference)
-        empty_s = time_starts(references[:start_count], run_container)
-        for reference in factory.add_other_images(mount_image)[:CONTAINER_COUNT]:
-            containerd.start_container(pod, reference, ["sleep", "infinity"])
-        time.sleep(QUIET_S)
-        crowded_s = time_starts(references[start_count:], run_container)
-        report_ratios(harness, f"containerd on {name}", crowded_s, empty_s)
+        if is_crowded:
+            for reference in factory.add_other_images(mount_image)[:CONTAINER_COUNT]:
+                containerd.start_container(pod, reference, ["sleep", "infinity"])
+            time.sleep(QUIET_S)
+        yield run_container
+
+
+@contextmanager
+def enter_in_mount_namespace(
+        node: AbstractContextManager[ContainerRunner]) -> Iterator[ContainerRunner]:
+    """Enters and exits `node` in a thread that has a mount namespace of its own."""
+    with ThreadPoolExecutor(1) as thread:
+        assert thread.submit(LIBC.unshare, CLONE_NEWNS).result() == 0
+        thread.submit(run_command, ["mount", "--make-rslave", "/"]).result()
+        stack = ExitStack()
+        try:
+            yield thread.submit(lambda: stack.enter_context(node)).result()
+        finally:
+            thread.submit(stack.close).result()
+
+
+def time_start(run_container: ContainerRunner, index: int, is_first: bool) -> float:
+    time.sleep(SETTLE_S)
+    start_time = time.monotonic()
+    start = parse_start(run_container(index, is_first), start_time)
+    check_outputs(start, EXPECTED)
+    return start.seconds
+
+
+def compare_nodes(harness: Harness, name: str, title: str, start_node: NodeFactory) -> None:
+    with (enter_in_mount_namespace(start_node(harness, f"{name}-empty", False)) as empty,
+          enter_in_mount_namespace(start_node(harness, name, True)) as crowded):
+        rows = [[time_start(node, index, is_first)
+                 for is_first in (True, False) for node in (crowded, empty)]
+                for index in range(STARTS_PER_RUN * harness.run_count)]
+    times_s = list(zip(*rows))
+    for kind, crowded_s, empty_s in zip(("first", "second"), times_s[::2], times_s[1::2]):
+        harness.report.add_ratio(
+            f"{title}: {kind} start beside {IMAGE_COUNT:,} mounted images and {CONTAINER_COUNT} "
+            "running containers", crowded_s, empty_s, 1.2, "that on an empty node")
 
 
 def measure_crowded_starts(harness: Harness) -> None:
-    measure_run_command(harness)
-    directory, config = (harness.state_directory / name for name in ("crowded", "crowded.toml"))
-    config.write_text(f'snapshotter.containerd_socket = "{directory}/containerd.sock"\n')
-    with harness.start_rack([], f"--config={config}") as rack:
-        measure_containerd(harness, "rackpool", directory, rack)
-    measure_containerd(harness, "overlayfs", directory.with_name("crowded-overlayfs"), None)
+    compare_nodes(harness, "run", "`rackpool run`", start_command_node)
+    compare_nodes(harness, "cri", "containerd on rackpool", start_containerd_node)
+    compare_nodes(harness, "overlayfs", "containerd on overlayfs",
+                  partial(start_containerd_node, uses_pool=False))
