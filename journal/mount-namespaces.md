@@ -48,6 +48,10 @@ downloads the layer, and then reads the lower directories without any mount. It 
 directory without a tar entry would silently get the wrong owner and mode. The layers under such a snapshot
 do not expire.
 
+Beyond 64 layers, a shim that took more than 20 s got `ENOENT`. The mount of an overlay changes its work
+directory, so the layers of a container's snapshot now stay until that happens, for at most 5 minutes and
+1,024 layers. A restart of the node forgets these snapshots, and gives their layers 20 s.
+
 ## `rackpool mount`
 
 Its path is still one mount of the host, instead of nine. A link into `/proc/PID/root` would need none,
@@ -70,6 +74,31 @@ The wrong guess was that mounts were the only cost. Each pull through containerd
 snapshot records twice for each layer, and once more to find unused images. The index does not explain the
 gain of the second start, so part of that row is the machine's load. What remains is about containerd's
 own slowdown: the host had 288 mounts with RackPool, and 222 with overlayfs.
+
+## Alternating with an empty node
+
+The benchmark now gives each node a mount namespace of its own, so that the crowded and the empty node
+alternate. They share the kernel's threads and cgroups, so these ratios can be lower than those above. Each
+figure is the median over eight rounds of 15 starts, with containerd 1.6 and a load average of 90 to 220.
+
+| Empty, crowded | Pull | Create | Start | First start in all | Second start |
+|---|---|---|---|---|---|
+| RackPool | 65, 65 ms | 17, 36 ms | 122, 172 ms | 1.34x (1.26 to 1.60) | 1.27x (1.16 to 1.43) |
+| overlayfs | 98, 110 ms | 8, 9 ms | 117, 170 ms | 1.32x (1.25 to 1.52) | 1.54x (1.42 to 1.69) |
+
+Only the 19 ms of `CreateContainer` were RackPool's. Before it renames or removes a mount point, the kernel
+searches all mounts of the caller's namespace. That was the layer namespace, with 16,000 mounts: 3.3 ms for
+each layer, under the mount server's mutex. Both calls now run in the empty namespace. In three rounds of
+30 alternating starts:
+
+| Node | Create | First start | Second start |
+|---|---|---|---|
+| Empty | 27, 27, 31 ms | 332, 404, 410 ms | 259, 307, 298 ms |
+| Crowded, before | 45, 54, 60 ms | 1.43x, 1.42x, 1.58x | 1.45x, 1.62x, 1.62x |
+| Crowded, after | 25, 27, 28 ms | 1.33x, 1.35x, 1.44x | 1.46x, 1.46x, 1.63x |
+
+The target of 1.2x is missed. Nearly all the rest is in `StartContainer` and the container's exit, which
+slow down as much without RackPool. The change does not affect a second start.
 
 ## Background work of a crowded node
 

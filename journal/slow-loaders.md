@@ -53,6 +53,46 @@ The native back end added at most 1.2 s. TCP added at most 1.0 s, except for a c
   Scaling the whole step by the sleep's lateness brought the 4.3 s down to 1.7 s, but 2 of 4 runs on shared cores then
   downloaded 1.6 to 1.7 times the bytes. The machine was also busier in those runs.
 
+## Shared cores and throttled links
+
+Two kinds of slow holder looked healthy: one with a third of a core, whose monitor wakes promptly, and one with a
+throttled link, whose idle round trips are short. A holder that uses under 45% of a core and gains little by spinning
+now gets a quarter of its credit. Over TCP it also times a request of 128 KiB, and reports that loss separately.
+
+A healthy node's cold start of a 256 MiB layer, as the median and range of three alternating runs, at a load average of
+140 to 190:
+
+| Other loader | None | Starved | A third of a core |
+|---|---|---|---|
+| TCP, before | 2.2 s (1.9 to 3.3) | 4.3 s (2.8 to 4.9) | 11.4 s (10.3 to 15.4) |
+| TCP | 2.8 s (1.8 to 5.7) | 4.3 s (3.2 to 4.7) | 3.9 s (3.6 to 4.2) |
+| Default | 1.1 s (0.6 to 2.4) | 1.4 s (1.3 to 2.1) | 1.3 s (1.2 to 1.9) |
+| Native | 0.7 s (0.5 to 3.9) | 1.4 s (1.4 to 1.6) | 2.1 s (1.3 to 2.5) |
+
+The starved case did not gain. Behind a loader with 20 MB/s, a start of 128 MiB fell from 7.4, 7.7 and 7.8 s to 1.8, 1.9
+and 1.9 s, against 1.4, 1.8 and 1.9 s without the limit.
+The first version caused needless takeovers in four ways.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With both nodes at 10 MB/s, 2 of 3 runs loaded twice | The eight round trips of a probe ended before the holder's queued stores did, and measured up to 9 ms. Credit also arrived in bursts | A probe continues while its samples fall, and a waiter below 55 MB/s ignores the holder's bandwidth: 0 of 6 |
+| 27 of 4,800 simulator seeds failed | A holder reports nothing during a probe, which took up to 1.1 s | A timeout left 2 of 4,800. A small first request left 3 of 24,000, and no probe in a load's first 100 ms left none |
+| With eight TCP nodes on two shared cores, 5 of 12 runs loaded twice | A starved holder's probe is slow too, so it was charged twice | Judging the two apart left 6 of 18, and a fixed credit for saturation 2 of 18. With half a core required of the waiter, 1 of 18, as without the two checks |
+| Found by review | A holder that was stopped during its spin got credit for that time | The spin is outside the step |
+
+## Nodes of 6075d56 in the same rack
+
+One run each, with a 16 MiB layer at 4 MB/s. Every start read the right bytes.
+
+| Holder | Waiter | Result |
+|---|---|---|
+| Old | New | The holder adds no credit, so it is taken over: two downloads |
+| New | Old | One download |
+| New, with a stalled response | Old | The waiter takes credit for progress, and waits for the holder's own retry: 16.5 s instead of 10 s |
+
+Trusting a holder that reports progress without credit would save that download, but a slow old node would again delay
+new ones for minutes. Both effects end with the upgrade, so they stay.
+
 ## Polling
 
 The monitor reports a release, so a waiter for a layer polls once a second, only to find a stall. Waiters for a span
@@ -75,7 +115,18 @@ and 6.3 s, against 8.1 s for one node. Separate machines were not measured.
 With all changes, 32 TCP nodes started six uncompressed images of 64 MiB in 19.9 s with 68 s of processor time. 6075d56
 took 33.8 s and 143 s.
 
+On 32 cores with a load average of 70 to 220, the six images of 128 MiB took these times, in three alternating runs:
+
+| Transport | One node | 32 nodes | 32 nodes, already loaded | Median processor time of 32 cold nodes; of their commands |
+|---|---|---|---|---|
+| Default | 1.0, 1.2, 2.1 s | 6.0, 7.7, 8.6 s | 5.1, 6.5, 8.0 s | 13 s; 31 s |
+| TCP | 2.3, 3.8, 5.6 s | 8.5, 10.2, 10.9 s | 7.0, 9.4, 9.3 s | 46 s; 27 s |
+| Native | 1.8, 2.6, 2.1 s | 5.2, 8.3, 8.7 s | 5.0, 8.9, 8.6 s | 22 s; 29 s |
+
+Waiting for the loads thus adds under a quarter. The rest is the processor time of 384 starts on one machine, where
+runc has about 70% of the commands' share.
 ## Resetting the stall timer
 
-`is_reclamation_blocked` can refuse pages after two brief stalls on a busy machine. Ending its series at each healthy
-observation was tried, and fails `NodeThatStallsTheGracePeriodDelaysALoadByAtMostTwoSeconds`. It was not kept.
+The first timer refused pages after two brief stalls on a busy machine. Ending its series at each healthy observation
+was tried, and fails `NodeThatStallsTheGracePeriodDelaysALoadByAtMostTwoSeconds`. `StallBudget` instead counts the time
+that allocations have waited.
