@@ -147,8 +147,21 @@ A review found one defect. If the agent boosted a late section right after a map
 the end of that change ended both boosts, and the agent never boosted that section again. It now checks the priority on each tick.
 
 `torture` was then confined to 2 cores of a machine with 100 to 270 runnable threads. With 8 nodes and no privilege it passed
-its one run. With 32 nodes it passed four runs of five, and three of three without 315a350 and 4eb6d48. **The failed run
+its one run. With 32 nodes it passed nine runs of ten, and four of four without 315a350 and 4eb6d48. **The failed run
 had 8 false fences,** at a third of the others' throughput, and was not diagnosed, because its history was not kept.
+24 busy loops on the same cores did not reproduce it.
+
+These are all runs of `rackpool torture --transport native --duration 30s` with the native code of c3871e1, on 32 cores that other work shared.
+None had a violation.
+
+| Nodes | Seed | Fences | Slowest fence, recovery (ms) |
+|---|---|---|---|
+| 32 | 1869891502 | 109 | 1,194, 1,199 |
+| 32 | 21591920 | 111 | 1,020, 1,024 |
+| 32 | 4169037015 | 104 | 1,022, 1,027 |
+| 1,000 | 2827854383 | 1,517 | 1,156, 1,163 |
+| 1,000 | 3442445741 | 1,779 | 1,126, 1,136 |
+| 1,000 | 1325374422 | 1,524 | 1,129, 1,149 |
 
 ## Why the index load falls behind beside container starts
 
