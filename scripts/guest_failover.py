@@ -59,13 +59,22 @@ def get_name(host: Host) -> str:
     return f"host{host.node // 2}"
 
 
+def start_service(host: Host, name: str, command: str, ready_message: str) -> None:
+    """Starts `command` as systemd would. On a busy machine, --detach can time out in a guest."""
+    log_file = f"/run/{name}-{time.monotonic_ns()}.log"
+    pid = int(host.run_script(f": >{log_file}; setsid {command} >{log_file} 2>&1 & echo $!"))
+    wait_until(f"the {name} process of {get_name(host)} is ready",
+               lambda: ready_message in host.run_script(f"cat {log_file}; kill -0 {pid}"),
+               interval_s=1)
+
+
 def read_health(host: Host) -> str:
     address = host.get_status()["nodes"][host.node]["metrics_address"]
     return host.run_script(f"curl --silent --noproxy '*' http://{address}/healthz")
 
 
 def print_host_logs(host: Host) -> None:
-    print(host.run_script("tail -n 50 /run/rackpool/nodes/*/process.log || true"), file=sys.stderr)
+    print(host.run_script("tail -n 50 /run/*.log || true"), file=sys.stderr)
 
 
 class FailoverScenario(Scenario):
@@ -86,9 +95,16 @@ class FailoverScenario(Scenario):
                         f">/dev/null; {RACKPOOL}-node 2>&1 | grep -q 'is started by'")
 
     def start_standby(self, host: Host, is_in_container: bool = False) -> None:
-        command = f"{RACKPOOL} pool --detach --config /shared/node.toml"
-        host.run_script(f"unshare --uts sh -ec 'hostname container; {command}'"
-                        if is_in_container else command)
+        command = f"{RACKPOOL} pool --config /shared/node.toml"
+        if is_in_container:
+            command = f"unshare --uts sh -ec 'hostname container; exec {command}'"
+        start_service(host, "pool", command, "listening on")
+
+    def start_node(self, host: Host) -> None:
+        start_service(host, "node", f"{RACKPOOL} node --node {host.node} --config /shared/node.toml"
+                      " --fsdax-device /dev/pmem1", "joined as")
+        wait_until(f"node {host.node} answers", lambda: host.run_script(
+            f"{RACKPOOL} metrics --node {host.node} || true"))
 
     def rename_host(self, host: Host) -> None:
         """The host has pinned under its old name, and the agent must get the new one."""
@@ -120,7 +136,7 @@ class FailoverScenario(Scenario):
         self.observer.run_script("mkdir /run/rackpool; ln -s /dev/dax0.0 /run/rackpool/pool")
         self.start_standby(self.first)
         run_on_hosts(self.hosts[1:], self.start_standby)
-        run_on_hosts(self.hosts, Host.start_node)
+        run_on_hosts(self.hosts, self.start_node)
         self.first.run_script(f"{RACKPOOL} pull --node 0 {self.image}")
         run_on_hosts(self.hosts, self.start_workloads)
         self.check_containers(self.hosts)
@@ -203,7 +219,7 @@ class FailoverScenario(Scenario):
                                  f"{prefix}the fence agent is running on host {get_name(fencer)}")
             self.wait_for_health(survivors, f"{prefix}the fence agent has failed")
             wait_until("the agent has run again", lambda: any(
-                host.run_script("grep -r 'exited with 1' /run/rackpool/nodes/*/*.log || true")
+                host.run_script("grep 'exited with 1' /run/*.log || true")
                 for host in survivors))
             check_condition(self.find_server() is server, "a second pool process serves")
             self.check_pins(server)
@@ -283,7 +299,7 @@ class FailoverScenario(Scenario):
                         f"the container of node {host.node} printed {host.list_digests()}")
         self.prepare_host(host)
         self.start_standby(host)
-        host.start_node()
+        self.start_node(host)
         self.start_workloads(host)
         self.start_recorders([host])
         self.check_containers([host])
