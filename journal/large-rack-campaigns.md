@@ -78,6 +78,8 @@ runs do not show that the earlier overload failures are fixed.
 
 ## Not fixed
 
+[section-limits.md](section-limits.md) continues from here.
+
 - **Both false fences on separate machines hit a `get_batch` of four contended keys inside the caller's read section,** about a second
   after hundreds of nodes had joined. The calls took 1.3 and 1.5 s. `repeat_batch` has no bound, and the logged run had up to 12
   repetitions. I guessed that batches ended each other's pause of atomic publishes. D prevents that between different epochs, and still
