@@ -266,6 +266,10 @@ keys. The bounds below divide that rate by the lines of an operation. They are e
 | Ten times the lookups, beside the starts (`rackpool replay`, on another machine and not stored) | 108, 111, 111M of 196M/s; the starts' p99 is 1.7 times that at Tundra's load | All, 2 times | 31 of 32 cores are busy, at 280 ns a lookup with the starts included. The target allows 160 ns |
 | Ten times the lookups and the updates, without starts | 79M of 200M/s | All | The same, with 7.9M single puts a second |
 
+**Open.** `c546528` loads 4 lines a lookup instead of 3.3. That helps on a few cores, but may cost uniform batches on 32,
+where memory is the limit: the deferring version did 200M/s in the first result against Boost, on an unrecorded processor.
+The two were not timed alternately there.
+
 The C interface against Boost:
 
 | Keys | Key, value bytes | Single | Batch | Absent, single | Absent, batch | Put | Batch of puts |
