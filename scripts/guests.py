@@ -109,7 +109,7 @@ class Guest:
         # The paths are relative, so that no character of `directory` needs escaping.
         arguments = f"""
             -nodefaults -no-reboot -display none -machine q35,nvdimm=on {timing}
-            -cpu max,la57=off -smp {core_count}
+            -cpu max,la57=off -smp {1 if has_instruction_clock else core_count}
             -m {memory_mib}M,slots=2,maxmem={memory_mib + 4 * (device_bytes >> 20)}M
             -kernel kernel -initrd initramfs.cpio -serial file:{self.console_file.name}
             -object memory-backend-file,id=pool,share=on,mem-path=device,size={device_bytes}
@@ -171,7 +171,7 @@ def start_guests(directory: Path, guest_count: int, device_bytes: int, core_coun
                  instruction_clock_index: int | None = None) -> Iterator[list[Guest]]:
     """Yields running guests that each have `directory`/device as their NVDIMM.
 
-    The clock of guest `instruction_clock_index` advances by 1 ns for each instruction.
+    Guest `instruction_clock_index` has one core, whose clock advances by 1 ns for each instruction.
     """
     write_boot_files(directory)
     (directory / "shared").mkdir()

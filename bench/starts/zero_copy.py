@@ -111,7 +111,7 @@ def run_guests(directory: Path, options: argparse.Namespace) -> str:
         erofs = build_erofs_image(directory, images[0])
         pool_bytes, erofs_bytes = ((path.stat().st_size >> 27) + 1 << 27 for path in (pool, erofs))
         device_bytes = pool_bytes + erofs_bytes + (1 << 27)
-        with start_guests(directory, 2, device_bytes, core_count=1, instruction_clock_index=1,
+        with start_guests(directory, 2, device_bytes, core_count=6, instruction_clock_index=1,
                           memory_mib=2048 + 5 * options.image_mb[0]) as guests:
             move_to_device(pool, 0)
             move_to_device(erofs, pool_bytes)
