@@ -66,8 +66,7 @@ def write_settings(path: Path, mirror: str) -> None:
 
 def load_pool(directory: Path, images: list[Image], mirror: str) -> Path:
     """Returns a pool file with the images. Loading them under emulation would take far longer."""
-    # At most half of a pool is pinned.
-    pool_bytes = (int(2.6 * images[1].contents.uncompressed_bytes) >> 30) + 1 << 30
+    pool_bytes = (3 * images[1].contents.uncompressed_bytes >> 30) + 1 << 30
     write_settings(directory / "host.toml", mirror)
     command = [str(RACKPOOL), f"--rack={directory}/rack"]
     subprocess.run([*command, "up", "--transport=native", "--nodes=2", "--renew-deadline=60s",
