@@ -207,7 +207,7 @@ def test_kernel_that_ignores_page_references_gets_the_ordinary_mount(host):
 
 def test_layers_that_another_node_verified_equal_the_ordinary_mount(host):
     generator = random.Random(1)
-    sizes = (0, 1, 4095, 4096, 4097, 8192, 65535, 65536, 65537, 69632, 69633,
+    sizes = (0, 1, 4095, 4096, 4097, 8192, 65535, 65536, 65537, 69632, 69633, 7_000_000,
              *((1 << 20) + excess for excess in (-1, 0, 1, 30_000, 65535)))
     image = host.push_image("files:1", [
         [*(Entry(f"sizes/{size}", generator.randbytes(size)) for size in sizes),
@@ -220,7 +220,10 @@ def test_layers_that_another_node_verified_equal_the_ordinary_mount(host):
 
     def hash_tree(node):
         root = host.run_script(f"{RACKPOOL} mount --node {node} {image}").strip()
-        return host.run_script(
+        # A target can span several segments. Each second, a node releases the pins of all others.
+        time.sleep(2)
+        pinned_bytes = host.get_status()["nodes"][node]["pinned_bytes"]
+        return pinned_bytes, host.run_script(
             f"cd {root}; tar -cf /run/tree.tar --sort=name --xattrs "
             f"--pax-option=delete=atime,delete=ctime .; cd /; cksum </run/tree.tar; "
             f"{RACKPOOL} remove --node {node} {image}")
@@ -229,14 +232,15 @@ def test_layers_that_another_node_verified_equal_the_ordinary_mount(host):
     host.run_script(f"{RACKPOOL} pull --node 0 {image}")
     assert host.read_dax_counters(0)["verified_bytes"] > sum(sizes)
     host.run_script(f"{NODE_COMMAND.replace('--node 0', '--node 1')} --fsdax-device /dev/pmem1")
-    mapped_digest = hash_tree(1)
+    pinned_bytes, mapped_digest = hash_tree(1)
+    assert pinned_bytes > sum(sizes)
     counters = host.read_dax_counters(1)
     assert counters["verified_bytes"] == counters["fallback_layers"] == 0
     assert 0 < counters["targets"] < 16
 
     host.stop_node("TERM")
     host.run_script(NODE_COMMAND)
-    assert mapped_digest == hash_tree(0)
+    assert mapped_digest == hash_tree(0)[1]
     assert host.read_dax_counters(0)["targets"] == 0
 
 

@@ -26,6 +26,7 @@ Result<DeviceDescription> describe_device(const std::filesystem::path& path) {
   return DeviceDescription{.pool_id = host->get_geometry().pool_id,
                            .host_token = host->get_id().get_pin_token(),
                            .segment_count = host->get_geometry().segment_count,
+                           .segment_bytes = host->get_geometry().get_segment_bytes(),
                            .address_space_position = layout.address_space,
                            .end_position = layout.trailer,
                            .spare_page_position = get_spare_page_position(layout)};

@@ -18,6 +18,7 @@ struct DeviceDescription {
   // Not zero, and the same for all boots of this host.
   std::uint64_t host_token = 0;
   std::uint64_t segment_count = 0;
+  std::uint64_t segment_bytes = 0;
   // Of pool offset 0.
   std::uint64_t address_space_position = 0;
   std::uint64_t end_position = 0;

@@ -47,6 +47,19 @@ std::vector<DeviceExtent> convert_to_extents(const DaxDevices& devices,
   return extents;
 }
 
+// Returns at least one pool offset in each segment that `extents` overlap.
+std::vector<std::uint64_t> list_segment_offsets(const native::DeviceDescription& pool,
+                                                std::span<const DeviceExtent> extents) {
+  std::vector<std::uint64_t> offsets;
+  for (const auto& [position, size] : extents) {
+    const std::uint64_t start = position - pool.address_space_position;
+    for (std::uint64_t offset = start; offset < start + size; offset += pool.segment_bytes)
+      offsets.push_back(offset);
+    offsets.push_back(start + size - 1);
+  }
+  return offsets;
+}
+
 }  // namespace
 
 DaxLayers::DaxLayers(Node& node, std::filesystem::path pool_device,
@@ -71,16 +84,15 @@ Result<DaxDevices> DaxLayers::open_devices() const {
   return DaxDevices{pool_device_, pool, status.st_rdev, std::move(mapper)};
 }
 
-Result<std::vector<SealedRange>> DaxLayers::pin_layer_ranges(Session& session,
-                                                             const DaxDevices& devices,
-                                                             const image::Chain& chain,
-                                                             std::uint32_t layer_index) {
+Result<PinnedLayer> DaxLayers::pin_layer_ranges(Session& session, const DaxDevices& devices,
+                                                const image::Chain& chain,
+                                                std::uint32_t layer_index) {
   needs_release_ = true;
   const std::uint64_t round_trip_count = native::get_thread_round_trip_count();
   RACKPOOL_ASSIGN(layer, pin_layer(session, devices.pool.host_token, chain, layer_index));
   counters_.round_trip_count += native::get_thread_round_trip_count() - round_trip_count;
   counters_.verified_bytes += layer.verified_bytes;
-  return std::move(layer.ranges);
+  return std::move(layer);
 }
 
 void DaxLayers::verify_layers(const image::Chain& chain) {
@@ -135,11 +147,12 @@ Result<OpenDevice> DaxLayers::provide_device(const DaxDevices& devices, const im
     const std::scoped_lock lock(identities_mutex_);
     mapped_identities_.insert(identity);
   }
-  RACKPOOL_ASSIGN(ranges, pin_layer_ranges(session, devices, chain, layer_index));
-  RACKPOOL_TRY(flusher_.flush_ranges(session, ranges, make_flush(devices, false)));
-  RACKPOOL_ASSIGN(device, devices.mapper.create_device(identity, devices.alias_device,
-                                                       convert_to_extents(devices, ranges)));
-  counters_.target_count += ranges.size();
+  RACKPOOL_ASSIGN(layer, pin_layer_ranges(session, devices, chain, layer_index));
+  RACKPOOL_TRY(flusher_.flush_ranges(session, layer.ranges, make_flush(devices, false)));
+  for (DeviceExtent& target : layer.targets) target.position += devices.pool.address_space_position;
+  RACKPOOL_ASSIGN(device,
+                  devices.mapper.create_device(identity, devices.alias_device, layer.targets));
+  counters_.target_count += layer.targets.size();
   // If the pool is lost after this check, PoolLossMonitor finds the device.
   RACKPOOL_TRY(session.check_attached());
   return std::move(device);
@@ -210,9 +223,8 @@ Result<Duration> DaxLayers::release_unused_pins() {
       // Its creation may have been interrupted.
       mapper.remove_when_unused(name);
       RACKPOOL_ASSIGN(table, mapper.read_table(name));
-      if (name.starts_with(kAliasDeviceName)) table.positions.clear();
-      for (std::uint64_t& position : table.positions) position -= pool.address_space_position;
-      offsets_by_device_[name] = std::move(table.positions);
+      if (name.starts_with(kAliasDeviceName)) table.extents.clear();
+      offsets_by_device_[name] = list_segment_offsets(pool, table.extents);
     }
     std::ranges::copy(offsets_by_device_[name], std::back_inserter(offsets));
   }

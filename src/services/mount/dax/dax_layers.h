@@ -19,6 +19,7 @@
 namespace rackpool::mount {
 
 struct DaxDevices;
+struct PinnedLayer;
 
 // Totals since the start of the process.
 struct DaxCounters {
@@ -60,9 +61,9 @@ class DaxLayers {
   [[nodiscard]] Result<DaxDevices> open_devices() const;
   // Does not wait for a rejoin.
   [[nodiscard]] Result<Session> open_session(std::uint64_t pool_id) const;
-  [[nodiscard]] Result<std::vector<page_cache::SealedRange>> pin_layer_ranges(
-      Session& session, const DaxDevices& devices, const image::Chain& chain,
-      std::uint32_t layer_index);
+  [[nodiscard]] Result<PinnedLayer> pin_layer_ranges(Session& session, const DaxDevices& devices,
+                                                     const image::Chain& chain,
+                                                     std::uint32_t layer_index);
   [[nodiscard]] Result<OpenDevice> provide_device(const DaxDevices& devices,
                                                   const image::Chain& chain,
                                                   std::uint32_t layer_index);
@@ -83,7 +84,7 @@ class DaxLayers {
   std::shared_mutex mutex_;
   // Whether any segment but those of `offsets_by_device_` may be pinned.
   std::atomic<bool> needs_release_ = true;
-  // The pool offset of each extent of the devices at the latest release.
+  // A pool offset in each segment of the devices at the latest release.
   std::map<std::string, std::vector<std::uint64_t>> offsets_by_device_;
   std::mutex identities_mutex_;
   // In hexadecimal, as at the start of a device's name.

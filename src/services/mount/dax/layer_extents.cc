@@ -23,6 +23,9 @@ struct Extent {
   page_cache::SealedRange range;
   // Of a page in the range.
   image::Digest digest;
+  // The device also has this many bytes after the range, so that the next extent needs no target of
+  // its own. They may be unsealed, and no block number refers to them.
+  std::uint64_t gap_bytes = 0;
 };
 
 class LayerVerifier {
@@ -132,6 +135,10 @@ class LayerVerifier {
     });
     std::vector<Extent> extents;
     for (const Extent& page : sorted_pages) {
+      if (!extents.empty() && extents.back().range.segment_index + 1 == page.range.segment_index) {
+        Extent& previous = extents.back();
+        previous.gap_bytes = page.range.offset - previous.range.offset - previous.range.size;
+      }
       if (extents.empty() || extents.back().range.segment_index != page.range.segment_index)
         extents.push_back(page);
       extents.back().range.size = page.range.offset + page.range.size - extents.back().range.offset;
@@ -140,7 +147,7 @@ class LayerVerifier {
     std::map<std::uint32_t, std::uint64_t> distances;
     for (std::uint64_t offset = 0; const Extent& extent : extents) {
       distances[extent.range.segment_index] = extent.range.offset - offset;
-      offset += extent.range.size;
+      offset += extent.range.size + extent.gap_bytes;
     }
     for (const auto& [page_index, offset, size] : runs_) {
       const page_cache::SealedRange& range = pages_[page_index].range;
@@ -194,7 +201,7 @@ Result<PinnedLayer> pin_layer(Session& session, std::uint64_t host_token, const 
     return make_error(ErrorCode::full, concatenate("its ", layer.get_image_bytes(),
                                                    " bytes exceed half of the pool"));
   }
-  const std::string name = image::make_name("extents", {layer.get_identity().to_hex()});
+  const std::string name = image::make_name("extents2", {layer.get_identity().to_hex()});
   const Key key = image::make_shared_key(name);
   PagePinner pinner(session, host_token);
   PinnedLayer pinned;
@@ -214,7 +221,13 @@ Result<PinnedLayer> pin_layer(Session& session, std::uint64_t host_token, const 
     }
   }
   RACKPOOL_TRY(extents);
-  for (const Extent& extent : *extents) pinned.ranges.push_back(extent.range);
+  std::vector<DeviceExtent>& targets = pinned.targets;
+  for (const Extent& extent : *extents) {
+    pinned.ranges.push_back(extent.range);
+    if (targets.empty() || targets.back().position + targets.back().size != extent.range.offset)
+      targets.push_back({extent.range.offset});
+    targets.back().size += extent.range.size + extent.gap_bytes;
+  }
   return pinned;
 }
 

@@ -10,12 +10,15 @@
 
 #include "core/page_cache/page_pins.h"
 #include "services/image/store.h"
+#include "services/mount/layers/device_mapper.h"
 
 namespace rackpool::mount {
 
 struct PinnedLayer {
   // In image order. Offsets and sizes are multiples of the block size.
   std::vector<page_cache::SealedRange> ranges;
+  // The device, in pool offsets. It has `ranges`, and the gaps between those of adjacent segments.
+  std::vector<DeviceExtent> targets;
   // Zero if the ranges had been published.
   std::uint64_t verified_bytes = 0;
 };

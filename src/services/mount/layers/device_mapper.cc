@@ -15,7 +15,7 @@ namespace rackpool::mount {
 namespace {
 
 constexpr std::uint64_t kSectorBytes = 512;
-constexpr std::uint64_t kRevokedDeviceBytes = 4096;
+constexpr std::uint64_t kBlockBytes = 4096;
 
 template <typename Record>
 Record read_record(std::string_view bytes, std::size_t offset) {
@@ -105,14 +105,18 @@ Result<OpenDevice> DeviceMapper::create_device(std::string_view name_prefix,
   const std::string source =
       concatenate(major(underlying_device), ':', minor(underlying_device), ' ');
   std::string targets;
-  for (std::uint64_t offset = 0; const auto& [position, size] : extents) {
+  std::uint64_t offset = 0;
+  for (const auto& [position, size] : extents) {
     append_target("linear", offset, size, source + std::to_string(position / kSectorBytes),
                   targets);
     offset += size;
   }
+  // Version 0.1.0 would retain only the pin of each target's first segment. It cannot parse this
+  // unused target, and then releases no pin.
+  append_target("striped", offset, kBlockBytes, "1 8 " + source + "0", targets);
   const std::string name = concatenate(name_prefix, '-', std::random_device()());
   RACKPOOL_TRY(send_command(DM_DEV_CREATE, name));
-  RACKPOOL_ASSIGN(reply, replace_table(name, targets, extents.size()));
+  RACKPOOL_ASSIGN(reply, replace_table(name, targets, extents.size() + 1));
   OpenDevice device{concatenate("/dev/dm-", minor(reply.header.dev))};
   device.descriptor = FileDescriptor(::open(device.path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!device.descriptor) return make_system_error("open " + device.path);
@@ -140,15 +144,15 @@ Result<DeviceTable> DeviceMapper::read_table(std::string_view name) const {
   std::istringstream parameters;
   for (std::size_t index = 0, offset = 0; index < reply->header.target_count; ++index) {
     const auto target = read_record<dm_target_spec>(reply->data, offset);
+    if (std::string_view(target.target_type) != "linear") break;
     parameters.clear();
     parameters.str(&reply->data[offset + sizeof target]);
     unsigned major_number = 0;
     unsigned minor_number = 0;
     std::uint64_t sector = 0;
-    // An error target has no parameters.
-    if (!((parameters >> major_number).ignore() >> minor_number >> sector)) break;
+    (parameters >> major_number).ignore() >> minor_number >> sector;
     table.underlying_device = makedev(major_number, minor_number);
-    table.positions.push_back(sector * kSectorBytes);
+    table.extents.push_back({sector * kSectorBytes, target.length * kSectorBytes});
     // In a reply, `next` counts from the first target.
     offset = target.next;
   }
@@ -169,7 +173,7 @@ Result<std::set<std::string>> DeviceMapper::remove_unused_devices() const {
 // Accesses past the end of the new table fail too.
 Status DeviceMapper::revoke_device(std::string_view name) const {
   std::string target;
-  append_target("error", 0, kRevokedDeviceBytes, "", target);
+  append_target("error", 0, kBlockBytes, "", target);
   Result<Reply> reply = replace_table(name, target, 1);
   if (!has_error(reply, ErrorCode::not_found)) RACKPOOL_TRY(reply);
   return {};

@@ -30,8 +30,7 @@ struct DeviceTable {
   bool has_targets = false;
   // Zero if the device has no extents, as after `revoke_device`.
   dev_t underlying_device = 0;
-  // Of each extent.
-  std::vector<std::uint64_t> positions;
+  std::vector<DeviceExtent> extents;
 };
 
 // Fails unless the kernel keeps a mounted device in use for as long as any of its DAX pages has a
