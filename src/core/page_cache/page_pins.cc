@@ -133,9 +133,16 @@ Status PagePinner::pin_segments(std::span<const SealedRange> ranges) {
   }
   std::set<SegmentId> segments;
   for (const SealedRange& range : ranges) segments.insert(SegmentId{range.segment_index});
-  const auto new_count =
-      std::ranges::count_if(segments, [&](SegmentId segment) { return !pins.is_pinned(segment); });
-  bool is_permitted = new_count == 0 || member.estimate_space().permits_pins(new_count);
+  const auto count_unpinned = [&] {
+    return std::ranges::count_if(segments, [&](SegmentId id) { return !pins.is_pinned(id); });
+  };
+  const auto new_count = count_unpinned();
+  bool is_permitted = new_count == 0;
+  if (!is_permitted) {
+    const SpaceEstimate estimate = member.estimate_space();
+    // A segment that another thread has just pinned is in both `new_count` and `estimate`.
+    is_permitted = estimate.permits_pins(new_count) || estimate.permits_pins(count_unpinned());
+  }
   if (is_permitted) {
     pins.add_pins(std::vector(segments.begin(), segments.end()));
     is_permitted = new_count == 0 || member.estimate_space().permits_pins(0);
