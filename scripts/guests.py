@@ -168,10 +168,10 @@ class Guest:
 @contextmanager
 def start_guests(directory: Path, guest_count: int, device_bytes: int, core_count: int = 2,
                  memory_mib: int = 1024,
-                 instruction_clock_index: int | None = None) -> Iterator[list[Guest]]:
+                 instruction_clock_count: int = 0) -> Iterator[list[Guest]]:
     """Yields running guests that each have `directory`/device as their NVDIMM.
 
-    Guest `instruction_clock_index` has one core, whose clock advances by 1 ns for each instruction.
+    The first `instruction_clock_count` have one core, whose clock counts 1 ns for each instruction.
     """
     write_boot_files(directory)
     (directory / "shared").mkdir()
@@ -179,7 +179,7 @@ def start_guests(directory: Path, guest_count: int, device_bytes: int, core_coun
         device.truncate(device_bytes)
     with ExitStack() as stack:
         guests = [stack.enter_context(closing(Guest(directory, index, core_count, memory_mib,
-                                                    index == instruction_clock_index)))
+                                                    index < instruction_clock_count)))
                   for index in range(guest_count)]
         for guest in guests:
             guest.call_agent("guest-ping", {})

@@ -33,6 +33,8 @@ from working_set import write_lists  # noqa: E402
 REGISTRY_NAME = "registry.invalid"
 # Where the data of an NVDIMM namespace starts.
 NAMESPACE_OFFSET = 2 << 20
+# The scenarios of zero_copy_guest.py run at once, each in the guest of the node with its index.
+SCENARIO_COUNT = 3
 COPY_BYTES = 2 << 20
 TIMEOUT_S = 3600
 # The column of each count that zero_copy_guest.py records.
@@ -69,7 +71,7 @@ def load_pool(directory: Path, images: list[Image], mirror: str) -> Path:
     pool_bytes = (3 * images[1].contents.uncompressed_bytes >> 30) + 1 << 30
     write_settings(directory / "host.toml", mirror)
     command = [str(RACKPOOL), f"--rack={directory}/rack"]
-    subprocess.run([*command, "up", "--transport=native", "--nodes=2", "--renew-deadline=60s",
+    subprocess.run([*command, "up", "--transport=native", "--nodes=4", "--renew-deadline=60s",
                     "--tick-interval=100ms", f"--pool-size={pool_bytes}B",
                     f"--pool-file={directory}/pool", f"--config={directory}/host.toml"], check=True)
     try:
@@ -110,7 +112,8 @@ def run_guests(directory: Path, options: argparse.Namespace) -> str:
         erofs = build_erofs_image(directory, images[0])
         pool_bytes, erofs_bytes = ((path.stat().st_size >> 27) + 1 << 27 for path in (pool, erofs))
         device_bytes = pool_bytes + erofs_bytes + (1 << 27)
-        with start_guests(directory, 2, device_bytes, core_count=6, instruction_clock_index=1,
+        with start_guests(directory, SCENARIO_COUNT + 1, device_bytes, core_count=6,
+                          instruction_clock_count=SCENARIO_COUNT,
                           memory_mib=2048 + 5 * options.image_mb[0]) as guests:
             move_to_device(pool, 0)
             move_to_device(erofs, pool_bytes)
@@ -118,25 +121,35 @@ def run_guests(directory: Path, options: argparse.Namespace) -> str:
             mirror = registry.host.replace("127.0.0.1", HOST_ADDRESS)
             write_settings(shared_directory / "node.toml", mirror)
             (shared_directory / "images.pickle").write_bytes(pickle.dumps(images))
-            server, measured = (Host(guest, 0, shared_directory) for guest in guests)
-            server.node = 1
-            run_on_hosts([server, measured], Host.create_devices)
-            measured.run_script(
-                f"dmsetup create --noudevsync --readonly erofs --table "
-                f"'0 {erofs_bytes >> 9} linear /dev/pmem1 {pool_bytes >> 9}'; dmsetup mknodes")
+            hosts = [Host(guest, 0, shared_directory) for guest in guests]
+            for node, host in enumerate(hosts):
+                host.node = node
+            *measured_hosts, server = hosts
+            run_on_hosts(hosts, Host.create_devices)
+            run_on_hosts(hosts, Host.cache_programs)
             server.run_script(f"{RACKPOOL} pool --detach --transport native "
                               "--pool-file /dev/dax0.0")
-            run_on_hosts([server, measured], Host.start_node)
+            run_on_hosts(hosts, Host.start_node)
             for image in images:
-                server.run_script(f"{RACKPOOL} pull --node 1 {REGISTRY_NAME}/{image.repository}:1")
-            print("The verifying node:", json.dumps(server.read_dax_counters(1)), flush=True)
+                server.run_script(f"{RACKPOOL} pull --node {server.node} "
+                                  f"{REGISTRY_NAME}/{image.repository}:1")
+            print("The verifying node:", server.read_dax_counters(server.node), flush=True)
             server.stop_node("TERM")
-            measured.guest.run_command(
-                "env", f"PYTHONPATH={SOURCE_DIRECTORY}/scripts:{SOURCE_DIRECTORY}/tests/system",
-                f"RACKPOOL_BUILD_DIRECTORY={RACKPOOL.parents[1]}", f"PATH={os.defpath}:/usr/sbin",
-                "/usr/bin/python3", Path(__file__).resolve().with_name("zero_copy_guest.py"),
-                REGISTRY_NAME, mirror, options.repeat_count, options.idle_s, timeout_s=TIMEOUT_S)
-            return (shared_directory / "starts.jsonl").read_text()
+
+            def run_scenario(host: Host) -> str:
+                host.run_script(
+                    f"dmsetup create --noudevsync --readonly erofs --table "
+                    f"'0 {erofs_bytes >> 9} linear /dev/pmem1 {pool_bytes >> 9}'; dmsetup mknodes")
+                host.guest.run_command(
+                    "env", f"PYTHONPATH={SOURCE_DIRECTORY}/scripts:{SOURCE_DIRECTORY}/tests/system",
+                    f"RACKPOOL_BUILD_DIRECTORY={RACKPOOL.parents[1]}",
+                    f"PATH={os.defpath}:/usr/sbin", "/usr/bin/python3",
+                    Path(__file__).resolve().with_name("zero_copy_guest.py"), host.node,
+                    REGISTRY_NAME, mirror, options.repeat_count, options.idle_s,
+                    timeout_s=TIMEOUT_S)
+                return (shared_directory / f"starts-{host.node}.jsonl").read_text()
+
+            return "".join(run_on_hosts(measured_hosts, run_scenario))
 
 
 def write_report(output: str, options: argparse.Namespace) -> None:

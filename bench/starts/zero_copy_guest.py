@@ -1,6 +1,6 @@
-"""The part of zero_copy.py that runs in the measured guest, beside its node 0.
+"""The part of zero_copy.py that runs in a measured guest. Its NODE selects the scenario.
 
-Usage: zero_copy_guest.py REGISTRY_NAME MIRROR REPEAT_COUNT IDLE_S
+Usage: zero_copy_guest.py NODE REGISTRY_NAME MIRROR REPEAT_COUNT IDLE_S
 """
 
 import json
@@ -18,13 +18,15 @@ from images import CACHE_DIRECTORY, Image
 from loopback_registry import Registry
 from runners import LocalRunner, Rack, Start, check_outputs, parse_start, run_command
 
+NODE = int(sys.argv[1])
 SETTLE_S = 1
 LINE_BYTES = 64
 
 
 def read_counters(rack: Rack) -> dict[str, float]:
+    metrics = rack.run_command("metrics", "--node", NODE)
     return {name: float(value) for name, value in re.findall(
-        r"^rackpool_mount_dax_(\w+)_total (\S+)", rack.run_command("metrics"), re.MULTILINE)}
+        r"^rackpool_mount_dax_(\w+)_total (\S+)", metrics, re.MULTILINE)}
 
 
 def read_processor_s() -> float:
@@ -64,7 +66,7 @@ def record_start(rack: Rack, name: str, run_start: Callable[[], Start]) -> Start
     work["cache_growth_mb"] = round(read_cached_mb() - cached_mb, 1)
     work["page_faults"] = fault_count
     work["flushed_lines"] = work.pop("foreground_flushed_bytes") / LINE_BYTES
-    with open("/shared/starts.jsonl", "a") as output:
+    with open(f"/shared/starts-{NODE}.jsonl", "a") as output:
         print(json.dumps({"name": name, "seconds": round(start.seconds, 3),
                           "processor_s": round(processor_s, 3), **work}), file=output)
     return start
@@ -125,7 +127,7 @@ def measure_run(rack: Rack, images: list[Image], repeat_count: int) -> None:
 
 def measure_idle_start(rack: Rack, image: Image, idle_s: int) -> None:
     def start_image() -> Start:
-        return rack.start_container(image, image.get_command(0), 0)
+        return rack.start_container(image, image.get_command(0), NODE)
 
     earlier_start = start_image()
     time.sleep(idle_s)
@@ -157,7 +159,7 @@ def measure_containerd(rack: Rack, images: list[Image], repeat_count: int, mirro
             time.sleep(0.05)
         return parse_start(log.read_text().split(" ", 3)[3], start_time)
 
-    socket = f"{rack.directory}/nodes/0/snapshotter.sock"
+    socket = f"{rack.directory}/nodes/{NODE}/snapshotter.sock"
     with (closing(start_containerd("overlayfs", sandbox, mirror, None)) as local,
           closing(start_containerd("pooled", sandbox, mirror, socket)) as pooled):
         local_pod, pod, command = local.run_pod(), pooled.run_pod(), images[0].get_command(0)
@@ -183,7 +185,7 @@ def measure_containerd(rack: Rack, images: list[Image], repeat_count: int, mirro
 
 
 def main() -> None:
-    registry_name, mirror, repeat_count, idle_s = sys.argv[1:]
+    registry_name, mirror, repeat_count, idle_s = sys.argv[2:]
     images = pickle.loads(Path("/shared/images.pickle").read_bytes())
     rack = Rack(Path("/run/rackpool"), 1, Registry(registry_name, Path()))
     # The node has just started, so its background flush has a backlog of the whole pool.
@@ -191,9 +193,12 @@ def main() -> None:
     while (counters := read_counters(rack)) != previous_counters or count_devices():
         previous_counters = counters
         time.sleep(5 * SETTLE_S)
-    measure_run(rack, images, int(repeat_count))
-    measure_containerd(rack, images, int(repeat_count), mirror)
-    measure_idle_start(rack, images[1], int(idle_s))
+    if NODE == 0:
+        measure_run(rack, images, int(repeat_count))
+    elif NODE == 1:
+        measure_containerd(rack, images, int(repeat_count), mirror)
+    else:
+        measure_idle_start(rack, images[1], int(idle_s))
 
 
 if __name__ == "__main__":
