@@ -11,6 +11,7 @@ import argparse
 import json
 import os
 import pickle
+import signal
 import subprocess
 import sys
 import tempfile
@@ -198,6 +199,7 @@ def main() -> None:
         options.image_mb, options.working_set_mb, options.repeat_count = [150, 1500], 32, 1
         options.idle_s = 15
     install_prerequisites()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="zero-copy-") as directory:
         print(output := run_guests(Path(directory), options))
     write_report(output, options)

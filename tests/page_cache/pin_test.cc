@@ -1,3 +1,4 @@
+#include "core/base/parallel.h"
 #include "core/fabric/native/mailbox_server.h"
 #include "core/page_cache/alias_flusher.h"
 #include "core/page_cache/page_pins.h"
@@ -136,6 +137,27 @@ TEST_F(PinTest, PinsLeaveHalfOfThePoolToValues) {
     ASSERT_THAT(session.put({"t", std::to_string(index % 350)}, to_mutable_bytes(value)), IsOk());
   for (std::size_t seed = 0; seed < offsets.size(); ++seed)
     EXPECT_TRUE(has_page_at(offsets[seed], seed, kMebibyte));
+}
+
+TEST_F(PinTest, SegmentsThatThreadsPinTogetherCountOnce) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  std::array<std::string, 12> names;
+  std::vector<SealedRange> ranges;
+  std::vector<Key> witnesses;
+  for (std::size_t seed = 0; seed < names.size(); ++seed) {
+    names[seed] = std::to_string(seed);
+    ranges.push_back(get_or_throw(insert_and_verify(session, kHost, seed, kMebibyte)));
+    witnesses.push_back({"t", names[seed]});
+  }
+  const auto pin_ranges = [&](std::size_t /*index*/) {
+    Session own_session = get_or_throw(node.open_session());
+    return PagePinner(own_session, kHost).pin_ranges(ranges, witnesses);
+  };
+  for (int iteration = 0; iteration < 30; ++iteration) {
+    ASSERT_THAT(release_pins(session, kHost), IsOk());
+    ASSERT_THAT(run_in_parallel(16, 16, pin_ranges), IsOk());
+  }
 }
 
 TEST_F(PinTest, VerifiedRangeIsPinnedOnlyInItsGeneration) {
