@@ -216,3 +216,14 @@ That gave 19 more mutants, and all are detected. `trust_cached_heartbeat` needs 
 - The flushes before loads of the pool id, the standby's heartbeat and the claim of version 0.1, and that of old host requests in a new pool
   process. The simulator replaces no pool, and runs no old version.
 - The flushes in `NativeFabric::load_lines` and `load_word`. Their removal was detected, as a failed attach and a failed operator command.
+
+## Speed after these changes
+
+Each row is one run of `bench/native/benchmark.py` on 32 virtual cores. The pool process used one core.
+
+| Code | Machine | Put (us) | Batches (M/s) | Index load (M lookups/s) | Replay: share of the offered lookups |
+|---|---|---|---|---|---|
+| cc54738, with timers | Idle | 2.46 | 9.1 | 19.9 | 99.2% |
+| 1882161 | 25 to 45 runnable threads | 3.12 | 12.3 | 19.9 | 97.3%, not sustained |
+| 1882161 | The same | 2.89 | 15.4 | 19.9 | 99.4% |
+| 1882161 | The same | 3.20 | 11.7 | 20.0 | 99.9% |
