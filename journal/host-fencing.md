@@ -136,3 +136,64 @@ lease thread, and wakes 5,000 times a second. That is the likely cause of the un
 serving guest, but the fence itself was not reproduced.
 
 The reference's final audit took 51 s, because it appended each record through 9P, and takes about 8 s in the guest's memory.
+
+## A fourth reading
+
+| Defect | Change |
+|---|---|
+| The watchdog stops together with the pool process, as after `systemctl kill -s STOP`. The node's heartbeats then kept the agent from running, so the rack stayed down | The node detects the hang too |
+| `/healthz` named no silent host while it answered 503 | It names them in both answers |
+| A new pool process flushed the open segments of every node that had lost its lease, and every survivor flushed the dead host's | A host flushes only for its own dead processes. With 32 hosts and 2.3 GB written, the median recovery went from 0.13 to 0.09 s (four each, at worst 0.30 and 0.25 s), which is within the noise. The removed work grows with the open segments |
+
+The pool process now reports progress by extending a POSIX record lock, which replaces the page that it shared with its watchdog.
+The kernel gives any other process the length and the pid in one call. A heartbeat in the pool would not name the process. Counting
+a stalled server's host as silent would also cover a process that cannot be killed, but would power off a host for a paused unit.
+An unkillable pool process therefore still needs an operator.
+
+## Takeovers without emulation
+
+These ran on a pool file with the default lease of 2 s, at load averages of 90 to 260 on 32 cores. Three pool processes took turns
+under a checked history, and no node was fenced. Without a standby, pauses of up to 1.7 s fenced none either.
+
+| Fault, 25 times each | Median until a standby serves | Worst |
+|---|---|---|
+| Kill | 0.02 s | 0.04 s |
+| Kill, with the watchdog | 0.03 s | 0.05 s |
+| Stop | 0.70 s | 0.74 s |
+| Stop, with the watchdog | 0.78 s | 0.84 s |
+
+A temporary build took each process's host identity from its environment, which gave 32 hosts with 64 nodes and no pins. After the
+agent's success, all survivors were live and nothing was quarantined within a median of 0.07 s for the serving host (8 failures, at
+worst 0.25 s), and 0.05 s for another (8 failures, 0.10 s). One of these runs found a [false violation](torture-checker.md#a-false-violation-between-machines).
+
+## Guests on a busy machine
+
+Two cores brought back the `int3` panic of [zero-copy-containers.md](zero-copy-containers.md). Toggling `kernel.sched_schedstats` beside
+a busy pipe reproduced it in 12 s, and did not in 40 s with `thread=single`. These are all runs of `guest_failover.py --guests 2 --short`,
+at load averages of 45 to 300. An asterisk marks one that was confined to two of the busy cores.
+
+| Configuration | Runs |
+|---|---|
+| Two cores | 228 s; a panic* |
+| `thread=single` | 375 s. With a smaller image, as in all later rows: a start timed out; 489 s* |
+| One core with `highres=off`, where the pool process's polling takes only 8% | 265 s, 257 s, 373 s*. One node's start took 22 s |
+| **Two cores, with a permanent container that starts in the idle guest** | 187 s. A kprobe on `__jump_label_update` still showed four patches, at the first TCP connection |
+| **The same, with a TCP connection** | 306 s*, with no later patch; a start timed out at a load of 300 |
+| **The same, without `--detach` and its timeout of 20 s** | 169 s, 247 s*, 153 s |
+
+The full runs, with three failing guests, all passed. The times are from emulation. A second program polled the device's file every
+10 ms, because `status` itself took up to 4 s in a guest, and the script's own figures (0.5 to 3.8 s) include that.
+
+| Run | From the off mark, which follows the agent's exit, to the release of the pins | From the power-off, which the agent must still notice |
+|---|---|---|
+| 1, without the faults of the agent and the fencing host | Not measured, 0.47, 0.82 s | 1.61, 1.88 s |
+| 2 | 0.19, 0.32, 0.67, 0.17, 0.15 s | 0.39, 0.52, 0.97, 0.34, 0.23 s |
+| 3, at a load of up to 300 | 1.18, 0.30, 1.74, 0.16, 0.21 s | 1.44, 0.87, 2.08, 0.32, 0.50 s |
+| 4 | 0.26, 0.11, 0.14, 0.16, 0.08 s | 0.36, 0.22, 0.25, 0.20, 0.23 s |
+
+## The campaign with frozen hosts
+
+Seeds from 1,000,000 on ran: 276,000 before the flushes were removed, and over 700,000 after. On average, a seed resumes one frozen
+host. Seed 1866807 missed a liveness check, and none broke a safety check. In it, nine processes used 38 host records while they
+registered, in spite of the backoff. A poll of that table then took a median of 6.5 ms, and one in five exceeded the simulated lease of
+6.9 ms and counted as a stall, so the grace period never ended. A real lease is at least 2 s by default. The waste of records remains.
