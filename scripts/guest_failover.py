@@ -50,7 +50,7 @@ taskset --cpu-list 0 runc run --detach idle </dev/null >log 2>&1 || (cat log; ex
 FENCE_AGENT = """#!/bin/sh
 [ ! -e /shared/agent-fails ] || exit 1
 request=/shared/power-off/$(sed -n 's/^plug=//p')
-hostname >"$request"
+nsenter --target 1 --uts hostname >"$request"
 while [ -e "$request" ]; do sleep 0.05; done
 """
 
