@@ -44,6 +44,28 @@ reading every part, which slept for each, and ended a range with 256 KiB of sing
 one byte of the page that triggers the next window, and asks `cachestat` how far that window reaches. Without
 `cachestat` it requests single pages.
 
+## In the whole benchmark
+
+d583857 ran alternately without and with these changes, which end at f6d35df, on one virtual machine with
+Linux 6.18. Each run had 333 starts, with faults. No run was repeated or omitted, but there was time for only
+two idle series of each. The published figures name f6d35df, which also has a few later commits of other areas.
+
+| Version | Median | p99 | Local p99 | Ratio of p99 | Steal time | Idle first start | Idle second start |
+|---|---|---|---|---|---|---|---|
+| Before | 466 ms | 754 ms | 318 ms | 2.37x | 2.32 s | 257 ms, 1.27x | 1.15x |
+| After | 391 ms | 534 ms | 318 ms | 1.68x | 1.21 s | 274 ms, 1.38x | 1.10x |
+| Before | 549 ms | 985 ms | 314 ms | 3.14x | 9.00 s | 265 ms, 1.30x | 1.10x |
+| After | 445 ms | 702 ms | 309 ms | 2.27x | 10.69 s | | |
+| Before | 586 ms | 900 ms | 312 ms | 2.88x | 9.85 s | | |
+| After | 440 ms | 657 ms | 305 ms | 2.15x | 4.73 s | 250 ms, 1.29x | 1.08x |
+
+The median ratio fell from 2.88x to 2.15x, and still follows the steal time. The slowest 1% had 8 to 9 arrivals
+within 0.25 s, and the median start 6.
+
+The price is an idle first start that is probably slower: 1.34x against 1.29x here, and 256 to 269 ms against
+234 and 254 in the series above. Idle cores had hidden the metadata requests, whereas the mount waits for the
+copy. The p99 is the main number, so the trade was accepted.
+
 ## Tried without a gain
 
 | Setting | Median, ms | Second slowest, ms |
