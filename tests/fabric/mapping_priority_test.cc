@@ -7,6 +7,7 @@
 
 #include "core/base/priority_boost.h"
 #include "core/fabric/pool_file/pool_mapping.h"
+#include "core/fabric/sanitizers.h"
 #include "core/membership/section_table.h"
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
@@ -63,7 +64,9 @@ TEST_F(MappingPriorityTest, EachChangeHasRealTimePriority) {
   EXPECT_EQ(
       get_policy_at(SYS_mprotect, [&] { std::ignore = mapping_->set_writable(0, 4096, true); }),
       SCHED_RR);
+#ifndef RACKPOOL_THREAD_SANITIZER  // It calls munmap under a lock that its signal handler takes.
   EXPECT_EQ(get_policy_at(SYS_munmap, [&] { mapping_.reset(); }), SCHED_RR);
+#endif
 }
 
 TEST_F(MappingPriorityTest, DefaultPriorityIsRestored) {
