@@ -60,3 +60,10 @@ dense patterns keep their read-ahead.
 waits 5.8 ms, and the first start takes over 20 s. Reading through the gaps would be several times
 faster at a fetch ratio of 1.4. Recording each image's first start and prefetching that list would
 do better than either.
+
+## Reads of refused pages
+
+`page_cache::read` keeps no buffer between calls. While the pool refused pages, each 100 kB read of a scan loaded
+its whole 1 MiB extent again: 10.6 times the source's bytes. It showed as a missed deadline under the address sanitizer, and I
+first blamed the test's byte generator; removing its instrumentation gained little. A read that continues a first pass and
+still misses now loads only its own pages, and the test bounds the scan at 4 times the bytes.

@@ -46,7 +46,8 @@ class EvictionTest : public RackFixture {
 TEST_F(EvictionTest, NodeThatStallsTheGracePeriodDelaysALoadByAtMostTwoSeconds) {
   const auto time_scan = [this](const char* name) {
     const auto start_time = std::chrono::steady_clock::now();
-    CountingSource(name, 2 * kPoolBytes).read_all(sessions_[1]);
+    // A read of refused pages loads only those again, and not their whole extent.
+    EXPECT_LE(CountingSource(name, 2 * kPoolBytes).read_all(sessions_[1]), 4 * 2 * kPoolBytes);
     return std::chrono::steady_clock::now() - start_time;
   };
   const Duration healthy_duration = time_scan("first");

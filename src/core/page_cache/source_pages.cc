@@ -92,7 +92,7 @@ Result<std::optional<LoadLock>> SourcePages::lock_extent(Session& session,
 
 Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t extent_index,
                                              MutableBytes buffer, std::uint64_t required_offset,
-                                             std::uint64_t required_size) {
+                                             std::uint64_t required_size, bool loads_whole_extent) {
   // A pause under the load lock would delay every reader of the extent.
   const SectionStack::PacedCall call(detail::Access::get_state(session).get_sections(),
                                      /*max_pause=*/{});
@@ -100,6 +100,7 @@ Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t ext
   auto [begin, end] = missing_range;
   if (begin == end) return LoadedRange{};
   if (required_size != 0) {
+    if (!loads_whole_extent) begin = end = required_offset;
     const std::uint64_t last_page =
         (required_offset + required_size - 1) / page_bytes_ * page_bytes_;
     begin = std::min(begin, required_offset / page_bytes_ * page_bytes_);

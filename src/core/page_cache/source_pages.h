@@ -37,10 +37,12 @@ class SourcePages {
                                                             Duration timeout);
   // Loads the extent from its first to its last missing page into `buffer`, which has
   // get_extent_bytes, and inserts as many pages as the pool accepts. If any page is missing, the
-  // load also covers the required range, so that its reader need not rely on the pool.
+  // load also covers the required range, so that its reader need not rely on the pool. Unless
+  // `loads_whole_extent`, it covers only the pages of that range.
   [[nodiscard]] Result<LoadedRange> load_extent(Session& session, std::uint64_t extent_index,
                                                 MutableBytes buffer, std::uint64_t required_offset,
-                                                std::uint64_t required_size);
+                                                std::uint64_t required_size,
+                                                bool loads_whole_extent = true);
 
  private:
   // A name is the source's, then an offset and a size.

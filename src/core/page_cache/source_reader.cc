@@ -143,6 +143,9 @@ class SourceReader {
                       bool& is_first_pass, ReadOutcome& outcome) {
     const std::uint64_t extent_index = offset / extent_bytes_;
     Slot& slot = slots_[extent_index % slots_.size()];
+    // If the pool lacks what the preceding read has loaded, it refuses pages. Without a buffer that
+    // outlasts the read, each further read would load the whole extent again.
+    const bool loads_whole_extent = !is_first_pass || slots_.size() > 1;
     // A warm stream has no recent miss, and so probes nothing.
     if (extent_index < cold_end_extent_) read_ahead(session, extent_index);
     while (true) {
@@ -167,8 +170,8 @@ class SourceReader {
       RACKPOOL_ASSIGN(lock, pages_.lock_extent(session, extent_index, Duration::max()));
       if (!lock) continue;
       const MutableBytes buffer = prepare_slot(slot, extent_index);
-      RACKPOOL_ASSIGN(range,
-                      pages_.load_extent(session, extent_index, buffer, offset, output.size()));
+      RACKPOOL_ASSIGN(range, pages_.load_extent(session, extent_index, buffer, offset,
+                                                output.size(), loads_whole_extent));
       slot.range = range;
     }
   }
