@@ -38,6 +38,9 @@ instead gave false failures, because malloc also refills the cache from its bins
 An admission can now throw `bad_alloc`, so a section counts as open only after it. In a burst of 250 threads with round
 trips of 50 ms, three lookups each took 8.2 to 8.8 s against 7.3 to 8.8 s before, with no fence (three runs each).
 
+An exception during a handshake or a round trip leaked its connection. That was harmless while the next round trip opened
+another, but now made it wait forever. Such an exception detaches the link, like any other failure of a connection.
+
 ## Left
 
 A page fault can wait for the mmap lock, on kernels without per-area locks.

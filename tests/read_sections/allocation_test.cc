@@ -3,8 +3,10 @@
 #include <fcntl.h>
 
 #include <fstream>
+#include <future>
 #include <latch>
 
+#include "core/base/parallel.h"
 #include "core/fabric/native/mailbox_server.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/tcp/credentials.h"
@@ -21,6 +23,8 @@ constinit thread_local int allocation_count = 0;
 constinit std::atomic<int> lease_thread_allocation_count = 0;
 // Only OpenSSL may use malloc's thread cache, which takes no lock.
 constinit bool accepts_cached_blocks = false;
+// If positive, the call of operator new that decrements it to zero throws.
+constinit thread_local int failure_countdown = 0;
 
 // Counts the small blocks that the thread has freed and not allocated again, by size class.
 class ThreadCacheModel {
@@ -83,7 +87,10 @@ int posix_memalign(void** block, std::size_t alignment, std::size_t size) noexce
   return (*block = count_allocation(__libc_memalign(alignment, size))) == nullptr ? ENOMEM : 0;
 }
 }
-void* operator new(std::size_t size) { return count_allocation(__libc_malloc(size)); }
+void* operator new(std::size_t size) {
+  if (failure_countdown > 0 && --failure_countdown == 0) throw std::bad_alloc();
+  return count_allocation(__libc_malloc(size));
+}
 // NOLINTEND
 
 namespace rackpool::test {
@@ -291,6 +298,56 @@ TEST_P(AllocationTest, CInterface) {
 INSTANTIATE_TEST_SUITE_P(Ports, AllocationTest,
                          testing::Values("direct", "linked", "tcp", "native"),
                          [](const auto& info) { return info.param; });
+
+// A round trip opens no connection, so it would wait forever for one that an exception has leaked.
+class ConnectionLeakTest : public AllocationTest {
+ protected:
+  void SetUp() override {
+    AllocationTest::SetUp();
+    // The node would fence the links, which renew no lease.
+    node_.reset();
+    fabric_ = get_or_throw(open_fabric({.address = tcp_server_->get_address(),
+                                        .credentials_directory = directory_ / "credentials"}));
+    revoker_ = get_or_throw(fabric_->attach({.node_id = NodeId{1}}));
+  }
+
+  // Expects that a round trip returns after `operation`. Returns whether `operation` has thrown.
+  bool run_on_new_link(const std::function<void(Link&)>& operation) {
+    const std::unique_ptr<Link> link = get_or_throw(fabric_->attach({.node_id = NodeId{2}}));
+    link->reserve_lease_channel();
+    const bool has_thrown = !catch_exceptions([&] { operation(*link); });
+    failure_countdown = 0;
+    std::array<WordOperation, 1> loads{};
+    const auto round_trip = std::async(std::launch::async, [&] { link->execute(loads); });
+    EXPECT_EQ(round_trip.wait_for(20s), std::future_status::ready);
+    link->detach();
+    revoker_->revoke({{link->get_incarnation()}});
+    return has_thrown;
+  }
+
+  std::shared_ptr<Fabric> fabric_;
+  std::unique_ptr<Link> revoker_;
+};
+
+TEST_P(ConnectionLeakTest, ExceptionInAHandshake) {
+  int failure_index = 0;
+  const auto register_thread = [&](Link& link) {
+    failure_countdown = ++failure_index;
+    link.register_thread();
+  };
+  while (run_on_new_link(register_thread)) ASSERT_FALSE(HasFailure()) << failure_index;
+  EXPECT_GT(failure_index, 1);
+}
+
+TEST_P(ConnectionLeakTest, ExceptionInARoundTrip) {
+  std::vector<std::byte> output(4 * kMebibyte);
+  EXPECT_TRUE(run_on_new_link([&](Link& link) {
+    link.stream_lines({{LineRead{PoolOffset{0}, output}}},
+                      [](std::size_t) { throw std::bad_alloc(); });
+  }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Ports, ConnectionLeakTest, testing::Values("tcp"));
 
 }  // namespace
 }  // namespace rackpool::test

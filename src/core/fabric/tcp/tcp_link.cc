@@ -110,7 +110,13 @@ Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& l
   lock.unlock();
   // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
   connection.set_deadline(compute_deadline(), &silence_deadline_);
-  return connection.open(join_request_) ? &connection : nullptr;
+  try {
+    return connection.open(join_request_) ? &connection : nullptr;
+  } catch (...) {
+    // Other round trips would wait for this connection forever.
+    detach();
+    throw;
+  }
 }
 
 TimePoint TcpLink::compute_deadline() const {
@@ -139,7 +145,7 @@ void TcpLink::release_connection(Connection* connection) {
 
 template <typename Codec>
 bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
-                              const ReadObserver& observer) {
+                              const ReadObserver& observer) try {
   bool has_succeeded = false;
   if (is_lease_thread() && lease_connection_ != nullptr) {
     const std::scoped_lock lock(lease_mutex_);
@@ -161,6 +167,10 @@ bool TcpLink::exchange_frames(std::span<typename Codec::Entry> entries,
     has_succeeded ? release_connection(connection) : detach();
   }
   return has_succeeded;
+} catch (...) {
+  // The connection may hold a partial frame, so it can be neither released nor awaited.
+  detach();
+  throw;
 }
 
 void TcpLink::execute(std::span<WordOperation> operations) {
