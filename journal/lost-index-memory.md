@@ -130,3 +130,7 @@ key, looks the same.
 `StraySlotTest` failed in about 1 of 300 runs when the stray word copied a page's slot. A lookup or `check` loaded the
 bucket, the cleaner replaced both copies with `kLostSlot`, and the search for the duplicate then found none. Both now
 count the replacement as evidence. That case then passed 3,520 runs.
+
+At first any `kLostSlot` in a page's buckets counted, so one lost slot spread through intact pages to every neighbouring
+bucket without a valid checksum: in a small index full of pages, 1,899 of 2,000 absent keys read as `corrupt` instead of 201.
+The replacement now keeps the page's line number, and counts only for that page.

@@ -175,6 +175,25 @@ TEST_P(LostIndexTest, PagesAreServedWithoutAnyIndex) {
 
 INSTANTIATE_TEST_SUITE_P(FingerprintBits, LostIndexTest, testing::Values(16, 2));
 
+TEST_F(IndexDamageTest, LostSlotAffectsOnlyTheKeysOfItsBucket) {
+  format_pool(64, {});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const auto count_corrupt_keys = [&] {
+    int corrupt_count = 0;
+    for (int index = 0; index < kKeyCount; ++index)
+      corrupt_count += get_answer(session, {"t", std::to_string(index)}) == "corrupt" ? 1 : 0;
+    return corrupt_count;
+  };
+  overwrite_slot(kChecksumPosition, kLostSlot.get_word());
+  const int expected_count = count_corrupt_keys();
+  ASSERT_GT(expected_count, 0);
+  // The pages fill the buckets, which then have no checksum, so a miss verifies each page.
+  for (int index = 0; index < 200; ++index)
+    CountingSource(std::to_string(index), 1).read_all(session);
+  EXPECT_EQ(count_corrupt_keys(), expected_count);
+}
+
 TEST_F(IndexDamageTest, SparsePoolKeepsItsZeroSlots) {
   format_pool(4096, {.empty_slot_word = 0});
   Node node = join_node(0);

@@ -34,13 +34,13 @@ bool was_closed_after(Port& port, const Layout& layout, PoolOffset block) {
 }
 
 // Whether `slot` at `offset` is or was one of two slots of the key of `probe`. A cleaner replaces
-// both slots of such a page with kLostSlot, one after the other, and possibly during this call.
+// both slots of such a page with `lost_word`, one after the other, and possibly during this call.
 bool is_duplicate_slot(Port& port, const Layout& layout, const Probe& probe, PoolOffset offset,
                        Slot slot) {
   std::array<std::uint64_t, kPairSlotCount> words;
   port.load_word_lines(probe.buckets.lines, words);
-  if (slot.get_kind() == ObjectKind::page && std::ranges::count(words, kLostSlot.get_word()) != 0)
-    return true;
+  const std::uint64_t lost_word = make_lost_page_word(slot);
+  if (std::ranges::count(words, lost_word) != 0 && slot.get_kind() == ObjectKind::page) return true;
   PrefixBuffer buffer;
   for (std::uint32_t matches = match_tag(words, probe.tag); matches != 0; matches &= matches - 1) {
     const int position = std::countr_zero(matches);
@@ -49,7 +49,7 @@ bool is_duplicate_slot(Port& port, const Layout& layout, const Probe& probe, Poo
         match_object(probe, other, load_prefix(port, other, buffer))) {
       // The slot may have been cleared since it was loaded.
       const Slot current(port.load_word(offset));
-      return current == slot || current == kLostSlot;
+      return current == slot || current.get_word() == lost_word;
     }
   }
   return false;

@@ -20,6 +20,11 @@ inline constexpr std::uint64_t kChecksumMask = std::uint64_t{0xffff} << 1;
 // Replaces a damaged word that cannot stay. It is neither empty nor the slot of any key.
 inline constexpr Slot kLostSlot{std::uint64_t{1} << 40};
 
+// As kLostSlot, and keeps the line number of `page`, so that it is evidence against no other page.
+[[nodiscard]] constexpr std::uint64_t make_lost_page_word(Slot page) {
+  return kLostSlot.get_word() | to_integer(page.get_offset()) / kLineBytes;
+}
+
 // Whether `word` is the undamaged empty word of the slot at `offset`. Only such a slot is reused.
 [[nodiscard]] inline bool is_free_slot(const Layout& layout, PoolOffset offset,
                                        std::uint64_t word) {

@@ -135,7 +135,8 @@ class Checker {
   // A damaged slot that has become kLostSlot meanwhile still has its problem.
   bool is_linked(const Reference& reference) {
     const std::uint64_t word = port_.load_word(reference.slot_offset);
-    return word == reference.slot.get_word() || word == kLostSlot.get_word();
+    return word == reference.slot.get_word() || word == kLostSlot.get_word() ||
+           word == make_lost_page_word(reference.slot);
   }
 
   // Each step takes one round trip, and passes on the objects that have no problem so far.

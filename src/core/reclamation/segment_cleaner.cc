@@ -118,11 +118,12 @@ bool SegmentCleaner::remove_pending() {
       // A second slot of a page, or one of the wrong kind, may have replaced the slot of a value.
       const bool is_duplicate = !changes_.empty() && Slot(changes_.back().expected).get_offset() ==
                                                          page.slot.get_offset();
-      if (is_duplicate) changes_.back().operand = kLostSlot.get_word();
+      const std::uint64_t lost_word = make_lost_page_word(page.slot);
+      if (is_duplicate) changes_.back().operand = lost_word;
       const bool is_stray = is_duplicate || page.slot.get_kind() != ObjectKind::page;
-      changes_.push_back(make_slot_clear(
-          page.offset, page.slot.get_word(),
-          is_stray ? kLostSlot.get_word() : layout_.index.get_cleared_word(page.offset)));
+      changes_.push_back(
+          make_slot_clear(page.offset, page.slot.get_word(),
+                          is_stray ? lost_word : layout_.index.get_cleared_word(page.offset)));
     }
     if (!change_slots()) return false;
   }
