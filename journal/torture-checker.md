@@ -100,3 +100,14 @@ Six of 15 short runs completed no export, which failed `test_rack_keeps_every_pr
 abandoned them, and two changes of the timing had not removed it. But a value that a wild store damages can outlast the
 run, and each later scan ends with `corrupt`. Such an export now checks the keys that it saw, and claims nothing about the others.
 All of 15 runs then completed at least seven exports.
+
+A scan that wrongly returned `corrupt` would then have passed, and hidden a missing key. It is now a violation unless a wild
+store precedes it.
+
+## What slices cost
+
+The checkers before and after "A false violation between machines" were compared on 400,000 histories of 12 calls with
+exact clocks: the new one rejects every wrong history that the old one rejects. On 200,000 with widened calls, false violations fell
+from 7,649 to 0, and rejections of the 15,087 wrong ones from 12,677 to 12,470. Four of the lost ones were read: the old checker had
+rejected them only for its false reason. Both checkers can accept two overlapping calls that consume one absence or one value, if the
+boundary of a slice lies between their ends. Slices of at most ten calls lose 1,293 of 46,368 wrong histories.

@@ -227,6 +227,16 @@ TEST_F(HistoryTest, RejectsFailedAudit) {
   expect_violation(Check::leak);
 }
 
+TEST_F(HistoryTest, AcceptsDamagedScanOnlyAfterAWildStore) {
+  add_record(RecordKind::audit, 20, 20, 0, Outcome::corrupt).variant =
+      static_cast<std::uint8_t>(Check::damage_containment);
+  add_fault(FaultKind::pause, 1, 10, 11);
+  add_fault(FaultKind::scribble, 1, 30, 31);
+  expect_violation(Check::damage_containment);
+  add_fault(FaultKind::scribble, 2, 12, 13);
+  expect_no_violation();
+}
+
 TEST(ReportTest, FailsIfCheckOrFaultHadNoCase) {
   Report report;
   for (CheckResult& result : report.results) result.case_count = 1;

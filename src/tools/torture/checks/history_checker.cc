@@ -80,6 +80,15 @@ void HistoryChecker::add_external_fault(const Fault& fault) {
 Report HistoryChecker::finish() {
   add_slice({.watermark = kMaxTimestamp});
   check_fences(timeline_, lease_duration_, report_);
+  const auto is_earlier_scribble = [&](const Fault& fault) {
+    return fault.kind == FaultKind::scribble && fault.injection_start <= first_damaged_scan_;
+  };
+  if (first_damaged_scan_ != kMaxTimestamp &&
+      std::ranges::none_of(timeline_.get_faults(), is_earlier_scribble)) {
+    report_.add_violation(Check::damage_containment,
+                          fmt::format("a scan returned `corrupt` at {}, before any wild store",
+                                      format_timestamp(first_damaged_scan_)));
+  }
   if (first_progress_ < last_progress_) {
     report_.load_duration = Duration(last_progress_ - first_progress_);
   }
@@ -124,6 +133,11 @@ void HistoryChecker::add_event(const Record& event) {
       break;
     case RecordKind::audit:
       if (event.variant >= kCheckCount) break;
+      if (static_cast<Check>(event.variant) == Check::damage_containment &&
+          event.outcome == Outcome::corrupt) {
+        first_damaged_scan_ = std::min(first_damaged_scan_, event.end);
+        break;
+      }
       report_.count_cases(static_cast<Check>(event.variant), event.value);
       if (event.outcome == Outcome::ok) break;
       report_.add_violation(

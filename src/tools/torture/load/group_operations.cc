@@ -122,8 +122,10 @@ void ValueOperations::run_export() {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
     if (!is_step_fast()) return;
     const Status status = session_.get_session().scan(options, visit_entry);
-    if ((!status && !has_error(status, ErrorCode::corrupt)) || !amender.poll()) return;
-    has_damage |= !status;
+    if (!status && !has_error(status, ErrorCode::corrupt)) return;
+    if (!status && !std::exchange(has_damage, true))
+      record_audit(Check::damage_containment, Outcome::corrupt);
+    if (!amender.poll()) return;
   }
   if (!amender.finish()) return;
   const auto may_be_damaged = [&](const Record& read) {
@@ -152,15 +154,19 @@ void ValueOperations::check_group(Check check, std::uint32_t group, const SeenVa
     is_whole = token_count == 1 || (token_count == 0 && !expects_token);
     has_seen_token_[group] |= token_count != 0;
   }
+  if (!is_whole) {
+    for (const auto& value : values)
+      fmt::print(stderr, "torn group {}: value {:x}\n", group, get_id(value));
+  }
+  record_audit(check, is_whole ? Outcome::ok : Outcome::wrong_bytes);
+}
+
+void ValueOperations::record_audit(Check check, Outcome outcome) {
   Record audit = session_.begin_call(RecordKind::audit);
   audit.end = audit.start;
   audit.value = 1;
   audit.variant = static_cast<std::uint8_t>(check);
-  if (!is_whole) {
-    audit.outcome = Outcome::wrong_bytes;
-    for (const auto& value : values)
-      fmt::print(stderr, "torn group {}: value {:x}\n", group, get_id(value));
-  }
+  audit.outcome = outcome;
   session_.append_records({&audit, 1});
 }
 

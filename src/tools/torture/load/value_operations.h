@@ -52,6 +52,7 @@ class ValueOperations {
   Timestamp draw_export_time();
   void run_export();
   void check_group(Check check, std::uint32_t group, const SeenValues& values);
+  void record_audit(Check check, Outcome outcome);
   [[nodiscard]] std::vector<PlannedWrite> plan_writes(std::span<const std::uint32_t> keys);
   // The keys are distinct, and all their values get the same id. Returns whether all succeeded.
   bool write_batch(std::span<PlannedWrite> plans, bool is_atomic);
