@@ -48,15 +48,15 @@ Status wait_until_ready(const Process& process, const ProcessLayout& layout, std
   const TimePoint start_time = Clock::now();
   const TimePoint deadline = start_time + kStartTimeout;
   while (!is_ready()) {
-    // The interval grows, so that polling does not take a slow core from the process.
-    if (process.wait_for_exit(Clock::now() + kPollInterval + (Clock::now() - start_time) / 16)) {
-      return make_error(ErrorCode::io_error,
-                        concatenate(name, " failed to start: ", read_last_log_line(layout)));
-    }
     if (Clock::now() >= deadline) {
       return make_error(ErrorCode::unavailable,
                         concatenate(name, " is not ready after ", format_duration(kStartTimeout),
                                     ": ", read_last_log_line(layout)));
+    }
+    // The interval grows, so that polling does not take a slow core from the process.
+    if (process.wait_for_exit(Clock::now() + kPollInterval + (Clock::now() - start_time) / 16)) {
+      return make_error(ErrorCode::io_error,
+                        concatenate(name, " failed to start: ", read_last_log_line(layout)));
     }
   }
   return {};
