@@ -208,3 +208,20 @@ def test_damaged_record_stops_service_and_loses_no_data(snapshots):
     assert f'{record}" is damaged' in snapshots.rack.read_log(0)
     record.write_bytes(original)
     assert os.path.isdir(snapshots.get_mount("Mounts", "key").source) and os.path.isdir(source)
+
+
+def test_error_for_a_damaged_record_names_a_remedy_that_keeps_the_pool(snapshots):
+    rack = snapshots.rack
+    rack.put_value("key", b"value")
+    snapshots.get_mount("Prepare", "key")
+    next(snapshots.directory.glob("records/*")).write_bytes(b"damaged")
+    snapshots.restart_node()
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(snapshots.socket_path)
+        assert connection.recv(1) == b""
+    assert "`rackpool down --keep-pool --purge`" in rack.read_log(0)
+    rack.run_command("down", "--keep-pool", "--purge")
+    rack.run_command("up")
+    snapshots.restart_node()
+    assert snapshots.list_snapshots() == {}
+    assert rack.get_value("key") == b"value"

@@ -88,8 +88,12 @@ Result<std::vector<Record>> StateDirectory::load_records() const {
     RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
     Record& record = records.emplace_back();
     if (!parse_record(bytes, record) || record.id() != id || !record.has_info()) {
-      return make_error(ErrorCode::corrupt,
-                        concatenate("the snapshot record ", path, " is damaged"));
+      return make_error(
+          ErrorCode::corrupt,
+          concatenate("the snapshot record ", path,
+                      " is damaged. Restore the file, or drain this machine, delete all its "
+                      "snapshots and writable layers with `rackpool down --keep-pool --purge`, "
+                      "start RackPool again, and remove containerd's containers and images"));
     }
   }
   return records;
