@@ -111,3 +111,9 @@ exact clocks: the new one rejects every wrong history that the old one rejects. 
 from 7,649 to 0, and rejections of the 15,087 wrong ones from 12,677 to 12,470. Four of the lost ones were read: the old checker had
 rejected them only for its false reason. Both checkers can accept two overlapping calls that consume one absence or one value, if the
 boundary of a slice lies between their ends. Slices of at most ten calls lose 1,293 of 46,368 wrong histories.
+
+## A quarter rack without victims
+
+Six of 12 runs of 15 s with eight native nodes failed as "Never injected: quarter-rack". One node must have been healthy for a
+lease duration, and after the first single faults only the preferred victims were. Such a wave is now repeated once all faults
+have ended. The same 12 seeds then passed, in 15 to 17 s each.

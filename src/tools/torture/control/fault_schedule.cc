@@ -42,6 +42,10 @@ Status FaultSchedule::run(Duration duration) {
     RACKPOOL_TRY(inject_wave(wave_count++));
     next_wave = std::max(next_wave, get_timestamp() - (wave_interval_ns / 2)) + wave_interval_ns;
   }
+  return wait_for_fault_ends();
+}
+
+Status FaultSchedule::wait_for_fault_ends() {
   return wait_until(get_timestamp() + kMaxCallDuration.count(),
                     [&] { return !context_.injector.has_any_fault(); });
 }
@@ -102,7 +106,7 @@ Status FaultSchedule::inject_wave(std::uint64_t index) {
   return options_.has_kind(FaultKind::quarter_rack) ? fail_quarter_rack() : Status();
 }
 
-Status FaultSchedule::fail_quarter_rack() {
+Status FaultSchedule::fail_quarter_rack(bool may_retry) {
   const std::size_t victim_count = (nodes_.size() + 3) / 4;
   RACKPOOL_TRY(wait_until(get_timestamp() + kMaxCallDuration.count(),
                           [&] { return list_victims().size() > victim_count; }));
@@ -113,6 +117,12 @@ Status FaultSchedule::fail_quarter_rack() {
     preferred.push_back(static_cast<std::uint32_t>(*ticking_node));
   }
   std::vector<std::uint32_t> victims = list_victims(preferred);
+  // The preferred nodes can be the only ones that have been healthy for a lease duration.
+  if (victims.size() < victim_count && may_retry) {
+    RACKPOOL_TRY(wait_for_fault_ends());
+    RACKPOOL_TRY(wait_until(get_timestamp() + pool_.lease_duration.count()));
+    return fail_quarter_rack(/*may_retry=*/false);
+  }
   victims.resize(std::min(victims.size(), std::max(victim_count, preferred.size())));
 
   Record marker = context_.injector.make_fault_record(0, FaultKind::quarter_rack);

@@ -42,9 +42,10 @@ class FaultSchedule {
  private:
   // Ends due faults and restarts crashed nodes, until `time` or until `is_done`.
   [[nodiscard]] Status wait_until(Timestamp time, const std::function<bool()>& is_done = {});
+  [[nodiscard]] Status wait_for_fault_ends();
   [[nodiscard]] Status inject_single_fault();
   // Fails a quarter of the nodes at once, among them the ticking node and one that is recovering.
-  [[nodiscard]] Status fail_quarter_rack();
+  [[nodiscard]] Status fail_quarter_rack(bool may_retry = true);
   [[nodiscard]] Status fail_whole_rack();
   [[nodiscard]] Status restart_pool_process();
   [[nodiscard]] Status end_all_faults();
