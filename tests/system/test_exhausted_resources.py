@@ -214,7 +214,8 @@ def test_failure_at_every_point_of_a_rejoin(faults, make_rack, name, transport):
     rack.put_value("key", b"value")
     with faults.exhaust_resource(name, outage_ms=0):
         rack.inject_fault("cut", 0)
-        wait_until(lambda: "fenced node 0" in rack.read_log(1))
+        # Node 1 logs no fence if a fault ends its own link before the revocation is confirmed.
+        wait_until(lambda: rack.get_node_status(0)["is_revoked"])
         rack.inject_fault("heal", 0)
         wait_until(lambda: rack.read_log(0).count("joined as") > 1 or not is_running(pids[0]))
     assert faults.count_points() > 0
