@@ -33,7 +33,9 @@ requests. It refuses a file on tmpfs as its image, but takes one as an extra dev
 view of each layer, whose superblock maps the metadata blocks to that device, so no stored table changes.
 
 - The table file cannot be the device, because a device cannot start at block 0 of the image.
-- The copy is unreclaimable, so a node's devices have a budget of 1/64 of the memory.
+- The copy is unreclaimable, so a node's devices have a budget of 1/64 of the memory, or of its cgroup's
+  limit if that is lower. The first version ignored the cgroup: a host of 512 GiB would have let the devices
+  fill a limit of 8 GiB, and killing the node frees none of them.
 - The copy delays the mount. On one thread for each layer it took about 13 ms (20 and 21 against 7, on a
   machine with much steal time), so each layer is now copied in parts of 1 MiB on four threads.
 - The first version read the image with the kernel's read-ahead, which continues into file contents. A mount

@@ -53,6 +53,23 @@ int mount(char* source, char* target, char* type, long flags, char* options) {
   return syscall(SYS_mount, source, target, type, flags, options);
 }
 """
+# Redirects the files that describe a process's cgroup to $MOCK_ROOT.
+MOCK_CGROUP_SOURCE = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+FILE* fopen64(const char* path, const char* mode) {
+  char full_path[8192];
+  sprintf(full_path, "%s%s", strstr(path, "/cgroup") ? getenv("MOCK_ROOT") : "", path);
+  return fopen(full_path, mode);
+}
+"""
+
+
+def preload_library(source, tmp_path, monkeypatch):
+    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "preload.so"],
+                   input=source.encode(), check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "preload.so"))
 
 
 def count_metadata_device_blocks(rack):
@@ -79,6 +96,29 @@ def test_metadata_device_saves_requests_within_its_memory_budget(rack, registry,
     assert {path: (root / path).read_bytes() for path in files} == files
     rack.run_command("remove", image)
     wait_until(lambda: count_metadata_device_blocks(rack) == 0)
+
+
+def generate_empty_files(directory):
+    """Returns files whose metadata takes about 70 blocks."""
+    return {f"{directory}/{index:0200}": b"" for index in range(1000)}
+
+
+def test_metadata_devices_take_a_64th_of_the_cgroup_memory_limit(make_rack, registry, tmp_path,
+                                                                 monkeypatch):
+    monkeypatch.setenv("MOCK_ROOT", str(tmp_path))
+    preload_library(MOCK_CGROUP_SOURCE, tmp_path, monkeypatch)
+    rack = make_rack()
+    budget_block_count = 100
+    for name, text in {"proc/self/cgroup": "1:cpu:/other\n0::/system.slice/node\n",
+                       "sys/fs/cgroup/system.slice/memory.max": 64 * budget_block_count * 4096,
+                       "sys/fs/cgroup/system.slice/node/memory.max": "max"}.items():
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text(str(text))
+    for name in "ab":
+        files = generate_empty_files(name)
+        root = rack.mount_image(registry.push_image(name, build_image([files])))
+        assert len(os.listdir(root / name)) == len(files)
+        assert 0 < count_metadata_device_blocks(rack) <= budget_block_count
 
 
 def test_images_and_tenants_share_one_cached_copy_of_a_layer(rack, registry):
@@ -285,12 +325,11 @@ def test_mount_and_snapshot_of_a_release_open_with_their_owners(snapshots, regis
 
 def test_kernel_without_file_backed_mounts_uses_loop_devices(make_rack, registry, tmp_path,
                                                              monkeypatch):
-    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "old_kernel.so"],
-                   input=OLD_KERNEL_SOURCE.encode(), check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "old_kernel.so"))
+    preload_library(OLD_KERNEL_SOURCE, tmp_path, monkeypatch)
     rack = make_rack(pool_size="64MiB")
-    container = start_shell(rack, push_shell_image(registry, {"data": DATA}),
-                            "read line; sha256sum < /data")
+    image = push_shell_image(registry, {"data": DATA, **generate_empty_files("tree")})
+    container = start_shell(rack, image, "read line; sha256sum < /data")
+    wait_until(lambda: count_metadata_device_blocks(rack) == 0)
     paths = list_layer_mounts(rack)
     assert run_in_layer_namespace(
         rack, lambda: [os.major(path.stat().st_dev) for path in paths]) == [LOOP_MAJOR] * 2

@@ -189,7 +189,7 @@ void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, 
   if (!read.layer) return;
   FileSystem& file_system = get_file_system(request);
   if (size >= kLongReadBytes) file_system.channel->request_worker();
-  const LayerUser& any_user = read.layer->users.front();
+  const LayerUser& any_user = read.layer->get_any_user();
   const MutableBytes buffer = read.get_buffer();
   if (any_user.tree->chain.read_cached({any_user.layer_index, read.offset, buffer})) {
     read.reply_with_data(buffer);

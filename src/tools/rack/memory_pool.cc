@@ -15,6 +15,7 @@
 #include "core/base/file_descriptor.h"
 #include "core/base/runtime.h"
 #include "core/base/units.h"
+#include "services/support/cgroup_limit.h"
 
 namespace rackpool::rack {
 namespace {
@@ -32,10 +33,7 @@ std::uint64_t get_available_memory_bytes() {
   }
   std::uint64_t kibibyte_count = 0;
   memory_info >> kibibyte_count;
-  // In a container, this is the container's limit. The word "max" stands for none.
-  std::uint64_t limit_bytes = 0;
-  if (!(std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes)) return kibibyte_count << 10;
-  return std::min(kibibyte_count << 10, limit_bytes);
+  return std::min(kibibyte_count << 10, read_cgroup_memory_limit());
 }
 
 Status check_capacity(std::uint64_t required_bytes, std::uint64_t available_bytes,

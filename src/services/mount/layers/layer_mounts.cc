@@ -14,6 +14,7 @@
 #include "core/base/waiting.h"
 #include "services/mount/layers/device_mapper.h"
 #include "services/mount/layers/metadata_device.h"
+#include "services/support/cgroup_limit.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
@@ -49,10 +50,11 @@ Status mount_through_loop_device(const fs::path& image, const fs::path& target) 
 }
 
 // Returns whether the layer has been mounted. The plain image is only slower.
-bool mount_two_device_image(const std::string& name, const fs::path& target) {
+bool mount_two_device_image(const std::string& name, const fs::path& target,
+                            std::uint64_t cgroup_limit_bytes) {
   if (::access(kLoopMarkerName, F_OK) == 0) return false;
   const fs::path image = fs::path(kImagesName) / get_two_device_name(name);
-  const Result<FileDescriptor> device = create_metadata_device(image, "/");
+  const Result<FileDescriptor> device = create_metadata_device(image, "/", cgroup_limit_bytes);
   return device &&
          ::mount(image.c_str(), target.c_str(), "erofs", kReadOnlyFlags,
                  concatenate("directio,device=/proc/self/fd/", device->get()).c_str()) == 0;
@@ -60,12 +62,12 @@ bool mount_two_device_image(const std::string& name, const fs::path& target) {
 
 // The working directory is MountOptions::directory of the host, and the root is the layer
 // namespace's.
-Status mount_layer(const std::string& name) {
+Status mount_layer(const std::string& name, std::uint64_t cgroup_limit_bytes) {
   const fs::path image = fs::path(kImagesName) / name;
   const fs::path target = fs::path("/") / kLayersName / name;
   RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(target));
   // Without `directio`, the kernel would cache each byte for the image as well as for its file.
-  if (is_mounted || mount_two_device_image(name, target) ||
+  if (is_mounted || mount_two_device_image(name, target, cgroup_limit_bytes) ||
       ::mount(image.c_str(), target.c_str(), "erofs", kReadOnlyFlags, "directio") == 0) {
     return {};
   }
@@ -131,14 +133,17 @@ Status mount_overlay(std::span<const std::string> lower_names, const fs::path& t
 
 Status mount_tree(const FileDescriptor& layer_namespace, const TreeLayout& tree,
                   std::span<const std::string> lower_names) {
+  // The layer namespace has no cgroup mount.
+  const std::uint64_t cgroup_limit_bytes = read_cgroup_memory_limit();
   // The lock excludes a mounting process that an earlier server has left behind.
   const FileDescriptor directory(::open(tree.directory.c_str(), O_RDONLY | O_CLOEXEC));
   RACKPOOL_TRY(enter_namespace(layer_namespace));
   if (::flock(directory.get(), LOCK_EX) != 0 || ::fchdir(directory.get()) != 0) {
     return make_system_error(concatenate("enter ", tree.directory));
   }
-  RACKPOOL_TRY(run_in_parallel(lower_names.size() - 1, kMountThreadCount,
-                               [&](std::size_t index) { return mount_layer(lower_names[index]); }));
+  RACKPOOL_TRY(run_in_parallel(lower_names.size() - 1, kMountThreadCount, [&](std::size_t index) {
+    return mount_layer(lower_names[index], cgroup_limit_bytes);
+  }));
   if (::chdir("/") != 0) return make_system_error("enter the root of the layer namespace");
   const fs::path marker = fs::path(kLayersName) / lower_names.back();
   const fs::path root = fs::path(kRootsName) / tree.name;

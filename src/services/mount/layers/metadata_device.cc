@@ -22,8 +22,8 @@ namespace erofs = image::erofs;
 // take over 10 ms.
 constexpr std::size_t kMinDeviceBytes = 32 << 10;
 constexpr std::size_t kMaxDeviceBytes = 16 << 20;
-// The kernel cannot reclaim a device. By default, a tmpfs has half of the memory as its capacity.
-constexpr std::size_t kCapacityPerBudgetByte = 32;
+// The kernel cannot reclaim a device, not even by killing the node.
+constexpr std::size_t kMemoryPerBudgetByte = 64;
 constexpr std::size_t kCopyBufferBytes = 128 << 10;
 // A first start waits for the copy, and one layer often has most of an image's files.
 constexpr std::size_t kCopyThreadCount = 4;
@@ -43,11 +43,14 @@ bool reads_inodes_from_image_cache() {
 }
 
 // Concurrent callers can each exceed the budget by one device.
-bool fits_budget(const std::filesystem::path& tmpfs_directory, std::size_t size) {
+bool fits_budget(const std::filesystem::path& tmpfs_directory, std::uint64_t cgroup_limit_bytes,
+                 std::size_t size) {
   struct statfs status{};
-  return ::statfs(tmpfs_directory.c_str(), &status) == 0 &&
-         status.f_blocks - status.f_bfree + size / status.f_bsize <=
-             status.f_blocks / kCapacityPerBudgetByte;
+  if (::statfs(tmpfs_directory.c_str(), &status) != 0) return false;
+  // By default, a tmpfs has half of the memory as its capacity.
+  const std::uint64_t memory_bytes = 2 * status.f_blocks * status.f_bsize;
+  const std::uint64_t used_bytes = (status.f_blocks - status.f_bfree) * status.f_bsize;
+  return used_bytes + size <= std::min(memory_bytes, cgroup_limit_bytes) / kMemoryPerBudgetByte;
 }
 
 // `offset` and `end` are positions in `device`.
@@ -83,7 +86,8 @@ void add_device_table(MutableBytes first_block, std::uint64_t metadata_bytes) {
 }
 
 Result<FileDescriptor> create_metadata_device(const std::filesystem::path& image_path,
-                                              const std::filesystem::path& tmpfs_directory) {
+                                              const std::filesystem::path& tmpfs_directory,
+                                              std::uint64_t cgroup_limit_bytes) {
   const bool is_buffered = reads_inodes_from_image_cache();
   const FileDescriptor image(
       ::open(image_path.c_str(), O_RDONLY | O_CLOEXEC | (is_buffered ? 0 : O_DIRECT)));
@@ -95,7 +99,7 @@ Result<FileDescriptor> create_metadata_device(const std::filesystem::path& image
   }
   const std::size_t size = std::size_t{slot.block_count} * erofs::kBlockBytes;
   if (size < kMinDeviceBytes || size > kMaxDeviceBytes) return make_error(ErrorCode::not_found);
-  if (!fits_budget(tmpfs_directory, size)) return make_error(ErrorCode::full);
+  if (!fits_budget(tmpfs_directory, cgroup_limit_bytes, size)) return make_error(ErrorCode::full);
   FileDescriptor device(::open(tmpfs_directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0400));
   const std::size_t part_count = (size - 1) / kCopyPartBytes + 1;
   RACKPOOL_TRY(run_in_parallel(part_count, kCopyThreadCount, [&](std::size_t index) {

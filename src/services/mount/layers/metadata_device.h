@@ -23,8 +23,9 @@ void add_device_table(MutableBytes first_block, std::uint64_t metadata_bytes);
 
 // Returns the second device of the two-device image at `image_path`, an unnamed file in
 // `tmpfs_directory`. Fails with `not_found` if the plain image is as fast, and with `full` if the
-// devices in that file system would exceed their memory budget.
+// devices in that file system would exceed 1/64 of the memory or of `cgroup_limit_bytes`.
 [[nodiscard]] Result<FileDescriptor> create_metadata_device(
-    const std::filesystem::path& image_path, const std::filesystem::path& tmpfs_directory);
+    const std::filesystem::path& image_path, const std::filesystem::path& tmpfs_directory,
+    std::uint64_t cgroup_limit_bytes);
 
 }  // namespace rackpool::mount

@@ -1,0 +1,12 @@
+// The memory limit of this process's cgroup.
+#pragma once
+
+#include <cstdint>
+
+namespace rackpool {
+
+// Returns the lowest memory.max of this process's cgroup and its ancestors. Returns UINT64_MAX if
+// none has a limit, or if /sys/fs/cgroup is not the cgroup v2 hierarchy.
+[[nodiscard]] std::uint64_t read_cgroup_memory_limit();
+
+}  // namespace rackpool
