@@ -78,6 +78,8 @@ def print_host_logs(host: Host) -> None:
 
 
 class FailoverScenario(Scenario):
+    OPERATIONS_PER_S = 100
+
     def __init__(self, hosts: list[Host], image: str, expected_digest: str) -> None:
         super().__init__([*hosts, hosts[-1]], image, expected_digest)
         self.requests_directory = self.shared_directory / "power-off"
@@ -90,9 +92,7 @@ class FailoverScenario(Scenario):
         host.run_script(TRIGGER_KERNEL_PATCHES.format(registry=self.image.split("/")[0]))
         host.run_script(f"hostname old{host.node}; mkdir -p /run/lists /var/lib/rackpool-host; "
                         "hostname >/var/lib/rackpool-host/token; cp /shared/paths /run/lists")
-        # Page faults through 9P can outlast the timeout of a start, or a read section's deadline.
-        host.run_script(f"cat {RACKPOOL} {RACKPOOL}-node {RACKPOOL}-pool {RACKPOOL}-testing "
-                        f">/dev/null; {RACKPOOL}-node 2>&1 | grep -q 'is started by'")
+        host.cache_programs()
 
     def start_standby(self, host: Host, is_in_container: bool = False) -> None:
         command = f"{RACKPOOL} pool --config /shared/node.toml"
@@ -111,15 +111,6 @@ class FailoverScenario(Scenario):
         host.run_script(f"hostname {get_name(host)}")
         wait_until(f"the pool has the name {get_name(host)}",
                    lambda: self.observer.get_status()["nodes"][host.node]["host"] == get_name(host))
-
-    def start_recorder(self, host: Host, name: str, options: str) -> None:
-        host.start_job(name, f"{RACKPOOL} torture record --threads 1 --operations-per-s "
-                       f"{100 * len(self.hosts)} {options} "
-                       "--duration 10h & echo $! >/run/recorder.pid; wait $!")
-
-    def stop_recorder(self, host: Host, name: str) -> None:
-        host.run_script("kill -USR1 $(cat /run/recorder.pid)")
-        host.wait_for_job(name)
 
     def start_workloads(self, host: Host) -> None:
         host.start_job(f"container-{host.node}", host.make_run_command(
@@ -146,12 +137,6 @@ class FailoverScenario(Scenario):
         run_on_hosts(hosts, self.start_history)
         self.wait_for_state("live", *(host.node for host in hosts),
                             *(host.torture_node for host in hosts))
-
-    def start_reference(self) -> None:
-        # The observer never fails, so its history avoids a 9P round trip for each record.
-        self.start_recorder(self.observer, "reference", "--reference --history /run/history")
-        wait_until("the reference has started",
-                   lambda: self.observer.run_script("ls /run/history/workload.json || true"))
 
     def find_server(self) -> Host | None:
         name = self.observer.get_status()["pool"]["host"]
@@ -312,9 +297,7 @@ class FailoverScenario(Scenario):
                 print_host_logs(host)
 
     def check_history(self, survivors: list[Host]) -> None:
-        run_on_hosts(survivors, lambda host: self.stop_recorder(host, f"torture-{host.node}"))
-        self.stop_recorder(self.observer, "reference")
-        self.observer.run_script("cp -r /run/history /shared/history-reference")
+        self.stop_recorders(survivors)
         requests = [path.name for path in self.requests_directory.iterdir()]
         check_condition(not requests, f"the agent also ran for {requests}")
         subprocess.run([RACKPOOL, "torture", "check", *self.shared_directory.glob("history-*"),
