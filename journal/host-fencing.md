@@ -150,6 +150,9 @@ The kernel gives any other process the length and the pid in one call. A heartbe
 a stalled server's host as silent would also cover a process that cannot be killed, but would power off a host for a paused unit.
 An unkillable pool process therefore still needs an operator.
 
+The detector first counted 16 polls. A node polls every 125 to 250 ms for its heartbeat, so with a lease over 6 s it killed too
+early: after about 3 s with `--renew-deadline 120s`. It now sums the elapsed time, at most one nominal interval for each poll.
+
 ## Takeovers without emulation
 
 These ran on a pool file with the default lease of 2 s, at load averages of 90 to 260 on 32 cores. Three pool processes took turns

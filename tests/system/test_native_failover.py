@@ -96,6 +96,17 @@ def test_paused_pool_process_is_not_killed_without_a_standby(start_standby, pool
     os.kill(pid, signal.SIGCONT)
 
 
+def test_node_does_not_kill_a_pool_process_before_a_third_of_a_long_lease(start_standby, pool_file):
+    server, standby = start_standby(renew_deadline="120s"), start_standby()
+    server.run_command("node", "--detach", pool_file=pool_file)
+    pid = server.get_status()["pool"]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    # For its host's heartbeat, the node polls at least 20 times in this interval.
+    time.sleep(5)
+    assert is_running(pid) and not is_serving(standby)
+    os.kill(pid, signal.SIGCONT)
+
+
 def test_agent_gets_pacemakers_input_and_is_repeated(add_dead_server, start_standby, tmp_path):
     add_dead_server(b"Host7")
     config = write_agent(tmp_path, "test -e works", 'fence_parameters = ["password=a b=$c"]\n'

@@ -33,11 +33,15 @@ bool HangDetector::poll_progress(const FileDescriptor& progress_file) {
   const std::uint64_t previous_heartbeat = std::exchange(
       standby_heartbeat_, pool_.get_fabric()->get_host_table().load_standby_heartbeat());
   const bool is_unchanged = progress_.first > 0 && progress_ == previous_progress;
-  stalled_poll_count_ = is_unchanged ? std::min(stalled_poll_count_ + 1, kMaxStalledPollCount) : 0;
-  if (stalled_poll_count_ < kMaxStalledPollCount || standby_heartbeat_ == previous_heartbeat)
+  const TimePoint now = pool_.get_fabric()->get_runtime().get_time();
+  const Duration elapsed = std::min(now - std::exchange(poll_time_, now), get_poll_interval());
+  stall_duration_ = is_unchanged ? stall_duration_ + elapsed : Duration::zero();
+  if (stall_duration_ < kPollsPerTimeout * get_poll_interval() ||
+      standby_heartbeat_ == previous_heartbeat) {
     return false;
+  }
   // The stall lasts until the process has ended, but the next poll does not kill it again.
-  stalled_poll_count_ = 1;
+  stall_duration_ = elapsed;
   // The pid could have been reused before pidfd_open.
   const FileDescriptor process = open_process(progress_.first);
   return read_progress(progress_file) == progress_ &&

@@ -24,7 +24,7 @@ class ProgressReporter {
   off_t step_count_ = 0;
 };
 
-// Counts polls instead of time, so that a freeze of the whole host counts as one poll.
+// Each poll adds at most one poll interval to a stall, so a freeze of the whole host adds little.
 class HangDetector {
  public:
   explicit HangDetector(HostPins pool) : pool_(std::move(pool)) {}
@@ -32,20 +32,21 @@ class HangDetector {
   // Kills the pool process if it has stalled for a third of the lease and a standby is waiting.
   // Returns whether it did so.
   [[nodiscard]] bool poll_progress(const FileDescriptor& progress_file);
-  // A caller may poll less often unless `is_stalled`.
+  // A caller may poll more often, and less often unless `is_stalled`.
   [[nodiscard]] Duration get_poll_interval() const {
-    return pool_.get_lease_duration() / 3 / kMaxStalledPollCount;
+    return pool_.get_lease_duration() / 3 / kPollsPerTimeout;
   }
-  [[nodiscard]] bool is_stalled() const { return stalled_poll_count_ > 0; }
+  [[nodiscard]] bool is_stalled() const { return stall_duration_ > Duration::zero(); }
 
  private:
-  static constexpr int kMaxStalledPollCount = 16;
+  static constexpr int kPollsPerTimeout = 16;
 
   HostPins pool_;
   // The lock's owner and length.
   std::pair<pid_t, off_t> progress_;
   std::uint64_t standby_heartbeat_ = 0;
-  int stalled_poll_count_ = 0;
+  TimePoint poll_time_;
+  Duration stall_duration_{};
 };
 
 }  // namespace rackpool::hosts
