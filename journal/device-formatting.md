@@ -33,6 +33,10 @@ frozen as a whole resumes its containers together with its monitors.
 The keeper first read the pool id through the fsdax device, for which the kernel invalidates no line. A stale id would have
 kept the mappers alive. A monitor now treats a pool that it saw in its own device, and sees no longer, as lost.
 
+Both monitors read through the rack's link, which any command with another `--pool-file` redirects. They then revoked the layers
+of an intact pool. The node now resolves the link once. The keeper can outlive a move to another device, so it follows the link,
+and discards the id that it saw in the previous device.
+
 ## A device that is missing
 
 A pool process that started before `/dev/dax0.0` existed created a regular file of that name, and served a pool of its

@@ -120,6 +120,14 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
     for name in ("container", "process", "thread", "reader"):
         wait_until(lambda: host.read_job_file(f"{name}.log"), TIMEOUT_S)
 
+    # A command with another --pool-file redirects the rack's link. The mapped pool is still intact.
+    host.run_script(
+        f"echo '0 8 linear /dev/pmem1 400000' | dmsetup create --noudevsync {node_state}; "
+        f"dmsetup mknodes {node_state}; ln -sf /dev/mapper/{node_state} /run/rackpool/nodes/pool; "
+        "sleep 1; ln -sf /dev/dax0.0 /run/rackpool/nodes/pool")
+    assert host.run_script(f"sha256sum {root}/file")[:64] == FILE_DIGEST
+    assert not host.read_job_file("process.exit")
+
     if node_state != "running":
         host.stop_node("KILL")
     host.kill_pool_process()

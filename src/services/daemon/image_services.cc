@@ -12,8 +12,10 @@ namespace rackpool::daemon {
 std::shared_ptr<mount::PoolLossMonitor> start_pool_loss_monitor(const RackLayout& rack,
                                                                 NodeId node_id,
                                                                 const Settings& settings) {
-  const std::filesystem::path pool_device = rack.directory / "pool";
-  if (std::error_code error; !is_character_file(pool_device, error)) return nullptr;
+  std::error_code error;
+  // A later command can redirect the link to a device of which `fsdax_device` is no alias.
+  const std::filesystem::path pool_device = canonical(rack.directory / "pool", error);
+  if (!is_character_file(pool_device, error)) return nullptr;
   const ProcessLayout layout = rack.get_node(node_id);
   return std::make_shared<mount::PoolLossMonitor>(mount::PoolLossMonitor::Options{
       pool_device, [](const std::string& message) { spdlog::error(message); }, node_id,

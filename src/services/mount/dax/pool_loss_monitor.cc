@@ -99,7 +99,7 @@ void PoolLossMonitor::check_device() {
 // The host may have other pools on other devices. The node's own device is preferred to its alias,
 // because the kernel reads that without an invalidation.
 Result<bool> PoolLossMonitor::is_pool_lost(std::uint64_t pool_id, dev_t underlying_device) const {
-  RACKPOOL_ASSIGN(own_pool_id, native::read_pool_id(options_.pool_device));
+  RACKPOOL_ASSIGN(own_pool_id, native::read_pool_id(device_));
   if (pool_id == own_pool_id) return false;
   // The keeper knows no alias, but it has seen the pool in its own device.
   if (pool_id == checked_pool_id_) return true;
@@ -115,7 +115,10 @@ Result<bool> PoolLossMonitor::is_pool_lost(std::uint64_t pool_id, dev_t underlyi
 }
 
 Status PoolLossMonitor::revoke_lost_devices() {
-  RACKPOOL_ASSIGN(pool_id, native::read_pool_id(options_.pool_device));
+  std::error_code error;
+  const fs::path device = fs::canonical(options_.pool_device, error);
+  if (!error && std::exchange(device_, device) != device) checked_pool_id_.reset();
+  RACKPOOL_ASSIGN(pool_id, native::read_pool_id(device_));
   if (pool_id == checked_pool_id_) return {};
   RACKPOOL_ASSIGN(mapper, DeviceMapper::open_all());
   RACKPOOL_ASSIGN(names, mapper.list_devices());
@@ -147,7 +150,7 @@ Status PoolLossMonitor::revoke_lost_devices() {
     options_.log_error(concatenate("the device has lost its pool: revoked ", revoked_count,
                                    " DAX layers and killed ", killed_count, " processes"));
   }
-  for (std::error_code error; const fs::path& marker : markers) {
+  for (const fs::path& marker : markers) {
     if (exists(marker, error)) continue;
     options_.kill_containers();
     // This aborts the FUSE connection, so that the mount server replaces all its mounts.

@@ -43,7 +43,9 @@ class PoolLossMonitor {
 
   const Options options_;
   std::mutex mutex_;
-  // What the device held at the latest complete revocation.
+  // The latest target of `options_.pool_device`, which may be a symbolic link.
+  std::filesystem::path device_ = options_.pool_device;
+  // What `device_` held at the latest complete revocation.
   std::optional<std::uint64_t> checked_pool_id_;
   bool has_failed_ = false;
   std::jthread thread_;
