@@ -59,8 +59,8 @@ queueing delay on the native device, which no seed draws. 170000643 then exceede
 
 ## Runs at 1,000 nodes
 
-These are all the recorded runs, with the slowest fence and rollback in ms. The last three commits were measured before a rebase, and `b49f9f2`
-with the rejected change to claims of [segment-targets.md](segment-targets.md), which TCP nodes do not execute.
+These are all the recorded runs, with the slowest fence and rollback in ms. `bc41d11`, `3828133` and `b49f9f2` were measured before a rebase,
+and the last with the rejected change to claims of [segment-targets.md](segment-targets.md), which TCP nodes do not execute.
 
 Each row of `slow_network.py` is one series with its defaults, on an 8-core virtual machine.
 
@@ -69,6 +69,16 @@ Each row of `slow_network.py` is one series with its defaults, on an 8-core virt
 | `89d7aee` | 1158/1389, 1231/1400, 1274/1434, 1230/1379, 1236/1586, 1149/1276, 1317/1468, 1193/1343, 1276/1472, 1177/1298 |
 | `bc41d11` | 1279/1444, 1254/1410, 1211/1411, 1098/1236, 1223/1396, **24 false fences**, **37 false fences**, 1183/1289, 1332/1585, 1235/1421 |
 | The same with sampled stacks, on four machines | 1235/1446, 1232/1334, 1191/1300, 1179/1273. The last exercised only 250 of its 500 fences |
+| `b49f9f2` | 1222/1423, 1458/1614, 1152/1257, 1260/1378, 1216/1424, 1275/1514, 1231/1335, 1243/1456, 1170/1273, 1179/1333 |
+| `b49f9f2` | 1137/1211, 1191/1303, 1317/1493, 1248/1485, 1218/1307, 1425/1594, 1147/1253, 1195/1319, 1131/1225, 1139/1255 |
+| `b49f9f2` | 1213/1386, 1183/1291, 1360/1365, 1431/1660, 1180/1337, 1304/1440, 1423/1651, 1110/1241, 1118/1216, 1139/1221 |
+| `8a89424` | 1414/1615, 1240/1416, 1208/1411, 1270/1386 |
+| `8a89424` | 1165/1329, 1254/1316, 1270/1427, 1139/1251 |
+| `8a89424` | **1 false fence, and deadlines not exercised**, 1154/1333, 1210/1339, 1141/1326 |
+
+That last failure is not fixed. It was the first run on a new machine, whose nodes took about 44 s to join instead of 12 to 15. The script fell behind its
+schedule, so its partitions lasted 0.5 and 0.8 s instead of 8. A node that they had cut off then missed its first deadline while it rejoined,
+0.3 s before its join returned. I did not establish why. `8a89424` differs from `b49f9f2` mainly in the takeover of loads.
 
 On separate machines, the flags and faults were those of [large-rack-campaigns.md](large-rack-campaigns.md). All six passed, with 500 fences each.
 
