@@ -227,3 +227,9 @@ Each row is one run of `bench/native/benchmark.py` on 32 virtual cores. The pool
 | 1882161 | 25 to 45 runnable threads | 3.12 | 12.3 | 19.9 | 97.3%, not sustained |
 | 1882161 | The same | 2.89 | 15.4 | 19.9 | 99.4% |
 | 1882161 | The same | 3.20 | 11.7 | 20.0 | 99.9% |
+| c3871e1, which has the same native code | Idle | 2.54 | 9.2 | 20.0 | 100.0% |
+| c3871e1 | Idle | 2.53 | 10.3 | 20.0 | 100.0% |
+| c3871e1 | Idle | 2.41 | 10.2 | 19.9 | 100.0% |
+
+The last three are the stored results. They alternated with their parent, which still copied its messages: 9.0, 9.9 and 8.9M/s, and
+2.34, 2.35 and 2.38 us. So building in place gains 13% in batches, in the median. A single put was 0.03 to 0.19 us slower in each pair, although a bare atomic was not.
