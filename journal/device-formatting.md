@@ -35,7 +35,8 @@ kept the mappers alive. A monitor now treats a pool that it saw in its own devic
 
 Both monitors read through the rack's link, which any command with another `--pool-file` redirects. They then revoked the layers
 of an intact pool. The node now resolves the link once. The keeper can outlive a move to another device, so it follows the link,
-and discards the id that it saw in the previous device.
+and discards the id that it saw in the previous device. `rackpool node` also refuses to redirect the link while a process of the rack
+runs: a mistyped path used to break every later command there.
 
 ## A device that is missing
 

@@ -107,6 +107,17 @@ def test_node_does_not_kill_a_pool_process_before_a_third_of_a_long_lease(start_
     os.kill(pid, signal.SIGCONT)
 
 
+def test_node_does_not_redirect_a_running_rack_to_another_pool_file(create_rack, start_standby,
+                                                                    pool_file, tmp_path):
+    server, node = start_standby(), create_rack()
+    node.run_command("node", "--detach", pool_file=pool_file)
+    for rack in (server, node):
+        result = rack.run_command("node", "--detach", node=1, pool_file=tmp_path / "missing",
+                                  check=False)
+        assert rack.get_node_status(0)["state"] == "live"
+        assert result.returncode != 0 and "with another --pool-file is already" in result.stderr
+
+
 def test_agent_gets_pacemakers_input_and_is_repeated(add_dead_server, start_standby, tmp_path):
     add_dead_server(b"Host7")
     config = write_agent(tmp_path, "test -e works", 'fence_parameters = ["password=a b=$c"]\n'

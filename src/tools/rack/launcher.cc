@@ -292,6 +292,20 @@ Status check_node_settings(const RackLayout& rack, const Settings& settings) {
   return daemon::make_unknown_node_error(NodeId{settings.node_id}, status->options.node_count);
 }
 
+// The running processes of `rack` reopen their pool through the link that `pool_file` replaces.
+Status check_can_publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
+  std::error_code error;
+  const fs::path target = fs::canonical(rack.directory / "pool", error);
+  // fs::equivalent does not support devices.
+  if (error || target == fs::canonical(pool_file, error) ||
+      fs::equivalent(target, pool_file, error)) {
+    return {};
+  }
+  for (const NodeId id : list_local_nodes(rack))
+    RACKPOOL_TRY(check_not_running(rack.get_node(id), "a node with another --pool-file"));
+  return check_not_running(rack.get_pool_process(), "a pool process with another --pool-file");
+}
+
 // True also for a link whose target is missing.
 bool has_pool_entry(const RackLayout& rack) {
   std::error_code error;
@@ -355,9 +369,10 @@ Status start_pool_process(const RackLayout& rack, Settings settings, StartMode m
 Status start_node(const RackLayout& rack, const Settings& settings, StartMode mode) {
   const NodeId node_id{settings.node_id};
   if (!settings.pool_file.empty() && settings.pool_address.empty()) {
-    RACKPOOL_TRY(create_rack_files(rack, /*may_exist=*/true).and_then([&](const FileDescriptor&) {
-      return publish_pool_file(rack, settings.pool_file);
-    }));
+    const Result<FileDescriptor> link_lock = create_rack_files(rack, /*may_exist=*/true);
+    RACKPOOL_TRY(link_lock);
+    RACKPOOL_TRY(check_can_publish_pool_file(rack, settings.pool_file));
+    RACKPOOL_TRY(publish_pool_file(rack, settings.pool_file));
   }
   RACKPOOL_TRY(check_node_settings(rack, settings));
   Result<FileDescriptor> lock = create_rack_files(rack, /*may_exist=*/true);
