@@ -80,6 +80,26 @@ The first version caused needless takeovers in four ways.
 | With eight TCP nodes on two shared cores, 5 of 12 runs loaded twice | A starved holder's probe is slow too, so it was charged twice | Judging the two apart left 6 of 18, and a fixed credit for saturation 2 of 18. With half a core required of the waiter, 1 of 18, as without the two checks |
 | Found by review | A holder that was stopped during its spin got credit for that time | The spin is outside the step |
 
+## A holder that is stopped inside a step
+
+A native node sometimes waited over 2 s for a holder that ran for 2% of the time. A trace showed that the holder had
+been stopped inside a step of its monitor, whose whole duration was credit: 100 or 200 ms of a window's 600. Each
+window without a takeover costs 0.7 s. Except over TCP, where a step can queue behind the node's own stores, a step's
+credit is now at most four intervals and the round trips of one probe.
+
+| Wait on two cores beside 11 busy loops | Runs | Median | Longest three |
+|---|---|---|---|
+| Native, before | 24 | 0.73 s | 1.45, 2.05, 2.06 s |
+| Native | 20 | 0.72 s | 0.75, 0.79, 0.80 s |
+| Default | 20 | 0.71 s | 0.75, 0.75, 0.78 s |
+| TCP, unchanged | 20 | 0.78 s | 0.81, 0.83, 0.83 s |
+
+Eight nodes then pulled 12 layers of 16 MiB on two cores beside three busy loops. On the default and native transports,
+no layer was requested twice in 15 runs before the limit and 14 with it. Over TCP, 2 of 21 runs made 17 and 18 requests.
+
+A timeout of 2 s in `WaiterWithIdleCoresTakesOver` failed 8 of 81 runs on the cores of those racks, where the test's
+waiter is starved too. It therefore stays at 20 s.
+
 ## Nodes of 6075d56 in the same rack
 
 One run each, with a 16 MiB layer at 4 MB/s. Every start read the right bytes.
@@ -125,6 +145,7 @@ On 32 cores with a load average of 70 to 220, the six images of 128 MiB took the
 
 Waiting for the loads thus adds under a quarter. The rest is the processor time of 384 starts on one machine, where
 runc has about 70% of the commands' share.
+
 ## Resetting the stall timer
 
 The first timer refused pages after two brief stalls on a busy machine. Ending its series at each healthy observation

@@ -36,14 +36,33 @@ class SharedCoreRuntime : public Runtime {
   const Duration lateness_;
 };
 
+// A process that is stopped for 200 ms in each step of its LoadMonitor, and never between two.
+class StoppedRuntime : public SharedCoreRuntime {
+ public:
+  StoppedRuntime() : SharedCoreRuntime(0.02, 0.02, {}) {}
+
+  Duration get_processor_time() override {
+    if (std::exchange(has_woken_, false)) sleep_for(200ms);
+    return SharedCoreRuntime::get_processor_time();
+  }
+  void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected,
+            Duration timeout) override {
+    SharedCoreRuntime::wait(word, expected, timeout);
+    has_woken_ = true;
+  }
+
+ private:
+  static inline thread_local bool has_woken_ = false;
+};
+
 class StarvedLoaderTest : public RackFixture {
  protected:
-  // The holder can get a third of a core. Returns whether the waiter gets its lock.
-  bool is_taken_over(double waiter_share, Duration timeout) {
+  // Returns whether the waiter gets the holder's lock within `timeout`.
+  bool is_taken_over(Runtime& holder_runtime, double waiter_share, Duration timeout,
+                     Duration waiter_lateness = -4ms) {
     create_rack({});
-    SharedCoreRuntime holder_runtime(1.0 / 3, 1.0 / 3, 1ms);
     // With a used share of 1 and early wake-ups, this machine's load costs the waiter no credit.
-    SharedCoreRuntime waiter_runtime(1, waiter_share, -4ms);
+    SharedCoreRuntime waiter_runtime(1, waiter_share, waiter_lateness);
     Node holder = join_with_runtime(0, holder_runtime);
     Node waiter = join_with_runtime(1, waiter_runtime);
     Session holder_session = get_or_throw(holder.open_session());
@@ -61,10 +80,20 @@ class StarvedLoaderTest : public RackFixture {
   }
 };
 
-TEST_F(StarvedLoaderTest, WaiterWithIdleCoresTakesOver) { EXPECT_TRUE(is_taken_over(1, 20s)); }
+TEST_F(StarvedLoaderTest, WaiterWithIdleCoresTakesOver) {
+  SharedCoreRuntime holder_runtime(1.0 / 3, 1.0 / 3, 1ms);
+  EXPECT_TRUE(is_taken_over(holder_runtime, 1, 20s));
+}
 
 TEST_F(StarvedLoaderTest, WaiterWithTwiceItsShareDoesNot) {
-  EXPECT_FALSE(is_taken_over(0.66, 1500ms));
+  SharedCoreRuntime holder_runtime(1.0 / 3, 1.0 / 3, 1ms);
+  EXPECT_FALSE(is_taken_over(holder_runtime, 0.66, 1500ms));
+}
+
+TEST_F(StarvedLoaderTest, HolderThatIsStoppedInsideItsStepsIsTakenOver) {
+  StoppedRuntime holder_runtime;
+  // Each of the waiter's windows must be longer than a step of the holder.
+  EXPECT_TRUE(is_taken_over(holder_runtime, 1, 20s, /*waiter_lateness=*/-2ms));
 }
 
 }  // namespace

@@ -175,8 +175,13 @@ Duration LoadMonitor::measure_processor_credit(Duration elapsed) {
   const Duration processor_time = runtime_.get_processor_time();
   const Duration used_time = processor_time - std::exchange(processor_time_, processor_time);
   const Duration nominal = step_duration_ + interval_;
+  // A longer step was stopped or preempted, unless it queued behind stores on a network link.
+  const Duration max_credit =
+      port_.has_network_latency()
+          ? nominal
+          : std::min(nominal, 4 * interval_ + (1 + kProbeRoundTripCount) * round_trip_);
   const auto credit =
-      std::chrono::duration_cast<Duration>(1.0 * nominal / std::max(elapsed, nominal) * nominal);
+      std::chrono::duration_cast<Duration>(1.0 * nominal / std::max(elapsed, nominal) * max_credit);
   usage_ = {usage_.elapsed + elapsed, usage_.processor_time + used_time,
             usage_.lateness + std::max(elapsed - nominal, Duration{})};
   return std::min(elapsed, std::max(credit, used_time));
