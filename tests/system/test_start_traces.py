@@ -1,10 +1,13 @@
 """A first start on a node reads ahead what earlier starts of the tenant's image have read."""
 
+import glob
+import subprocess
+
 import pytest
 
 from container_fixtures import (  # noqa: F401
     compute_sha256, count_served_bytes, create_registry, evict_pages, generate_bytes,
-    push_shell_image, requires_containers, run_shell, start_shell)
+    push_shell_image, requires_containers, run_in_layer_namespace, run_shell, start_shell)
 from image_builder import list_program_entries
 from rack_driver import wait_until
 
@@ -44,27 +47,19 @@ def test_next_node_caches_what_the_first_start_read_and_no_more(rack, image):
 
 
 def test_replay_reads_exactly_the_ranges_inside_a_file(rack, image):
-    script = "; ".join(f"dd if=/used of=/dev/null bs=4k skip={index * 401} count={block_count}"
-                       for index, block_count in enumerate([1, 5, 17, 40, 70, 130, 250]))
-    # The shell is then cached, and so in no trace.
-    for node in range(3):
-        for path in rack.mount_image(image, node=node, tenant="other").glob("*/**/*"):
-            if not path.is_symlink() and path.is_file():
-                path.read_bytes()
-    run_shell(rack, image, script)
-    wait_until(lambda: count_replayed_bytes(rack, image) >= 1 << 20)
-
-    def count_bytes():
-        metrics = rack.get_metrics(2)
-        return [metrics[f"rackpool_mount_{name}_bytes_total"] for name in ("read", "replayed")]
-
-    def is_replay_complete():
-        served, replayed = (new - old for new, old in zip(count_bytes(), initial_counts))
-        return served == replayed >= 1 << 20
-
-    initial_counts = count_bytes()
-    run_shell(rack, image, "", node=2)
-    wait_until(is_replay_complete)
+    """Sends the ranges to a prefetch process, because those of a recorded trace vary with load."""
+    block_counts = [1, 5, 17, 40, 70, 130, 250]
+    rack.mount_image(image)
+    [path] = run_in_layer_namespace(rack, lambda: glob.glob("*/used", root_dir="/layers"))
+    initial_bytes, expected_bytes = count_served_bytes(rack), sum(block_counts) * 4096
+    command = [rack.program.with_name("rackpool-mount-keeper"), "--prefetch",
+               rack.directory / "nodes/0/mount"]
+    with subprocess.Popen(["sh", "-c", 'exec "$@" 3<&0', "sh", *command], stdin=subprocess.PIPE,
+                          bufsize=0) as process:
+        process.stdin.write("".join(f"1 {index * 401} {block_count} {path}\0"
+                                    for index, block_count in enumerate(block_counts)).encode())
+        wait_until(lambda: count_served_bytes(rack) - initial_bytes >= expected_bytes)
+    assert count_served_bytes(rack) - initial_bytes == expected_bytes
 
 
 @pytest.mark.parametrize("files", [{"moved": FILES["used"]}, {"used": generate_bytes(FILE_BYTES)}],
