@@ -86,3 +86,10 @@ Medians of three alternating runs on an idle 32-core machine. The old side is ve
 
 I expected the loss of the buffer to cost `small_reads` more than 6%. The read-ahead threads gained nothing over
 one streamed request.
+
+## A crash after violations
+
+With the mutant `skip_flush_barrier`, 4 of 46 replays on a busy machine ended with a node's segmentation fault and no report.
+The core showed the mutant's late write-back hitting a sealed page. That normally detaches the port, but a seal changes the page
+tables before the permission word. A correct build has no dirty line there. A replay that has found violations now reports them
+even if it cannot finish: all 160 further runs did, and 12 of them ended early.

@@ -58,18 +58,27 @@ class Coordinator {
         first_start_indexes_(workload_.node_count) {}
 
   Result<nlohmann::ordered_json> run_replay() {
+    const Status status = run_phases();
+    processes_.stop_all_nodes();
+    if (!status) {
+      // A defect that has caused violations can also end a node, which must not lose their report.
+      if (state_.get_violation_count() == 0) return tl::unexpected(status.error());
+      state_.report_error(status.error().describe());
+    }
+    return build_report(context_, tracker_, observations_);
+  }
+
+ private:
+  Status run_phases() {
     RACKPOOL_TRY(prepare_rack());
     RACKPOOL_TRY(run_events());
     RACKPOOL_TRY(end_all_faults());
     RACKPOOL_TRY(wait_for_starts());
     RACKPOOL_TRY(run_phase(Phase::stop, "stop"));
     RACKPOOL_TRY(run_phase(Phase::erase_all, "erase the keys"));
-    RACKPOOL_TRY(measure_leak());
-    processes_.stop_all_nodes();
-    return build_report(context_, tracker_, observations_);
+    return measure_leak();
   }
 
- private:
   [[nodiscard]] Duration get_elapsed_time() const { return Clock::now() - state_.get_origin(); }
 
   Status prepare_rack() {
