@@ -329,6 +329,24 @@ TEST_F(NativeHostsTest, PoolProcessReleasesOtherHostsPortsWithoutFlushingTheirSe
   }));
 }
 
+TEST_F(NativeHostsTest, ContendingProcessesOfOneHostShareTheFirstRecord) {
+  const auto host = make_host("contender", 3);
+  host->set_runtime(runtime_);
+  testing::MockFunction<void()> on_sleep;
+  EXPECT_CALL(on_sleep, Call)
+      .WillOnce([&] { register_host(make_host("contender", 3)); })
+      .WillRepeatedly(testing::Return());
+  runtime_.on_sleep = on_sleep.AsStdFunction();
+  EXPECT_EQ(NativeFabric::open(host).value()->get_host_table().register_host(true).value(), 0);
+  register_host(make_host("next", 4));
+  EXPECT_EQ(table_.load_hosts().back().index, 1);
+}
+
+TEST_F(NativeHostsTest, RegistrationFailsAtTheFirstLostStore) {
+  std::fstream(pool_.get_path()).seekp(offsetof(PoolHeader, geometry.pool_id)) << "other id";
+  EXPECT_THAT(table_.register_host(true).error().message, HasSubstr("did not reach the pool"));
+}
+
 TEST_F(NativeHostsTest, SilentHostIsFencedForItsPinsAlone) {
   const auto server = MailboxServer::start(survivor_).value();
   NativeFabric::open(make_host("other", 4)).value()->attach({}).value();

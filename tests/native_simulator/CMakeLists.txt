@@ -21,6 +21,10 @@ if(RACKPOOL_SANITIZER)
   return()
 endif()
 add_native_simulator_test(seeds --seed-count 3000)
+# Contention for host records made polls outlast the lease.
+foreach(seed 1789 1866807)
+  add_native_simulator_test(regression_seed.${seed} --first-seed ${seed} --seed-count 1)
+endforeach()
 
 # One test for each row of mutants.md: | `mutant` | defect | promise | checker |
 set(mutant_table ${CMAKE_CURRENT_SOURCE_DIR}/mutants.md)

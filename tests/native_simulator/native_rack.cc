@@ -215,8 +215,6 @@ class NativeRack {
     workload_.max_pause = silence_timeout / 4;
     thread_count_ = std::min<std::uint64_t>(thread_count_, 2);
     nodes_.resize(3);
-    hosts.start_daemons();
-    scheduler_.sleep_for(silence_timeout / 4);
     for (int round = 0; round < 20; ++round) {
       hosts.start_missing_processes();
       run_nodes(silence_timeout / 2, std::bind_front(&UnattendedHosts::can_start_process, &hosts));

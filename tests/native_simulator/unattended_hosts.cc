@@ -104,16 +104,12 @@ void UnattendedHosts::repair_host(std::size_t index) {
   start_missing_processes();
 }
 
-void UnattendedHosts::start_daemons() {
+void UnattendedHosts::start_missing_processes() {
   for (std::size_t index = 0; index < kHostCount; ++index) {
     if (!can_start_process(index) || hosts_[index].daemon.is_running()) continue;
     hosts_[index].daemon = context_.start_process(
         "daemon", index, std::bind_front(&UnattendedHosts::run_fencer, this, index));
   }
-}
-
-void UnattendedHosts::start_missing_processes() {
-  start_daemons();
   for (std::size_t index = 0; index < kHostCount; ++index) {
     if (!can_start_process(index) || hosts_[index].pool_process.is_running()) continue;
     hosts_[index].pool_process = context_.start_process(

@@ -31,8 +31,6 @@ class UnattendedHosts {
   [[nodiscard]] bool can_start_process(std::size_t host_index) const {
     return hosts_[host_index].state == State::running;
   }
-  // Many more simultaneous registrations would fill the table with records, which slows each poll.
-  void start_daemons();
   void start_missing_processes();
   void inject_fault();
   // The rack must recover from one last failure, or else survive a stall of all hosts. Afterwards

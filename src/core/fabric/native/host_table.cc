@@ -13,6 +13,8 @@ constexpr Duration kHeartbeatTimeout = std::chrono::microseconds(100);
 constexpr Duration kHeartbeatTimeout = 2 * kMaxHeartbeatInterval;
 #endif
 
+constexpr const char* kLostRecordMessage = "this host's record did not reach the pool";
+
 std::array<char, kLineBytes> encode_name(const std::string& name) {
   std::array<char, kLineBytes> characters{};
   name.copy(characters.data(), characters.size());
@@ -104,41 +106,50 @@ Result<std::size_t> HostTable::register_host(bool is_service) {
       store_identity(host.index);
     }
   }
-  if (!own_index) own_index = allocate_record();
-  if (!own_index) {
-    return make_error(ErrorCode::full, concatenate("the pool has no record left for this host: ",
-                                                   MailboxLayout::kMaxHostCount, " have used it"));
-  }
+  RACKPOOL_ASSIGN(index, own_index ? Result<std::size_t>(*own_index) : allocate_record());
   const std::vector<HostEntry> hosts = load_hosts();
   if (const HostEntry* host = find_host(hosts, id);
       !host || host->id.boot != id.boot || host->is_off())
-    return make_error(ErrorCode::unavailable, "this host's record did not reach the pool");
+    return make_error(ErrorCode::unavailable, kLostRecordMessage);
   if (is_service) update_name(hosts);
   is_registered_.store(true);
-  return *own_index;
+  return index;
 }
 
-std::optional<std::size_t> HostTable::allocate_record() {
-  const std::uint64_t nonce = host_.get_runtime().get_random();
-  // Contenders that stay in step can all lose one record after another, which wastes those records.
-  Backoff backoff(host_.get_runtime(), std::chrono::microseconds(200),
-                  std::chrono::milliseconds(2));
+// A record is wasted if its gate closes while the last candidate gives up. As in Fischer's mutex, a
+// contender therefore waits for the others' stores, and only the last one closes the gate. The
+// splitter's exclusion does not depend on that delay.
+Result<std::size_t> HostTable::allocate_record() {
+  constexpr Duration kCandidateDelay = std::chrono::microseconds(500);
+  Runtime& runtime = host_.get_runtime();
+  Backoff backoff(runtime, 4 * kCandidateDelay, MailboxLayout::kMaxHostCount * kCandidateDelay);
   for (std::size_t index = 0; index < MailboxLayout::kMaxHostCount; ++index) {
     const std::uint64_t record = layout_.get_host_record(index);
-    if (load_word(record + offsetof(HostRecord, gate)) != 0) continue;
-    store_field(index, &HostRecord::candidate, nonce);
-    if (load_word(record + offsetof(HostRecord, gate)) != 0) continue;
-    store_field(index, &HostRecord::gate, 1);
-    if (RACKPOOL_MUTANT(skip_record_recheck)) store_field(index, &HostRecord::candidate, nonce);
-    if (load_word(record + offsetof(HostRecord, candidate)) != nonce) {
+    const auto is_gate_open = [&] { return load_word(record + offsetof(HostRecord, gate)) == 0; };
+    const auto load_candidate = [&] { return load_word(record + offsetof(HostRecord, candidate)); };
+    for (std::uint64_t previous = load_candidate(); is_gate_open(); previous = load_candidate()) {
+      const std::uint64_t nonce = runtime.get_random();
+      store_field(index, &HostRecord::candidate, nonce);
+      runtime.sleep_for(kCandidateDelay);
+      const std::uint64_t candidate = load_candidate();
+      if (candidate == previous) return make_error(ErrorCode::unavailable, kLostRecordMessage);
+      if (candidate == nonce && is_gate_open()) {
+        if (RACKPOOL_MUTANT(skip_record_recheck)) runtime.sleep_for(4 * kCandidateDelay);
+        store_field(index, &HostRecord::gate, 1);
+        if (load_candidate() == nonce || RACKPOOL_MUTANT(skip_record_recheck)) {
+          store_name(index);
+          store_identity(index);
+          return index;
+        }
+      }
       backoff.sleep();
-      continue;
+      for (const HostEntry& host : load_hosts()) {
+        if (host.id == host_.get_id()) return host.index;
+      }
     }
-    store_name(index);
-    store_identity(index);
-    return index;
   }
-  return std::nullopt;
+  return make_error(ErrorCode::full, concatenate("the pool has no record left for this host: ",
+                                                 MailboxLayout::kMaxHostCount, " have used it"));
 }
 
 // The boot comes last, because it makes the record valid.

@@ -113,7 +113,7 @@ class HostTable {
   void store_standby_heartbeat() const;
 
  private:
-  [[nodiscard]] std::optional<std::size_t> allocate_record();
+  [[nodiscard]] Result<std::size_t> allocate_record();
   void store_identity(std::size_t index);
   void store_name(std::size_t index);
   template <typename Word>
