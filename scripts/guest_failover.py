@@ -37,15 +37,6 @@ MEMORY_MIB = 1024
 POOL_BYTES = 384 << 20
 # On one emulated core, the pool process's real-time polling slows the other programs up to tenfold.
 CORE_COUNT = 2
-# Linux patches its code for its first TCP connection, its first container, and the end of its last
-# one. If the other core runs that code meanwhile, QEMU 7.2 can keep a stale translation, and the
-# guest panics. This script runs while that core is idle, and its container never ends.
-TRIGGER_KERNEL_PATCHES = """
-curl --silent --noproxy '*' http://{registry}/v2/
-mkdir -p /run/idle/rootfs; cd /run/idle; mount --bind / rootfs; runc spec
-sed -i 's/"terminal": true/"terminal": false/; s/"sh"/"sleep", "infinity"/' config.json
-taskset --cpu-list 0 runc run --detach idle </dev/null >log 2>&1 || (cat log; exit 1)
-"""
 # It writes its host's name to a request file, and succeeds once this machine has deleted that file.
 FENCE_AGENT = """#!/bin/sh
 [ ! -e /shared/agent-fails ] || exit 1
@@ -89,7 +80,6 @@ class FailoverScenario(Scenario):
     def prepare_host(self, host: Host) -> None:
         """Gives the guest what a machine keeps on its disk."""
         host.create_devices()
-        host.run_script(TRIGGER_KERNEL_PATCHES.format(registry=self.image.split("/")[0]))
         host.run_script(f"hostname old{host.node}; mkdir -p /run/lists /var/lib/rackpool-host; "
                         "hostname >/var/lib/rackpool-host/token; cp /shared/paths /run/lists")
         host.cache_programs()

@@ -25,5 +25,23 @@ ln -s /proc/self/fd/1 /new/dev/stdout
 mount -t tmpfs shm /new/dev/shm
 mount -t devpts pts /new/dev/pts
 mount -t tmpfs run /new/run
-cp /bin/qemu-ga /new/run/
-exec switch_root /new /bin/sh -c '/run/qemu-ga --statedir /run --path /dev/vport*p1; exit'
+cp /bin/qemu-ga /bin/busybox /new/run/
+
+# If one core runs code that another is patching, QEMU 7.2 can keep a stale translation, and the
+# guest panics with int3. Linux patches its code while it boots, for its first TCP connection, for
+# its first container and after its last one. So the other cores start only after a connection, and
+# beside a container that never ends.
+cat >/new/run/start_cores.sh <<'END'
+[ -e /sys/devices/system/cpu/cpu1 ] || exit 0
+mkdir -p /run/idle/rootfs
+cd /run/idle
+/run/busybox nc -l -p 9 -e true &
+until /run/busybox nc 127.0.0.1 9 </dev/null; do sleep 0.1; done
+mount --bind / rootfs
+runc spec
+sed -i 's/"terminal": true/"terminal": false/; s/"sh"/"sleep", "infinity"/' config.json
+runc run --detach idle
+echo 1 | tee /sys/devices/system/cpu/cpu[1-9]*/online >/dev/null
+END
+exec switch_root /new /bin/sh -c \
+  'sh -e /run/start_cores.sh && /run/qemu-ga --statedir /run --path /dev/vport*p1; exit'

@@ -200,7 +200,6 @@ def run_scenario(directory: Path, options: argparse.Namespace) -> dict[str, Any]
     plans = plan_layers(int(1.3e6 * options.working_set_mb))
     image = build_image(plans)
     pool_bytes = (3 * image.uncompressed_bytes >> 27) + 1 << 27
-    # With several cores, QEMU 7.2 can crash a kernel that patches its code, as runc makes it do.
     with (start_registry(directory / "registry") as registry,
           start_guests(directory, options.guests + 2, pool_bytes + (128 << 20), core_count=1,
                        memory_mib=1024 + 3 * options.working_set_mb) as guests):

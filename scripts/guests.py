@@ -26,6 +26,9 @@ KERNEL_SUITE = "trixie-backports"
 MODULES = ("virtio_pci", "virtio_console", "virtio_net", "9pnet_virtio", "9p", "overlay", "fuse",
            "erofs", "loop", "nfit", "nd_pmem", "dax_pmem", "device_dax", "dm_mod")
 INIT_SCRIPT = Path(__file__).with_name("guest_init.sh")
+# INIT_SCRIPT starts the other cores. Enabling IPI broadcasts would then patch code that they run.
+KERNEL_OPTIONS = ("console=ttyS0 quiet panic=-1 mitigations=off no_timer_check "
+                  "maxcpus=1 no_ipi_broadcast=1")
 HOST_ADDRESS = "10.0.2.2"
 BOOT_TIMEOUT_S = 600
 
@@ -125,7 +128,7 @@ class Guest:
         with agent_socket:
             self.process = subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", "qemu-system-x86_64", *arguments, "-append",
-                 "console=ttyS0 quiet panic=-1 mitigations=off no_timer_check"],
+                 KERNEL_OPTIONS],
                 cwd=directory, pass_fds=[agent_socket.fileno()])
 
     def call_agent(self, command: str, arguments: dict[str, Any]) -> Any:
