@@ -194,9 +194,41 @@ The full runs, with three failing guests, all passed. The times are from emulati
 | 3, at a load of up to 300 | 1.18, 0.30, 1.74, 0.16, 0.21 s | 1.44, 0.87, 2.08, 0.32, 0.50 s |
 | 4 | 0.26, 0.11, 0.14, 0.16, 0.08 s | 0.36, 0.22, 0.25, 0.20, 0.23 s |
 
+## Kernel patches in every guest
+
+That workaround left the other tests' guests exposed, and its own guests booted and caused the patches with both cores online.
+Every guest now boots with `maxcpus=1`. One with more cores makes the connection and starts the container first, which takes
+4 to 5 s. `thread=single` would exclude every such race, but brings starts close to their timeout, as above.
+
+Kprobes on `__jump_label_update`, `arch_static_call_transform` and `bpf_arch_text_poke` ran in all seven guests of the three tests
+with two cores. They showed one patch each, of `apic_use_ipi_shorthand`, as the second core came online. With `no_ipi_broadcast=1`,
+a guest started six cores without it. A test that enables another kernel feature can cause a new patch.
+
 ## The campaign with frozen hosts
 
 Seeds from 1,000,000 on ran: 276,000 before the flushes were removed, and over 700,000 after. On average, a seed resumes one frozen
 host. Seed 1866807 missed a liveness check, and none broke a safety check. In it, nine processes used 38 host records while they
 registered, in spite of the backoff. A poll of that table then took a median of 6.5 ms, and one in five exceeded the simulated lease of
-6.9 ms and counted as a stall, so the grace period never ended. A real lease is at least 2 s by default. The waste of records remains.
+6.9 ms and counted as a stall, so the grace period never ended. A real lease is at least 2 s by default.
+
+## Wasted host records
+
+Of those 38 records, 27 had no winner and 8 were duplicates. A contender overwrote the candidate, found the gate closed, and went to the
+next record without a backoff, where it did the same. None checked whether its host had a record by then.
+
+The simulator had avoided most of this by starting the daemons first. These are the records that three hosts used, in 1,802 runs each:
+
+| Allocation, each row adding to the last | Daemons first: median, worst | All processes at once |
+|---|---|---|
+| Before | 4, 26 | 21, at least 30 |
+| A backoff from 1 ms after every loss, and then a search for the host's own record | 5, 12 | 7, 16 |
+| Only the last candidate closes the gate, and the others retry the same record | 4, 12 | 6, 13 |
+| It first waits 200 µs for the others' stores, as in Fischer's mutex | 4, 10 | 4, 10 |
+| **500 µs, and a backoff from 2 ms** | 4, 7 | 3, 7 |
+
+Only a machine's first registration waits, and exclusion still rests on the splitter alone. Since a record is retried, a lost store
+must end the loop: it leaves the previous candidate in place. Faster polls would have hidden the symptom, while contention still used up
+the 2,048 records.
+
+The simulator now starts all processes at once. Seed 1866807 fails at `e54c692`, but later commits had already changed its schedule.
+With the new start and the old allocation, seed 1789 uses 53 records and misses a liveness check.
