@@ -130,6 +130,8 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
 
     if node_state != "running":
         host.stop_node("KILL")
+        # The keeper must still monitor the link's previous target.
+        host.run_script(f"ln -sf /dev/mapper/{node_state} /run/rackpool/nodes/pool; sleep 1")
     host.kill_pool_process()
     # A read through the fsdax device can return stale lines, so no monitor may depend on one.
     host.run_script("mv /dev/pmem1 /dev/pmem1.hidden")

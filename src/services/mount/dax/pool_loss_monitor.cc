@@ -90,7 +90,13 @@ PoolLossMonitor::PoolLossMonitor(Options options)
 
 void PoolLossMonitor::check_device() {
   const std::scoped_lock lock(mutex_);
-  const Status status = revoke_lost_devices();
+  std::error_code error;
+  const fs::path target = fs::canonical(options_.pool_device, error);
+  if (!error) checked_pool_ids_.try_emplace(target);
+  Status status;
+  for (const auto& [pool_device, pool_id] : checked_pool_ids_) {
+    if (Status result = revoke_lost_devices(pool_device); !result) status = std::move(result);
+  }
   // A node without DAX mounts need not have access to the device mapper.
   if (!std::exchange(has_failed_, !status) && !status && !options_.alias_device.empty())
     options_.log_error("cannot check for mounts of a lost pool yet: " + status.error().describe());
@@ -98,11 +104,12 @@ void PoolLossMonitor::check_device() {
 
 // The host may have other pools on other devices. The node's own device is preferred to its alias,
 // because the kernel reads that without an invalidation.
-Result<bool> PoolLossMonitor::is_pool_lost(std::uint64_t pool_id, dev_t underlying_device) const {
-  RACKPOOL_ASSIGN(own_pool_id, native::read_pool_id(device_));
+Result<bool> PoolLossMonitor::is_pool_lost(const fs::path& pool_device, std::uint64_t pool_id,
+                                           dev_t underlying_device) const {
+  RACKPOOL_ASSIGN(own_pool_id, native::read_pool_id(pool_device));
   if (pool_id == own_pool_id) return false;
   // The keeper knows no alias, but it has seen the pool in its own device.
-  if (pool_id == checked_pool_id_) return true;
+  if (pool_id == checked_pool_ids_.at(pool_device)) return true;
   struct stat alias = {};
   ::stat(options_.alias_device.c_str(), &alias);
   if (underlying_device == 0 || underlying_device == alias.st_rdev) return true;
@@ -114,12 +121,9 @@ Result<bool> PoolLossMonitor::is_pool_lost(std::uint64_t pool_id, dev_t underlyi
   return pool_id != other_pool_id;
 }
 
-Status PoolLossMonitor::revoke_lost_devices() {
-  std::error_code error;
-  const fs::path device = fs::canonical(options_.pool_device, error);
-  if (!error && std::exchange(device_, device) != device) checked_pool_id_.reset();
-  RACKPOOL_ASSIGN(pool_id, native::read_pool_id(device_));
-  if (pool_id == checked_pool_id_) return {};
+Status PoolLossMonitor::revoke_lost_devices(const fs::path& pool_device) {
+  RACKPOOL_ASSIGN(pool_id, native::read_pool_id(pool_device));
+  if (pool_id == checked_pool_ids_.at(pool_device)) return {};
   RACKPOOL_ASSIGN(mapper, DeviceMapper::open_all());
   RACKPOOL_ASSIGN(names, mapper.list_devices());
   std::size_t revoked_count = 0;
@@ -133,7 +137,7 @@ Status PoolLossMonitor::revoke_lost_devices() {
     // It has been removed, or its creator has yet to check its pool, which may be on another
     // device.
     if (!table.has_targets) return {};
-    RACKPOOL_ASSIGN(is_lost, is_pool_lost(device_pool_id, table.underlying_device));
+    RACKPOOL_ASSIGN(is_lost, is_pool_lost(pool_device, device_pool_id, table.underlying_device));
     if (!is_lost) return {};
     ++revoked_count;
     if (NodeId{node_id} == options_.node_id)
@@ -150,7 +154,7 @@ Status PoolLossMonitor::revoke_lost_devices() {
     options_.log_error(concatenate("the device has lost its pool: revoked ", revoked_count,
                                    " DAX layers and killed ", killed_count, " processes"));
   }
-  for (const fs::path& marker : markers) {
+  for (std::error_code error; const fs::path& marker : markers) {
     if (exists(marker, error)) continue;
     options_.kill_containers();
     // This aborts the FUSE connection, so that the mount server replaces all its mounts.
@@ -159,7 +163,7 @@ Status PoolLossMonitor::revoke_lost_devices() {
     ::mkdir(options_.mount_directory.c_str(), 0700);
     const std::ofstream file(marker);
   }
-  if (status) checked_pool_id_ = pool_id;
+  if (status) checked_pool_ids_.at(pool_device) = pool_id;
   return status;
 }
 

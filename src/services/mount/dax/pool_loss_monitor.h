@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -38,15 +39,15 @@ class PoolLossMonitor {
   void check_device();
 
  private:
-  [[nodiscard]] Status revoke_lost_devices();
-  [[nodiscard]] Result<bool> is_pool_lost(std::uint64_t pool_id, dev_t underlying_device) const;
+  [[nodiscard]] Status revoke_lost_devices(const std::filesystem::path& pool_device);
+  [[nodiscard]] Result<bool> is_pool_lost(const std::filesystem::path& pool_device,
+                                          std::uint64_t pool_id, dev_t underlying_device) const;
 
   const Options options_;
   std::mutex mutex_;
-  // The latest target of `options_.pool_device`, which may be a symbolic link.
-  std::filesystem::path device_ = options_.pool_device;
-  // What `device_` held at the latest complete revocation.
-  std::optional<std::uint64_t> checked_pool_id_;
+  // For each target that the link `options_.pool_device` has had: its pool id at the latest
+  // complete revocation. Containers can still map a previous target.
+  std::map<std::filesystem::path, std::optional<std::uint64_t>> checked_pool_ids_;
   bool has_failed_ = false;
   std::jthread thread_;
 };
