@@ -59,7 +59,6 @@ class MailboxServer {
   [[nodiscard]] const std::byte* get_host_request_line(std::size_t index) const {
     return mapping_->for_loads + layout_.host_requests + index * kLineBytes;
   }
-  // Returns nullopt if the port's next line has not arrived.
   // Returns whether it has appended the port's next request to `requests_`.
   [[nodiscard]] bool receive_request(NodeId node_id);
   void receive_requests();
