@@ -35,8 +35,12 @@ kept the mappers alive. A monitor now treats a pool that it saw in its own devic
 
 Both monitors read through the rack's link, which any command with another `--pool-file` redirects. They then revoked the layers
 of an intact pool. The node now resolves the link once. The keeper can outlive a move to another device, so it follows the link,
-and discards the id that it saw in the previous device. `rackpool node` also refuses to redirect the link while a process of the rack
-runs: a mistyped path used to break every later command there.
+and monitors every device that the link has named. It first monitored only the latest one, and so missed the loss of a pool
+that containers still mapped. `rackpool node` and `rackpool pool` also refuse to redirect the link while a process of the rack
+uses it: a mistyped path used to break every later command there, or to create a second pool.
+
+`std::filesystem::equivalent` fails for two devices, so every `rackpool node` on a device removed the link and created it again.
+A concurrent process could find it missing. Paths are now compared by their inodes.
 
 ## A device that is missing
 

@@ -118,6 +118,27 @@ def test_node_does_not_redirect_a_running_rack_to_another_pool_file(create_rack,
         assert result.returncode != 0 and "with another --pool-file is already" in result.stderr
 
 
+def test_pool_process_does_not_redirect_a_running_node(create_rack, start_standby, pool_file,
+                                                       tmp_path):
+    start_standby()
+    rack, other_file = create_rack(), tmp_path / "other"
+    rack.run_command("node", "--detach", pool_file=pool_file)
+    result = rack.run_command("pool", "--detach", "--standby", pool_file=other_file, nodes=2,
+                              pool_size="64MiB", check=False)
+    assert result.returncode != 0 and "with another --pool-file is already" in result.stderr
+    assert not other_file.exists()
+    rack.run_command("pool", "--detach", "--standby", pool_file=pool_file)
+
+
+def test_link_to_an_unchanged_device_is_not_replaced(create_rack, tmp_path):
+    """A concurrent process would find no link while it is being replaced."""
+    rack, device_link = create_rack(), tmp_path / "device"
+    device_link.symlink_to(os.devnull)
+    for path in (os.devnull, device_link):
+        assert rack.run_command("node", "--detach", pool_file=path, check=False).returncode != 0
+        assert os.readlink(rack.directory / "nodes/pool") == os.devnull
+
+
 def test_agent_gets_pacemakers_input_and_is_repeated(add_dead_server, start_standby, tmp_path):
     add_dead_server(b"Host7")
     config = write_agent(tmp_path, "test -e works", 'fence_parameters = ["password=a b=$c"]\n'

@@ -191,6 +191,18 @@ Status check_pool_file_is_new(const RackLayout& rack, const fs::path& path, bool
                                 "mount its file system, or run 'rackpool down' to give it up"));
 }
 
+// The running processes of `rack` reopen their pool through the link that `pool_file` replaces.
+Status check_can_publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
+  const fs::path link = rack.directory / "pool";
+  if (std::error_code error; !fs::exists(link, error) || is_same_file(link, pool_file)) return {};
+  for (const NodeId id : list_local_nodes(rack)) {
+    const Result<Settings> settings = daemon::load_settings(rack.get_node(id).get_settings_file());
+    if (settings && !settings->pool_address.empty()) continue;
+    RACKPOOL_TRY(check_not_running(rack.get_node(id), "a node with another --pool-file"));
+  }
+  return check_not_running(rack.get_pool_process(), "a pool process with another --pool-file");
+}
+
 // `is_restart` says that the rack directory's pool has been in use since the last `down`.
 Status provide_pool(const RackLayout& rack, const Settings& settings, bool is_restart) {
   PoolOptions options = settings.pool;
@@ -202,14 +214,13 @@ Status provide_pool(const RackLayout& rack, const Settings& settings, bool is_re
     RACKPOOL_TRY(remove_memory_pool(rack.directory));
     return create_memory_pool(rack.directory, options);
   }
+  RACKPOOL_TRY(check_can_publish_pool_file(rack, settings.pool_file));
   if (!fs::exists(settings.pool_file)) {
     RACKPOOL_TRY(check_pool_file_is_new(rack, settings.pool_file, is_restart));
     RACKPOOL_TRY(create_pool(settings.pool_file, options));
   }
   if (options.is_native && fs::is_character_file(settings.pool_file)) {
-    // fs::equivalent does not support devices.
-    if (std::error_code error; is_restart && fs::canonical(rack.directory / "pool", error) ==
-                                                 fs::canonical(settings.pool_file, error)) {
+    if (is_restart && is_same_file(rack.directory / "pool", settings.pool_file)) {
       return check_device_has_pool(settings.pool_file);
     }
     // A device that holds data is opened as an existing pool.
@@ -290,20 +301,6 @@ Status check_node_settings(const RackLayout& rack, const Settings& settings) {
   if (!status) return tl::unexpected(status.error());
   if (settings.node_id < status->options.node_count) return {};
   return daemon::make_unknown_node_error(NodeId{settings.node_id}, status->options.node_count);
-}
-
-// The running processes of `rack` reopen their pool through the link that `pool_file` replaces.
-Status check_can_publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
-  std::error_code error;
-  const fs::path target = fs::canonical(rack.directory / "pool", error);
-  // fs::equivalent does not support devices.
-  if (error || target == fs::canonical(pool_file, error) ||
-      fs::equivalent(target, pool_file, error)) {
-    return {};
-  }
-  for (const NodeId id : list_local_nodes(rack))
-    RACKPOOL_TRY(check_not_running(rack.get_node(id), "a node with another --pool-file"));
-  return check_not_running(rack.get_pool_process(), "a pool process with another --pool-file");
 }
 
 // True also for a link whose target is missing.

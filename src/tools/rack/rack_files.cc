@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <charconv>
@@ -46,8 +47,7 @@ Status publish_entry(const RackLayout& rack, const char* name) {
 }
 
 Status publish_path(const RackLayout& rack, const char* name, const fs::path& path) {
-  std::error_code error;
-  if (fs::equivalent(rack.directory / name, path, error)) return {};
+  if (is_same_file(rack.directory / name, path)) return {};
   ::unlink((rack.get_nodes_directory() / name).c_str());
   RACKPOOL_TRY(create_link(rack.get_nodes_directory() / name, path));
   return publish_entry(rack, name);
@@ -123,6 +123,13 @@ void remove_empty_directories(const RackLayout& rack) {
 
 }  // namespace
 
+bool is_same_file(const fs::path& first_path, const fs::path& second_path) {
+  struct stat first = {};
+  struct stat second = {};
+  return ::stat(first_path.c_str(), &first) == 0 && ::stat(second_path.c_str(), &second) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
 Result<FileDescriptor> lock_rack(const RackLayout& rack, int mode) {
   FileDescriptor directory(::open(rack.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (directory && TEMP_FAILURE_RETRY(::flock(directory.get(), mode)) == 0) return directory;
@@ -168,8 +175,8 @@ Status create_process_files(const daemon::ProcessLayout& process,
 
 Status publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
   const fs::path link = rack.directory / kPoolName;
-  if (std::error_code error; !is_published(rack, kPoolName) && fs::exists(link, error) &&
-                             !fs::equivalent(link, pool_file, error)) {
+  if (std::error_code error;
+      !is_published(rack, kPoolName) && fs::exists(link, error) && !is_same_file(link, pool_file)) {
     return make_error(
         ErrorCode::conflict,
         concatenate(link.native(), " already exists, and is another pool than ", pool_file.native(),

@@ -21,6 +21,10 @@ namespace rackpool::rack {
 [[nodiscard]] Status create_process_files(const daemon::ProcessLayout& process,
                                           const daemon::Settings& settings);
 
+// Unlike std::filesystem::equivalent, it supports devices. Returns false for a missing path.
+[[nodiscard]] bool is_same_file(const std::filesystem::path& first_path,
+                                const std::filesystem::path& second_path);
+
 // Both record the pool's location in the rack directory, where the library reads it.
 [[nodiscard]] Status publish_pool_file(const daemon::RackLayout& rack,
                                        const std::filesystem::path& pool_file);
