@@ -32,20 +32,31 @@ void exit_at_system_call(std::uint32_t number) {
   prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
 }
 
-class MappingPriorityTest : public testing::Test {
+bool set_scheduling_policy(int policy, int priority = 0) {
+  const sched_param parameters{.sched_priority = priority};
+  return sched_setscheduler(0, policy, &parameters) == 0;
+}
+
+// The parameter is the application thread's scheduling policy.
+class MappingPriorityTest : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
-    const ScopedPriorityBoost boost;
-    if (has_default_priority(gettid())) GTEST_SKIP() << "needs CAP_SYS_NICE";
+    if (!set_scheduling_policy(SCHED_RR, 1)) GTEST_SKIP() << "needs CAP_SYS_NICE";
+    ASSERT_TRUE(set_scheduling_policy(GetParam()));
   }
+  void TearDown() override { set_scheduling_policy(SCHED_OTHER); }
+
+  static int get_boosted_policy() { return SCHED_RR | (GetParam() & SCHED_RESET_ON_FORK); }
 
   [[nodiscard]] std::unique_ptr<PoolMapping> map_pool() const {
     return PoolMapping::create(file_, PoolMapping::Access::none).value();
   }
 
-  // Returns the scheduling policy at the first system call `number` of `change`.
+  // Returns the scheduling policy, without flags, at the first system call `number` of `change`.
   int get_policy_at(std::uint32_t number, const std::function<void()>& change) {
     ChildProcess child([&] {
+      // The fork has cleared SCHED_RESET_ON_FORK.
+      set_scheduling_policy(GetParam());
       mapping_ = map_pool();
       exit_at_system_call(number);
       change();
@@ -59,7 +70,7 @@ class MappingPriorityTest : public testing::Test {
   std::unique_ptr<PoolMapping> mapping_;
 };
 
-TEST_F(MappingPriorityTest, EachChangeHasRealTimePriority) {
+TEST_P(MappingPriorityTest, EachChangeHasRealTimePriority) {
   EXPECT_EQ(get_policy_at(SYS_munlock, [&] { std::ignore = map_pool(); }), SCHED_RR);
   EXPECT_EQ(
       get_policy_at(SYS_mprotect, [&] { std::ignore = mapping_->set_writable(0, 4096, true); }),
@@ -69,26 +80,33 @@ TEST_F(MappingPriorityTest, EachChangeHasRealTimePriority) {
 #endif
 }
 
-TEST_F(MappingPriorityTest, DefaultPriorityIsRestored) {
+TEST_P(MappingPriorityTest, OriginalPolicyIsRestored) {
   EXPECT_TRUE(map_pool()->set_writable(0, 4096, true));
-  EXPECT_TRUE(has_default_priority(gettid()));
+  EXPECT_EQ(sched_getscheduler(0), GetParam());
 }
 
 // A thread that is boosted right after a mapping change has read its priority ends both boosts.
-TEST_F(MappingPriorityTest, LateSectionIsBoostedAgainAfterItsThreadEndedTheBoost) {
+TEST_P(MappingPriorityTest, LateSectionIsBoostedAgainAfterItsThreadEndedTheBoost) {
   const std::shared_ptr<Fabric> fabric = pool_.open_pool().value();
   const std::unique_ptr<Port> port = open_inspection_port(*fabric, get_system_runtime());
   SectionTable sections(Epoch{1}, *port);
   SectionTable::Slot& slot = sections.claim_slot();
   std::ignore = sections.enter(slot);
   sections.boost_sections_before(Epoch{2});
-  set_priority_boost(gettid(), false);
+  end_priority_boost(gettid(), GetParam());
 
   sections.boost_sections_before(Epoch{2});
-  EXPECT_FALSE(has_default_priority(gettid()));
+  EXPECT_EQ(sched_getscheduler(0), get_boosted_policy());
   SectionTable::leave(slot);
-  EXPECT_TRUE(has_default_priority(gettid()));
+  EXPECT_EQ(sched_getscheduler(0), GetParam());
+  sections.boost_sections_before(Epoch{2});
+  EXPECT_EQ(sched_getscheduler(0), GetParam());
 }
+
+// SCHED_IDLE is omitted, because it would starve the test on a busy machine.
+INSTANTIATE_TEST_SUITE_P(Policies, MappingPriorityTest,
+                         testing::Values(SCHED_OTHER, SCHED_BATCH,
+                                         SCHED_OTHER | SCHED_RESET_ON_FORK));
 
 }  // namespace
 }  // namespace rackpool

@@ -69,7 +69,7 @@ TYPED_TEST(PriorityInversionTest, WaiterThatIsBoostedDuringItsWaitRaisesTheHolde
   EXPECT_TRUE(wait_until([&] { return this->waiter_id_ != 0; }));
   std::this_thread::sleep_for(50ms);
   EXPECT_EQ(read_effective_priority(gettid()), 0);
-  set_priority_boost(this->waiter_id_, true);
+  begin_priority_boost(this->waiter_id_, SCHED_OTHER);
   EXPECT_TRUE(wait_until([] { return read_effective_priority(gettid()) == 1; }));
   guard.unlock();
 }
@@ -79,14 +79,14 @@ TYPED_TEST(PriorityInversionTest, InheritedPriorityAndSectionBoostEndIndependent
   const std::jthread waiter = this->start_waiter(2);
   EXPECT_TRUE(wait_until([] { return read_effective_priority(gettid()) == 2; }));
   // SectionTable boosts only the threads for which this holds.
-  EXPECT_TRUE(has_default_priority(gettid()));
-  set_priority_boost(gettid(), true);
-  set_priority_boost(gettid(), false);
+  EXPECT_EQ(get_time_sharing_policy(gettid()), SCHED_OTHER);
+  begin_priority_boost(gettid(), SCHED_OTHER);
+  end_priority_boost(gettid(), SCHED_OTHER);
   EXPECT_EQ(read_effective_priority(gettid()), 2);
-  set_priority_boost(gettid(), true);
+  begin_priority_boost(gettid(), SCHED_OTHER);
   guard.unlock();
   EXPECT_EQ(read_effective_priority(gettid()), 1);
-  set_priority_boost(gettid(), false);
+  end_priority_boost(gettid(), SCHED_OTHER);
 }
 
 TYPED_TEST(PriorityInversionTest, NormalAndRealTimeThreadsExcludeEachOther) {

@@ -14,12 +14,22 @@ pid_t load_current_thread_id() {
   return cached_thread_id = gettid();
 }
 
-bool has_default_priority(pid_t thread_id) { return sched_getscheduler(thread_id) == SCHED_OTHER; }
+std::optional<int> get_time_sharing_policy(pid_t thread_id) {
+  const int policy = sched_getscheduler(thread_id);
+  const int kind = policy & ~SCHED_RESET_ON_FORK;
+  if (kind != SCHED_OTHER && kind != SCHED_BATCH && kind != SCHED_IDLE) return std::nullopt;
+  return policy;
+}
 
 // The thread's nice value is kept across both changes.
-void set_priority_boost(pid_t thread_id, bool is_boosted) {
-  const sched_param parameters{.sched_priority = is_boosted ? 1 : 0};
-  sched_setscheduler(thread_id, is_boosted ? SCHED_RR : SCHED_OTHER, &parameters);
+void begin_priority_boost(pid_t thread_id, int policy) {
+  const sched_param parameters{.sched_priority = 1};
+  sched_setscheduler(thread_id, SCHED_RR | (policy & SCHED_RESET_ON_FORK), &parameters);
+}
+
+void end_priority_boost(pid_t thread_id, int policy) {
+  const sched_param parameters{};
+  sched_setscheduler(thread_id, policy, &parameters);
 }
 
 }  // namespace rackpool

@@ -4,14 +4,17 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 namespace rackpool {
 
 #ifdef RACKPOOL_SIMULATION
 
 // Not 0, which means that a lock has no holder.
 [[nodiscard]] inline pid_t get_current_thread_id() { return 1; }
-[[nodiscard]] inline bool has_default_priority(pid_t) { return false; }
-inline void set_priority_boost(pid_t, bool) {}
+[[nodiscard]] inline std::optional<int> get_time_sharing_policy(pid_t) { return std::nullopt; }
+inline void begin_priority_boost(pid_t, int) {}
+inline void end_priority_boost(pid_t, int) {}
 
 #else
 
@@ -22,9 +25,12 @@ pid_t load_current_thread_id();
 [[nodiscard]] inline pid_t get_current_thread_id() {
   return cached_thread_id != 0 ? cached_thread_id : load_current_thread_id();
 }
-// Whether the thread has the default scheduling policy, which ending a boost restores.
-[[nodiscard]] bool has_default_priority(pid_t thread_id);
-void set_priority_boost(pid_t thread_id, bool is_boosted);
+// The thread's scheduling policy with its flags, if it is SCHED_OTHER, SCHED_BATCH or SCHED_IDLE.
+// Only such a thread needs a boost.
+[[nodiscard]] std::optional<int> get_time_sharing_policy(pid_t thread_id);
+// `policy` is what `get_time_sharing_policy` returned before the boost.
+void begin_priority_boost(pid_t thread_id, int policy);
+void end_priority_boost(pid_t thread_id, int policy);
 
 #endif
 
@@ -32,15 +38,15 @@ void set_priority_boost(pid_t thread_id, bool is_boosted);
 class ScopedPriorityBoost {
  public:
   ScopedPriorityBoost() {
-    if (is_boosted_) set_priority_boost(get_current_thread_id(), true);
+    if (policy_) begin_priority_boost(get_current_thread_id(), *policy_);
   }
   ScopedPriorityBoost(const ScopedPriorityBoost&) = delete;
   ~ScopedPriorityBoost() {
-    if (is_boosted_) set_priority_boost(get_current_thread_id(), false);
+    if (policy_) end_priority_boost(get_current_thread_id(), *policy_);
   }
 
  private:
-  bool is_boosted_ = has_default_priority(get_current_thread_id());
+  std::optional<int> policy_ = get_time_sharing_policy(get_current_thread_id());
 };
 
 }  // namespace rackpool

@@ -1,5 +1,5 @@
 // A mutex whose holder runs at the priority of its real-time waiters until it unlocks. The kernel
-// keeps that priority apart from the thread's own, so it is independent of `set_priority_boost`.
+// keeps that priority apart from the thread's own, so it is independent of `end_priority_boost`.
 //
 // Only real-time waiters queue on the priority-inheriting futex. The kernel transfers its ownership
 // to a waiter that is not running yet, so normal threads would form a convoy there, as they do with

@@ -56,17 +56,19 @@ void SectionTable::boost_sections_before(Epoch epoch) {
     if (slot->boosted_thread_id != 0) {
       // The end of a ScopedPriorityBoost in that thread can have ended this boost too.
       if (is_late && section_epoch == slot->boosted_epoch && slot->is_boosted.load() &&
-          !has_default_priority(slot->boosted_thread_id)) {
+          !get_time_sharing_policy(slot->boosted_thread_id)) {
         continue;
       }
       // A thread that left its section while it was being boosted has not ended that boost itself.
       slot->is_boosted.store(false);
-      set_priority_boost(std::exchange(slot->boosted_thread_id, 0), false);
+      end_priority_boost(std::exchange(slot->boosted_thread_id, 0), slot->original_policy.load());
     }
     const pid_t thread_id = slot->thread_id.load();
-    if (!is_late || !has_default_priority(thread_id)) continue;
+    const std::optional<int> policy = is_late ? get_time_sharing_policy(thread_id) : std::nullopt;
+    if (!policy) continue;
+    slot->original_policy.store(*policy);
     slot->is_boosted.store(true);
-    set_priority_boost(thread_id, true);
+    begin_priority_boost(thread_id, *policy);
     slot->boosted_thread_id = thread_id;
     slot->boosted_epoch = section_epoch;
   }

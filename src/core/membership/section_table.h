@@ -27,6 +27,8 @@ class SectionTable {
     std::atomic<pid_t> thread_id{0};
     // Set by the agent, cleared by whichever of the two ends the boost.
     std::atomic<bool> is_boosted{false};
+    // The scheduling policy that the end of the boost restores. Stored before `is_boosted` is set.
+    std::atomic<int> original_policy{0};
     // The thread that the agent has boosted or zero, and its section. Agent thread only.
     pid_t boosted_thread_id = 0;
     Epoch boosted_epoch{};
@@ -62,7 +64,7 @@ class SectionTable {
     slot.epoch.store(kIdle, std::memory_order_release);
     if (slot.is_boosted.load(std::memory_order_relaxed) && slot.is_boosted.exchange(false))
         [[unlikely]] {
-      set_priority_boost(slot.thread_id.load(std::memory_order_relaxed), false);
+      end_priority_boost(slot.thread_id.load(), slot.original_policy.load());
     }
   }
 

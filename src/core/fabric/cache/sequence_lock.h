@@ -6,7 +6,7 @@
 //
 // 1. `holder_` alone provides mutual exclusion. `inheritance_futex_` affects only priorities.
 // 2. The kernel keeps an inherited priority apart from the thread's own, and removes it when the
-//    wait ends. It is therefore independent of `set_priority_boost`, and cannot be left behind.
+//    wait ends. It is therefore independent of `end_priority_boost`, and cannot be left behind.
 #pragma once
 
 #include <atomic>
