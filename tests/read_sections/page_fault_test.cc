@@ -1,10 +1,17 @@
 // A read section must not fault on the program's file, whose locks other processes can hold.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <link.h>
 #include <sys/auxv.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
+#include <barrier>
+#include <thread>
+
+#include "core/base/code_pages.h"
 #include "core/base/file_descriptor.h"
+#include "fabric/child_process.h"
 
 #include "core/rack_fixture.h"
 
@@ -17,6 +24,7 @@ namespace {
 using PageFaultTest = RackFixture;
 
 TEST_F(PageFaultTest, JoinMapsEachPageOfTheProgramsCode) {
+  if (madvise(nullptr, 0, MADV_POPULATE_READ) != 0) GTEST_SKIP() << "needs Linux 5.14";
   ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte}), IsOk());
   const Node node = get_or_throw(Node::join({.location = {.rack_directory = directory_}}));
   const std::uint64_t first_page = getauxval(AT_PHDR) / getpagesize();
@@ -29,6 +37,37 @@ TEST_F(PageFaultTest, JoinMapsEachPageOfTheProgramsCode) {
             std::ssize(bytes));
   const auto is_absent = [](std::uint64_t entry) { return entry >> 63 == 0; };
   EXPECT_EQ(std::ranges::count_if(entries, is_absent), 0);
+}
+
+// The child inherits the loader's lock in its locked state, and no thread that would unlock it.
+TEST_F(PageFaultTest, ChildJoinsAfterAForkWhileAnotherThreadHoldsTheLoadersLock) {
+  ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = 64 * kMebibyte}), IsOk());
+  std::barrier<> barrier(2);
+  const auto hold_lock = [](dl_phdr_info*, std::size_t, void* argument) {
+    static_cast<std::barrier<>*>(argument)->arrive_and_wait();
+    static_cast<std::barrier<>*>(argument)->arrive_and_wait();
+    return 1;
+  };
+  const std::jthread holder([&] { dl_iterate_phdr(hold_lock, &barrier); });
+  barrier.arrive_and_wait();
+  rackpool::ChildProcess child([&] {
+    alarm(30);
+    return Node::join({.location = {.rack_directory = directory_}}) ? 0 : 1;
+  });
+  barrier.arrive_and_wait();
+  EXPECT_EQ(child.wait_for_exit(), 0);
+}
+
+TEST(CodeSegments, LargeApplicationDoesNotDisplaceTheLibraries) {
+  std::array<std::byte, 100> memory{};
+  const CodeSegment application = std::span(memory).subspan(0, 30);
+  const CodeSegment library = std::span(memory).subspan(30, 40);
+  const CodeSegment c_library = std::span(memory).subspan(70, 10);
+  const std::vector<CodeSegment> selected =
+      select_code_segments({application, library, c_library}, &library[1], /*max_bytes=*/75);
+  ASSERT_EQ(selected.size(), 2);
+  EXPECT_EQ(selected[0].data(), library.data());
+  EXPECT_EQ(selected[1].data(), c_library.data());
 }
 
 }  // namespace
