@@ -22,9 +22,13 @@ Duration compute_slack(const PoolParameters& parameters) {
 
 }  // namespace
 
+bool is_large_rack(const PoolParameters& parameters) {
+  return parameters.node_count > kMaxImmediateRenewalNodeCount;
+}
+
 LeaseTiming::LeaseTiming(const PoolParameters& parameters, bool has_network_latency)
     : parameters(parameters),
-      defers_renewal(has_network_latency && parameters.node_count > kMaxImmediateRenewalNodeCount),
+      defers_renewal(has_network_latency && is_large_rack(parameters)),
       max_heartbeat_age(parameters.renew_deadline),
       max_lease_age(parameters.renew_deadline),
       max_counted_gap(parameters.renew_deadline / 4),

@@ -7,6 +7,8 @@
 
 namespace rackpool {
 
+[[nodiscard]] bool is_large_rack(const PoolParameters& parameters);
+
 struct LeaseTiming {
   LeaseTiming(const PoolParameters& parameters, bool has_network_latency);
 

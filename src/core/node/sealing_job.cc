@@ -5,17 +5,17 @@
 namespace rackpool {
 namespace {
 
-// Closing a segment and claiming the next take more round trips than the put between them, and the
-// nodes of a large remote rack pause for up to two leases between calls. So they keep their
-// segments, unless an allocation waits or that could take over two thirds of a tenant's quota. See
-// journal/slow-networks.md.
+// Closing a segment and claiming the next cost more than the put between them. The nodes of a large
+// rack pause for up to two leases between remote calls, or wait for the processors of a shared
+// host. So they keep their segments, unless an allocation waits or that could take over two thirds
+// of a tenant's quota. See journal/slow-networks.md and journal/scheduling-policies.md.
 Duration compute_max_idle_timeout(const Port& port, const Layout& layout) {
   const PoolParameters& parameters = layout.parameters;
   const std::uint64_t quota_segment_count =
       layout.geometry.segment_count * parameters.tenant_quota_percent / 100;
-  const bool keeps_segment = LeaseTiming(parameters, port.has_network_latency()).defers_renewal &&
-                             parameters.node_count <= quota_segment_count * 2 / 3;
-  return keeps_segment ? 3 * parameters.lease_duration : Duration::zero();
+  if (!is_large_rack(parameters) || parameters.node_count > quota_segment_count * 2 / 3)
+    return Duration::zero();
+  return port.has_network_latency() ? 3 * parameters.lease_duration : parameters.renew_deadline;
 }
 
 }  // namespace

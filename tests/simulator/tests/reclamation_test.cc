@@ -419,6 +419,23 @@ TEST(Allocation, DoesNotRepeatAnOldRefusalAfterItsClockHasStopped) {
   });
 }
 
+TEST(Allocation, KeepsAnIdleSegmentOpenForTheRenewDeadlineInALargeMappedRack) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member&) {
+      const auto get_segment = [&] { return scenario.list_used_segments().at(0); };
+      client.put_value(2, 100);
+      scenario.sleep_for(100ms);
+      scenario.require_condition(get_segment().permission.sealed_bytes != 0,
+                                 "the value is unsealed after 100 ms");
+      scenario.sleep_for(800ms);
+      scenario.require_condition(!get_segment().is_closed(), "the segment is closed after 0.9 s");
+      scenario.sleep_for(400ms);
+      scenario.require_condition(get_segment().is_closed(), "the segment is open after 1.3 s");
+    });
+  };
+  expect_no_violation({}, script, /*node_count=*/100, /*segment_count=*/200);
+}
+
 TEST(Allocation, KeepsAnIdleSegmentOpenInALargeRemoteRack) {
   const auto script = [](Scenario& scenario) {
     scenario.run_client(0, [&](Client& client, Member& writer) {
