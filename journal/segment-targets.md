@@ -24,7 +24,7 @@
 
 Four more runs of `nodes_1000` with sampled kernel stacks fenced 1, 3, 1 and 0 healthy nodes. Most blocked threads were sealers inside `mprotect`,
 in `vma_prepare`, which takes the pool file's `i_mmap_rwsem`. Next came page faults of clients, waiting for their process's `mmap_lock`. That is
-finding 7 of [checking-segments.md](checking-segments.md), and it is not fixed. Separate hosts share no such lock.
+finding 7 of [checking-segments.md](checking-segments.md); [scheduling-policies.md](scheduling-policies.md) has its fix. Separate hosts share no such lock.
 
 ## A node with 50 ms round trips
 
