@@ -130,6 +130,15 @@ def test_pool_process_does_not_redirect_a_running_node(create_rack, start_standb
     rack.run_command("pool", "--detach", "--standby", pool_file=pool_file)
 
 
+def test_missing_pool_file_does_not_redirect_a_stopped_rack(start_standby, pool_file, tmp_path):
+    """The link is the rack's only record of having used its pool file."""
+    rack = start_standby()
+    rack.run_command("down", "--keep-pool")
+    result = rack.run_command("node", "--detach", pool_file=tmp_path / "typo", check=False)
+    assert os.readlink(rack.directory / "nodes/pool") == str(pool_file)
+    assert result.returncode != 0 and "is missing" in result.stderr
+
+
 def test_link_to_an_unchanged_device_is_not_replaced(create_rack, tmp_path):
     """A concurrent process would find no link while it is being replaced."""
     rack, device_link = create_rack(), tmp_path / "device"

@@ -369,6 +369,12 @@ Status start_node(const RackLayout& rack, const Settings& settings, StartMode mo
     const Result<FileDescriptor> link_lock = create_rack_files(rack, /*may_exist=*/true);
     RACKPOOL_TRY(link_lock);
     RACKPOOL_TRY(check_can_publish_pool_file(rack, settings.pool_file));
+    // A mistyped path must not replace the record that keeps a used device from being formatted.
+    const fs::path used_file = get_published_pool_file(rack);
+    if (!used_file.empty() && used_file != settings.pool_file && !fs::exists(settings.pool_file)) {
+      return make_error(ErrorCode::not_found,
+                        concatenate("pool file ", settings.pool_file, " is missing"));
+    }
     RACKPOOL_TRY(publish_pool_file(rack, settings.pool_file));
   }
   RACKPOOL_TRY(check_node_settings(rack, settings));
