@@ -232,3 +232,17 @@ the 2,048 records.
 
 The simulator now starts all processes at once. Seed 1866807 fails at `e54c692`, but later commits had already changed its schedule.
 With the new start and the old allocation, seed 1789 uses 53 records and misses a liveness check.
+
+## A million seeds after that fix
+
+| Native back end of | `rackpool-native-simulator` seeds | Failures | Processor time per seed |
+|---|---|---|---|
+| `64aeb33` | 1,000,000 from 3,000,000 | 0 | 12 ms |
+| `a3ddb7a` | 100,000 from 4,000,000 | 0 | 11 ms |
+
+As before, 30% of the seeds simulate the rack without an operator, in which hosts freeze. In the first campaign, 1,081,628 frozen hosts
+resumed, 150,200 racks stalled, and 163,860 hosts lost the device. Agents powered off 530,360 hosts, 163,237 of them while they ran, and
+failed 80,521 times.
+
+With that fix, the mutant `trust_cached_heartbeat` survived. Eight heartbeats share a line, which a host's own store refreshes, and only
+wasted records had ever moved a host to the second line. These campaigns therefore hardly cover heartbeats in separate lines.
