@@ -246,3 +246,4 @@ failed 80,521 times.
 
 With that fix, the mutant `trust_cached_heartbeat` survived. Eight heartbeats share a line, which a host's own store refreshes, and only
 wasted records had ever moved a host to the second line. These campaigns therefore hardly cover heartbeats in separate lines.
+Every eighth seed now starts with seven unused records. It catches the mutant in 137 runs, and 40,000 seeds from 4,100,000 passed.

@@ -33,7 +33,7 @@ ScheduleOptions draw_schedule(Random& random) {
 class NativeRack {
  public:
   NativeRack(std::uint64_t seed, std::ostream* trace_stream)
-      : random_(seed), recorder_(scheduler_, trace_stream) {}
+      : random_(seed), recorder_(scheduler_, trace_stream), has_unused_records_(seed % 8 == 0) {}
 
   std::optional<Violation> run_rack() {
     bool is_complete = false;
@@ -204,7 +204,16 @@ class NativeRack {
     return false;
   }
 
+  // A host's own heartbeat refreshes its cached line, so only one in another line can be stale.
+  void skip_to_last_heartbeat_of_line() {
+    run_command(0, [](NativeFabric& fabric) {
+      for (std::size_t index = 0; index + 1 < kWordsPerLine; ++index)
+        fabric.get_host_table().store_field(index, &native::HostRecord::gate, 1);
+    });
+  }
+
   void inject_host_faults() {
+    if (has_unused_records_) skip_to_last_heartbeat_of_line();
     const Duration silence_timeout = 600 * schedule_.round_trip;
     UnattendedHosts& hosts = unattended_hosts_.emplace(
         UnattendedHosts::Context{scheduler_, recorder_, random_, policy_, memory_, silence_timeout,
@@ -275,6 +284,7 @@ class NativeRack {
   Random random_;
   Scheduler scheduler_;
   Recorder recorder_;
+  const bool has_unused_records_;
   const ScheduleOptions schedule_ = draw_schedule(random_);
   StepPolicy policy_{scheduler_, recorder_, schedule_, random_.draw_bits()};
   bool has_node_faults_ = random_.draw_percent(75);
