@@ -42,6 +42,21 @@ of the throughput under this overload. With the boost alone, sealers took 11% of
 
 A process that may not use real-time priorities still has the inversion.
 
+## On 32 cores
+
+These are all runs at `81ac911`. None fenced a healthy node, and each replay below served its offered load. Other work took up to 12 cores at times.
+The load average is from before each run, and includes the preceding runs.
+
+| What | Runs | Load average |
+|---|---|---|
+| `nodes_1000`, p99 of a warm start in ms | 211, 136, 159. The slabs had 102 in one run, and I did not examine the difference | 25, 45, 48 |
+| `nodes_1000_failures`, slowest fence/recovery in ms | 1132/1148, 1110/1127, 1122/1149 | 47, 51, 60 |
+| Million publishes/s at 50% fill, uniform (busy cores) | 28.8 (31), 20.5 (22), 30.2 (31), 29.7 (31) | 21, 48, 53, about 55 |
+| The same at Zipf 0.99 | 27.1 (27), 22.6 (22), 31.6 (31), 24.7 (24) | 22, 48, 50, about 55 |
+
+The other 21 replay scenarios ran once each, without a false fence, violation, error or leak. Tundra's load at 85% fill was served whole in one run
+for each distribution.
+
 ## The code pages of a join
 
 A review of `b49f9f2` found two defects.

@@ -15,7 +15,7 @@
 | A join and a leave cost nothing | Within the noise: -11 to 38 ms at 41 GiB, and 4 to 29 ms at 4 TiB, in seven runs each |
 | Private memory under 64 MiB | At most 7.7, 9.8 and 11.5 MiB at 0.5M, 5M and 50M keys, restarts included |
 | A claim under 100 µs among 262,144 segments | **Median 110 µs** for the whole insert: 94, 112, 110, 88, 99, 392, 170 |
-| 20M publishes/s at 50% fill | **Not confirmed.** 32 idle cores had given 25.1M. At `8a89424`, a shared machine gave 18.0, 17.1 and 18.6M on the 21 to 23 cores that it left, and 9.6, 10.2 and 9.7M on 13. Eight cores gave 7.9M with uniform keys (6.8M in 4 GiB), and 10.3M at Zipf 0.99 |
+| 20M publishes/s at 50% fill | Met later, in [scheduling-policies.md](scheduling-policies.md). 32 idle cores had given 25.1M. At `8a89424`, a shared machine gave 18.0, 17.1 and 18.6M on the 21 to 23 cores that it left, and 9.6, 10.2 and 9.7M on 13. Eight cores gave 7.9M with uniform keys (6.8M in 4 GiB), and 10.3M at Zipf 0.99 |
 | Tundra's load at 85% fill | At `8a89424`, that shared machine served 100% in three runs at Zipf 0.99, and 100, 101 and 96% of the puts with uniform keys, on 13 cores. Eight cores served 99.5% and 78% |
 | Hit ratios | 100%, 100%, and 58.6, 61.5, 59.5% for Zipf images on a busy machine. Slabs had 61% |
 | Replay | No violation, error or leak in 23 scenarios. On the eight saturated cores, **`nodes_1000` fenced 4 healthy nodes and `nodes_1000_failures` 1**. Three more runs of each, at `3828133`, fenced none. All 23 at `b49f9f2` gave the same, with **6 in `nodes_1000`** |
