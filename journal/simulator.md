@@ -131,3 +131,10 @@ an extent is larger than the space left for pages, its readers take turns under 
 | `60d86b0` | 1,000,000 | A recovery past its deadline (40711270); see [recovery-and-models.md](recovery-and-models.md) |
 | `b3e0f0e` | 800,000 | A false fence (50056068); see [eviction.md](eviction.md) |
 | `d1aaefb` | 1,000,000 | No violation |
+
+## A false leak after damage
+
+Seed 130273833 failed the leak check in a Clang build: the atomic publish that takes the pool's last 21 segments returned `full`. I first
+blamed the longer life of idle segments, but it failed without that change too. In the trace, claims of two free segments requested an
+audit, in a seed that injects damage. The first of them was reclaimed after about 0.5 s, which is the publish's whole timeout there. P5
+permits that refusal. With damage, the check now waits until only the saved values' segments are in use, and repeats the publish once.
