@@ -136,5 +136,9 @@ an extent is larger than the space left for pages, its readers take turns under 
 
 Seed 130273833 failed the leak check in a Clang build: the atomic publish that takes the pool's last 21 segments returned `full`. I first
 blamed the longer life of idle segments, but it failed without that change too. In the trace, claims of two free segments requested an
-audit, in a seed that injects damage. The first of them was reclaimed after about 0.5 s, which is the publish's whole timeout there. P5
-permits that refusal. With damage, the check now waits until only the saved values' segments are in use, and repeats the publish once.
+audit, in a seed that injects damage. The audits took 0.2 s, and neither segment was free again within the publish's timeout of 0.5 s. With
+damage, the check now waits until only the saved values' segments are in use, and repeats the publish once. It is as strict for a leak, but
+accepts any first refusal in such a seed.
+
+The seed had passed a few commits earlier, because a schedule point is identified by its line number, and two had moved. Seeds that use
+`put_batch` also differ between GCC and Clang: `workload.cc` draws two of that call's arguments in an unspecified order. That is not fixed.

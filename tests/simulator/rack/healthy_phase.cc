@@ -320,8 +320,8 @@ class HealthyPhase {
       writes.push_back({{tenant, "k"}, value, Version{1, 1}});
     }
     Status status = session.put_atomic(writes);
-    // A free segment with damaged words is audited at its first claim, which can outlast the
-    // timeout of an atomic publish. A leaked segment still fails the wait.
+    // A free segment with damaged words is audited at its first claim. Its reclamation can outlast
+    // the timeout of an atomic publish. A leaked segment still fails the wait.
     if (has_error(status, ErrorCode::full) && world_.configuration.has_damage()) {
       world_.wait_until([&] { return count_used_segments() <= saved_count; }, "leak",
                         [&] {
