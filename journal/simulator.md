@@ -142,3 +142,9 @@ accepts any first refusal in such a seed.
 
 The seed had passed a few commits earlier, because a schedule point is identified by its line number, and two had moved. Seeds that use
 `put_batch` also differ between GCC and Clang: `workload.cc` draws two of that call's arguments in an unspecified order. That is not fixed.
+
+## A false spin
+
+Under the address sanitizer, the three seeds of `large_remote_rack` took 162 to 173 s, against 24 s without it. On a busy machine, seed 6
+was then reported as a thread that spun without a step. The timer had limited a seed's whole processor time to 120 s, which asserted
+speed. Steps now restart it, and the step limit bounds a run that keeps taking them.

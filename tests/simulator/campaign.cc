@@ -13,12 +13,14 @@
 #include <deque>
 #include <map>
 
+#include "simulator/engine/spin_timer.h"
+
 namespace rackpool::simulation {
 namespace {
 
 constexpr std::uint64_t kBatchSize = 32;
 // Processor time, so that a loaded machine does not matter.
-constexpr time_t kCaseTimeoutSeconds = 120;
+constexpr time_t kSpinTimeoutSeconds = 120;
 
 struct Batch {
   std::uint64_t begin;
@@ -54,8 +56,7 @@ std::shared_ptr<BatchReport> map_shared_report() {
   setrlimit(RLIMIT_CORE, &no_core_file);
   for (auto& [name, count] : get_case_counts()) count = 0;
   for (report.case_index = batch.begin; report.case_index < batch.end; ++report.case_index) {
-    const itimerval timer{.it_value = {.tv_sec = kCaseTimeoutSeconds}};
-    setitimer(ITIMER_VIRTUAL, &timer, nullptr);
+    start_spin_timer(kSpinTimeoutSeconds);
     if (const std::optional<Violation> violation = run_case(report.case_index)) {
       violation->checker.copy(report.checker.data(), report.checker.size() - 1);
       violation->message.copy(report.message.data(), report.message.size() - 1);

@@ -2,6 +2,8 @@
 
 #include "simulator/engine/simulated_pool.h"
 
+#include "simulator/engine/spin_timer.h"
+
 namespace rackpool::simulation {
 namespace {
 
@@ -43,6 +45,7 @@ bool StepPolicy::sample_step(std::uint64_t visit_count, std::uint64_t period) {
 }
 
 Duration StepPolicy::draw_step_duration(std::uint32_t site) {
+  record_step_for_spin_timer();
   if (scheduler_.get_step_count() > options_.max_step_count) {
     recorder_.report_violation("liveness", "the run exceeded ", options_.max_step_count, " steps");
   }
