@@ -104,7 +104,7 @@ class EventCount {
 class Mutex {
  public:
   void lock() {
-    RACKPOOL_SCHEDULE_POINT();
+    RACKPOOL_SCHEDULE_POINT(mutex_lock);
     while (!try_lock()) simulation::wait_for_unlock(is_locked_);
   }
   [[nodiscard]] bool try_lock() { return !is_locked_ && (is_locked_ = true); }

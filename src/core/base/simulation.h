@@ -9,8 +9,8 @@
 // The simulator defines these functions.
 namespace rackpool::simulation {
 
-// Lets the scheduler switch threads or inject a fault. `line` tells schedule points apart.
-void reach_schedule_point(std::uint32_t line);
+// Lets the scheduler switch threads or inject a fault. `name` tells schedule points apart.
+void reach_schedule_point(const char* name);
 // Identifies the calling simulated thread.
 std::uint64_t get_thread_id();
 // Suspends the calling thread until `is_locked` is false.
@@ -23,8 +23,9 @@ void record_event(const char* name, std::uint64_t first = 0, std::uint64_t secon
 
 }  // namespace rackpool::simulation
 
-// A step in private memory whose order relative to other threads matters.
-#define RACKPOOL_SCHEDULE_POINT() ::rackpool::simulation::reach_schedule_point(__LINE__)
+// A step in private memory whose order relative to other threads matters. A seed's schedule depends
+// on `name`, and not on the position in the source.
+#define RACKPOOL_SCHEDULE_POINT(name) ::rackpool::simulation::reach_schedule_point(#name)
 // Whether the named deliberate defect is enabled. The simulator must detect each one.
 #define RACKPOOL_MUTANT(name)                                                         \
   ([] {                                                                               \
@@ -39,7 +40,7 @@ void record_event(const char* name, std::uint64_t first = 0, std::uint64_t secon
 
 #else
 
-#define RACKPOOL_SCHEDULE_POINT() static_cast<void>(0)
+#define RACKPOOL_SCHEDULE_POINT(name) static_cast<void>(0)
 #define RACKPOOL_MUTANT(name) false
 #define RACKPOOL_RARE_PATH(name) false
 #define RACKPOOL_EVENT(name, ...) static_cast<void>(0)

@@ -51,7 +51,7 @@ class StampTable {
   // stamp is written once per epoch, so the node's threads share its line. Lowering a stamp is
   // safe.
   static void record(const Stamp& stamp) {
-    RACKPOOL_SCHEDULE_POINT();
+    RACKPOOL_SCHEDULE_POINT(stamp_store);
     if (stamp.entry->load(std::memory_order_relaxed) != stamp.word)
       stamp.entry->store(stamp.word, std::memory_order_release);
   }

@@ -25,7 +25,7 @@ void SectionTable::release_slot(Slot& slot) {
 Epoch SectionTable::find_oldest_section() const {
   Epoch minimum = kIdle;
   for (const Slot* slot = last_slot_.load(); slot != nullptr; slot = slot->previous) {
-    RACKPOOL_SCHEDULE_POINT();
+    RACKPOOL_SCHEDULE_POINT(section_scan);
     minimum = std::min(minimum, slot->epoch.load());
   }
   return minimum;
@@ -34,7 +34,7 @@ Epoch SectionTable::find_oldest_section() const {
 Epoch SectionTable::advance(Epoch epoch) {
   if (RACKPOOL_MUTANT(scan_slots_before_epoch_store)) {
     quiescent_epoch_ = std::max(quiescent_epoch_, std::min(epoch, find_oldest_section()));
-    RACKPOOL_SCHEDULE_POINT();
+    RACKPOOL_SCHEDULE_POINT(node_epoch_store);
     node_epoch_.store(epoch);
     return quiescent_epoch_;
   }

@@ -50,11 +50,11 @@ class SectionTable {
     slot.thread_id.store(get_current_thread_id(), std::memory_order_relaxed);
     const Epoch announced = node_epoch_.load(std::memory_order_relaxed);
     if (RACKPOOL_MUTANT(skip_section_announcement)) return announced;
-    RACKPOOL_SCHEDULE_POINT();
+    RACKPOOL_SCHEDULE_POINT(section_announcement);
     // Orders the announcement before the reload and before the section's loads from the pool.
     // Either `advance` sees the slot, or the reload sees the epoch that `advance` stored.
     slot.epoch.store(announced);
-    RACKPOOL_SCHEDULE_POINT();
+    RACKPOOL_SCHEDULE_POINT(node_epoch_reload);
     if (RACKPOOL_MUTANT(skip_epoch_reload)) return announced;
     return node_epoch_.load();
   }

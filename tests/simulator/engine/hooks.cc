@@ -26,7 +26,12 @@ void set_event_handler(EventHandler handler) { event_handler = std::move(handler
 
 const bool& get_mutant_switch(const char* name) { return find_mutant_switch(name); }
 
-void reach_schedule_point(std::uint32_t line) { Scheduler::get_instance()->take_step(line); }
+void reach_schedule_point(const char* name) {
+  // The sites of the simulator's own steps have more than 16 bits.
+  std::uint16_t site = 0;
+  for (const char character : std::string_view(name)) site = site * 31 + character;
+  Scheduler::get_instance()->take_step(site);
+}
 
 void wait_for_unlock(const bool& is_locked) {
   Scheduler::get_instance()->wait_for_unlock(is_locked);

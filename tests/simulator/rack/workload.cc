@@ -137,9 +137,11 @@ class Workload {
       case OperationKind::check_pool:
         world_.check_consistency();
         break;
-      case OperationKind::put_batch:
-        client_.put_batch(draw_keys(3), draw_size());
+      case OperationKind::put_batch: {
+        const std::size_t size = draw_size();
+        client_.put_batch(draw_keys(3), size);
         break;
+      }
       case OperationKind::put_atomic:
         run_atomic_put();
         break;

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "core/base/simulation.h"
 #include "simulator/campaign.h"
 #include "simulator/run.h"
 
@@ -40,6 +41,24 @@ TEST(Replay, TheTraceIsTheSameEachTime) {
       return std::nullopt;
     return Violation{"replay", "two traces of the seed differ"};
   });
+}
+
+TEST(Replay, ASchedulePointIsIdentifiedByItsNameAndNotByItsLine) {
+  Scheduler scheduler;
+  std::vector<std::uint32_t> sites;
+  scheduler.set_step_policy([&](std::uint32_t site) {
+    sites.push_back(site);
+    return Duration(1);
+  });
+  scheduler.start_task(scheduler.create_process("process"), "task", [] {
+    RACKPOOL_SCHEDULE_POINT(first_name);
+    RACKPOOL_SCHEDULE_POINT(first_name);
+    RACKPOOL_SCHEDULE_POINT(second_name);
+  });
+  scheduler.run();
+  ASSERT_EQ(sites.size(), 3);
+  EXPECT_EQ(sites[0], sites[1]);
+  EXPECT_NE(sites[1], sites[2]);
 }
 
 TEST(Campaign, ReportsEachFailedCaseAndRunsTheOthers) {

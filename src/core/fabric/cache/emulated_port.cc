@@ -50,7 +50,7 @@ void EmulatedPort::load_batch(std::span<const CachedLoad> loads) {
 
 void EmulatedPort::load_batch_through_link(std::span<const CachedLoad> loads,
                                            const LoadObserver& observer) {
-  RACKPOOL_SCHEDULE_POINT();
+  RACKPOOL_SCHEDULE_POINT(cached_load);
   const bool is_in_range = std::ranges::all_of(loads, [&](const CachedLoad& load) {
     return is_range_below(load.offset, load.output.size(), end_offset_);
   });
@@ -86,7 +86,7 @@ void EmulatedPort::load_and_hash(std::span<const CachedLoad> loads,
 }
 
 void EmulatedPort::store(PoolOffset offset, Bytes bytes) {
-  RACKPOOL_SCHEDULE_POINT();
+  RACKPOOL_SCHEDULE_POINT(cached_store);
   RACKPOOL_ASSERT((to_integer(offset) | bytes.size()) % kLineBytes == 0);
   if (!is_range_below(offset, bytes.size(), end_offset_)) return detach();
   if (direct_cache_ && is_direct() && direct_cache_->store(offset, bytes)) return;
@@ -104,7 +104,7 @@ void EmulatedPort::flush(PoolOffset offset, std::uint64_t size) {
 }
 
 void EmulatedPort::flush_range(PoolRange range, bool should_invalidate) {
-  RACKPOOL_SCHEDULE_POINT();
+  RACKPOOL_SCHEDULE_POINT(cache_flush);
   if (!is_range_below(range.offset, range.size, end_offset_)) return detach();
   if (direct_cache_ && is_direct() &&
       direct_cache_->flush(range.offset, range.size, should_invalidate)) {
@@ -121,7 +121,7 @@ void EmulatedPort::store_and_flush(std::span<const LineWrite> writes) {
 }
 
 void EmulatedPort::barrier() {
-  RACKPOOL_SCHEDULE_POINT();
+  RACKPOOL_SCHEDULE_POINT(cache_barrier);
   if (direct_cache_ && deferred_flush.port == this)
     flush_range(std::exchange(deferred_flush, {}).range, false);
   if (link_cache_.has_pending_flushes()) link_cache_.barrier();
