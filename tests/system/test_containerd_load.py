@@ -38,7 +38,7 @@ def test_pulls_from_silent_registry_delay_no_other_call(cluster):
         calls = []
         for index in range(CALL_COUNT):
             calls += [start_call(snapshots, "Prepare", "SnapshotRequest", labels=labels,
-                                 key=f"test/{index}/extract-{index}"),
+                                 key=f"test/{index}/extract-{index} x"),
                       start_pull(containerd, silent_reference, f"team-{index % 10}")]
         wait_until(lambda: rack.get_metrics()["rackpool_snapshotter_proxied_pulls_total"]
                    == CALL_COUNT)

@@ -208,6 +208,7 @@ RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(const 
 }
 
 RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request) {
+  RACKPOOL_TRY(to_rpc_result(directory_.sync_data()));
   const std::lock_guard lock(mutex_);
   RACKPOOL_ASSIGN(active, find_record(request.key()));
   if (active->info().kind() != api::ACTIVE) {
@@ -219,10 +220,11 @@ RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request
     return make_rpc_error(grpc::INVALID_ARGUMENT,
                           "a commit needs a name and cannot change the parent");
   }
-  if (records_.contains(request.name())) {
+  // After a rollback, containerd can choose the same name again.
+  if (const auto existing = find_record(request.name());
+      existing && (*existing == active || (*existing)->id() != active->id())) {
     return make_rpc_error(grpc::ALREADY_EXISTS, "snapshot " + request.name() + " already exists");
   }
-  RACKPOOL_TRY(release_mounts(*active));
   Record record = *active;
   record.clear_mounted_chain();
   api::Info& info = *record.mutable_info();
@@ -230,9 +232,9 @@ RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request
   info.set_kind(api::COMMITTED);
   *info.mutable_labels() = request.labels();
   *info.mutable_created_at() = *info.mutable_updated_at() = get_current_time();
-  RACKPOOL_TRY(store_record(std::move(record)));
-  erase_record(request.key());
-  return {};
+  // containerd unpacks a layer again after any error, so it never returns to such a key.
+  if (is_unpack_key(request.key())) return store_record_without_aliases(std::move(record));
+  return store_record(std::move(record));
 }
 
 RpcResult<api::Info> SnapshotStore::update_labels(const api::UpdateRequest& request) {
@@ -270,7 +272,12 @@ RpcResult<void> SnapshotStore::remove_snapshot(const std::string& name) {
   }
   // Before the record goes, so that a crash in between leaves no chain attached for ever.
   RACKPOOL_TRY(release_mounts(*record));
-  RACKPOOL_TRY(to_rpc_result(directory_.remove_record(record->id())));
+  if (const std::vector<Record> aliases = list_aliases(*record); aliases.empty()) {
+    RACKPOOL_TRY(to_rpc_result(directory_.remove_record(record->id())));
+  } else {
+    const auto others = std::span(aliases).subspan(1);
+    RACKPOOL_TRY(to_rpc_result(directory_.save_record(aliases.front(), others)));
+  }
   erase_record(name);
   return {};
 }
@@ -382,6 +389,8 @@ RpcResult<Record> SnapshotStore::build_record(api::Kind kind, const api::CreateR
       return make_rpc_error(grpc::INVALID_ARGUMENT,
                             "the parent " + request.parent() + " is not committed");
     }
+    // The request proves that containerd has this name, and so none of the others.
+    if (!list_aliases(*parent).empty()) RACKPOOL_TRY(store_record_without_aliases(*parent));
   }
   Record record;
   record.set_id(next_id_++);
@@ -394,9 +403,28 @@ RpcResult<Record> SnapshotStore::build_record(api::Kind kind, const api::CreateR
   return record;
 }
 
+std::vector<Record> SnapshotStore::list_aliases(const Record& record) const {
+  std::vector<Record> aliases;
+  for (const auto& [name, other] : records_) {
+    if (other.id() == record.id() && name != record.info().name()) aliases.push_back(other);
+  }
+  return aliases;
+}
+
+RpcResult<void> SnapshotStore::store_record_without_aliases(Record record) {
+  const std::vector<Record> aliases = list_aliases(record);
+  for (const Record& alias : aliases)
+    RACKPOOL_TRY(release_mounts(records_.at(alias.info().name())));
+  reset_target_label(record);
+  RACKPOOL_TRY(to_rpc_result(directory_.save_record(record, {})));
+  for (const Record& alias : aliases) erase_record(alias.info().name());
+  insert_record(std::move(record));
+  return {};
+}
+
 RpcResult<void> SnapshotStore::store_record(Record record) {
   reset_target_label(record);
-  RACKPOOL_TRY(to_rpc_result(directory_.save_record(record)));
+  RACKPOOL_TRY(to_rpc_result(directory_.save_record(record, list_aliases(record))));
   insert_record(std::move(record));
   return {};
 }
@@ -445,7 +473,9 @@ SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record
 }
 
 RpcResult<void> SnapshotStore::release_mounts(const Record& record) {
-  if (record.info().labels().contains(kUserMapLabel)) mount_server_.unmap_ids(record.id());
+  if (record.info().kind() != api::COMMITTED && record.info().labels().contains(kUserMapLabel)) {
+    mount_server_.unmap_ids(record.id());
+  }
   const PoolChain& chain = get_chain(record);
   const mount::TreeKey key{chain.tenant(), decode_digest(chain.chain_id())};
   if (record.has_pool_chain()) mount_server_.cancel_idle_timeout(key);

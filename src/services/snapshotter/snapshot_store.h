@@ -8,6 +8,10 @@
 // 2. Only a pool snapshot has the label kTargetLabel. containerd adopts any committed snapshot with
 //    that label, so a local one that kept it could pose as another image's layer.
 // 3. A chain is attached to the mount only while it is the `mounted_chain` of a record.
+// 4. A commit keeps the active snapshot's record, as an alias with the same id and files.
+//    containerd rolls its own half back after a lost reply, and then knows only the old key. Its
+//    garbage collection removes whichever name it does not know, and the files go with the last.
+// 5. A record with a child has no active alias.
 #pragma once
 
 #include <map>
@@ -25,9 +29,9 @@ namespace rackpool::snapshotter {
 inline constexpr const char* kTargetLabel = "containerd.io/snapshot.ref";
 
 // containerd's key for unpacking a layer is "NAMESPACE/NUMBER/extract-UNIQUE CHAIN_ID". A pod's
-// annotations can put any label on its container's snapshot, but cannot choose that key.
+// annotations can put any label on its container's snapshot, but a container's id has no space.
 inline bool is_unpack_key(const std::string& key) {
-  return key.find("/extract-") != std::string::npos;
+  return key.find(' ', key.find("/extract-")) != std::string::npos;
 }
 
 // A chain of an image that the snapshotter owns in the image store.
@@ -55,6 +59,7 @@ class SnapshotStore {
   // Makes later snapshots above the chain id of `chain` use its tenant and its image. Returns the
   // images that they used before.
   [[nodiscard]] RpcResult<std::vector<OwnedImage>> reassign_pool_snapshots(const OwnedChain& chain);
+  // The files are durable before the new name exists.
   [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
   [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
   // Leaves the snapshot's files to `remove_unused_data`.
@@ -85,7 +90,11 @@ class SnapshotStore {
   RpcResult<Record> build_record(api::Kind kind, const api::CreateRequest& request);
   // Returns the records whose chain has `digest` as its chain id or its manifest digest.
   std::vector<const Record*> find_records(const registry::Digest& digest) const;
+  // Returns the other records with the id of `record`.
+  std::vector<Record> list_aliases(const Record& record) const;
   RpcResult<void> store_record(Record record);
+  // Removes the aliases of `record` in the same step.
+  RpcResult<void> store_record_without_aliases(Record record);
   // These two change memory only.
   void insert_record(Record record);
   void erase_record(const std::string& name);

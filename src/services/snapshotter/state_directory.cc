@@ -86,7 +86,7 @@ Result<std::vector<Record>> StateDirectory::load_records() const {
     const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file) return make_system_error("open " + path.string());
     RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
-    Record& record = records.emplace_back();
+    Record record;
     if (!parse_record(bytes, record) || record.id() != id || !record.has_info()) {
       return make_error(
           ErrorCode::corrupt,
@@ -95,11 +95,15 @@ Result<std::vector<Record>> StateDirectory::load_records() const {
                       "snapshots and writable layers with `rackpool down --keep-pool --purge`, "
                       "start RackPool again, and remove containerd's containers and images"));
     }
+    records.insert(records.end(), record.aliases().begin(), record.aliases().end());
+    record.clear_aliases();
+    records.push_back(std::move(record));
   }
   return records;
 }
 
-Status StateDirectory::save_record(const Record& record) const {
+Status StateDirectory::save_record(Record record, std::span<const Record> aliases) const {
+  record.mutable_aliases()->Assign(aliases.begin(), aliases.end());
   return replace_file(records_ / std::to_string(record.id()),
                       prepend_checksum(record.SerializeAsString()), Durability::power_loss);
 }
@@ -122,6 +126,12 @@ Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_file
     return make_system_error("copy the owner of " + parent_files.string());
   }
   return {};
+}
+
+Status StateDirectory::sync_data() const {
+  const FileDescriptor directory(::open(data_.c_str(), O_RDONLY | O_CLOEXEC));
+  if (directory && ::syncfs(directory.get()) == 0) return {};
+  return make_system_error("synchronise the file system of " + data_.string());
 }
 
 Result<std::vector<std::uint64_t>> StateDirectory::list_data_ids() const { return list_ids(data_); }

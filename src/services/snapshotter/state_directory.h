@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <vector>
 
 #include "rackpool/result.h"
@@ -21,14 +22,18 @@ class StateDirectory {
  public:
   [[nodiscard]] static Result<StateDirectory> open_directory(const std::filesystem::path& path);
 
-  // Fails if any record is damaged: without it, the snapshot's data would be deleted.
+  // Fails if any record is damaged: without it, the snapshot's data would be deleted. Returns
+  // each alias as a record of its own.
   [[nodiscard]] Result<std::vector<Record>> load_records() const;
-  [[nodiscard]] Status save_record(const Record& record) const;
+  // Replaces all records with the id of `record` by `record` and `aliases`, in one step.
+  [[nodiscard]] Status save_record(Record record, std::span<const Record> aliases) const;
   [[nodiscard]] Status remove_record(std::uint64_t id) const;
 
   // The root of the new files gets the owner of `parent_files`, unless that path is empty.
   [[nodiscard]] Status create_data(std::uint64_t id,
                                    const std::filesystem::path& parent_files) const;
+  // Makes the files of all snapshots survive a power loss. Thread-safe.
+  [[nodiscard]] Status sync_data() const;
   [[nodiscard]] Result<std::vector<std::uint64_t>> list_data_ids() const;
   [[nodiscard]] Status remove_data(std::uint64_t id) const;
   // Counts a hard-linked file once. Tolerates files that a container changes meanwhile.
