@@ -59,9 +59,8 @@ hands each descriptor to a server that it builds on the first one. Loading the g
 containerd gives a proxy plugin only 1 s for its handshake, because its `ConnectParams` leave
 `MinConnectTimeout` at zero. It then fails every call until it has connected again. On one emulated core
 beside a starting containerd, the lazy start missed that in 4 of 30 first pulls ("timed out waiting for
-server handshake"). The first guess, that the CRI plugin was not initialised yet, was wrong. A node now
-starts gRPC before it reports that it is ready if containerd has used it before, or if it has an `fsdax`
-device and therefore a host of its own.
+server handshake"). The first guess, that the CRI plugin was not initialised yet, was wrong. The fix is in
+[its own entry](missed-containerd-handshake.md).
 
 Debian's Abseil has its deadlock detection on. Turning it off changed a `Stat` call from 0.20-0.31 ms
 to 0.15-0.21 ms, which is nothing beside a start, so it stays on.

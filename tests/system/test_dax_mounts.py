@@ -288,9 +288,6 @@ def test_containerd_maps_the_pool_until_it_is_lost(host):
     wait_until(lambda: "successfully booted" in host.read_job_file("containerd.log"), TIMEOUT_S)
     # The CRI plugin recovers its state in the background, and refuses requests until it is done.
     wait_until(lambda: "not initialized" not in host.call_image_service("ListImages"), TIMEOUT_S)
-    # On one emulated core, containerd's own start can exceed its 1 s timeout for connecting.
-    wait_until(lambda: "connected" in host.run_script(
-        "ctr snapshots --snapshotter rackpool view probe '' && echo connected || true"), TIMEOUT_S)
     size = len(host.image)
     response = host.call_image_service(
         "PullImage", bytes([0x0A, size + 2, 0x0A, size]) + host.image.encode())

@@ -225,7 +225,8 @@ def test_failure_at_every_point_of_a_rejoin(faults, make_rack, name, transport):
 
 @pytest.mark.parametrize("name, outage_ms", FAULTS)
 def test_failure_at_every_point_of_the_snapshotter(faults, make_rack, registry, name, outage_ms):
-    workload = SnapshotWorkload(make_rack(1), registry, CAUSES[name])
+    # With a second node in the rack directory, the first connection initialises gRPC.
+    workload = SnapshotWorkload(make_rack(2), registry, CAUSES[name])
     with faults.exhaust_resource(name, outage_ms):
         faults.repeat_until_no_fault(lambda: workload.run_round(workload.prepare_snapshot))
     # The snapshotter remembers a failed pull while containerd unpacks that image.

@@ -193,10 +193,10 @@ class Daemon {
   Status start_snapshotter() {
     snapshotter::Options options = settings_.snapshotter;
     options.containerd_socket = options.get_containerd_socket(node_.get_id());
-    // A zero-copy node has its host to itself, and containerd reconnects to a node that it has
-    // used.
-    options.starts_lazily = settings_.fsdax_device.empty() &&
-                            !std::filesystem::exists(layout_.get_snapshots_directory());
+    // gRPC's threads matter only if several nodes share a machine, as after `rackpool up --nodes`.
+    const std::filesystem::directory_iterator nodes(layout_.directory.parent_path());
+    options.starts_lazily =
+        std::ranges::count_if(nodes, [](const auto& entry) { return entry.is_directory(); }) > 1;
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_snapshotter_socket()));
     snapshotter_.emplace(std::move(listener), layout_.get_snapshots_directory(), options, [this] {
       return image_services_.open_services().map([this](ImageServices* services) {

@@ -16,8 +16,8 @@ struct Options {
   std::string tenant = "default";
   // Whether the tenant of a pod's pull is its Kubernetes namespace rather than `tenant`.
   bool tenant_from_namespace = true;
-  // Whether gRPC, which starts a thread for each core, is initialised only by the first connection.
-  // containerd drops that connection if its handshake takes more than 1 s.
+  // Whether a node without snapshots initialises gRPC, which starts a thread for each core, only at
+  // its first connection.
   bool starts_lazily = true;
   // Docker's config.json, for pulls that bring no credentials. Every tenant can use it.
   std::filesystem::path auth_file;

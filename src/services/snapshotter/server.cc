@@ -5,6 +5,7 @@
 #include <grpcpp/server_posix.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -12,13 +13,13 @@
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "services/snapshotter/image_proxy.h"
+#include "services/snapshotter/lazy_services.h"
 #include "services/snapshotter/snapshot_service.h"
 #include "services/support/resource_wait.h"
 
 namespace rackpool::snapshotter {
 namespace {
 
-// The destructor stops `server` before the services that it calls.
 struct Services {
   Services(std::unique_ptr<SnapshotStore> snapshot_store, const Options& options,
            const std::filesystem::path& state_directory, const Backend& backend, Counters& counters)
@@ -26,20 +27,38 @@ struct Services {
         puller(backend, *snapshots, options),
         snapshot_service(*snapshots, puller, counters),
         image_proxy(*snapshots, puller, *backend.registry_client, options, state_directory,
-                    counters),
-        server(grpc::ServerBuilder()
-                   .RegisterService(&snapshot_service)
-                   .RegisterService(&image_proxy)
-                   .SetMaxReceiveMessageSize(kMaxMessageBytes)
-                   .BuildAndStart()) {
-    RACKPOOL_ASSERT(server != nullptr);
-  }
-  ~Services() { server->Shutdown(std::chrono::system_clock::now()); }
+                    counters) {}
 
   std::unique_ptr<SnapshotStore> snapshots;
   ImagePuller puller;
   SnapshotService snapshot_service;
   ImageProxy image_proxy;
+};
+
+// Constructing it initialises gRPC, and accesses no file.
+struct GrpcServer {
+  explicit GrpcServer(const std::function<RpcResult<Services*>()>& open_services)
+      : snapshot_service([open_services] {
+          return open_services().map([](Services* services) -> LazySnapshotService::Interface* {
+            return &services->snapshot_service;
+          });
+        }),
+        image_service([open_services] {
+          return open_services().map([](Services* services) -> LazyImageService::Interface* {
+            return &services->image_proxy;
+          });
+        }),
+        server(grpc::ServerBuilder()
+                   .RegisterService(&snapshot_service)
+                   .RegisterService(&image_service)
+                   .SetMaxReceiveMessageSize(kMaxMessageBytes)
+                   .BuildAndStart()) {
+    RACKPOOL_ASSERT(server != nullptr);
+  }
+  ~GrpcServer() { server->Shutdown(std::chrono::system_clock::now()); }
+
+  LazySnapshotService snapshot_service;
+  LazyImageService image_service;
   std::unique_ptr<grpc::Server> server;
 };
 
@@ -53,14 +72,16 @@ class Server::State {
         state_directory_(std::move(state_directory)),
         options_(std::move(options)),
         open_backend_(std::move(open_backend)) {
+    const bool has_state = ::access(state_directory_.c_str(), F_OK) == 0;
     // The first connection repeats a failed start, and logs the cause.
-    if (!options_.starts_lazily)
-      std::ignore = catch_exceptions([this] { return start_services(); });
+    if (!options_.starts_lazily || has_state)
+      std::ignore = catch_exceptions([this] { return start_grpc(); });
     thread_ = std::jthread(std::bind_front(&State::accept_connections, this));
+    if (has_state) std::ignore = open_services();
   }
 
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
-  [[nodiscard]] bool is_failing() const { return is_failing_; }
+  [[nodiscard]] bool is_failing() const { return is_accept_failing_ || is_open_failing_; }
 
  private:
   void accept_connections(const std::stop_token& stop_token) {
@@ -69,23 +90,48 @@ class Server::State {
       FileDescriptor connection(
           ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
       if (stop_token.stop_requested()) return;
-      const Status status = connection ? catch_exceptions([this] { return start_services(); })
+      const Status status = connection ? catch_exceptions([this] { return prepare_connection(); })
                                        : make_system_error("accept");
-      is_failing_ = !status;
-      if (status) {
-        grpc::AddInsecureChannelFromFd(get_checked(services_).server.get(), connection.release());
+      is_accept_failing_ = !status;
+      if (!status)
+        spdlog::error("the snapshotter cannot accept a connection: {}", status.error().describe());
+      if (status && (!is_open_failing_ || open_services())) {
+        grpc::AddInsecureChannelFromFd(get_checked(grpc_).server.get(), connection.release());
       } else {
-        spdlog::error("the snapshotter cannot serve a connection: {}", status.error().describe());
         std::this_thread::sleep_for(std::chrono::milliseconds(100));
       }
     }
   }
 
-  Status start_services() {
-    if (services_) return {};
+  Status start_grpc() {
+    // gRPC aborts if its initialisation lacks a thread or a descriptor.
+    const ResourceWaitScope scope;
+    if (!grpc_) grpc_.emplace(std::bind_front(&State::open_services, this));
+    return {};
+  }
+
+  Status prepare_connection() {
+    RACKPOOL_TRY(start_grpc());
+    const ResourceWaitScope scope;
+    if (!opening_thread_.joinable())
+      opening_thread_ = std::jthread([this] { std::ignore = open_services(); });
+    return {};
+  }
+
+  RpcResult<Services*> open_services() {
+    const std::lock_guard lock(mutex_);
+    if (services_) return &*services_;
+    const Status status = catch_exceptions([this] { return create_services(); });
+    is_open_failing_ = !status;
+    if (status) return &get_checked(services_);
+    spdlog::error("the snapshotter cannot serve containerd: {}", status.error().describe());
+    return make_rpc_error(grpc::UNAVAILABLE, status.error().describe());
+  }
+
+  Status create_services() {
     RACKPOOL_ASSIGN(backend, open_backend_());
     RACKPOOL_ASSIGN(snapshots, SnapshotStore::open_store(state_directory_, *backend.mount_server));
-    // gRPC aborts if its initialisation lacks a thread or a descriptor.
+    // The proxy creates a gRPC channel.
     const ResourceWaitScope scope;
     services_.emplace(std::move(snapshots), options_, state_directory_, backend, counters_);
     return {};
@@ -96,9 +142,14 @@ class Server::State {
   const Options options_;
   const std::function<Result<Backend>()> open_backend_;
   Counters counters_;
-  // Both are written by `thread_` only.
-  std::atomic<bool> is_failing_{false};
+  std::atomic<bool> is_accept_failing_{false};
+  std::atomic<bool> is_open_failing_{false};
+  // Guards the construction of `services_`.
+  std::mutex mutex_;
   std::optional<Services> services_;
+  // Only `thread_` uses it, once that has started. It stops before the services that it calls.
+  std::optional<GrpcServer> grpc_;
+  std::jthread opening_thread_;
   std::jthread thread_;
 };
 

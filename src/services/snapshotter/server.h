@@ -12,8 +12,10 @@
 
 namespace rackpool::snapshotter {
 
-// With Options::starts_lazily, it has one waiting thread until the first connection, and has
-// neither initialised gRPC nor called `open_backend` nor touched `state_directory`. Thread-safe.
+// containerd drops a connection whose handshake takes more than 1 s, and then fails its calls until
+// it has reconnected. So no handshake waits for the disk: on a new node, the first connection
+// starts a thread that calls `open_backend` and creates `state_directory`. Calls wait for it.
+// Thread-safe.
 class Server {
  public:
   // `listener` is a listening Unix socket. Its clients are trusted as root is. `state_directory`
@@ -24,7 +26,7 @@ class Server {
   ~Server();
 
   [[nodiscard]] const Counters& get_counters() const;
-  // Fails if the last connection could not be served, for example because a record is damaged.
+  // Fails while containerd cannot be served, for example because a record is damaged.
   [[nodiscard]] Status check_health() const;
 
  private:

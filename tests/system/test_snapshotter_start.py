@@ -1,0 +1,61 @@
+"""containerd gives the snapshotter 1 s for the HTTP/2 handshake, and fails pulls if it is late."""
+
+import os
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from containerd_driver import Service
+from rack_driver import needs_root, wait_until
+
+pytestmark = needs_root
+
+CLIENT_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
+SETTINGS_FRAME_TYPE = 4
+
+
+@contextmanager
+def block_fsync(pid):
+    tracer = subprocess.Popen(["strace", "-f", "-o", os.devnull, "-e", "trace=fsync", "-e",
+                               "inject=fsync:delay_enter=600s", "-p", str(pid)],
+                              stderr=subprocess.PIPE)
+    try:
+        assert b"attached" in tracer.stderr.readline()
+        yield
+    finally:
+        tracer.kill()
+        tracer.communicate()
+
+
+def complete_handshake(socket_path):
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(30)
+        connection.connect(socket_path)
+        connection.sendall(CLIENT_PREFACE)
+        assert connection.recv(9, socket.MSG_WAITALL)[3] == SETTINGS_FRAME_TYPE
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_handshake_of_new_node_does_not_wait_for_the_disk(make_rack, node_count):
+    rack = make_rack(node_count)
+    status = rack.get_node_status(0)
+    snapshots = Service(status["snapshotter_socket"], "containerd.services.snapshots.v1.Snapshots")
+    with snapshots.channel, ThreadPoolExecutor(1) as executor:
+        with block_fsync(status["pid"]):
+            complete_handshake(status["snapshotter_socket"])
+            first_call = executor.submit(snapshots.call_method, "Prepare", "SnapshotRequest",
+                                         "MountList", key="first")
+            wait_until((rack.directory / "nodes/0/images").exists)
+            complete_handshake(status["snapshotter_socket"])
+            assert not first_call.done()
+        assert os.path.isdir(first_call.result().mounts[0].source)
+
+
+def test_only_node_of_a_machine_initialises_grpc_without_a_connection(make_rack):
+    pid = make_rack(1).get_node_status(0)["pid"]
+    wait_until(lambda: any(path.read_text().startswith("grpc")
+                           for path in Path(f"/proc/{pid}/task").glob("*/comm")))
