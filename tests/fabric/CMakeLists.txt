@@ -1,1 +1,1 @@
-rackpool_add_test_program(fabric_tests rackpool_pool_process)
+rackpool_add_test_program(fabric_tests rackpool_hosts rackpool_pool_process)

@@ -5,11 +5,14 @@
 
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "core/fabric/native/host_fencer.h"
 #include "core/fabric/native/mailbox_server.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"
+#include "rackpool/pool.h"
+#include "services/hosts/host_pins.h"
 #include "support/wait_until.h"
 
 namespace rackpool::native {
@@ -46,7 +49,7 @@ class ManualRuntime final : public Runtime {
   std::atomic<TimePoint> time_{};
 };
 
-// Its processes never appear to end, as those of a frozen host.
+// By default its processes never appear to end, as those of a frozen host.
 class NamedHost final : public Host {
  public:
   NamedHost(const std::filesystem::path& path, std::string name, const HostId& id)
@@ -64,12 +67,13 @@ class NamedHost final : public Host {
     if (mapping) on_map(**mapping);
     return mapping;
   }
-  [[nodiscard]] bool is_locked(Incarnation) const override { return true; }
+  [[nodiscard]] bool is_locked(Incarnation) const override { return !have_processes_ended; }
   Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     return host_->map_pool_for_server();
   }
 
   std::function<void(const Mapping&)> on_map = [](const Mapping&) {};
+  std::atomic<bool> have_processes_ended = false;
 
  private:
   std::shared_ptr<Host> host_;
@@ -171,6 +175,99 @@ TEST_F(NativeHostsTest, AgentDoesNotRunForANameThatARunningHostHasToo) {
   EXPECT_EQ(agent_call_count_, 0);
   EXPECT_THAT(NativeFabric::open(survivor_).value()->confirm_host_fence("survivor").error().message,
               HasSubstr("still running"));
+}
+
+TEST_F(NativeHostsTest, AgentDoesNotRunForANameThatAnotherHostHasInAnotherCase) {
+  register_host(make_host("host1", 4));
+  abandon_claim("HOST1");
+  EXPECT_THAT(poll_repeatedly(*make_fencer()),
+              ElementsAre(SilentHost{"HOST1", State::ambiguous_name, "", true}));
+  EXPECT_EQ(agent_call_count_, 0);
+}
+
+TEST_F(NativeHostsTest, HostIsTargetedByAnAgentForItsNameInAnotherCase) {
+  register_host(make_host("SURVIVOR", 4));
+  abandon_claim("victim");
+  const std::vector<HostEntry> hosts = table_.load_hosts();
+  table_.store_field(hosts[1].index, &HostRecord::fence_target, hosts[0].get_name_hash());
+  EXPECT_THAT(poll_repeatedly(*make_fencer()),
+              ElementsAre(SilentHost{"victim", State::targeted, "victim", true}));
+  EXPECT_EQ(agent_call_count_, 0);
+}
+
+TEST_F(NativeHostsTest, OperatorCannotEndTheClaimOfARunningHost) {
+  abandon_claim("victim");
+  const auto victim = register_host(make_host("victim", 3));
+  fencing_host_->set_runtime(runtime_);
+  for (const bool is_running : {true, false}) {
+    runtime_.on_sleep = [&] {
+      runtime_.advance_time(100ms);
+      if (is_running) store_heartbeat(*victim);
+    };
+    EXPECT_EQ(has_error(fabric_->confirm_fence(std::nullopt), ErrorCode::conflict), is_running);
+    EXPECT_EQ(table_.load_hosts().front().has_claim(), is_running);
+  }
+}
+
+TEST_F(NativeHostsTest, OperatorCannotEndTheQuarantineOfARunningHost) {
+  const auto server = MailboxServer::start(survivor_).value();
+  const auto fabric = register_host(make_host("victim", 3));
+  const TestPort victim(*fabric, get_system_runtime(), 0);
+  TestPort(*register_host(survivor_), get_system_runtime(), 1).revoke_one(victim.get_incarnation());
+  fencing_host_->have_processes_ended = true;
+  fencing_host_->set_runtime(runtime_);
+  runtime_.on_sleep = [&] {
+    runtime_.advance_time(100ms);
+    store_heartbeat(*fabric);
+  };
+  const Status status = fabric_->confirm_fence(NodeId{0});
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("host victim is still running"));
+  EXPECT_TRUE(fabric_->load_port_lines()[0].get_port().is_quarantined);
+}
+
+TEST_F(NativeHostsTest, OperatorCannotReleaseThePinsOfARunningHost) {
+  const std::filesystem::path path = pool_.get_directory() / "pool with a pin table";
+  ASSERT_TRUE(create_pool(path, {.pool_bytes = 64 << 20, .node_count = 2, .is_native = true}));
+  const auto server = open_system_host(path).and_then(MailboxServer::start).value();
+  const auto victim = register_host(std::make_shared<NamedHost>(path, "victim", HostId{3, 300, 1}));
+  const HostId id = victim->get_host()->get_id();
+  const std::uint64_t token = id.get_pin_token();
+  const PoolOffset token_offset = Layout::parse(victim->get_geometry())->pin_hosts;
+  std::fstream(path)
+      .seekp(static_cast<std::streamoff>(victim->get_layout().get_position(token_offset)))
+      .write(reinterpret_cast<const char*>(&token), sizeof token);
+  const hosts::HostPins pins = hosts::HostPins::open(path).value();
+  {
+    const std::jthread standby([&](const std::stop_token& stop_token) {
+      for (; !stop_token.stop_requested(); std::this_thread::sleep_for(1ms))
+        store_heartbeat(*victim);
+    });
+    EXPECT_TRUE(has_error(pins.release_node_pins(NodeId{0}), ErrorCode::conflict));
+    EXPECT_TRUE(pins.has_pins(id, NodeId{0}));
+  }
+  EXPECT_TRUE(pins.release_node_pins(NodeId{0}));
+  EXPECT_FALSE(pins.has_pins(id, NodeId{0}));
+}
+
+TEST_F(NativeHostsTest, CleanStopEndsTheClaimAndTheTargetOfAKilledPoolProcess) {
+  abandon_claim("victim");
+  table_.store_field(0, &HostRecord::fence_target, 1);
+  const auto fencer = make_fencer(/*has_agent=*/false);
+  EXPECT_THAT(poll_repeatedly(*fencer), testing::SizeIs(1));
+  const auto host = make_host("victim", 3);
+  host->have_processes_ended = true;
+  register_host(host)->record_departure(NodeId{0});
+  EXPECT_THAT(poll_repeatedly(*fencer), IsEmpty());
+}
+
+TEST_F(NativeHostsTest, ApplicationClearsTheTargetOfItsHostsEarlierBoot) {
+  register_host(make_host("other", 3));
+  table_.store_field(0, &HostRecord::fence_target, 1);
+  const auto fabric = NativeFabric::open(make_host("other", 3, /*boot_count=*/1)).value();
+  EXPECT_TRUE(fabric->get_host_table().register_host(/*is_service=*/false));
+  fabric->maintain_host(/*is_server=*/false);
+  EXPECT_EQ(table_.load_hosts().front().fence_target, 0U);
 }
 
 TEST_F(NativeHostsTest, AgentDoesNotRunForTheNameOfAStoppedHostUntilThatIsOff) {

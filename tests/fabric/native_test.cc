@@ -33,7 +33,10 @@ class OtherHost final : public Host {
       : host_(open_system_host(path).value()), id_(id) {}
 
   [[nodiscard]] const Geometry& get_geometry() const override { return host_->get_geometry(); }
-  [[nodiscard]] HostId get_id() const override { return id_; }
+  [[nodiscard]] HostId get_id() const override {
+    const std::scoped_lock lock(freeze_mutex);
+    return id_;
+  }
   [[nodiscard]] std::string get_name() const override { return "other"; }
   [[nodiscard]] Runtime& get_runtime() const override { return host_->get_runtime(); }
   Result<std::unique_ptr<Mapping>> map_pool(Incarnation) override {
@@ -43,6 +46,9 @@ class OtherHost final : public Host {
   Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     return host_->map_pool_for_server();
   }
+
+  // The host stores no heartbeat while a test holds this.
+  mutable std::mutex freeze_mutex;
 
  private:
   std::shared_ptr<Host> host_;
@@ -62,7 +68,7 @@ class NativeTest : public testing::Test {
   [[nodiscard]] Result<std::unique_ptr<MailboxServer>> start_server() const {
     return open_system_host(pool_.get_path()).and_then(MailboxServer::start);
   }
-  [[nodiscard]] std::shared_ptr<Host> make_other_host() const {
+  [[nodiscard]] std::shared_ptr<OtherHost> make_other_host() const {
     return std::make_shared<OtherHost>(pool_.get_path(), HostId{2, 3, 4});
   }
   // Starts pool processes that are each killed after a random time around `mean_lifetime`. It must
@@ -169,7 +175,8 @@ TEST_F(NativeTest, RevokedNodeIsQuarantinedUntilItDetaches) {
 
 TEST_F(NativeTest, OtherHostIsQuarantinedUntilAnOperatorConfirms) {
   const auto server = start_server().value();
-  TestPort victim(*NativeFabric::open(make_other_host()).value(), runtime_, 0);
+  const auto other_host = make_other_host();
+  TestPort victim(*NativeFabric::open(other_host).value(), runtime_, 0);
   TestPort revoker(*fabric_, runtime_, 1);
   {
     const std::jthread renewer([&](const std::stop_token& stop_token) {
@@ -183,6 +190,7 @@ TEST_F(NativeTest, OtherHostIsQuarantinedUntilAnOperatorConfirms) {
   revoker.revoke_one(victim.get_incarnation());
   std::this_thread::sleep_for(200ms);
   EXPECT_THAT(fabric_->attach({}).error().message, HasSubstr("rackpool fence --node 0"));
+  const std::scoped_lock freeze(other_host->freeze_mutex);
   EXPECT_TRUE(fabric_->confirm_fence(NodeId{0}));
   EXPECT_TRUE(fabric_->attach({}));
 }

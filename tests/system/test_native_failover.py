@@ -18,6 +18,7 @@ from test_health import fetch_page
 # Positions in a pool file with at most 64 node ids.
 HOST_RECORDS, HOST_RECORD_BYTES = 0x4e000, 256
 DEPARTURES, HAS_LEFT_BIT, FENCE_TARGET_OFFSET = 0x4a000, 1 << 36, 128
+HOST_REQUESTS, HOST_REQUEST_COUNT, RELEASE_KIND = 0x2000, 8, 1
 
 
 @pytest.fixture
@@ -181,6 +182,45 @@ def test_node_that_stops_while_fenced_records_that_it_left(create_rack, start_st
     wait_until(lambda: "was fenced" in node.read_log(0))
     node.run_command("down")
     assert read_word(pool_file, DEPARTURES) == incarnation | HAS_LEFT_BIT
+
+
+@pytest.mark.parametrize("last_service", ["node", "pool process", "standby"])
+def test_clean_stop_records_the_departure_of_a_killed_process(create_rack, start_standby, pool_file,
+                                                              last_service):
+    """Otherwise other hosts would power this one off."""
+    # While a pool process serves, the victim's lease must not expire.
+    server = start_standby(renew_deadline=None if last_service == "node" else "120s")
+    victim = create_rack()
+    victim.run_command("node", "--detach", node=1, pool_file=pool_file)
+    incarnation = victim.get_node_status(1)["incarnation"]
+    service = server
+    if last_service == "node":
+        service = create_rack()
+        service.run_command("node", "--detach", pool_file=pool_file)
+        server.run_command("down")
+    elif last_service == "standby":
+        service = start_standby()
+    victim.inject_fault("kill", 1)
+    service.run_command("down")
+    assert read_word(pool_file, DEPARTURES + 8) == incarnation | HAS_LEFT_BIT
+
+
+def test_standby_asks_the_serving_host_to_end_a_quarantine(add_dead_server, create_rack,
+                                                           start_standby, pool_file):
+    server, victim = start_standby(), create_rack()
+    server.run_command("node", "--detach", pool_file=pool_file)
+    victim.run_command("node", "--detach", node=1, pool_file=pool_file)
+    victim.inject_fault("pause", 1)
+    wait_until(lambda: server.get_node_status(1)["is_quarantined"])
+    request = (RELEASE_KIND, 1, server.get_node_status(1)["incarnation"])
+    server.run_command("down")
+    add_dead_server(b"serving")
+    start_standby()
+    victim.inject_fault("kill", 1)
+    with open(pool_file, "rb") as file:
+        wait_until(lambda: any(
+            struct.unpack("IIQ", os.pread(file.fileno(), 16, HOST_REQUESTS + 64 * index)) == request
+            for index in range(HOST_REQUEST_COUNT)))
 
 
 def test_node_that_stops_during_its_agent_withdraws_the_target(add_dead_server, create_rack,

@@ -28,11 +28,16 @@ bool HostPins::has_pins(const native::HostId& host, NodeId node_id) const {
 }
 
 // The records are read after the token, whose host was registered before it pinned.
-bool HostPins::has_pins_of_fenced_host(NodeId node_id) const {
+std::vector<native::HostEntry> HostPins::load_pinning_hosts(NodeId node_id) const {
   const std::uint64_t token = load_host_token(node_id);
-  if (token == 0) return false;
+  if (token == 0) return {};
   std::vector<native::HostEntry> records = fabric_->get_host_table().load_hosts();
   std::erase_if(records, [&](const auto& record) { return record.id.get_pin_token() != token; });
+  return records;
+}
+
+bool HostPins::has_pins_of_fenced_host(NodeId node_id) const {
+  const std::vector<native::HostEntry> records = load_pinning_hosts(node_id);
   return !records.empty() && std::ranges::all_of(records, &native::HostEntry::is_off);
 }
 
@@ -46,6 +51,7 @@ Status HostPins::release_pins(NodeId node_id, bool needs_fenced_host) const {
 }
 
 Status HostPins::release_node_pins(NodeId node_id) const {
+  RACKPOOL_TRY(fabric_->get_host_table().check_hosts_are_silent(load_pinning_hosts(node_id)));
   return release_pins(node_id, /*needs_fenced_host=*/false);
 }
 

@@ -15,7 +15,8 @@ class HostPins {
   [[nodiscard]] Duration get_lease_duration() const { return layout_.parameters.lease_duration; }
   [[nodiscard]] bool has_pins(const native::HostId& host, NodeId node_id) const;
   // Both join the rack as the node, which keeps any successor from pinning during the release. The
-  // caller of the first states that the pins' host is cut off.
+  // caller of the first states that the pins' host is cut off, or that it is this host and has
+  // unmounted them. It fails with `conflict` if they belong to another host that is running.
   [[nodiscard]] Status release_node_pins(NodeId node_id) const;
   [[nodiscard]] Status release_pins_of_fenced_hosts() const;
 
@@ -25,6 +26,7 @@ class HostPins {
 
   // Returns 0 if the node has no pin.
   [[nodiscard]] std::uint64_t load_host_token(NodeId node_id) const;
+  [[nodiscard]] std::vector<native::HostEntry> load_pinning_hosts(NodeId node_id) const;
   [[nodiscard]] bool has_pins_of_fenced_host(NodeId node_id) const;
   [[nodiscard]] Status release_pins(NodeId node_id, bool needs_fenced_host) const;
 

@@ -50,12 +50,12 @@ std::vector<SilentHost> HostSupervisor::list_silent_hosts() const {
   return silent_hosts_;
 }
 
-void HostSupervisor::record_departure(NodeId node_id) {
+void HostSupervisor::record_departure(std::optional<NodeId> own_id) {
   worker_.stop();
   stop_source_.request_stop();
   if (!fencer_) return;
   fencer_.reset();
-  fabric_->record_departure(node_id);
+  fabric_->record_departure(own_id);
 }
 
 Status HostSupervisor::open_fencer() {

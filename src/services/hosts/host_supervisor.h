@@ -26,9 +26,9 @@ class HostSupervisor {
 
   [[nodiscard]] std::vector<native::SilentHost> list_silent_hosts() const;
   // Stops for good, and leaves nothing in the pool for which this host would be powered off:
-  // neither the target of a running agent, nor the port of `node_id`. Called once, after the node
-  // has left.
-  void record_departure(NodeId node_id);
+  // neither the target of a running agent, nor what its ended processes held. Called once, after
+  // the node `own_id` has left, or after the pool process has stopped serving.
+  void record_departure(std::optional<NodeId> own_id);
 
  private:
   [[nodiscard]] Status open_fencer();

@@ -19,11 +19,22 @@ class NativeService {
                 const sigset_t& stop_signals)
       : pins_(std::move(pins)), progress_(progress_file), stop_signals_(stop_signals) {}
 
+  Status run_service(bool is_standby) {
+    RACKPOOL_ASSIGN(server, wait_for_claim(is_standby));
+    return server ? serve_until_signal(*server) : Status{};
+  }
+
+ private:
   // Returns null after a stop signal.
   Result<std::unique_ptr<MailboxServer>> wait_for_claim(bool is_standby) {
     Result<std::unique_ptr<MailboxServer>> server = try_start_server();
     if (!is_standby || !has_error(server, ErrorCode::conflict)) return server;
     std::cout << "listening on the host table, as a standby\n" << std::flush;
+    // It has its own thread, because a flush or an unanswered request must not delay a takeover.
+    host_monitor_.start("pool-host", ThreadPriority::recovery, [this] {
+      fabric_.maintain_host(/*is_server=*/false);
+      return kMaxHeartbeatInterval;
+    });
     HostTable& table = fabric_.get_host_table();
     while (has_error(server, ErrorCode::conflict)) {
       RACKPOOL_TRY(fabric_.check_pool());
@@ -38,6 +49,7 @@ class NativeService {
 
   Status serve_until_signal(MailboxServer& server) {
     std::cout << "listening on mailboxes\n" << std::flush;
+    host_monitor_.request_stop();
     Worker pin_releaser(fabric_.get_runtime());
     pin_releaser.start("pool-pins", ThreadPriority::normal, [this] {
       const Status status = pins_.release_pins_of_fenced_hosts();
@@ -61,7 +73,6 @@ class NativeService {
     return server.shut_down();
   }
 
- private:
   Result<std::unique_ptr<MailboxServer>> try_start_server() {
     progress_.report_progress();
     Result<std::unique_ptr<MailboxServer>> server = MailboxServer::start(fabric_.get_host());
@@ -80,6 +91,8 @@ class NativeService {
       std::min<Duration>(pins_.get_lease_duration() / 32, std::chrono::milliseconds(25));
   hosts::ProgressReporter progress_;
   const sigset_t& stop_signals_;
+  // A standby's. MailboxServer has its own.
+  Worker host_monitor_{fabric_.get_runtime()};
 };
 
 }  // namespace
@@ -91,10 +104,11 @@ Status serve_pool(const std::filesystem::path& pool_file, bool is_standby,
   if (!watchdog) return tl::unexpected(watchdog.error());
   RACKPOOL_ASSIGN(pins, hosts::HostPins::open(pool_file));
   RACKPOOL_TRY(pins.get_fabric()->get_host_table().register_host(/*is_service=*/true));
-  const hosts::HostSupervisor supervisor(pool_file, agent, log_message);
-  NativeService service(pins, progress_file, stop_signals);
-  RACKPOOL_ASSIGN(server, service.wait_for_claim(is_standby));
-  return server ? service.serve_until_signal(*server) : Status{};
+  hosts::HostSupervisor supervisor(pool_file, agent, log_message);
+  Status status = NativeService(pins, progress_file, stop_signals).run_service(is_standby);
+  // After kServerLock is free, because a node that stops before then leaves this to this process.
+  supervisor.record_departure(std::nullopt);
+  return status;
 }
 
 }  // namespace rackpool::native

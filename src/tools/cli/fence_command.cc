@@ -16,12 +16,15 @@ Status release_node_pins(Inspector& inspector, const GlobalOptions& options) {
   RACKPOOL_ASSIGN(status, inspector.get_status());
   const auto entry = std::ranges::find(status.nodes, options.node_id, &NodeStatus::id);
   if (entry == status.nodes.end() || entry->pinned_bytes == 0) return {};
-  if (const auto mapper = mount::DeviceMapper::open(status.pool_id, options.node_id)) {
+  RACKPOOL_ASSIGN(pins, hosts::HostPins::open(options.rack_directory / "pool"));
+  const auto mapper = mount::DeviceMapper::open(status.pool_id, options.node_id);
+  // For this host's pins, only the device mapper can show that no layer is mounted.
+  if (pins.has_pins(pins.get_fabric()->get_host()->get_id(), options.node_id)) RACKPOOL_TRY(mapper);
+  if (mapper) {
     RACKPOOL_ASSIGN(names, mapper->remove_unused_devices());
     if (!names.empty())
       return make_error(ErrorCode::conflict, "the node's layers are still mounted on this host");
   }
-  RACKPOOL_ASSIGN(pins, hosts::HostPins::open(options.rack_directory / "pool"));
   return pins.release_node_pins(options.node_id);
 }
 

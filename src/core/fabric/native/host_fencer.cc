@@ -1,9 +1,8 @@
 #include "core/fabric/native/host_fencer.h"
 
 #include <system_error>
-#include "core/base/checked_optional.h"
 
-#include "core/fabric/native/server_claim.h"
+#include "core/base/checked_optional.h"
 
 namespace rackpool::native {
 
@@ -20,8 +19,7 @@ std::vector<SilentHost> HostFencer::poll_hosts() {
   const std::vector<HostEntry> hosts = table_.load_hosts();
   if (!observe_hosts(hosts)) return {};
   table_.update_name(hosts);
-  end_dead_claims(host_, table_, hosts);
-  clear_abandoned_targets(hosts);
+  fabric_->clear_records_of_dead_services(hosts);
 
   std::vector<SilentHost> silent_hosts;
   std::optional<std::set<std::uint64_t>> holding_boots;
@@ -125,11 +123,18 @@ SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts) const {
     });
     return SilentHost{target.get_name(), state, std::move(other_name), has_claim};
   };
+  const HostEntry& own = observations_.at(host_.get_id().boot).record;
+  // An agent may have started for this host's name in another case before this host registered.
+  const auto is_own_name = [&](std::uint64_t name_hash) {
+    return name_hash == own.get_name_hash() ||
+           (name_hash != 0 && std::ranges::any_of(hosts, [&](const HostEntry& host) {
+              return host.get_name_hash() == name_hash && host.has_name(own.get_name());
+            }));
+  };
   for (const HostEntry& host : hosts) {
     if (RACKPOOL_MUTANT(ignore_other_targets)) break;
     if (host.is_off()) continue;
-    if (host.fence_target == observations_.at(host_.get_id().boot).record.get_name_hash())
-      return make_result(State::targeted, host.get_name());
+    if (is_own_name(host.fence_target)) return make_result(State::targeted, host.get_name());
     // A second agent is harmless, so one on a silent host or in a paused process is not awaited.
     const auto other = observations_.find(host.id.boot);
     const bool is_own_target = host.index == own_index_ && !is_agent_running_ && fencer_lock_;
@@ -142,7 +147,7 @@ SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts) const {
   }
   // A host whose processes have stopped is silent, but may be the one that the agent powers off.
   const bool is_name_shared = std::ranges::any_of(hosts, [&](const HostEntry& host) {
-    return !host.is_off() && host.id.boot != target.id.boot && host.name == target.name;
+    return !host.is_off() && host.id.boot != target.id.boot && host.has_name(target.get_name());
   });
   if (is_name_shared || target.is_name_provisional != 0) return make_result(State::ambiguous_name);
   return make_result(has_quorum(observations_.at(target.id.boot)) ? State::pending
@@ -161,15 +166,6 @@ bool HostFencer::has_quorum(const Observation& target) const {
     }
   }
   return survivor_surplus >= 0;
-}
-
-// The agent of a process ends with that process.
-void HostFencer::clear_abandoned_targets(Hosts hosts) {
-  for (const HostEntry& host : hosts) {
-    if (host.fence_target == 0 || !host_.get_id().can_confirm(host.id)) continue;
-    if (const auto lock = host_.map_pool(kFencerLock))
-      table_.store_field(host.index, &HostRecord::fence_target, 0);
-  }
 }
 
 void HostFencer::try_start_agent(const HostEntry& target) {

@@ -96,7 +96,6 @@ class HostFencer {
   }
   // Starts the agent if it is due.
   [[nodiscard]] SilentHost handle_silent_host(Observation& observation, Hosts hosts);
-  void clear_abandoned_targets(Hosts hosts);
   void try_start_agent(const HostEntry& target);
   void fence_host(HostEntry target);
   void withdraw_target();

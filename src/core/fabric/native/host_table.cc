@@ -1,5 +1,7 @@
 #include "core/fabric/native/host_table.h"
 
+#include <strings.h>
+
 #include "core/base/backoff.h"
 #include "core/base/errors.h"
 
@@ -40,6 +42,10 @@ std::string HostRecord::get_name() const {
   return text;
 }
 
+bool HostRecord::has_name(const std::string& encoded_name) const {
+  return ::strcasecmp(get_name().c_str(), encoded_name.c_str()) == 0;
+}
+
 const HostEntry* find_host(std::span<const HostEntry> hosts, const HostId& id) {
   for (const auto part : {&HostId::boot, &HostId::machine}) {
     for (const HostEntry& host : hosts) {
@@ -78,6 +84,17 @@ bool HostTable::wait_for_heartbeat(const HostEntry& host) const {
                           load_word(layout_.heartbeats + host.index * kWordBytes)};
   host_.get_runtime().sleep_for(kHeartbeatTimeout);
   return has_new_heartbeat(current);
+}
+
+Status HostTable::check_hosts_are_silent(std::span<const HostEntry> hosts) const {
+  for (const HostEntry& host : hosts) {
+    if (host.id.boot == host_.get_id().boot && host_.get_id().can_confirm(host.id)) continue;
+    if (!wait_for_heartbeat(host)) continue;
+    return make_error(ErrorCode::conflict,
+                      concatenate("host ", host.get_name(),
+                                  " is still running. Run this command there, or power it off"));
+  }
+  return {};
 }
 
 // Processes of one host that register at the same time may create a record each.

@@ -50,6 +50,8 @@ struct alignas(kLineBytes) HostRecord {
   }
   // Percent-encodes the bytes that a terminal or a fence agent would interpret.
   [[nodiscard]] std::string get_name() const;
+  // Ignores case, as DNS, `pool.fence_host_map` and many fence agents do.
+  [[nodiscard]] bool has_name(const std::string& encoded_name) const;
 };
 static_assert(sizeof(HostRecord) <= MailboxLayout::kHostRecordBytes);
 
@@ -82,6 +84,9 @@ class HostTable {
   [[nodiscard]] bool has_new_heartbeat(const HostEntry& host) const;
   // Returns whether it stores one within the next two heartbeat intervals.
   [[nodiscard]] bool wait_for_heartbeat(const HostEntry& host) const;
+  // Fails with `conflict` if one of `hosts` stores a heartbeat. It skips the records for which this
+  // host has better evidence: its own file locks and mounts.
+  [[nodiscard]] Status check_hosts_are_silent(std::span<const HostEntry> hosts) const;
   // Returns the index of this host's record, which it creates if necessary. Only RackPool's
   // services pin, so their identity replaces that of an application.
   [[nodiscard]] Result<std::size_t> register_host(bool is_service);

@@ -1,7 +1,5 @@
 #include "core/fabric/native/native_fabric.h"
 
-#include <strings.h>
-
 #include "core/base/backoff.h"
 #include "core/base/errors.h"
 #include "core/fabric/native/native_link.h"
@@ -161,10 +159,43 @@ void NativeFabric::release_own_incarnation(Incarnation incarnation, bool has_lef
     std::ignore = send_release(incarnation, port.is_quarantined ? kRequestTimeout : 100ms);
 }
 
-void NativeFabric::record_departure(NodeId node_id) {
-  if (!device_.check_node_id(node_id)) return;
-  if (const PortLine line = load_port_line(node_id); is_unmapped(line))
-    release_own_incarnation(line.get_port().incarnation, /*has_left=*/true);
+// It sends no request, because no pool process may be serving. One releases each departed port.
+void NativeFabric::record_departure(std::optional<NodeId> own_id) {
+  if (!check_pool()) return;
+  clear_records_of_dead_services(host_table_.load_hosts());
+  // A pool process that serves here checks the other ports at its own stop. Otherwise each of a
+  // machine's many nodes would test the file locks of all the others.
+  const bool checks_all_ports = !own_id || !host_->is_locked(kServerLock);
+  const std::vector<Departure> departures = host_table_.load_departures();
+  const std::vector<PortLine> lines = load_port_lines();
+  std::vector<Incarnation> incarnations;
+  std::vector<Incarnation> dirty_incarnations;
+  for (std::uint32_t id = 0; id < lines.size(); ++id) {
+    const PortWord port = lines[id].get_port();
+    const bool has_departed = departures[id].incarnation == to_integer(port.incarnation);
+    if (port.incarnation == Incarnation::none || (has_departed && departures[id].has_left != 0) ||
+        (!checks_all_ports && NodeId{id} != own_id) || !is_unmapped(lines[id])) {
+      continue;
+    }
+    incarnations.push_back(port.incarnation);
+    if (!has_departed && !port.is_free()) dirty_incarnations.push_back(port.incarnation);
+  }
+  if (!dirty_incarnations.empty()) flush_incarnations(dirty_incarnations);
+  for (const Incarnation incarnation : incarnations) {
+    // The flush can take seconds, in which a successor may have stored its own departure.
+    if (load_port_line(get_node_id(incarnation)).get_port().incarnation == incarnation)
+      host_table_.store_departure({to_integer(incarnation), /*has_left=*/1});
+  }
+}
+
+// The agent of a process ends with that process.
+void NativeFabric::clear_records_of_dead_services(std::span<const HostEntry> hosts) {
+  end_dead_claims(*host_, host_table_, hosts);
+  for (const HostEntry& host : hosts) {
+    if (host.fence_target == 0 || !host_->get_id().can_confirm(host.id)) continue;
+    if (const auto lock = host_->map_pool(kFencerLock))
+      host_table_.store_field(host.index, &HostRecord::fence_target, 0);
+  }
 }
 
 // The open segments of a rack can take seconds to flush, so it flushes only those that may have
@@ -201,7 +232,7 @@ void NativeFabric::maintain_host(bool is_server) {
   const std::vector<HostEntry> hosts = host_table_.load_hosts();
   host_table_.store_heartbeat(hosts);
   if (is_server) return release_unmapped_incarnations();
-  end_dead_claims(*host_, host_table_, hosts);
+  clear_records_of_dead_services(hosts);
   // A pool process on this host releases them itself, and without one nobody can.
   const auto is_other_server = [this](const HostEntry& host) {
     return host.has_claim() && !host_->get_id().can_confirm(host.id);
@@ -293,9 +324,7 @@ bool NativeFabric::observe_change(std::uint64_t position) const {
 Status NativeFabric::confirm_host_fence(std::string_view host_name) {
   const std::string name(host_name);
   std::vector<HostEntry> hosts = host_table_.load_hosts();
-  std::erase_if(hosts, [&](const HostEntry& host) {
-    return ::strcasecmp(host.get_name().c_str(), name.c_str()) != 0;
-  });
+  std::erase_if(hosts, [&](const HostEntry& host) { return !host.has_name(name); });
   if (hosts.empty()) {
     return make_error(
         ErrorCode::invalid_argument,
@@ -312,14 +341,14 @@ Status NativeFabric::confirm_host_fence(std::string_view host_name) {
 
 Status NativeFabric::confirm_server_fence() {
   RACKPOOL_ASSIGN(mapping, host_->map_pool_for_server());
-  const std::vector<HostEntry> hosts = host_table_.load_hosts();
+  std::vector<HostEntry> hosts = host_table_.load_hosts();
+  std::erase_if(hosts, std::not_fn(&HostEntry::has_claim));
   if (observe_change(layout_.log_header))
     return make_error(ErrorCode::conflict, "the pool process is still running");
+  RACKPOOL_TRY(host_table_.check_hosts_are_silent(hosts));
   revoke_version_one_claim(*host_, *mapping);
-  for (const HostEntry& host : hosts) {
-    if (host.has_claim())
-      host_table_.store_field(host.index, &HostRecord::claim_end_mark, ~host.claim);
-  }
+  for (const HostEntry& host : hosts)
+    host_table_.store_field(host.index, &HostRecord::claim_end_mark, ~host.claim);
   return {};
 }
 
@@ -336,6 +365,11 @@ Status NativeFabric::confirm_fence(std::optional<NodeId> node_id) {
   if (host_->is_locked(port.incarnation)) {
     return make_error(ErrorCode::conflict, name + " still has a process on this host");
   }
+  // As in `is_unmapped`, the host is read after the port word, and its records after that.
+  const std::uint64_t boot = load_port_line(*node_id).host.boot;
+  std::vector<HostEntry> hosts = host_table_.load_hosts();
+  std::erase_if(hosts, [&](const HostEntry& host) { return host.id.boot != boot; });
+  RACKPOOL_TRY(host_table_.check_hosts_are_silent(hosts));
   return release_incarnations({&port.incarnation, 1});
 }
 

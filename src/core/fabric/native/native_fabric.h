@@ -48,12 +48,15 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   // Revokes `incarnation`, whose mapping this process has closed, and ends its quarantine, or has
   // a later pool process do so. `has_left` tells whether the node has left the rack on purpose.
   void release_own_incarnation(Incarnation incarnation, bool has_left);
-  // Does that for the latest incarnation of a node that has left, if it ran on this host and has no
-  // mapping. A node that stops while it is fenced has no link that would do so.
-  void record_departure(NodeId node_id);
-  // Does that for this host's quarantined incarnations that have no mapping, and for all those of
-  // hosts that are off.
+  // The last step of a service's clean stop, after which this host may fall silent. It confirms the
+  // end of each earlier process of this host, quarantined or not, so that no fence agent runs for
+  // one. A node passes its id, because it has no link that would do so if it stops while fenced.
+  void record_departure(std::optional<NodeId> own_id);
+  // Ends the quarantines of this host's incarnations that have no mapping, and releases those that
+  // have departed or whose hosts are off.
   void release_unmapped_incarnations() const;
+  // Ends the claims and the fence targets of `hosts` whose process has run here and is gone.
+  void clear_records_of_dead_services(std::span<const HostEntry> hosts);
   // What every process that uses the pool does for its host, at least every kMaxHeartbeatInterval:
   // it stores a heartbeat, and confirms the end of the host's other processes.
   void maintain_host(bool is_server);
