@@ -128,6 +128,9 @@ def test_down_refuses_under_running_containers(cluster, version):
     containerd.start_process()
     rack.run_command("down", "--force", reap_timeout=0)
     wait_until(lambda: containerd.has_exited(container_id))
+    # containerd fails to stop a pod while it is still handling the exit of that pod's sandbox.
+    wait_until(lambda: all(pod.state != 0 for pod in containerd.runtime.call_method(
+        "ListPodSandbox", "Empty", "PodList").items))
 
 
 def test_forced_down_leaves_no_shim(cluster):

@@ -5,12 +5,12 @@
 #include <unistd.h>
 
 #include "core/base/errors.h"
-#include "services/snapshotter/image_tagger.h"
 
 namespace rackpool::snapshotter {
 namespace {
 
 constexpr std::chrono::milliseconds kMaxReconnectDelay{1000};
+constexpr std::chrono::milliseconds kCancellationPollInterval{100};
 
 std::shared_ptr<grpc::Channel> create_channel(const std::filesystem::path& socket_path) {
   grpc::ChannelArguments arguments;
@@ -39,13 +39,15 @@ Result<registry::Credentials> parse_credentials(const cri::PullImageRequest::Aut
 
 // CRI has room for one host's credentials: the registry's, or else those of a mirror or a
 // redirect's target. Without `server_address`, containerd would send them to any host that asks.
-void set_credentials(cri::PullImageRequest& request, const Pull& pull) {
+// It compares that address with the registry's name as the reference spells it.
+void set_credentials(cri::PullImageRequest& request, const Pull& pull, const ContainerdName& name) {
   request.clear_auth();
   const auto& entries = pull.keychain.get_entries();
   if (entries.empty()) return;
   const auto registry_entry = entries.find(pull.reference.repository.registry);
-  const auto& [host, credentials] =
+  const auto& [entry_host, credentials] =
       registry_entry == entries.end() ? *entries.begin() : *registry_entry;
+  const std::string& host = registry_entry == entries.end() ? entry_host : name.registry;
   cri::PullImageRequest::AuthConfig& auth = *request.mutable_auth();
   auth.set_server_address("https://" +
                           (host == registry::kDockerHub ? "registry-1.docker.io" : host));
@@ -92,7 +94,8 @@ ImageProxy::ImageProxy(SnapshotStore& snapshots, ImagePuller& puller,
       state_directory_(std::move(state_directory)),
       counters_(counters),
       channel_(create_channel(options.containerd_socket)),
-      containerd_(cri::ImageService::NewStub(channel_)) {}
+      containerd_(cri::ImageService::NewStub(channel_)),
+      tagger_(channel_) {}
 
 // Between two connection attempts gRPC fails calls at once, even if containerd is back by then.
 void ImageProxy::wait_for_containerd() {
@@ -112,6 +115,11 @@ grpc::Status ImageProxy::ImageFsInfo(Context* context, const Message* request,
     }
   }
   return status;
+}
+
+grpc::Status ImageProxy::RemoveImage(Context* context, const Message* request, Message* response) {
+  const auto lock = tagger_.lock_for_removal(*context);
+  return lock ? forward_request(&Stub::RemoveImage, *context, *request, response) : lock.error();
 }
 
 template <typename T>
@@ -143,9 +151,10 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   RACKPOOL_TRY(refuse_on_error(pull->image));
 
   // containerd's calls of Prepare find `pull` while this call waits.
-  const registry::Reference resolved{reference.repository, "", pull->image->resolved_digest};
-  request.mutable_image()->set_image(resolved.to_string());
-  set_credentials(request, *pull);
+  const registry::ContentDigest digest = pull->image->resolved_digest;
+  const ContainerdName name(request.image().image(), reference);
+  request.mutable_image()->set_image(name.format_digest_name(digest));
+  set_credentials(request, *pull, name);
   // The kubelet pulls for a pod right before it creates the container, so the replay can run beside
   // containerd's pull. Without a free thread, the future is deferred and never runs.
   std::future<void> preparation;
@@ -157,17 +166,14 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   // an index, and the one that it selected is the one to verify.
   RACKPOOL_ASSIGN(image_id, refuse_on_error(registry::ContentDigest::parse(response.image_ref())));
   if (image_id != pull->image->config_digest) {
-    RACKPOOL_ASSIGN(manifest_digest, refuse_on_error(registry_client_.find_manifest(
-                                         resolved, image_id, pull->keychain)));
+    RACKPOOL_ASSIGN(manifest_digest,
+                    refuse_on_error(registry_client_.find_manifest(
+                        {reference.repository, "", digest}, image_id, pull->keychain)));
     pull = puller_.pull_image(tenant, {reference.repository, "", manifest_digest}, credentials,
                               context);
     RACKPOOL_TRY(refuse_on_error(pull->image));
   }
-  if (!reference.digest) {
-    const grpc::Status status = tag_image(channel_, context, resolved.to_string(),
-                                          reference.to_string(), response.image_ref());
-    if (!status.ok()) return tl::unexpected(status);
-  }
+  RACKPOOL_TRY(tagger_.publish_name(context, name, digest, response.image_ref()));
   // containerd may have reused another tenant's snapshot. The pod that follows this pull should
   // depend on its own tenant's credentials and quota.
   RACKPOOL_ASSIGN(old_images, snapshots_.reassign_pool_snapshots(
@@ -187,6 +193,10 @@ RpcResult<cri::PullImageResponse> ImageProxy::forward_pull(const Context& contex
   const auto [entry, is_first] = forwarded_pulls_.try_emplace(key, promise.get_future());
   const auto first_result = entry->second;
   lock.unlock();
+  while (!is_first &&
+         first_result.wait_for(kCancellationPollInterval) != std::future_status::ready) {
+    if (context.IsCancelled()) return tl::unexpected(grpc::Status::CANCELLED);
+  }
   if (!is_first && first_result.get()) return first_result.get();
 
   RpcResult<cri::PullImageResponse> result;

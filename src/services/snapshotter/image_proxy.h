@@ -14,10 +14,9 @@
 #include "services/snapshotter/counters.h"
 #include "services/snapshotter/cri_images.grpc.pb.h"
 #include "services/snapshotter/image_puller.h"
+#include "services/snapshotter/image_tagger.h"
 
 namespace rackpool::snapshotter {
-
-namespace cri = runtime::v1;
 
 class ImageProxy final : public cri::ImageService::Service {
  public:
@@ -38,9 +37,7 @@ class ImageProxy final : public cri::ImageService::Service {
                            cri::ImageStatusResponse* response) override {
     return forward_request(&Stub::ImageStatus, *context, *request, response);
   }
-  grpc::Status RemoveImage(Context* context, const Message* request, Message* response) override {
-    return forward_request(&Stub::RemoveImage, *context, *request, response);
-  }
+  grpc::Status RemoveImage(Context* context, const Message* request, Message* response) override;
   grpc::Status ImageFsInfo(Context* context, const Message* request,
                            cri::ImageFsInfoResponse* response) override;
 
@@ -71,6 +68,7 @@ class ImageProxy final : public cri::ImageService::Service {
   Counters& counters_;
   const std::shared_ptr<grpc::Channel> channel_;
   const std::unique_ptr<Stub> containerd_;
+  ImageTagger tagger_;
   std::mutex mutex_;
   // The pulls that containerd is performing. Guarded by `mutex_`.
   std::map<std::string, std::shared_future<RpcResult<cri::PullImageResponse>>> forwarded_pulls_;

@@ -2,17 +2,19 @@
 
 #include <thread>
 
-#include "services/snapshotter/containerd_images.grpc.pb.h"
-#include "services/snapshotter/cri_images.grpc.pb.h"
+#include "core/base/errors.h"
 
 namespace rackpool::snapshotter {
 namespace {
 
 namespace images = containerd::services::images::v1;
-namespace cri = runtime::v1;
+using Clock = std::chrono::steady_clock;
 
-constexpr std::chrono::seconds kEventTimeout{5};
+// CRI handles all events on one thread, which each hung shim can block for 10 s.
+constexpr std::chrono::seconds kEventTimeout{30};
 constexpr std::chrono::milliseconds kMaxPollInterval{100};
+// The kubelet asks for the user right after its pull, in a call that identifies no pod.
+constexpr std::chrono::seconds kUserLookupTime{5};
 
 std::unique_ptr<grpc::ClientContext> create_call_context(const grpc::ServerContext& context) {
   auto call_context = grpc::ClientContext::FromServerContext(context);
@@ -20,55 +22,162 @@ std::unique_ptr<grpc::ClientContext> create_call_context(const grpc::ServerConte
   return call_context;
 }
 
-grpc::Status copy_image_record(images::Images::Stub& stub, const grpc::ServerContext& context,
-                               const std::string& source_name, const std::string& target_name) {
-  images::ImageName name;
-  name.set_name(source_name);
-  images::ImageMessage record;
-  grpc::Status status = stub.Get(create_call_context(context).get(), name, &record);
-  if (!status.ok()) return status;
-  record.mutable_image()->set_name(target_name);
-
-  images::ImageMessage response;
-  // A read costs containerd no transaction, and the tag is usually right already.
-  name.set_name(target_name);
-  status = stub.Get(create_call_context(context).get(), name, &response);
-  if (status.ok() && response.image().target() == record.image().target()) return status;
-  status = stub.Create(create_call_context(context).get(), record, &response);
-  if (status.error_code() != grpc::ALREADY_EXISTS) return status;
-  images::UpdateImageRequest update;
-  *update.mutable_image() = record.image();
-  update.mutable_update_mask()->add_paths("target");
-  return stub.Update(create_call_context(context).get(), update, &response);
+RpcResult<void> lock_unless_cancelled(auto& lock, const grpc::ServerContext& context) {
+  while (!lock.try_lock_for(kMaxPollInterval)) {
+    if (context.IsCancelled()) return tl::unexpected(grpc::Status::CANCELLED);
+  }
+  return {};
 }
 
-// CRI learns of the record through an event. A timeout is no error: another pull may have moved the
-// tag again, and the kubelet starts its container by the image's id.
-grpc::Status wait_for_tag(cri::ImageService::Stub& stub, const grpc::ServerContext& context,
-                          const std::string& tag_name, const std::string& image_id) {
-  cri::ImageStatusRequest request;
-  request.mutable_image()->set_image(tag_name);
-  const auto deadline = std::chrono::steady_clock::now() + kEventTimeout;
-  for (std::chrono::milliseconds delay{1};; delay = std::min(2 * delay, kMaxPollInterval)) {
-    cri::ImageStatusResponse response;
-    grpc::Status status = stub.ImageStatus(create_call_context(context).get(), request, &response);
-    if (!status.ok() || response.image().id() == image_id ||
-        std::chrono::steady_clock::now() >= deadline) {
-      return status;
-    }
-    std::this_thread::sleep_for(delay);
-  }
+// `repo_digests` is in the order of CRI's cache, and includes the names that also have a tag.
+bool has_immutable_first_name(const cri::ImageStatusResponse::Image& image) {
+  if (image.repo_digests().empty()) return false;
+  const std::string& name = image.repo_digests(0);
+  return name.find(':', name.rfind('/')) < name.find('@');
+}
+
+bool has_same_user(const cri::ImageStatusResponse::Image& first,
+                   const cri::ImageStatusResponse::Image& second) {
+  return first.uid().value() == second.uid().value() && first.username() == second.username();
 }
 
 }  // namespace
 
-grpc::Status tag_image(const std::shared_ptr<grpc::Channel>& channel,
-                       const grpc::ServerContext& context, const std::string& digest_name,
-                       const std::string& tag_name, const std::string& image_id) {
-  grpc::Status status =
-      copy_image_record(*images::Images::NewStub(channel), context, digest_name, tag_name);
-  if (!status.ok()) return status;
-  return wait_for_tag(*cri::ImageService::NewStub(channel), context, tag_name, image_id);
+ContainerdName::ContainerdName(std::string reference_text, const registry::Reference& reference)
+    : text(std::move(reference_text)), tag(reference.digest ? "" : reference.tag) {
+  const std::size_t slash = text.find('/');
+  registry = text.substr(0, slash);
+  std::string path = reference.repository.path;
+  if (slash == std::string::npos || registry == "index.docker.io" ||
+      registry::normalize_registry(registry) != reference.repository.registry) {
+    registry = registry::kDockerHub;
+  } else if (registry != registry::kDockerHub) {
+    // containerd adds "library/" only for the two names above.
+    path = text.substr(slash + 1, text.find_first_of(":@", slash) - slash - 1);
+  }
+  repository = registry + "/" + path;
+}
+
+RpcResult<void> ImageTagger::publish_name(const Context& context, const ContainerdName& name,
+                                          const registry::ContentDigest& digest,
+                                          const std::string& image_id) {
+  const std::string digest_name = name.format_digest_name(digest);
+  const std::string tag_name = name.repository + ":" + (name.tag.empty() ? "by-digest" : name.tag);
+  const std::shared_ptr<TagState> state = obtain_tag_state(tag_name);
+  std::unique_lock tag_lock(state->mutex, std::defer_lock);
+  RACKPOOL_TRY(lock_unless_cancelled(tag_lock, context));
+  std::shared_lock removal_lock(removal_mutex_, std::defer_lock);
+  RACKPOOL_TRY(lock_unless_cancelled(removal_lock, context));
+  RACKPOOL_ASSIGN(image, get_image(context, digest_name));
+  if (image.id() != image_id)
+    return make_rpc_error(grpc::ABORTED, digest_name + " was removed during its pull");
+  if (!name.tag.empty() || !image.repo_tags().empty()) {
+    RACKPOOL_TRY(add_immutable_name(context, image, tag_name, digest_name));
+  }
+  if (!name.tag.empty()) {
+    RACKPOOL_TRY(set_tag(context, tag_name, digest_name, image, *state));
+  }
+  RACKPOOL_TRY(wait_for_image(context, name.text,
+                              [&](const Image& current) { return current.id() == image_id; }));
+  const std::lock_guard lock(mutex_);
+  state->user_lookup_deadline = Clock::now() + kUserLookupTime;
+  return {};
+}
+
+RpcResult<std::unique_lock<std::shared_timed_mutex>> ImageTagger::lock_for_removal(
+    const Context& context) {
+  std::unique_lock lock(removal_mutex_, std::defer_lock);
+  RACKPOOL_TRY(lock_unless_cancelled(lock, context));
+  return lock;
+}
+
+std::shared_ptr<ImageTagger::TagState> ImageTagger::obtain_tag_state(const std::string& tag_name) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(tag_states_, [now = Clock::now()](const auto& entry) {
+    return entry.second.use_count() == 1 && entry.second->user_lookup_deadline < now;
+  });
+  std::shared_ptr<TagState>& state = tag_states_[tag_name];
+  if (!state) state = std::make_shared<TagState>();
+  return state;
+}
+
+RpcResult<void> ImageTagger::set_tag(const Context& context, const std::string& tag_name,
+                                     const std::string& digest_name, const Image& image,
+                                     const TagState& state) {
+  RACKPOOL_ASSIGN(record, get_record(context, digest_name));
+  RACKPOOL_ASSIGN(old_image, get_image(context, tag_name));
+  if (old_image.id() == image.id()) {
+    // A read costs containerd no transaction, and the tag is usually right already.
+    const RpcResult<Record> old_record = get_record(context, tag_name);
+    if (old_record && old_record->target().digest() == record.target().digest()) return {};
+  } else if (!old_image.id().empty()) {
+    // The old image may come from a pull that bypassed the proxy.
+    RACKPOOL_TRY(add_immutable_name(context, old_image, tag_name, old_image.id()));
+    if (!has_same_user(old_image, image)) std::this_thread::sleep_until(state.user_lookup_deadline);
+  }
+  return write_record(context, tag_name, std::move(record));
+}
+
+RpcResult<void> ImageTagger::add_immutable_name(const Context& context, const Image& image,
+                                                const std::string& tag_name,
+                                                const std::string& source_name) {
+  if (has_immutable_first_name(image)) return {};
+  RACKPOOL_ASSIGN(record, get_record(context, source_name));
+  RACKPOOL_TRY(write_record(context, tag_name + "@" + record.target().digest(), record));
+  return wait_for_image(context, image.id(), has_immutable_first_name);
+}
+
+RpcResult<ImageTagger::Record> ImageTagger::get_record(const Context& context,
+                                                       const std::string& name) {
+  images::ImageName request;
+  request.set_name(name);
+  images::ImageMessage response;
+  const grpc::Status status = records_->Get(create_call_context(context).get(), request, &response);
+  if (!status.ok()) return tl::unexpected(status);
+  return response.image();
+}
+
+RpcResult<void> ImageTagger::write_record(const Context& context, const std::string& name,
+                                          Record record) {
+  record.set_name(name);
+  images::ImageMessage request;
+  *request.mutable_image() = record;
+  images::ImageMessage response;
+  grpc::Status status = records_->Create(create_call_context(context).get(), request, &response);
+  if (status.error_code() == grpc::ALREADY_EXISTS) {
+    images::UpdateImageRequest update;
+    *update.mutable_image() = std::move(record);
+    update.mutable_update_mask()->add_paths("target");
+    status = records_->Update(create_call_context(context).get(), update, &response);
+  }
+  if (!status.ok()) return tl::unexpected(status);
+  return {};
+}
+
+RpcResult<ImageTagger::Image> ImageTagger::get_image(const Context& context,
+                                                     const std::string& name) {
+  cri::ImageStatusRequest request;
+  request.mutable_image()->set_image(name);
+  cri::ImageStatusResponse response;
+  const grpc::Status status =
+      cri_->ImageStatus(create_call_context(context).get(), request, &response);
+  if (!status.ok()) return tl::unexpected(status);
+  return response.image();
+}
+
+RpcResult<void> ImageTagger::wait_for_image(const Context& context, const std::string& name,
+                                            const std::function<bool(const Image&)>& is_expected) {
+  const auto deadline = Clock::now() + kEventTimeout;
+  for (std::chrono::milliseconds delay{1};; delay = std::min(2 * delay, kMaxPollInterval)) {
+    RACKPOOL_ASSIGN(image, get_image(context, name));
+    if (is_expected(image)) return {};
+    if (Clock::now() >= deadline) {
+      return make_rpc_error(grpc::DEADLINE_EXCEEDED,
+                            concatenate("containerd's CRI plugin has not updated the names of ",
+                                        name, " within ", kEventTimeout.count(), " s"));
+    }
+    std::this_thread::sleep_for(delay);
+  }
 }
 
 }  // namespace rackpool::snapshotter

@@ -1,0 +1,155 @@
+"""After a pull, the kubelet's calls give the pod exactly the image and the user that it pulled."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from containerd_driver import CALL_TIMEOUT_S, VERSIONS
+from containerd_fixtures import (  # noqa: F401
+    BASE_LAYER, USERS, is_snapshotter_reachable, start_cluster)
+from image_builder import build_image, compute_digest
+from rack_driver import needs_root, wait_until
+
+pytestmark = needs_root
+for_each_version = pytest.mark.parametrize("version", VERSIONS)
+
+
+def build_named_image(name, uid=1000):
+    return build_image([BASE_LAYER, {"name": name.encode()}], {"User": str(uid)})
+
+
+def pull_as(containerd, user, reference):
+    return containerd.pull_image(reference, True, f"team-{user}", username=user,
+                                 password=USERS[user])
+
+
+def get_id_and_uid(containerd, reference):
+    """The kubelet takes an absent image for uid 0."""
+    images = containerd.proxy.call_method("ImageStatus", "ImageRequest", "ImageList",
+                                          image={"image": reference}).images
+    return (images[0].id, images[0].uid.value) if images else (None, 0)
+
+
+def set_tag_target(containerd, reference, image, digest):
+    request = containerd.images.classes["UpdateImageRequest"](
+        image={"name": reference, "target": {"media_type": image.media_type, "digest": digest,
+                                             "size": len(image.manifest)}},
+        update_mask={"paths": ["target"]})
+    containerd.images.channel.unary_unary("/containerd.services.images.v1.Images/Update")(
+        request.SerializeToString(), CALL_TIMEOUT_S, [("containerd-namespace", "k8s.io")])
+
+
+def delay_events(containerd, reference, image):
+    """Makes CRI fail on an event of `reference` twice. It then queues further ones for 2 s."""
+    set_tag_target(containerd, reference, image, compute_digest(b"absent"))
+    wait_until(lambda: "Failed to handle backOff event" in containerd.read_log())
+
+
+@for_each_version
+@pytest.mark.parametrize("tag_uses_proxy, bob_uses_digest", [(True, False), (False, True)])
+def test_moving_tag_does_not_change_image_of_other_tenant(cluster, version, tag_uses_proxy,
+                                                          bob_uses_digest):
+    cluster.start_rack(nodes=1)
+    cluster.permissions["alice"].append("alice")
+    containerd, registry = cluster.start_containerd(0, version=version), cluster.registry
+    common_image, private_image = build_named_image("common\n"), build_named_image("private\n")
+    pull_as(containerd, "alice", registry.push_image("private", private_image))
+    # CRI sorts this tag before Bob's.
+    alice_reference = registry.push_image("alice:latest", common_image)
+    containerd.pull_image(alice_reference, tag_uses_proxy, "team-alice", username="alice",
+                          password=USERS["alice"])
+    bob_reference = registry.push_image("bob:v1", common_image)
+    if bob_uses_digest:
+        bob_reference = f"{registry.host}/bob@{common_image.digest}"
+    pod = containerd.run_pod()
+    bob_image_id = pull_as(containerd, "bob", bob_reference)
+
+    delay_events(containerd, alice_reference, private_image)
+    set_tag_target(containerd, alice_reference, private_image, private_image.digest)
+    assert containerd.run_container(pod, bob_image_id, ["cat", "/name"]) == "common\n"
+
+    registry.push_image("alice:latest", private_image)
+    alice_image_id = pull_as(containerd, "alice", alice_reference)
+    assert get_id_and_uid(containerd, alice_reference) == (alice_image_id, 1000)
+    assert containerd.run_container(pod, alice_image_id, ["cat", "/name"]) == "private\n"
+    containerd.remove_image(bob_reference)
+    assert common_image.digest not in containerd.run_ctr("images", "list")
+
+
+@for_each_version
+def test_image_has_its_user_under_each_spelling_of_its_registry(cluster, version):
+    registry = cluster.registry
+    spellings = {f"localhost:{registry.port}": [f"LocalHost:{registry.port}/"],
+                 "docker.io": ["registry-1.docker.io/", "index.docker.io/", "docker.io/", ""]}
+    # Under each of these names, both programs reach only the loopback registry.
+    cluster.start_rack("".join(
+        f'[registry.hosts."{name}"]\nmirrors = ["{registry.host}"]\nfall_back_to_registry = false\n'
+        for name in spellings), nodes=1)
+    hosts_directory = cluster.directory / "hosts"
+    for name in filter(None, [*spellings, *sum(spellings.values(), [])]):
+        (hosts_directory / name).mkdir(parents=True, exist_ok=True)
+        (hosts_directory / name / "hosts.toml").write_text(
+            f'server = "http://{registry.host}"\n[host."http://{registry.host}"]\n')
+    containerd = cluster.start_containerd(0, version=version)
+    containerd.stop_process()
+    plugin = "io.containerd.cri.v1.images" if version == "2" else "io.containerd.grpc.v1.cri"
+    with open(containerd.directory / "base.toml", "a") as file:
+        file.write(f'[plugins."{plugin}".registry]\n  config_path = "{hosts_directory}"\n')
+    containerd.write_config(cluster.rack.get_node_status(0)["snapshotter_socket"])
+    containerd.start_process()
+
+    cluster.permissions[""].append("library/app")
+    names = [prefix + "library/app" for prefix in sum(spellings.values(), [])]
+    for uid, name in enumerate([*names, "app", "docker.io/app"], 1000):
+        image = build_named_image(name, uid)
+        registry.push_image(f"library/app:v{uid}", image)
+        for suffix in (f"@{image.digest}", f":v{uid}", f":other@{image.digest}"):
+            image_id = containerd.pull_image(name + suffix, True, "team")
+            assert get_id_and_uid(containerd, name + suffix) == (image_id, uid)
+        containerd.remove_image(f"{name}:v{uid}")
+        assert image.digest not in containerd.run_ctr("images", "list")
+
+
+@for_each_version
+def test_image_has_its_user_after_containerd_started_before_the_node(cluster, version):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version=version)
+    reference = cluster.registry.push_image("bob:v1", build_named_image("app\n"))
+    image_id = pull_as(containerd, "bob", reference)
+    containerd.stop_process()
+    rack.inject_fault("kill", 0)
+    containerd.start_process()
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: is_snapshotter_reachable(containerd))
+    assert pull_as(containerd, "bob", reference) == image_id
+    assert get_id_and_uid(containerd, reference) == (image_id, 1000)
+    assert containerd.run_container(containerd.run_pod(), image_id, ["cat", "/name"]) == "app\n"
+
+
+def test_tag_keeps_its_user_while_the_kubelet_may_ask_for_it(cluster):
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    reference = cluster.registry.push_image("bob:v1", build_named_image("old"))
+    start_time = time.monotonic()
+    pull_as(containerd, "bob", reference)
+    cluster.registry.push_image("bob:v1", build_named_image("new", uid=0))
+    new_id = pull_as(containerd, "bob", reference)
+    assert time.monotonic() - start_time >= 5
+    assert get_id_and_uid(containerd, reference) == (new_id, 0)
+
+
+def test_removal_of_old_image_does_not_delete_the_tag_of_a_successful_pull(cluster):
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    old_image, new_image = build_named_image("old"), build_named_image("new")
+    reference = cluster.registry.push_image("bob:v1", old_image)
+    old_id = pull_as(containerd, "bob", reference)
+    delay_events(containerd, reference, old_image)
+    cluster.registry.push_image("bob:v1", new_image)
+    with ThreadPoolExecutor(1) as executor:
+        pull = executor.submit(pull_as, containerd, "bob", reference)
+        wait_until(lambda: new_image.digest in containerd.run_ctr(
+            "images", "list", f'name=="{reference}"'))
+        containerd.remove_image(old_id)
+        assert get_id_and_uid(containerd, reference) == (pull.result(), 1000)
