@@ -57,6 +57,7 @@ class MappingPriorityTest : public testing::TestWithParam<int> {
     ChildProcess child([&] {
       // The fork has cleared SCHED_RESET_ON_FORK.
       set_scheduling_policy(GetParam());
+      file_ = PoolFile::open(pool_.get_path()).value();
       mapping_ = map_pool();
       exit_at_system_call(number);
       change();

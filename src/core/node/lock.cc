@@ -8,7 +8,7 @@
 
 namespace rackpool {
 
-struct detail::LockState {
+struct detail::LockState : ProcessLocalState<LockState> {
   LockState(std::shared_ptr<Member> member, std::uint64_t name_hash)
       : member(std::move(member)), name_hash(name_hash) {}
   LockState(const LockState&) = delete;
@@ -185,6 +185,7 @@ Result<Lock> Session::acquire_lock(Key name, Duration timeout) {
 }
 
 Result<Lock> Session::acquire_lock(Key name, Duration timeout, const std::stop_token& stop_token) {
+  RACKPOOL_TRY(state_->check_process());
   RACKPOOL_TRY(check_key(ObjectKind::value, name));
   Member& member = state_->get_member();
   member.port.register_thread();
@@ -209,6 +210,7 @@ std::uint64_t Lock::get_fencing_token() const { return state_->fencing_token; }
 
 Status Lock::check_held() const {
   if (!state_) return make_released_error();
+  RACKPOOL_TRY(state_->check_process());
   Member& member = *state_->member;
   member.port.register_thread();
   if (!state_->grant) {
@@ -226,7 +228,7 @@ Result<Duration> Lock::extend() {
 }
 
 Status Lock::unlock() {
-  if (!state_ || !state_->grant) return check_held();
+  if (!state_ || state_->is_inherited() || !state_->grant) return check_held();
   if (!state_->release()) return make_lost_lock_error(*state_->member);
   return {};
 }

@@ -68,9 +68,12 @@ Node::Node(Node&&) noexcept = default;
 Node& Node::operator=(Node&&) noexcept = default;
 Node::~Node() = default;
 
-void Node::leave() { state_->leave(); }
+void Node::leave() {
+  if (!state_->is_inherited()) state_->leave();
+}
 
 Result<Session> Node::open_session(Duration timeout) {
+  RACKPOOL_TRY(state_->check_process());
   RACKPOOL_ASSIGN(member, state_->wait_for_member(timeout));
   SectionTable::Slot& slot = member->membership.get_sections().claim_slot();
   return detail::Access::make_session(

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/base/backoff.h"
+#include "core/base/process_local.h"
 #include "core/base/worker.h"
 #include "core/node/access.h"
 #include "core/node/member.h"
@@ -10,7 +11,7 @@
 namespace rackpool::detail {
 
 // Thread-safe.
-class NodeCore {
+class NodeCore : public ProcessLocalState<NodeCore> {
  public:
   NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings);
   ~NodeCore() { leave(); }

@@ -10,7 +10,7 @@
 namespace rackpool {
 
 // A draft's bytes are staged privately and stored at publish, in whole lines with their checksums.
-struct detail::DraftState {
+struct detail::DraftState : ProcessLocalState<DraftState> {
   DraftState(std::shared_ptr<Member> member, Key key, std::uint64_t block_bytes,
              std::size_t value_size)
       : member(std::move(member)),
@@ -37,16 +37,26 @@ Status check_range(std::size_t offset, std::size_t size, std::size_t value_size)
                                 value_size, " bytes"));
 }
 
+Status get_values(detail::SessionState& session, std::span<Lookup> lookups) {
+  return session.is_inherited() ? detail::fail_inherited_requests(lookups)
+                                : session.get_batch(lookups);
+}
+
 Result<ValueInfo> get_value(detail::SessionState& session, Key key, MutableBytes output,
                             std::size_t offset) {
   Lookup lookup{key, output, offset};
-  static_cast<void>(session.look_up(ObjectKind::value, {&lookup, 1}));
+  static_cast<void>(session.is_inherited() ? detail::fail_inherited_requests<Lookup>({&lookup, 1})
+                                           : session.look_up(ObjectKind::value, {&lookup, 1}));
   return std::move(lookup.result);
 }
 
 }  // namespace
 
 Status ObjectView::load(std::size_t offset, MutableBytes output) const {
+  if (fields_.session->is_inherited()) {
+    std::ranges::fill(output, std::byte{0});
+    return ProcessOrigin::make_inherited_error();
+  }
   if (fields_.session->get_sections().get_serial() != fields_.section_serial) {
     return make_error(ErrorCode::invalid_argument, "the view's read section has ended");
   }
@@ -55,12 +65,15 @@ Status ObjectView::load(std::size_t offset, MutableBytes output) const {
 }
 
 ReadSection::ReadSection(detail::SessionState& session) : session_(session) {
-  session_.begin_read();
+  if (!session_.is_inherited()) session_.begin_read();
 }
 
-ReadSection::~ReadSection() { session_.get_sections().leave(); }
+ReadSection::~ReadSection() {
+  if (!session_.is_inherited()) session_.get_sections().leave();
+}
 
 Result<ObjectView> ReadSection::find(Key key) & {
+  RACKPOOL_TRY(session_.check_process());
   Lookup lookup{key};
   FoundObject found{};
   RACKPOOL_TRY(session_.look_up(ObjectKind::value, {&lookup, 1}, {&found, 1}));
@@ -75,7 +88,7 @@ Result<ValueInfo> ReadSection::get(Key key, MutableBytes output, std::size_t off
   return get_value(session_, key, output, offset);
 }
 
-Status ReadSection::get_batch(std::span<Lookup> lookups) { return session_.get_batch(lookups); }
+Status ReadSection::get_batch(std::span<Lookup> lookups) { return get_values(session_, lookups); }
 
 Draft::Draft(std::unique_ptr<detail::DraftState> state) : state_(std::move(state)) {}
 Draft::Draft(Draft&&) noexcept = default;
@@ -83,6 +96,7 @@ Draft& Draft::operator=(Draft&&) noexcept = default;
 Draft::~Draft() = default;
 
 Status Draft::store(std::size_t offset, Bytes bytes) {
+  RACKPOOL_TRY(state_->check_process());
   RACKPOOL_TRY(check_range(offset, bytes.size(), state_->value.size()));
   Member& member = *state_->member;
   member.port.register_thread();
@@ -122,7 +136,7 @@ Result<VersionedValue> Session::get_versioned(Key key) {
   }
 }
 
-Status Session::get_batch(std::span<Lookup> lookups) { return state_->get_batch(lookups); }
+Status Session::get_batch(std::span<Lookup> lookups) { return get_values(*state_, lookups); }
 
 Status Session::scan(const ScanOptions& options,
                      const std::function<bool(const ScanEntry&)>& visit) {
@@ -138,6 +152,7 @@ Status Session::scan(const ScanOptions& options,
     }
     if (!member.port.confirm_round_trips()) return member.make_fenced_error();
     if (!std::ranges::all_of(entries, std::cref(visit))) return {};
+    RACKPOOL_TRY(state_->check_process());
   }
   if (scanner.get_damaged_count() == 0) return {};
   return make_error(ErrorCode::corrupt,
@@ -165,18 +180,22 @@ Result<Version> Session::publish(Draft draft, std::optional<Version> expected) {
 }
 
 Result<Version> Session::put(Key key, Bytes value, std::optional<Version> expected) {
+  RACKPOOL_TRY(state_->check_process());
   return state_->get_writer().put(ObjectKind::value, key, value, expected);
 }
 
 Status Session::put_batch(std::span<Write> writes) {
+  if (state_->is_inherited()) return detail::fail_inherited_requests(writes);
   return state_->get_writer().put_batch(writes);
 }
 
 Status Session::put_atomic(std::span<Write> writes) {
+  if (state_->is_inherited()) return detail::fail_inherited_requests(writes);
   return state_->get_writer().put_atomic(writes);
 }
 
 Status Session::erase(Key key, std::optional<Version> expected) {
+  RACKPOOL_TRY(state_->check_process());
   return state_->get_writer().erase(ObjectKind::value, key, expected);
 }
 
@@ -187,6 +206,7 @@ bool detail::Access::is_direct(Session& session) {
 Incarnation Session::get_incarnation() const { return state_->get_member().port.get_incarnation(); }
 
 Status Session::check_attached() {
+  RACKPOOL_TRY(state_->check_process());
   state_->get_member().port.register_thread();
   const SectionStack::PacedCall call(state_->get_sections());
   return state_->get_member().check_attached();

@@ -1,8 +1,10 @@
 // The implementation of Session, for values and pages alike.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
+#include "core/base/process_local.h"
 #include "core/index/index_reader.h"
 #include "core/node/member.h"
 #include "core/node/session_writer.h"
@@ -11,7 +13,7 @@ namespace rackpool::detail {
 
 // One thread uses it at a time. Every operation registers that thread with the port, and ends with
 // `is_attached`.
-class SessionState {
+class SessionState : public ProcessLocalState<SessionState> {
  public:
   SessionState(std::shared_ptr<Member> member, SectionTable::Slot& slot);
   ~SessionState();
@@ -55,5 +57,15 @@ class SessionState {
   std::uint8_t call_count_ = UINT8_MAX;
   TimePoint call_start_time_;
 };
+
+// Fails `requests`, which are lookups or writes, of a session that `is_inherited`.
+template <typename Request>
+[[gnu::cold]] Status fail_inherited_requests(std::span<Request> requests) {
+  for (Request& request : requests) {
+    if constexpr (std::is_same_v<Request, Lookup>) std::ranges::fill(request.output, std::byte{0});
+    request.result = ProcessOrigin::make_inherited_error();
+  }
+  return ProcessOrigin::make_inherited_error();
+}
 
 }  // namespace rackpool::detail

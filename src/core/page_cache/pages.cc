@@ -15,6 +15,7 @@ using detail::Access;
 Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess access) {
   RACKPOOL_ASSERT(lookups.size() <= kMaxPageBatchSize);
   detail::SessionState& state = Access::get_state(session);
+  if (state.is_inherited()) return detail::fail_inherited_requests(lookups);
   Member& member = state.get_member();
   const LoadMonitor::Transfer transfer(member.load_monitor);
   std::array<FoundObject, kMaxPageBatchSize> found;
@@ -54,6 +55,7 @@ Result<bool> insert_page(Session& session, Key key, Bytes page) {
 }
 
 Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
+  RACKPOOL_TRY(Access::get_state(session).check_process());
   detail::SessionState& state = Access::get_state(session);
   const LoadMonitor::Transfer transfer(state.get_member().load_monitor);
   state.get_member().load_monitor.wait_for_probe();
@@ -76,6 +78,7 @@ Result<bool> contains_page(Session& session, Key key) {
 }
 
 Status erase_page(Session& session, Key key) {
+  RACKPOOL_TRY(Access::get_state(session).check_process());
   return Access::get_state(session).get_writer().erase(ObjectKind::page, key);
 }
 
@@ -87,6 +90,7 @@ Result<std::size_t> protect_pages(Session& session, std::span<const Key> keys, D
                                   std::optional<Duration> use_age) {
   constexpr std::size_t kBatchSize = 64;
   detail::SessionState& state = Access::get_state(session);
+  RACKPOOL_TRY(state.check_process());
   Member& member = state.get_member();
   std::set<SegmentId> segments;
   std::size_t present_count = 0;

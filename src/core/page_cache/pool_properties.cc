@@ -19,6 +19,7 @@ PoolProperties get_pool_properties(Session& session) {
 }
 
 Result<std::vector<AttachedNode>> list_attached_nodes(Session& session) {
+  RACKPOOL_TRY(detail::Access::get_state(session).check_process());
   Member& member = detail::Access::get_state(session).get_member();
   member.port.register_thread();
   std::vector<AttachedNode> nodes;

@@ -25,6 +25,7 @@ constexpr Duration kPollIntervalPerWatch = 2ms;
 // the name could use stands in for a holder of the name, so that stalled holders cannot keep the
 // table full.
 Result<LockTable::Attempt> attempt_lock(Session& session, Key key) {
+  RACKPOOL_TRY(Access::get_state(session).check_process());
   RACKPOOL_TRY(check_key(ObjectKind::page, key));
   if (Access::get_state(session).get_sections().is_open()) {
     return make_error(ErrorCode::invalid_argument, "a page cannot be loaded inside a read section");
@@ -48,7 +49,7 @@ Result<LockTable::Attempt> attempt_lock(Session& session, Key key) {
 
 }  // namespace
 
-struct detail::LoadLockState {
+struct detail::LoadLockState : ProcessLocalState<LoadLockState> {
   LoadLockState(Session& session, LockEntry entry, std::shared_ptr<LoadMonitor::Watch> watch)
       : member(Access::get_state(session).share_member()), entry(entry), watch(std::move(watch)) {}
   LoadLockState(const LoadLockState&) = delete;
@@ -187,6 +188,7 @@ Status run_single_flight(const SessionRunner& run_in_session, const SingleFlight
 
 Result<std::optional<LoadLock>> acquire_load_lock(Session& session, Key key,
                                                   const LoadLockOptions& options) {
+  RACKPOOL_TRY(Access::get_state(session).check_process());
   detail::SessionState& state = Access::get_state(session);
   // A takeover needs several polls within both timeouts.
   const Duration max_pause = std::min(options.timeout, options.stall_timeout) / 4;

@@ -23,7 +23,7 @@ using page_cache::LoadedRange;
 using page_cache::PageAccess;
 using page_cache::SourcePages;
 
-class SourceReader {
+class SourceReader : public ProcessLocalState<SourceReader> {
  public:
   SourceReader(Session& session, const PageSource& source, bool reads_ahead)
       : source_(source),
@@ -36,6 +36,10 @@ class SourceReader {
   // The bytes before `announced_end` are certain to be read next.
   Result<ReadOutcome> read(Session& session, std::uint64_t offset, MutableBytes output,
                            std::uint64_t announced_begin, std::uint64_t announced_end) {
+    if (Access::get_state(session).is_inherited()) {
+      std::ranges::fill(output, std::byte{0});
+      return make_inherited_error();
+    }
     if (offset > source_.size || output.size() > source_.size - offset) {
       return make_error(ErrorCode::invalid_argument,
                         concatenate(output.size(), " bytes at offset ", offset,
@@ -259,7 +263,7 @@ struct detail::PageReaderState {
   std::uint64_t announced_begin = 0;
   std::uint64_t announced_end = 0;
   // Made by the first read, whose session tells the page size.
-  std::optional<SourceReader> reader;
+  std::unique_ptr<SourceReader> reader;
 };
 
 PageReader::PageReader(PageSource source) : state_(std::make_unique<detail::PageReaderState>()) {
@@ -277,9 +281,10 @@ void PageReader::announce_range(std::uint64_t offset, std::uint64_t size) {
 }
 
 Result<ReadOutcome> PageReader::read(Session& session, std::uint64_t offset, MutableBytes output) {
-  if (!state_->reader) state_->reader.emplace(session, state_->source, /*reads_ahead=*/true);
-  return get_checked(state_->reader)
-      .read(session, offset, output, state_->announced_begin, state_->announced_end);
+  if (!state_->reader || state_->reader->is_inherited())
+    state_->reader = std::make_unique<SourceReader>(session, state_->source, /*reads_ahead=*/true);
+  return state_->reader->read(session, offset, output, state_->announced_begin,
+                              state_->announced_end);
 }
 
 }  // namespace rackpool

@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/rack_directory.h"
+#include "core/base/standard_descriptors.h"
 #include "core/fabric/mapped/mapped_fabric.h"
 #include "core/fabric/native/native_fabric.h"
 #include "core/fabric/tcp/tcp_fabric.h"
@@ -18,6 +19,8 @@ Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& p
 }
 
 Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
+  // For the descriptors of the resolver, OpenSSL and the standard library.
+  RACKPOOL_TRY(reserve_standard_descriptors());
   if (!location.address.empty()) {
     return open_tcp_fabric(location.address, location.credentials_directory);
   }

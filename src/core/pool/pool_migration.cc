@@ -240,7 +240,7 @@ Status replace_by_copy(const PoolFile& file, const fs::path& path, const Layout&
     ::unlink(copy_path.c_str());
     return status;
   }
-  const FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  const auto directory = ProcessLocalDescriptor::open(path.parent_path(), O_RDONLY);
   if (::rename(copy_path.c_str(), path.c_str()) == 0 && ::fsync(directory.get()) == 0) return {};
   return make_system_error(concatenate("cannot rename ", copy_path));
 }
@@ -270,7 +270,7 @@ Status accept_if_unmarked(const fs::path& path) {
 Result<PoolFile> migrate_and_open_file(const fs::path& path) {
   // A conversion can replace the file, so each step locks the one that `path` names by then.
   for (const auto run_step : {convert_if_older, accept_if_unmarked}) {
-    const FileDescriptor lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const auto lock = ProcessLocalDescriptor::open(path, O_RDONLY);
     RACKPOOL_TRY(set_migration_lock(path, lock.get(), LOCK_EX));
     RACKPOOL_TRY(run_step(path));
   }

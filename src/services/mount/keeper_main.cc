@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "core/base/errors.h"
+#include "core/base/standard_descriptors.h"
 #include "services/mount/dax/alias_flush.h"
 #include "services/mount/dax/pool_loss_monitor.h"
 #include "services/mount/fuse/keeper.h"
@@ -77,6 +78,7 @@ Status run_mode(const std::vector<std::string>& arguments) {
 }  // namespace rackpool::mount
 
 int main(int argument_count, char** arguments) {
+  if (!rackpool::reserve_standard_descriptors()) return 1;
   // The process must not keep the daemon's working directory busy.
   if (::chdir("/") != 0) return 1;
   const auto status = rackpool::mount::run_mode({arguments + 1, arguments + argument_count});

@@ -13,6 +13,7 @@
 #include "core/base/code_pages.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/standard_descriptors.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "rackpool/pool.h"
 #include "services/daemon/layout.h"
@@ -50,6 +51,7 @@ Status serve_mailboxes(const std::filesystem::path& pool_file, const sigset_t& s
 }
 
 Status serve_until_signal(const PoolServerOptions& options) {
+  RACKPOOL_TRY(reserve_standard_descriptors());
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "core/base/rack_directory.h"
+#include "core/base/standard_descriptors.h"
 #include "core/base/units.h"
 #include "services/daemon/client.h"
 #include "tools/cli/command.h"
@@ -150,7 +151,8 @@ Result<int> run_command_line(std::span<char*> program_arguments) {
 int main(int argc, char** argv) {
   rackpool::Result<int> exit_code;
   try {
-    exit_code = rackpool::cli::run_command_line({argv, argv + argc});
+    exit_code = rackpool::reserve_standard_descriptors().and_then(
+        [&] { return rackpool::cli::run_command_line({argv, argv + argc}); });
   } catch (const std::exception& error) {
     exit_code = rackpool::make_error(rackpool::ErrorCode::io_error, error.what());
   }

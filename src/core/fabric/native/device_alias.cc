@@ -44,8 +44,7 @@ Status write_spare_page(const std::filesystem::path& path, Bytes bytes) {
 Result<std::uint64_t> read_pool_id(const std::filesystem::path& path) {
   std::error_code error;
   const bool is_block_device = is_block_file(path, error);
-  const FileDescriptor file(
-      ::open(path.c_str(), O_RDONLY | O_CLOEXEC | (is_block_device ? O_DIRECT : 0)));
+  const auto file = ProcessLocalDescriptor::open(path, O_RDONLY | (is_block_device ? O_DIRECT : 0));
   alignas(MailboxLayout::kPageBytes) std::array<std::byte, MailboxLayout::kPageBytes> page{};
   bool is_read = false;
   if (file && is_block_device) {

@@ -4,9 +4,7 @@
 
 #include <climits>
 #include <fstream>
-#include <set>
 
-#include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/fabric/native/host.h"
 #include "core/fabric/pool_file/pool_mapping.h"
@@ -14,46 +12,9 @@
 namespace rackpool::native {
 namespace {
 
-// An open file description that holds file locks, and that a child of `fork` does not inherit, as
-// it inherits no mapping either. Nothing maps it: a mapping would keep the locks until the kernel
-// has released a dead process's address space, which can be after its successor has started.
-class LockFile {
- public:
-  [[nodiscard]] static Result<std::unique_ptr<LockFile>> open(const std::filesystem::path& path) {
-    [[maybe_unused]] static const int kRegistration = pthread_atfork(
-        [] { registry_mutex.lock(); }, [] { registry_mutex.unlock(); }, close_all_in_child);
-    auto lock_file = std::make_unique<LockFile>();
-    const std::scoped_lock lock(registry_mutex);
-    RACKPOOL_ASSIGN(file, PoolFile::open(path));
-    lock_file->file.emplace(std::move(file));
-    get_registry().insert(lock_file.get());
-    return lock_file;
-  }
-  ~LockFile() {
-    const std::scoped_lock lock(registry_mutex);
-    get_registry().erase(this);
-    file.reset();
-  }
-
-  std::optional<PoolFile> file;
-
- private:
-  // Never destroyed, because a node may have static storage duration.
-  static std::set<LockFile*>& get_registry() {
-    static auto* const registry = new std::set<LockFile*>;
-    return *registry;
-  }
-  static void close_all_in_child() {
-    for (LockFile* const lock_file : get_registry()) lock_file->file.reset();
-    registry_mutex.unlock();
-  }
-
-  static inline constinit std::mutex registry_mutex;
-};
-
 class SystemMapping final : public Mapping {
  public:
-  SystemMapping(std::unique_ptr<LockFile> locked_file, std::unique_ptr<PoolMapping> mapping)
+  SystemMapping(PoolFile locked_file, std::unique_ptr<PoolMapping> mapping)
       : locked_file_(std::move(locked_file)), mapping_(std::move(mapping)) {
     const DeviceMemory memory = mapping_->get_file_memory();
     for_loads = memory.for_loads;
@@ -83,12 +44,14 @@ class SystemMapping final : public Mapping {
   void record_progress() override { mapping_->record_progress(); }
 
   [[nodiscard]] Status persist() override {
-    return locked_file_ ? get_checked(locked_file_->file).mark_synchronised() : Status{};
+    return locked_file_ ? locked_file_->mark_synchronised() : Status{};
   }
 
  private:
   PriorityInheritingMutex mutex_;
-  std::unique_ptr<LockFile> locked_file_;
+  // Nothing maps it: a mapping would keep its locks until the kernel has released a dead process's
+  // address space, which can be after its successor has started.
+  std::optional<PoolFile> locked_file_;
   std::unique_ptr<PoolMapping> mapping_;
 };
 
@@ -116,7 +79,7 @@ bool is_in_initial_uts_namespace() {
 std::string provide_line(const std::filesystem::path& path, const std::string& initial_line) {
   std::error_code error;
   create_directories(path.parent_path(), error);
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_SYNC | O_CLOEXEC, 0644));
+  const auto file = ProcessLocalDescriptor::open(path, O_WRONLY | O_CREAT | O_SYNC, 0644);
   // The lock keeps a concurrent process from reading the file before its creator has written it.
   if (file && lseek(file.get(), 0, SEEK_END) == 0 && flock(file.get(), LOCK_EX) == 0 &&
       lseek(file.get(), 0, SEEK_END) == 0) {
@@ -164,8 +127,7 @@ class SystemHost final : public Host {
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
-    if (incarnation != Incarnation::none &&
-        !get_checked(locked_file->file).try_lock_incarnation(incarnation)) {
+    if (incarnation != Incarnation::none && !locked_file.try_lock_incarnation(incarnation)) {
       return make_port_conflict_error(get_node_id(incarnation));
     }
     return map_file(std::move(locked_file), incarnation == Incarnation::none
@@ -179,20 +141,20 @@ class SystemHost final : public Host {
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
-    RACKPOOL_TRY(get_checked(locked_file->file).lock_for_pool_process());
-    if (!get_checked(locked_file->file).try_lock_incarnation(kServerLock))
+    RACKPOOL_TRY(locked_file.lock_for_pool_process());
+    if (!locked_file.try_lock_incarnation(kServerLock))
       return make_system_error(concatenate("cannot lock pool file ", path_));
     return map_file(std::move(locked_file), PoolMapping::Access::all);
   }
 
  private:
-  [[nodiscard]] Result<std::unique_ptr<LockFile>> reopen_file() const {
-    RACKPOOL_ASSIGN(lock_file, LockFile::open(path_));
-    if (get_checked(lock_file->file).is_same_file(file_)) return std::move(lock_file);
+  [[nodiscard]] Result<PoolFile> reopen_file() const {
+    RACKPOOL_ASSIGN(file, PoolFile::open(path_));
+    if (file.is_same_file(file_)) return std::move(file);
     return make_error(ErrorCode::corrupt, concatenate("pool file ", path_, " was replaced"));
   }
 
-  [[nodiscard]] Result<std::unique_ptr<Mapping>> map_file(std::unique_ptr<LockFile> locked_file,
+  [[nodiscard]] Result<std::unique_ptr<Mapping>> map_file(PoolFile locked_file,
                                                           PoolMapping::Access access) const {
     RACKPOOL_ASSIGN(mapping, PoolMapping::create(file_, access));
     return std::make_unique<SystemMapping>(std::move(locked_file), std::move(mapping));

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -46,8 +47,7 @@ void FormattingClaim::exchange_recorded_token(const std::filesystem::path& path)
   const std::filesystem::path directory = kHostStateDirectory;
   create_directories(directory, error);
   const auto record_path = (directory / canonical(path, error).filename()).concat(".formatter");
-  record_ =
-      FileDescriptor(::open(record_path.c_str(), O_RDWR | O_CREAT | O_SYNC | O_CLOEXEC, 0600));
+  record_ = ProcessLocalDescriptor::open(record_path, O_RDWR | O_CREAT | O_SYNC);
   if (TEMP_FAILURE_RETRY(flock(record_.get(), LOCK_EX)) != 0) return;
   if (std::uint64_t token = 0; read(record_.get(), &token, sizeof token) == sizeof token &&
                                token != 0 && has_word(kOwnerPosition, token)) {

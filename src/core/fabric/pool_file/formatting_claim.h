@@ -2,7 +2,7 @@
 // in the last lines of the header's page. See journal/device-formatting.md.
 #pragma once
 
-#include "core/base/file_descriptor.h"
+#include "core/base/process_local.h"
 #include "core/fabric/pool_file/dax_device.h"
 
 namespace rackpool {
@@ -30,7 +30,7 @@ class FormattingClaim {
 
   DaxDevice device_;
   std::uint64_t host_token_;
-  FileDescriptor record_;
+  ProcessLocalDescriptor record_;
 };
 
 }  // namespace rackpool

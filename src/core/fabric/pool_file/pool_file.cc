@@ -50,7 +50,7 @@ struct Storage {
 // The magic number is 0 if `path` cannot be read.
 PoolHeader read_unchecked_header(const std::filesystem::path& path) {
   PoolHeader header{.magic = 0};
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto file = ProcessLocalDescriptor::open(path, O_RDONLY);
   if (const Result<Storage> storage = Storage::open(path, file.get()))
     std::ignore = storage->read_header(0, header);
   return header;
@@ -235,13 +235,13 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
                         const WordFill& fill) {
   RACKPOOL_TRY(validate_geometry(geometry));
   if (std::error_code error; geometry.is_native != 0 && is_character_file(path, error)) {
-    const FileDescriptor device(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+    const auto device = ProcessLocalDescriptor::open(path, O_RDWR);
     RACKPOOL_ASSIGN(storage, Storage::open(path, device.get()));
     RACKPOOL_ASSIGN(claim, FormattingClaim::open(path, get_checked(storage.device), device.get()));
     RACKPOOL_TRY(clear_device(path, storage, geometry, claim));
     return format_storage(storage, geometry, fill).map([&] { claim.release(); });
   }
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const auto file = ProcessLocalDescriptor::open(path, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));
   Status status = size_file(file.get(), PoolFileLayout(geometry), fill).and_then([&] {
     return format_storage({file.get()}, geometry, fill);
@@ -250,7 +250,7 @@ Status create_pool_file(const std::filesystem::path& path, const Geometry& geome
   return status;
 }
 
-PoolFile::PoolFile(std::filesystem::path path, FileDescriptor descriptor,
+PoolFile::PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,
                    const std::optional<DaxDevice>& device, const Geometry& geometry)
     : path_(std::move(path)),
       descriptor_(std::move(descriptor)),
@@ -269,7 +269,7 @@ std::uint64_t PoolFile::read_format_version(const std::filesystem::path& path) {
 
 Result<PoolFile> PoolFile::open_unverified(const std::filesystem::path& path,
                                            std::uint64_t format_version) {
-  FileDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  auto descriptor = ProcessLocalDescriptor::open(path, O_RDWR);
   RACKPOOL_ASSIGN(storage, Storage::open(path, descriptor.get()));
   PoolHeader header;
   const std::string problem = find_header_problem(storage, format_version, header);

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "core/base/file_descriptor.h"
+#include "core/base/process_local.h"
 #include "core/fabric/geometry.h"
 #include "core/fabric/link_faults.h"
 #include "core/fabric/pool_file/dax_device.h"
@@ -71,6 +72,7 @@ struct PoolFileLayout {
 
 // A new open file description of a validated pool file. Its locks are released when the descriptor
 // is closed and every mapping made from it is gone, and so at the latest when the process exits.
+// A child of `fork` inherits neither.
 class PoolFile {
  public:
   // Fails with `not_found` if there is no file, and with `corrupt` and the cause if it is foreign,
@@ -152,11 +154,11 @@ class PoolFile {
   // Records, before the first write, that the file's contents depend on the kernel's page cache.
   [[nodiscard]] Status mark_in_use() const;
 
-  PoolFile(std::filesystem::path path, FileDescriptor descriptor,
+  PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,
            const std::optional<DaxDevice>& device, const Geometry& geometry);
 
   std::filesystem::path path_;
-  FileDescriptor descriptor_;
+  ProcessLocalDescriptor descriptor_;
   std::optional<DaxDevice> device_;
   Geometry geometry_;
 };

@@ -155,10 +155,12 @@ Result<MutableBytes> map_file(const PoolFile& file, std::uint64_t size, int prot
   std::byte* const address = reserved + skipped_bytes;
   if (skipped_bytes != 0) munmap(reserved, skipped_bytes);
   munmap(address + mapped_bytes, kAlignmentBytes - skipped_bytes);
+  const ForkExclusionScope scope;
   // After mlockall(MCL_FUTURE), an accessible mapping would fault in the whole pool.
   if (mmap(address, size, PROT_NONE, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, file.get_descriptor(),
            0) != address ||
-      !unlock_range(address, size) || mprotect(address, size, protection) != 0) {
+      madvise(address, size, MADV_DONTFORK) != 0 || !unlock_range(address, size) ||
+      mprotect(address, size, protection) != 0) {
     munmap(address, size);
     return fail();
   }
@@ -185,12 +187,12 @@ PoolMapping::PoolMapping(std::byte* address, MutableBytes store_mapping, int pro
                          const PoolFile& file)
     : address_(address),
       store_mapping_(store_mapping),
-      descriptor_(fcntl(file.get_descriptor(), F_DUPFD_CLOEXEC, 0)),
+      descriptor_(ProcessLocalDescriptor::create(
+          [&] { return fcntl(file.get_descriptor(), F_DUPFD_CLOEXEC, 0); })),
       protection_key_(protection_key),
       page_bytes_(file.get_page_bytes()),
       layout_(file.get_geometry()),
-      device_(get_memory(layout_.address_space), file.get_geometry()),
-      process_id_(getpid()) {}
+      device_(get_memory(layout_.address_space), file.get_geometry()) {}
 
 DeviceMemory PoolMapping::get_memory(std::uint64_t position) const {
   std::byte* const for_loads = address_ + position;
@@ -219,11 +221,8 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
   std::unique_ptr<PoolMapping> mapping(
       new PoolMapping(whole.data(), stores.value_or(MutableBytes{}), key, file));
   if (!stores) return tl::unexpected(stores.error());
-  for (const MutableBytes range : mapping->list_ranges()) {
-    if (madvise(range.data(), range.size(), MADV_DONTFORK) != 0) {
-      return make_system_error("cannot exclude the pool mapping from child processes");
-    }
-  }
+  if (!mapping->descriptor_)
+    return make_system_error("cannot duplicate the pool file's descriptor");
   bool is_protected =
       !is_restricted || pkey_mprotect(stores->data(), stores->size(), PROT_READ, key) == 0;
   if (is_protected && (access == Access::port_words || access == Access::node)) {
@@ -278,7 +277,7 @@ PoolMapping::~PoolMapping() {
   for (const MutableBytes range : list_ranges()) munmap(range.data(), range.size());
 }
 
-bool PoolMapping::is_in_this_process() const { return getpid() == process_id_; }
+bool PoolMapping::is_in_this_process() const { return !origin_.is_inherited(); }
 
 bool PoolMapping::is_intact() const {
   const auto has_pool_id = [&](std::uint64_t offset) {
@@ -327,6 +326,7 @@ bool PoolMapping::set_writable(std::uint64_t position, std::uint64_t size, bool 
 // The range gets the attributes of its neighbours, so that their areas merge.
 bool PoolMapping::remap_range(std::uint64_t position, std::uint64_t size) const {
   void* const address = store_mapping_.data() + position;
+  const ForkExclusionScope scope;
   return mmap(address, size, PROT_READ, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, descriptor_.get(),
               static_cast<off_t>(position)) == address &&
          unlock_range(address, size) && madvise(address, size, MADV_DONTFORK) == 0 &&

@@ -89,14 +89,14 @@ class PoolMapping {
   // A second mapping, from the start of the file; see core/fabric/page_protection.h. Empty with
   // Access::all.
   MutableBytes store_mapping_;
-  FileDescriptor descriptor_;
+  ProcessLocalDescriptor descriptor_;
   // The ends of the segments whose page tables `store_mapping_` keeps for their next use.
   std::set<std::uint64_t> retained_segments_;
   int protection_key_;
   std::uint64_t page_bytes_;
   PoolFileLayout layout_;
   Device device_;
-  pid_t process_id_;
+  ProcessOrigin origin_;
   std::unique_ptr<ProgressWitness> witness_;
   std::atomic<Incarnation> incarnation_{Incarnation::none};
   // Set only after the replacement is complete, so a handler that sees it has nothing to wait for.

@@ -35,7 +35,7 @@ WitnessRecord read_progress(const PoolFile& file) {
 // Returns nullopt unless `path` is a witness with `name`.
 Result<std::optional<std::uint64_t>> read_witnessed_count(const fs::path& path,
                                                           std::uint64_t name) {
-  const FileDescriptor witness(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  const auto witness = ProcessLocalDescriptor::open(path, O_RDONLY | O_NONBLOCK);
   // A witness that exists must not be skipped for lack of descriptors or memory.
   if (!witness && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
     return make_system_error(concatenate("cannot open ", path));
@@ -93,19 +93,19 @@ void remove_obsolete_witnesses(const fs::path& directory) {
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
     if (entry.last_write_time(error) > fs::file_time_type::clock::now() - kMinAge) continue;
-    const FileDescriptor witness(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    const auto witness = ProcessLocalDescriptor::open(entry, O_RDONLY);
     if (!fs::exists(read_pool_path(entry), error) && flock(witness.get(), LOCK_EX | LOCK_NB) == 0)
       fs::remove(entry, error);
   }
 }
 
 // Creates the witness if necessary. Its description has a lock that prevents its removal.
-Result<FileDescriptor> open_volatile_witness(const PoolFile& file, std::uint64_t name) {
+Result<ProcessLocalDescriptor> open_volatile_witness(const PoolFile& file, std::uint64_t name) {
   RACKPOOL_TRY(create_volatile_directory());
   const fs::path path = get_volatile_path(name);
   const std::string contents = std::string(reinterpret_cast<const char*>(&name), sizeof name) +
                                get_real_path(file).native() + '\0';
-  FileDescriptor witness(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  auto witness = ProcessLocalDescriptor::open(path, O_RDWR | O_CREAT);
   if (witness && flock(witness.get(), LOCK_SH) == 0 &&
       pwrite(witness.get(), contents.data(), contents.size(), offsetof(WitnessRecord, name)) ==
           std::ssize(contents)) {
@@ -177,9 +177,11 @@ Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& f
     // A file that lost its lineage would pass for a new pool.
     RACKPOOL_TRY(synchronise_progress(progress));
   }
+  const ForkExclusionScope scope;
   void* const address =
       mmap(nullptr, kWordBytes, PROT_READ | PROT_WRITE, MAP_SHARED, witness.get(), 0);
   if (address == MAP_FAILED) return make_system_error("cannot map the pool's progress witness");
+  madvise(address, kWordBytes, MADV_DONTFORK);
   return std::unique_ptr<ProgressWitness>(
       new ProgressWitness(static_cast<std::atomic<std::uint64_t>*>(address)));
 }
@@ -190,16 +192,17 @@ Status ProgressWitness::persist_progress(const PoolFile& file) {
     return {};
   const WitnessRecord record = read_progress(file);
   const fs::path path = get_durable_path(file);
-  const FileDescriptor witness(
-      ::open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_SYNC | O_CLOEXEC, 0600));
+  const auto witness = ProcessLocalDescriptor::open(path, O_WRONLY | O_CREAT | O_NOFOLLOW | O_SYNC);
   if (witness && write(witness.get(), &record, sizeof record) == sizeof record &&
-      fsync(FileDescriptor(::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)).get()) == 0) {
+      fsync(ProcessLocalDescriptor::open(path.parent_path(), O_RDONLY).get()) == 0) {
     return {};
   }
   return make_system_error(concatenate("cannot write ", path));
 }
 
-ProgressWitness::~ProgressWitness() { munmap(change_count_, kWordBytes); }
+ProgressWitness::~ProgressWitness() {
+  if (!origin_.is_inherited()) munmap(change_count_, kWordBytes);
+}
 
 bool ProgressWitness::record_change(PoolProgress& progress) const {
   std::uint64_t witnessed = change_count_->load();

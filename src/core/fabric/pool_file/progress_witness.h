@@ -56,6 +56,7 @@ class ProgressWitness {
   explicit ProgressWitness(std::atomic<std::uint64_t>* change_count)
       : change_count_(change_count) {}
 
+  ProcessOrigin origin_;
   std::atomic<std::uint64_t>* change_count_;
 };
 

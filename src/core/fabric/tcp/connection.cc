@@ -1,13 +1,14 @@
 #include "core/fabric/tcp/connection.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 
 #include "core/base/errors.h"
+#include "core/base/process_local.h"
 #include "core/fabric/tcp/endpoint.h"
 #include "core/fabric/tcp/spin_policy.h"
 #include "core/fabric/tcp/tls_engine.h"
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ssl/error.hpp>
 #include <mutex>
 #include <optional>
@@ -18,8 +19,6 @@ struct Dialer {
   std::string address;
   std::vector<Endpoint> endpoints;
   std::unique_ptr<asio::ssl::context> tls_context;
-  // Sockets need one, but nothing runs it: all operations are synchronous.
-  asio::io_context io_context;
 };
 
 namespace {
@@ -31,9 +30,22 @@ constexpr std::size_t kMaxPacketBytes = 65536;
 constexpr Duration kMaxExtension = std::chrono::seconds(10);
 
 // A synchronous stream whose operations end at a deadline, which Asio's own do not.
-class DeadlineSocket : public Socket {
+class DeadlineSocket {
  public:
-  using Socket::Socket;
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+
+  // Replaces the socket. Sets errno if it returns false.
+  bool start_connect(const Endpoint& endpoint) {
+    descriptor_ = ProcessLocalDescriptor::create([&] {
+      return ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+    });
+    const int is_enabled = 1;
+    return descriptor_ &&
+           setsockopt(get_descriptor(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled) ==
+               0 &&
+           (::connect(get_descriptor(), endpoint.data(), endpoint.size()) == 0 ||
+            errno == EINPROGRESS);
+  }
 
   void set_deadline(TimePoint deadline, const std::atomic<TimePoint>* extension) {
     deadline_ = deadline;
@@ -44,13 +56,13 @@ class DeadlineSocket : public Socket {
   std::size_t receive_some(MutableBytes bytes, std::size_t expected_bytes, SystemError& error) {
     std::size_t size = 0;
     const auto try_read = [&] {
-      size = read_some(asio::buffer(bytes.data(), bytes.size()), error);
+      size = check_transfer(::recv(get_descriptor(), bytes.data(), bytes.size(), 0), error);
       return error != asio::error::would_block;
     };
     // After a request, the response cannot have arrived yet.
     if (!std::exchange(has_written_, false) && try_read()) return size;
     // A read saves a call of `poll`, but takes the socket's lock, which delays a stream of packets.
-    pollfd request{.fd = native_handle(), .events = POLLIN};
+    pollfd request{.fd = get_descriptor(), .events = POLLIN};
     const bool is_one_packet = expected_bytes <= kMaxPacketBytes;
     spin_policy_.wait([&] { return (is_one_packet || poll(&request, 1, 0) > 0) && try_read(); },
                       [&] {
@@ -63,13 +75,15 @@ class DeadlineSocket : public Socket {
   void send_all(ByteQueue& queue, SystemError& error) {
     has_written_ = true;
     while (queue.get_size() != 0 && !error) {
-      queue.consume(write_some(to_buffer(queue.get_bytes()), error));
+      const Bytes bytes = queue.get_bytes();
+      queue.consume(check_transfer(
+          ::send(get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL), error));
       if (error == asio::error::would_block) wait_until_ready(POLLOUT, error);
     }
   }
 
   bool wait_until_ready(short events, SystemError& error) {
-    pollfd request{.fd = native_handle(), .events = events};
+    pollfd request{.fd = get_descriptor(), .events = events};
     while (true) {
       const TimePoint deadline =
           extension_ == nullptr
@@ -85,6 +99,14 @@ class DeadlineSocket : public Socket {
   }
 
  private:
+  // Returns the size in `result`, which is that of a `recv` or `send` of at least one byte.
+  static std::size_t check_transfer(ssize_t result, SystemError& error) {
+    error.assign(result < 0 ? errno : 0, boost::system::system_category());
+    if (result == 0) error = asio::error::eof;
+    return std::max<ssize_t>(result, 0);
+  }
+
+  ProcessLocalDescriptor descriptor_;
   TimePoint deadline_;
   const std::atomic<TimePoint>* extension_ = nullptr;
   // Long enough for a response that is queued behind the page reads of other nodes.
@@ -95,25 +117,13 @@ class DeadlineSocket : public Socket {
 }  // namespace
 
 struct Connection::Transport {
-  explicit Transport(Dialer& dialer)
-      : socket(dialer.io_context), tls(*dialer.tls_context, TlsRole::node) {}
+  explicit Transport(Dialer& dialer) : tls(*dialer.tls_context, TlsRole::node) {}
 
-  // Asio would create a descriptor that child programs inherit, and keep open after a crash.
   bool start_connect(const Endpoint& endpoint) {
     const std::scoped_lock lock(mutex);
-    socket.close(error);
     error = asio::error::operation_aborted;
     if (is_shut_down) return false;
-    const int descriptor =
-        ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-    if (descriptor >= 0) {
-      socket.assign(endpoint.protocol(), descriptor, error);
-      socket.non_blocking(true, error);
-      socket.set_option(asio::ip::tcp::no_delay(true), error);
-      if (::connect(descriptor, endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS) {
-        return true;
-      }
-    }
+    if (socket.start_connect(endpoint)) return true;
     error.assign(errno, boost::system::system_category());
     return false;
   }
@@ -122,7 +132,7 @@ struct Connection::Transport {
     if (!start_connect(endpoint) || !socket.wait_until_ready(POLLOUT, error)) return false;
     int result = 0;
     socklen_t size = sizeof result;
-    getsockopt(socket.native_handle(), SOL_SOCKET, SO_ERROR, &result, &size);
+    getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ERROR, &result, &size);
     error.assign(result, boost::system::system_category());
     return !error;
   }
@@ -201,7 +211,7 @@ void Connection::set_deadline(TimePoint deadline, const std::atomic<TimePoint>* 
 void Connection::shut_down() {
   const std::scoped_lock lock(transport_->mutex);
   transport_->is_shut_down = true;
-  ::shutdown(transport_->socket.native_handle(), SHUT_RDWR);
+  ::shutdown(transport_->socket.get_descriptor(), SHUT_RDWR);
 }
 
 tl::unexpected<Error> Connection::describe_failure() const {
@@ -221,7 +231,7 @@ tl::unexpected<Error> Connection::describe_failure() const {
 }
 
 bool Connection::has_peer_closed() {
-  pollfd request{.fd = transport_->socket.native_handle(), .events = POLLRDHUP};
+  pollfd request{.fd = transport_->socket.get_descriptor(), .events = POLLRDHUP};
   return poll(&request, 1, 0) > 0;
 }
 
@@ -236,7 +246,7 @@ Status Connection::connect() {
 }
 
 Result<OpenResponse> Connection::open(const OpenRequest& request) {
-  if (!transport_->socket.is_open()) RACKPOOL_TRY(connect());
+  if (transport_->socket.get_descriptor() < 0) RACKPOOL_TRY(connect());
   OpenResponse response;
   RACKPOOL_TRY(exchange_frame(FrameType::open, get_wire_bytes(request),
                               std::as_writable_bytes(std::span(&response, 1))));

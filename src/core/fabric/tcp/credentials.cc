@@ -4,11 +4,12 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <unistd.h>
 
 #include <memory>
 
 #include "core/base/errors.h"
-#include "core/base/file_descriptor.h"
+#include "core/base/process_local.h"
 #include "core/base/runtime.h"
 
 namespace rackpool {
@@ -69,7 +70,7 @@ Result<Identity> create_identity(const std::string& name, const Identity* issuer
 
 Status write_identity(const std::filesystem::path& path, const Identity& identity,
                       bool should_include_key) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const auto file = ProcessLocalDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL);
   if (!file) return make_system_error(concatenate("cannot create ", path));
   const OpenSslPointer<BIO, BIO_free_all> output(BIO_new_fd(file.get(), BIO_NOCLOSE));
   if (!output || !PEM_write_bio_X509(output.get(), identity.certificate.get()) ||
