@@ -26,7 +26,8 @@ FileSystem& get_file_system(fuse_req_t request) {
 // Replies with `error_number` and returns null if the layer is not served.
 std::shared_ptr<const ServedLayer> find_layer(fuse_req_t request, std::uint64_t number,
                                               int error_number) {
-  auto layer = get_file_system(request).layers.find_layer(number & ~kTwoDeviceFlag);
+  auto layer =
+      get_file_system(request).layers.find_layer(number & ~(kRelocatedFlag | kTwoDeviceFlag));
   if (!layer) ::fuse_reply_err(request, error_number);
   return layer;
 }
@@ -40,8 +41,15 @@ struct stat build_attributes(fuse_ino_t inode_number, mode_t mode, std::uint64_t
   return status;
 }
 
+// Returns 0 for an image that is not relocated.
+std::uint64_t get_relocation_offset(fuse_ino_t inode_number, const ServedLayer& layer) {
+  return (inode_number & kRelocatedFlag) != 0 ? compute_relocation_offset(layer.get_tree()) : 0;
+}
+
 struct stat build_attributes(fuse_ino_t inode_number, const ServedLayer& layer) {
-  return build_attributes(inode_number, S_IFREG | S_IRUSR, layer.get_tree().get_image_bytes());
+  return build_attributes(
+      inode_number, S_IFREG | S_IRUSR,
+      get_relocation_offset(inode_number, layer) + layer.get_tree().get_image_bytes());
 }
 
 void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
@@ -93,10 +101,12 @@ struct LayerRead {
   // Invalid after the reply.
   fuse_req_t request = nullptr;
   std::shared_ptr<const ServedLayer> layer;
+  // In the plain image.
   std::uint64_t offset = 0;
   std::size_t size = 0;
   pid_t thread_id = 0;
   bool is_two_device_image = false;
+  std::uint64_t relocation_offset = 0;
   TimePoint arrival_time = std::chrono::steady_clock::now();
 
   // The bytes are valid until the thread's next call.
@@ -110,9 +120,12 @@ struct LayerRead {
 
   void reply_with_data(MutableBytes data) const {
     const std::size_t metadata_bytes = layer->get_tree().get_metadata().size();
-    if (is_two_device_image && offset == 0) add_device_table(data, metadata_bytes);
+    if (is_two_device_image && offset == 0)
+      add_device_table(data, metadata_bytes, relocation_offset);
     if (offset >= metadata_bytes) {
       get_file_system(request).read_bytes.fetch_add(size, std::memory_order_relaxed);
+    } else if (relocation_offset != 0) {
+      layer->relocator->relocate_entries(layer->get_tree(), offset, data);
     }
     get_file_system(request).read_durations.record_duration(std::chrono::steady_clock::now() -
                                                             arrival_time);
@@ -180,13 +193,15 @@ void observe_miss(FileSystem& file_system, const LayerRead& read) {
 void handle_read(fuse_req_t request, fuse_ino_t inode_number, std::size_t size, off_t offset,
                  fuse_file_info* /*file*/) {
   const pid_t thread_id = ::fuse_req_ctx(request)->pid;
-  const LayerRead read{request,
-                       find_layer(request, inode_number, ESTALE),
-                       static_cast<std::uint64_t>(offset),
-                       size,
-                       thread_id,
-                       (inode_number & kTwoDeviceFlag) != 0};
+  LayerRead read{request,
+                 find_layer(request, inode_number, ESTALE),
+                 static_cast<std::uint64_t>(offset),
+                 size,
+                 thread_id,
+                 (inode_number & kTwoDeviceFlag) != 0};
   if (!read.layer) return;
+  read.relocation_offset = get_relocation_offset(inode_number, *read.layer);
+  if (read.offset >= read.relocation_offset) read.offset -= read.relocation_offset;
   FileSystem& file_system = get_file_system(request);
   if (size >= kLongReadBytes) file_system.channel->request_worker();
   const LayerUser& any_user = read.layer->get_any_user();

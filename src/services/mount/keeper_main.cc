@@ -30,7 +30,8 @@ Status unmount_paths(const FileDescriptor& layer_namespace, const fs::path& dire
   // Before Linux 7.3, the kernel caches a layer's metadata with its image.
   for (const fs::path path : relative_paths) {
     const std::string layer_name = path.filename();
-    for (const std::string& name : {layer_name, get_two_device_name(layer_name)}) {
+    for (const std::string& name :
+         {layer_name, get_relocated_name(layer_name), get_two_device_name(layer_name)}) {
       const FileDescriptor image(::openat(images.get(), name.c_str(), O_RDONLY));
       ::posix_fadvise(image.get(), 0, 0, POSIX_FADV_DONTNEED);
     }

@@ -93,12 +93,32 @@ struct Inode {
 };
 static_assert(sizeof(Inode) == 64);
 
+// Returns the size of the inode with its extended attributes.
+[[nodiscard]] constexpr std::size_t get_header_bytes(const Inode& inode) {
+  if (inode.xattr_unit_count == 0) return sizeof inode;
+  return sizeof inode + kXattrHeaderBytes +
+         (inode.xattr_unit_count - std::size_t{1}) * kXattrAlignmentBytes;
+}
+
+// Returns where the image has the block of the inode's contents that starts at byte `start`.
+[[nodiscard]] constexpr std::uint64_t get_content_offset(const Inode& inode,
+                                                         std::uint64_t inode_offset,
+                                                         std::uint64_t start) {
+  const bool is_inline =
+      inode.format == InodeFormat::inline_tail && inode.size - start < kBlockBytes;
+  return is_inline ? inode_offset + get_header_bytes(inode)
+                   : std::uint64_t{inode.first_block} * kBlockBytes + start;
+}
+
 // The name without its prefix, the value and padding follow.
 struct XattrEntry {
   std::uint8_t name_size = 0;
   std::uint8_t prefix_index = 0;
   std::uint16_t value_size = 0;
 };
+
+// A value of DirectoryEntry::file_type.
+inline constexpr std::uint8_t kDirectoryFileType = 2;
 
 // A directory block is an array of these and then their names, without terminators. The entries of
 // a directory, with "." and "..", are sorted by name across its blocks.

@@ -17,13 +17,6 @@ namespace erofs = image::erofs;
 using erofs::kBlockBytes;
 using erofs::kInodeSlotBytes;
 
-// Returns the size of the inode with its extended attributes.
-std::size_t get_header_bytes(const erofs::Inode& inode) {
-  if (inode.xattr_unit_count == 0) return sizeof inode;
-  return sizeof inode + erofs::kXattrHeaderBytes +
-         (inode.xattr_unit_count - std::size_t{1}) * erofs::kXattrAlignmentBytes;
-}
-
 // An inode has no space for block numbers, so each that needs some is copied to the end.
 class MetadataRewriter {
  public:
@@ -76,10 +69,7 @@ class MetadataRewriter {
     if (S_ISREG(inode.mode) && inode.size != 0)
       entry->second = add_file(offset, inode) / kInodeSlotBytes;
     for (std::uint64_t start = 0; S_ISDIR(inode.mode) && start < inode.size; start += kBlockBytes) {
-      const bool is_inline =
-          inode.format == erofs::InodeFormat::inline_tail && inode.size - start < kBlockBytes;
-      directory_blocks_.push_back(is_inline ? offset + get_header_bytes(inode)
-                                            : std::size_t{inode.first_block} * kBlockBytes + start);
+      directory_blocks_.push_back(erofs::get_content_offset(inode, offset, start));
     }
     return entry->second;
   }

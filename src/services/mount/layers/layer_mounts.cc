@@ -55,15 +55,16 @@ bool mount_two_device_image(const std::string& name, const fs::path& target,
   if (::access(kLoopMarkerName, F_OK) == 0) return false;
   const fs::path image = fs::path(kImagesName) / get_two_device_name(name);
   const Result<FileDescriptor> device = create_metadata_device(image, "/", cgroup_limit_bytes);
-  return device &&
-         ::mount(image.c_str(), target.c_str(), "erofs", kReadOnlyFlags,
-                 concatenate("directio,device=/proc/self/fd/", device->get()).c_str()) == 0;
+  if (!device) return false;
+  const std::string option = concatenate(",device=/proc/self/fd/", device->get());
+  return ::mount(image.c_str(), target.c_str(), "erofs", kReadOnlyFlags,
+                 concatenate("directio", option, option).c_str()) == 0;
 }
 
 // The working directory is MountOptions::directory of the host, and the root is the layer
 // namespace's.
 Status mount_layer(const std::string& name, std::uint64_t cgroup_limit_bytes) {
-  const fs::path image = fs::path(kImagesName) / name;
+  const fs::path image = fs::path(kImagesName) / get_relocated_name(name);
   const fs::path target = fs::path("/") / kLayersName / name;
   RACKPOOL_ASSIGN(is_mounted, prepare_mount_point(target));
   // Without `directio`, the kernel would cache each byte for the image as well as for its file.

@@ -31,8 +31,9 @@ constexpr std::size_t kCopyPartBytes = 8 * kCopyBufferBytes;
 
 // The start of a two-device image.
 struct ImageHeader {
-  erofs::DeviceSlot device;
-  std::array<std::byte, erofs::kSuperblockOffset - sizeof device> unused{};
+  // For the relocated copy, from which the kernel reads inodes, and for the plain image.
+  std::array<erofs::DeviceSlot, 2> devices;
+  std::array<std::byte, erofs::kSuperblockOffset - sizeof devices> unused{};
   erofs::Superblock superblock;
 };
 
@@ -53,13 +54,13 @@ bool fits_budget(const std::filesystem::path& tmpfs_directory, std::uint64_t cgr
   return used_bytes + size <= std::min(memory_bytes, cgroup_limit_bytes) / kMemoryPerBudgetByte;
 }
 
-// `offset` and `end` are positions in `device`.
-Status copy_metadata(const FileDescriptor& image, const FileDescriptor& device, std::size_t offset,
-                     std::size_t end) {
+// `offset` and `end` are positions in `device`, which starts at `image_offset` in `image`.
+Status copy_metadata(const FileDescriptor& image, std::uint64_t image_offset,
+                     const FileDescriptor& device, std::size_t offset, std::size_t end) {
   const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kCopyBufferBytes);
   for (; offset < end; offset += kCopyBufferBytes) {
     const ssize_t count = std::min(kCopyBufferBytes, end - offset);
-    if (::pread(image.get(), buffer.get(), count, erofs::kBlockBytes + offset) != count ||
+    if (::pread(image.get(), buffer.get(), count, image_offset + offset) != count ||
         ::pwrite(device.get(), buffer.get(), count, offset) != count) {
       return make_system_error("copy a layer's metadata to its second device");
     }
@@ -69,19 +70,28 @@ Status copy_metadata(const FileDescriptor& image, const FileDescriptor& device, 
 
 }  // namespace
 
-std::string get_two_device_name(std::string_view layer_name) {
-  return std::to_string(parse_integer<std::uint64_t>(layer_name).value_or(0) | kTwoDeviceFlag);
+std::string get_relocated_name(std::string_view layer_name) {
+  return std::to_string(parse_integer<std::uint64_t>(layer_name).value_or(0) | kRelocatedFlag);
 }
 
-void add_device_table(MutableBytes first_block, std::uint64_t metadata_bytes) {
+std::string get_two_device_name(std::string_view layer_name) {
+  return std::to_string(parse_integer<std::uint64_t>(layer_name).value_or(0) | kRelocatedFlag |
+                        kTwoDeviceFlag);
+}
+
+void add_device_table(MutableBytes first_block, std::uint64_t metadata_bytes,
+                      std::uint64_t relocation_offset) {
   ImageHeader header;
   const std::size_t size = std::min(sizeof header, first_block.size());
   std::memcpy(&header, first_block.data(), size);
-  header.device.block_count = erofs::count_blocks(metadata_bytes) - 1;
-  // The kernel takes a first block of 0 for a device without addresses.
-  header.device.first_block = 1;
+  for (erofs::DeviceSlot& device : header.devices) {
+    device.block_count = erofs::count_blocks(metadata_bytes) - 1;
+    // The kernel takes a first block of 0 for a device without addresses.
+    device.first_block = 1;
+  }
+  header.devices.front().first_block += relocation_offset / erofs::kBlockBytes;
   header.superblock.incompatible_features |= erofs::kDeviceTableFeature;
-  header.superblock.extra_device_count = 1;
+  header.superblock.extra_device_count = header.devices.size();
   std::memcpy(first_block.data(), &header, size);
 }
 
@@ -104,7 +114,8 @@ Result<FileDescriptor> create_metadata_device(const std::filesystem::path& image
   const std::size_t part_count = (size - 1) / kCopyPartBytes + 1;
   RACKPOOL_TRY(run_in_parallel(part_count, kCopyThreadCount, [&](std::size_t index) {
     const std::size_t offset = index * kCopyPartBytes;
-    return copy_metadata(image, device, offset, std::min(size, offset + kCopyPartBytes));
+    return copy_metadata(image, std::uint64_t{slot.first_block} * erofs::kBlockBytes, device,
+                         offset, std::min(size, offset + kCopyPartBytes));
   }));
   return device;
 }

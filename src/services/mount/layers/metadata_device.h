@@ -12,18 +12,24 @@
 
 namespace rackpool::mount {
 
-// Added to a layer's number, it names the layer's two-device image. That differs from the plain
-// image only by a device table, which maps the metadata after block 0 to the second device.
+// Added to a layer's number, it names the layer's relocated image (inode_relocation.h). Only the
+// mounts of releases up to 0.2.0 use an image without it.
+inline constexpr std::uint64_t kRelocatedFlag = std::uint64_t{1} << 61;
+// Added too, it names the layer's two-device image. That differs only by a device table, which maps
+// both copies of the metadata after block 0 to the second device.
 inline constexpr std::uint64_t kTwoDeviceFlag = std::uint64_t{1} << 62;
 
+[[nodiscard]] std::string get_relocated_name(std::string_view layer_name);
 [[nodiscard]] std::string get_two_device_name(std::string_view layer_name);
 
-// Turns the first block of a plain image with `metadata_bytes` into that of its two-device image.
-void add_device_table(MutableBytes first_block, std::uint64_t metadata_bytes);
+// Turns the first block of a relocated image into that of its two-device image.
+void add_device_table(MutableBytes first_block, std::uint64_t metadata_bytes,
+                      std::uint64_t relocation_offset);
 
 // Returns the second device of the two-device image at `image_path`, an unnamed file in
-// `tmpfs_directory`. Fails with `not_found` if the plain image is as fast, and with `full` if the
-// devices in that file system would exceed 1/64 of the memory or of `cgroup_limit_bytes`.
+// `tmpfs_directory`, for both slots of its table. Fails with `not_found` if the plain image is as
+// fast, and with `full` if the devices in that file system would exceed 1/64 of the memory or of
+// `cgroup_limit_bytes`.
 [[nodiscard]] Result<FileDescriptor> create_metadata_device(
     const std::filesystem::path& image_path, const std::filesystem::path& tmpfs_directory,
     std::uint64_t cgroup_limit_bytes);

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "services/image/store.h"
+#include "services/mount/layers/inode_relocation.h"
 
 namespace rackpool::mount {
 
@@ -38,6 +39,7 @@ struct ServedLayer {
   std::vector<LayerUser> users;
   // For each file, whether its first block was requested. Only choose_read_ahead uses it.
   std::shared_ptr<std::vector<std::atomic<bool>>> is_file_requested;
+  std::shared_ptr<EntryRelocator> relocator = std::make_shared<EntryRelocator>();
 
   // Prefers a user whose chain has loaded its tables.
   [[nodiscard]] const LayerUser& get_any_user() const;
