@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "core/base/file_descriptor.h"
+#include "services/mount/layers/mount_namespaces.h"
 #include "services/mount/layers/process_mounts.h"
 
 namespace rackpool::mount {
@@ -35,6 +36,32 @@ bool is_sandbox(const fs::path& process_directory, const std::string& upper_dire
   return mount != host_mounts.end() && mount->get_option("upperdir") == upper_directory;
 }
 
+// Returns the root mount of the process's container. A process lists only the mounts below its own
+// root, so after a chroot that is found at the root of its mount namespace.
+MountEntry read_container_root(const fs::path& process_directory) {
+  std::error_code error;
+  // A main thread that has exited before the others has no namespace.
+  for (fs::directory_iterator thread(process_directory / "task", error), end; thread != end;
+       thread.increment(error)) {
+    const fs::path namespace_path = thread->path() / "ns/mnt";
+    const fs::path namespace_name = fs::read_symlink(namespace_path, error);
+    if (error == std::errc::no_such_file_or_directory) continue;
+    MountEntry root = read_root_mount(thread->path());
+    if (!root.get_option("upperdir").empty() || error ||
+        namespace_name == fs::read_symlink("/proc/self/ns/mnt", error)) {
+      return root;
+    }
+    const FileDescriptor proc(::open("/proc", O_PATH | O_CLOEXEC));
+    const FileDescriptor mount_namespace(::open(namespace_path.c_str(), O_RDONLY | O_CLOEXEC));
+    std::ignore = run_in_namespace(mount_namespace, [&] {
+      if (::fchdir(proc.get()) == 0) root = read_root_mount("thread-self");
+      return Status{};
+    });
+    return root;
+  }
+  return {};
+}
+
 // Returns the upper directory of each container. Signal 0 only lists them.
 std::set<fs::path> signal_containers(const ContainerSelection& selection, int signal_number,
                                      bool includes_sandboxes = true) {
@@ -51,7 +78,7 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc", error)) {
     // Opened before the mounts are read, so that it never refers to a later user of the pid.
     const FileDescriptor process(::open(entry.path().c_str(), O_DIRECTORY | O_CLOEXEC));
-    const MountEntry root = read_root_mount(entry.path());
+    const MountEntry root = read_container_root(entry.path());
     // The files of a snapshot on disk are in SNAPSHOTS/data/ID/fs. The pool's layers lie lowest.
     const fs::path upper_directory = root.get_option("upperdir");
     const fs::path ancestor = upper_directory.parent_path().parent_path().parent_path();

@@ -356,6 +356,11 @@ class MountServer::State {
         store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) {
       return {};
     }
+    // An overlay outlives its snapshot's key if that is committed or removed under a container.
+    if (list_overlaid_trees(options_.directory).contains(attachment.tree->number)) {
+      attachment.expiry_time = Clock::now() + kMaintenanceInterval;
+      return {};
+    }
     attachment.record.remove();
     file_system_.tracer.end_recording(attachment.tree->number);
     std::vector<std::string> paths{fs::path(kRootsName) / attachment.layout.name,

@@ -81,8 +81,9 @@ class MountServer {
   //   tag            The layers, in the layer namespace     While `lock_tree` holds it, and then
   //                                                         for MountOptions::idle_timeout
   //   mount_command  The root, in the host's namespace      While it owns the image in the store
-  //   snapshotter    The layers, in the host's namespace    Until `release`, and at least for
-  //                  for a limited time (host_mounts.h)     MountOptions::idle_timeout
+  //   snapshotter    The layers, in the host's namespace    Until `release`, while an overlay has
+  //   it,
+  //                  for a limited time (host_mounts.h)     and for MountOptions::idle_timeout
   [[nodiscard]] Result<TreeMounts> attach(const TreeKey& key, image::Owner owner);
   // Replays the trace of an attached tree, unless that is done, for a container that may follow.
   void prepare_start(const TreeKey& key);

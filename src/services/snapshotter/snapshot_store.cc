@@ -87,6 +87,12 @@ bool is_owned_by_root(const fs::path& layer_path) {
   return ::lstat(layer_path.c_str(), &status) == 0 && status.st_uid == 0;
 }
 
+std::int64_t read_marker_time_ns(const mount::TreeLayout& tree) {
+  std::error_code error;
+  const fs::path marker = tree.get_layers_directory() / tree.get_marker_name();
+  return fs::last_write_time(marker, error).time_since_epoch().count();
+}
+
 api::MountList build_mount(const char* type, const std::string& source,
                            const std::vector<std::string>& options) {
   api::MountList mounts;
@@ -208,6 +214,7 @@ RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(const 
 }
 
 RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request) {
+  RACKPOOL_TRY(check_lower_layers_were_mounted(request.key()));
   RACKPOOL_TRY(to_rpc_result(directory_.sync_data()));
   const std::lock_guard lock(mutex_);
   RACKPOOL_ASSIGN(active, find_record(request.key()));
@@ -227,6 +234,7 @@ RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request
   }
   Record record = *active;
   record.clear_mounted_chain();
+  record.clear_marker_time_ns();
   api::Info& info = *record.mutable_info();
   info.set_name(request.name());
   info.set_kind(api::COMMITTED);
@@ -235,6 +243,23 @@ RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request
   // containerd unpacks a layer again after any error, so it never returns to such a key.
   if (is_unpack_key(request.key())) return store_record_without_aliases(std::move(record));
   return store_record(std::move(record));
+}
+
+// containerd copies the attributes of implied directories from the lower layers, and silently skips
+// a layer that is absent.
+RpcResult<void> SnapshotStore::check_lower_layers_were_mounted(const std::string& key) {
+  std::unique_lock lock(mutex_);
+  RACKPOOL_ASSIGN(record, find_record(key));
+  if (!is_unpack_key(key) || !record->has_mounted_chain()) return {};
+  const OwnedChain chain = decode_chain(record->mounted_chain());
+  const std::int64_t expected_time_ns = record->marker_time_ns();
+  lock.unlock();
+  RACKPOOL_ASSIGN(mounts, to_rpc_result(mount_server_.attach({chain.tenant, chain.chain_id},
+                                                             image::Owner::snapshotter)));
+  if (read_marker_time_ns(mounts.layout) == expected_time_ns) return {};
+  return make_rpc_error(grpc::ABORTED,
+                        "the mount of the lower layers was lost while containerd unpacked " + key +
+                            "; pull the image again");
 }
 
 RpcResult<api::Info> SnapshotStore::update_labels(const api::UpdateRequest& request) {
@@ -316,6 +341,12 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name, boo
     RACKPOOL_ASSIGN(mounts, to_rpc_result(mount_server_.attach(key, image::Owner::snapshotter)));
     if (kind == api::ACTIVE && !is_unpack_key(name)) {
       mount_server_.begin_start(key, is_new ? directory_.get_work_path(id) : "");
+    } else if (kind == api::ACTIVE && is_new) {
+      const std::lock_guard update_lock(mutex_);
+      RACKPOOL_ASSIGN(current, find_record(name));
+      Record updated = *current;
+      updated.set_marker_time_ns(read_marker_time_ns(mounts.layout));
+      RACKPOOL_TRY(store_record(std::move(updated)));
     }
     for (const std::string& lower_name : mounts.lower_names) {
       lower_paths.push_back(mounts.layout.get_layers_directory() / lower_name);

@@ -85,6 +85,10 @@ class SnapshotStore {
   SnapshotStore(StateDirectory directory, mount::MountServer& mount_server)
       : directory_(std::move(directory)), mount_server_(mount_server) {}
 
+  // Fails if containerd has unpacked the snapshot `key` while its lower layers may have been
+  // absent.
+  RpcResult<void> check_lower_layers_were_mounted(const std::string& key);
+
   // The callers of these functions hold `mutex_`.
   RpcResult<Record*> find_record(const std::string& name);
   RpcResult<Record> build_record(api::Kind kind, const api::CreateRequest& request);

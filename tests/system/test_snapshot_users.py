@@ -1,0 +1,94 @@
+"""The node and `down` know who uses a snapshot's layers, also in unusual states."""
+
+import os
+import signal
+import subprocess
+import uuid
+
+import pytest
+
+from container_fixtures import create_registry, requires_containers  # noqa: F401
+from containerd_fixtures import start_cluster  # noqa: F401
+from image_builder import Entry, build_image
+from rack_driver import EXIT_OTHER, list_processes, wait_until
+from test_layer_mounts import mount_snapshot, unpack_image
+from test_snapshot_commits import collect_garbage
+from test_snapshot_service import (  # noqa: F401
+    Snapshots, connect_snapshot_service, get_error_code)
+
+pytestmark = requires_containers
+
+# Calls chroot with its argument, or without one ends its main thread. Then it creates /ready.
+PROGRAM_SOURCE = r"""
+#include <fcntl.h>
+#include <pthread.h>
+#include <unistd.h>
+static int root;
+static pthread_t main_thread;
+static void* wait_for_signal(void* joins_main_thread) {
+  if (joins_main_thread) pthread_join(main_thread, 0);
+  openat(root, "ready", O_CREAT, 0600);
+  for (;;) pause();
+}
+int main(int count, char** arguments) {
+  root = open("/", O_RDONLY);
+  if (count > 1) return chroot(arguments[1]) || wait_for_signal(0);
+  pthread_t thread;
+  main_thread = pthread_self();
+  pthread_create(&thread, 0, wait_for_signal, &thread);
+  pthread_exit(0);
+}
+"""
+
+
+@pytest.mark.parametrize("arguments", [["/jail"], ["/dev"], []],
+                         ids=["chroot", "chroot to a mount", "exited main thread"])
+def test_down_finds_container_that_does_not_list_its_root(cluster, tmp_path, arguments):
+    subprocess.run(["gcc", "-static", "-pthread", "-xc", "-", "-o", tmp_path / "program"],
+                   input=PROGRAM_SOURCE.encode(), check=True)
+    rack = cluster.start_rack(nodes=1)
+    reference = cluster.registry.push_image("app", build_image(
+        [[Entry("program", (tmp_path / "program").read_bytes(), mode=0o755), Entry("jail/file")]],
+        {"Cmd": ["/program", *arguments]}))
+    containerd, name = cluster.start_containerd(0), uuid.uuid4().hex
+    containerd.pull_image(reference, True)
+    containerd.run_ctr("run", "--detach", "--null-io", "--snapshotter", "rackpool", reference, name)
+    try:
+        wait_until(lambda: list(rack.directory.glob("nodes/0/snapshots/data/*/fs/ready")))
+        rack.expect_error(EXIT_OTHER, "containerd has 1 running container", "down", "--purge")
+        rack.run_command("down", "--force", reap_timeout=0)
+        wait_until(lambda: "STOPPED" in containerd.run_ctr("tasks", "list"))
+    finally:
+        containerd.run_ctr("tasks", "delete", "--force", name)
+
+
+@pytest.mark.parametrize("loses_mount", [False, True])
+def test_layer_that_was_unpacked_across_a_lost_mount_is_not_committed(snapshots, registry,
+                                                                      loses_mount):
+    rack, key = snapshots.rack, "k8s.io/2/extract-local x"
+    parent = unpack_image(snapshots, registry, {"file": b"image"})
+    snapshots.get_mount("Prepare", key, parent)
+    rack.inject_fault("kill", 0)
+    if loses_mount:
+        for pid in list_processes(f"keeper\0{rack.directory}/nodes/0/mount\0"):
+            os.kill(pid, signal.SIGKILL)
+    snapshots.restart_node()
+    # Another snapshot has the layers mounted again by the time of the commit.
+    snapshots.get_mount("Prepare", "container", parent)
+    if loses_mount:
+        assert get_error_code(snapshots.commit_snapshot, "layer", key) == "ABORTED"
+        key = "k8s.io/3/extract-local x"
+        snapshots.get_mount("Prepare", key, parent)
+    snapshots.commit_snapshot("layer", key)
+
+
+def test_overlay_keeps_its_layers_after_a_commit(cluster, tmp_path):
+    rack = cluster.start_rack('[images]\nidle_timeout = "0s"\n', nodes=1)
+    snapshots, trees = Snapshots(rack), rack.directory / "nodes/0/mount/trees"
+    parent = unpack_image(snapshots, cluster.registry, {"file": b"image"})
+    with mount_snapshot(snapshots.get_mount("Prepare", "key", parent), tmp_path / "root") as root:
+        snapshots.commit_snapshot("name", "key")
+        collect_garbage(snapshots, {parent, "name"})
+        assert (root / "file").read_text() == "image"
+    wait_until(lambda: not os.listdir(trees))
+    snapshots.channel.close()
