@@ -10,7 +10,6 @@
 #pragma once
 
 #include <span>
-#include <string_view>
 
 #include "core/base/simulation.h"
 #include "core/heap/block.h"
@@ -48,8 +47,8 @@ struct SegmentWords {
   std::uint64_t garbage;
   // Zero, or the claim of the latest cleaner: a truncated epoch above a random number.
   std::uint64_t cleaner;
-  // The tags of the tenants that wrote at kTenantSampleCount evenly spaced positions, or zeros.
-  // A page segment has the high bits of its generation here instead.
+  // In a page segment, the high bits of its generation. In a value segment it is unused, and holds
+  // tags of tenants if release 0.2.0 or 0.1.0 wrote the segment.
   std::uint64_t tenants;
   // A SegmentSummary, which only the owner writes. Zero while the segment is free.
   std::uint64_t summary;
@@ -72,15 +71,6 @@ struct UsageWords {
 };
 // In UsageWords::last_use: the segment is to be evicted as soon as it is closed.
 inline constexpr std::uint64_t kMarkedBit = std::uint64_t{1} << 63;
-
-inline constexpr int kTenantSampleCount = 3;
-inline constexpr int kTenantTagBits = 21;
-inline constexpr std::uint64_t kTenantTagMask = (std::uint64_t{1} << kTenantTagBits) - 1;
-
-// Never zero.
-[[nodiscard]] inline std::uint64_t get_tenant_tag(const Layout& layout, std::string_view tenant) {
-  return hash_text(tenant, layout.parameters.hash_seed) % kTenantTagMask + 1;
-}
 
 // A segment with its permission word.
 struct Segment {

@@ -445,17 +445,4 @@ void SegmentTable::reset_garbage(std::span<const Segment> segments) {
   port_.execute(resets);
 }
 
-void SegmentTable::record_tenant(PoolOffset offset, std::uint64_t size, std::string_view tenant) {
-  const PoolOffset word_offset =
-      get_word_offset(layout_.get_segment_id(offset), offsetof(SegmentWords, tenants));
-  const std::uint64_t previous = port_.load_word(word_offset);
-  std::uint64_t difference = 0;
-  for (std::uint64_t index = get_next_tenant_sample(offset, 0);
-       index < get_next_tenant_sample(offset, size); ++index) {
-    const std::uint64_t shift = index * kTenantTagBits;
-    difference += (get_tenant_tag(layout_, tenant) - (previous >> shift & kTenantTagMask)) << shift;
-  }
-  port_.fetch_add(word_offset, difference);
-}
-
 }  // namespace rackpool

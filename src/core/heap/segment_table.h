@@ -91,12 +91,6 @@ class SegmentTable {
   std::vector<SegmentId> add_uncertain_bytes(std::vector<Garbage> entries);
   // Sets the garbage counts of owned segments to zero.
   void reset_garbage(std::span<const Segment> segments);
-  // Whether the `size` bytes at `offset` include a position whose tenant is sampled.
-  [[nodiscard]] bool has_tenant_sample(PoolOffset offset, std::uint64_t size) const {
-    return get_next_tenant_sample(offset, 0) != get_next_tenant_sample(offset, size);
-  }
-  // Records `tenant` for each such position. The segment is this node's.
-  void record_tenant(PoolOffset offset, std::uint64_t size, std::string_view tenant);
 
   // `field_position` is an offsetof in SegmentWords.
   [[nodiscard]] PoolOffset get_word_offset(SegmentId id, std::size_t field_position) const {
@@ -118,13 +112,6 @@ class SegmentTable {
   std::vector<WordOperation> load_fields(std::span<const Segment> segments,
                                          std::size_t field_position);
   std::optional<Segment> try_claim(SegmentId id, std::uint8_t label);
-  // Returns the index of the first sampled position that is at least `distance` past `offset`.
-  [[nodiscard]] std::uint64_t get_next_tenant_sample(PoolOffset offset,
-                                                     std::uint64_t distance) const {
-    const std::uint64_t mask = layout_.geometry.get_segment_bytes() - 1;
-    return (((to_integer(offset) & mask) + distance) * kTenantSampleCount + mask) >>
-           layout_.geometry.segment_shift;
-  }
 
   Port& port_;
   const Layout& layout_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "core/index/object_format.h"
+#include "core/index/tenant_hashes.h"
 
 namespace rackpool {
 namespace {
@@ -13,9 +13,6 @@ namespace {
 constexpr std::uint64_t kSampleBucketCount = 1024;
 // All nodes together insert about 1 / kOvershootDivisor of a quota on outdated samples, at most.
 constexpr std::uint64_t kOvershootDivisor = 8;
-constexpr std::size_t kTenantPrefixBytes =
-    round_up(sizeof(ObjectHeader) + kMaxTenantBytes, kLineBytes);
-constexpr std::size_t kLoadBatchSize = 1024;
 
 // The index holds about 5/4 of its capacity. With 9/8 as the base, the sampling error seldom
 // refuses a tenant below its share, and the default quota lets one tenant reach the capacity.
@@ -30,23 +27,15 @@ IndexQuota::IndexQuota(Port& port, const Layout& layout)
       layout_(layout),
       max_key_count_(compute_max_key_count(layout.parameters)),
       sample_interval_(max_key_count_ / (kOvershootDivisor * layout.geometry.port_count) + 1),
-      needs_sample_(layout.parameters.tenant_quota_percent != 100) {}
-
-bool IndexQuota::holds_value(std::uint64_t word) const {
-  const Slot slot(word);
-  return slot.is_committed() && slot.get_kind() == ObjectKind::value && slot.is_in_bounds(layout_);
-}
-
-std::uint64_t IndexQuota::hash_tenant(std::string_view tenant) const {
-  return hash_text(tenant, layout_.parameters.hash_seed) | 1;
-}
+      is_enabled_(layout.parameters.tenant_quota_percent != 100),
+      needs_sample_(is_enabled_.load()) {}
 
 bool IndexQuota::admit_insert(const Probe& probe, Slot object) {
-  if (layout_.parameters.tenant_quota_percent == 100) return true;
+  if (!is_enabled_.load(std::memory_order_relaxed)) return true;
   for (const std::atomic<std::uint64_t>& entry : exhausted_hashes_) {
     const std::uint64_t hash = entry.load(std::memory_order_relaxed);
     if (hash == 0) break;
-    if (hash == hash_tenant(probe.key.tenant)) return false;
+    if (hash == hash_tenant(layout_, probe.key.tenant)) return false;
   }
   // A hash replaces a counter that all of the node's threads would write. It covers the block's
   // offset, or a tenant could learn which keys to avoid.
@@ -64,9 +53,8 @@ void IndexQuota::update_sample() {
   const auto sample = std::make_shared<Sample>();
   sample->words.resize(bucket_count * kWordsPerLine);
   port_.load_words(layout_.index.offset, sample->words);
-  if (std::ranges::count_if(sample->words, std::bind_front(&IndexQuota::holds_value, this)) >=
-      max_count)
-    load_tenants(*sample);
+  const auto is_value = [this](std::uint64_t word) { return holds_value(layout_, Slot(word)); };
+  if (std::ranges::count_if(sample->words, is_value) >= max_count) load_tenants(*sample);
 
   std::unordered_map<std::uint64_t, std::ptrdiff_t> key_counts;
   std::vector<std::uint64_t> exhausted_hashes;
@@ -86,31 +74,18 @@ void IndexQuota::load_tenants(Sample& sample) {
   lock.unlock();
   sample.tenant_hashes.resize(sample.words.size());
   std::vector<std::size_t> positions;
+  std::vector<Slot> slots;
   for (std::size_t position = 0; position < sample.words.size(); ++position) {
     if (previous && previous->words[position] == sample.words[position]) {
       sample.tenant_hashes[position] = previous->tenant_hashes[position];
-    } else if (holds_value(sample.words[position])) {
+    } else if (holds_value(layout_, Slot(sample.words[position]))) {
+      slots.emplace_back(sample.words[position]);
       positions.push_back(position);
     }
   }
-
-  std::vector<std::array<std::byte, kTenantPrefixBytes>> prefixes(
-      std::min(positions.size(), kLoadBatchSize));
-  for (std::size_t first = 0; first < positions.size(); first += kLoadBatchSize) {
-    std::vector<CachedLoad> loads(std::min(positions.size() - first, kLoadBatchSize));
-    for (std::size_t index = 0; index < loads.size(); ++index) {
-      const Slot slot(sample.words[positions[first + index]]);
-      const std::size_t size = std::min<std::size_t>(slot.get_block_bytes(), kTenantPrefixBytes);
-      loads[index] = {slot.get_offset(), std::span(prefixes[index]).first(size), true};
-    }
-    port_.load_batch(loads);
-    for (std::size_t index = 0; index < loads.size(); ++index) {
-      const std::byte* const prefix = prefixes[index].data();
-      sample.tenant_hashes[positions[first + index]] =
-          hash_tenant({reinterpret_cast<const char*>(prefix) + sizeof(ObjectHeader),
-                       ObjectHeader::decode(prefix).tenant_size});
-    }
-  }
+  const std::vector<std::uint64_t> hashes = load_tenant_hashes(port_, layout_, slots);
+  for (std::size_t index = 0; index < positions.size(); ++index)
+    sample.tenant_hashes[positions[index]] = hashes[index];
 }
 
 }  // namespace rackpool

@@ -17,6 +17,8 @@ class IndexQuota {
  public:
   IndexQuota(Port& port, const Layout& layout);
 
+  // Admits every insert from now on.
+  void disable() { is_enabled_.store(false); }
   // How many values one tenant may have.
   [[nodiscard]] std::uint64_t get_max_key_count() const { return max_key_count_; }
   // Returns whether the latest sample permits `object` as a new value under `probe`. It takes no
@@ -35,9 +37,6 @@ class IndexQuota {
     std::vector<std::uint64_t> tenant_hashes;
   };
 
-  [[nodiscard]] bool holds_value(std::uint64_t word) const;
-  // Never zero.
-  [[nodiscard]] std::uint64_t hash_tenant(std::string_view tenant) const;
   // Fills `sample.tenant_hashes`. It loads only the objects that `previous_sample_` lacks.
   void load_tenants(Sample& sample);
 
@@ -46,6 +45,7 @@ class IndexQuota {
   const std::uint64_t max_key_count_;
   // The mean number of this node's inserts between two samples.
   const std::uint64_t sample_interval_;
+  std::atomic<bool> is_enabled_;
   std::atomic<bool> needs_sample_;
   // The tenants that are at their quota, up to the first zero. At 1%, fewer than 200 can be.
   std::array<std::atomic<std::uint64_t>, 256> exhausted_hashes_{};

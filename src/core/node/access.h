@@ -42,6 +42,10 @@ struct detail::Access {
   static void inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
                                  const std::function<void(PoolOffset)>& before_line_store = {});
 
+  // Exempts all sessions of this session's incarnation from the tenants' quotas. A backup that was
+  // within them must be restored whole, although they are only estimated.
+  static void begin_import(Session& session);
+
   [[nodiscard]] static SessionState& get_state(Session& session) { return *session.state_; }
   // Whether the session's accesses are now plain loads and stores.
   [[nodiscard]] static bool is_direct(Session& session);

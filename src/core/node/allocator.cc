@@ -11,7 +11,7 @@ constexpr std::uint64_t kMaxEstimateReuseCount = 15;
 // The timeout covers the closing of other nodes' idle segments, their cleaning and a grace period.
 Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
                      SignalBoard& signals, SegmentTable& table, Heap& heap, PageUsage& page_usage,
-                     SharedCounters& counters)
+                     ByteQuota& quota, SharedCounters& counters)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
@@ -20,6 +20,7 @@ Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Members
       table_(table),
       heap_(heap),
       page_usage_(page_usage),
+      quota_(quota),
       counters_(counters),
       no_progress_timeout_(6 * get_sealing_interval(layout) +
                            (layout.parameters.incoherence_bound + 16) *
@@ -30,6 +31,9 @@ Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Members
           kMaxEstimateReuseCount)) {}
 
 Status Allocator::add_draft(const AllocationRequest& request) {
+  std::uint64_t reserved_bytes = request.bytes;
+  RACKPOOL_TRY(charge_quota({request.tenant, request.bytes, request.bytes, request.may_wait},
+                            reserved_bytes));
   Duration wait_duration{};
   RACKPOOL_TRY(ensure_capacity(request, wait_duration));
   const std::uint64_t other_bytes = draft_bytes_.fetch_add(request.bytes);
@@ -131,15 +135,10 @@ Allocator::Shortage Allocator::open_segment(const AllocationRequest& request) {
   estimate_reuse_count_ = 0;
   const Shortage shortage = open_sampled_segment(request, *estimate_);
   if (shortage == Shortage::none) return shortage;
-  const bool is_within_quota =
-      shortage != Shortage::tenant_quota || get_quota_headroom(request, *estimate_) >= 0;
   is_fragmented_ = request.kind == ObjectKind::value && estimate_->is_fragmented(request.bytes);
   estimate_.reset();
-  if (is_within_quota) {
-    callbacks_.request_space({.is_for_values = request.kind == ObjectKind::value,
-                              .is_waiting = true,
-                              .needs_tail = shortage == Shortage::tenant_quota});
-  }
+  callbacks_.request_space(
+      {.is_for_values = request.kind == ObjectKind::value, .is_waiting = true});
   return shortage;
 }
 
@@ -153,20 +152,13 @@ Allocator::Shortage Allocator::open_sampled_segment(const AllocationRequest& req
                                                     SpaceEstimate& estimate) {
   const std::uint8_t label = get_label(request.kind);
   const bool is_value = request.kind == ObjectKind::value;
-  // A tail is already charged to the quota, so it needs no headroom.
-  const double headroom = get_quota_headroom(request, estimate);
-  Shortage shortage = headroom < 1 ? Shortage::tenant_quota : check_limits(request, estimate, 1);
-  if (headroom < 0) return shortage;
+  Shortage shortage = check_limits(request, estimate, 1);
   std::optional<Segment> segment =
       table_.open_segment(estimate.get_sample(), label, request.bytes, shortage == Shortage::none);
   const bool is_new = segment && segment->permission.sealed_bytes == 0;
-  if (is_new && is_value && max_estimate_reuse_count_ == 0 &&
-      (estimate.is_near_quota() || estimate.is_near_value_limit())) {
+  if (is_new && is_value && max_estimate_reuse_count_ == 0 && estimate.is_near_value_limit()) {
     // Other nodes may have passed the first check at the same time.
-    table_.record_tenant(layout_.get_segment_offset(segment->id), 1, request.tenant);
-    const SpaceEstimate later = estimate_space(estimate.get_seed());
-    shortage = get_quota_headroom(request, later) < 0 ? Shortage::tenant_quota
-                                                      : check_limits(request, later, 0);
+    shortage = check_limits(request, estimate_space(estimate.get_seed()), 0);
     if (shortage != Shortage::none) table_.free_segment(*std::exchange(segment, std::nullopt));
   } else if (is_new && !is_value) {
     page_usage_.initialize_segment(segment->id, estimate.estimate_page_segment_count());
@@ -187,20 +179,13 @@ Allocator::Shortage Allocator::check_limits(const AllocationRequest& request,
             std::max<std::uint64_t>(signals_.get_increase(Signal::value_priority), 1);
     return yields_to_values ? Shortage::no_free_segment : Shortage::none;
   }
-  if (!estimate.permits_value_segments(needed_count))
+  if (is_importing_ ? !estimate.permits_imported_segments(needed_count)
+                    : !estimate.permits_value_segments(needed_count)) {
     return estimate.can_compact() ? Shortage::needs_compaction : Shortage::value_limit;
+  }
   const bool yields_to_cleaners =
       needed_count != 0 && request.may_wait && estimate.are_cleaners_starved();
   return yields_to_cleaners ? Shortage::no_free_segment : Shortage::none;
-}
-
-// The quota is always judged on the same sample. With a new one for each attempt, a tenant would
-// retry until a sample happens to favour it.
-double Allocator::get_quota_headroom(const AllocationRequest& request,
-                                     const SpaceEstimate& estimate) {
-  if (request.kind == ObjectKind::page || !estimate.is_near_quota()) return 1;
-  return estimate.is_complete() ? estimate.get_quota_headroom(request.tenant)
-                                : estimate_space(0).get_quota_headroom(request.tenant);
 }
 
 // On a pool that stays full, only the first refusal takes a wait. The others are immediate until
@@ -212,6 +197,13 @@ bool Allocator::repeats_refusal(ObjectKind kind, Shortage shortage) {
                        layout_.parameters.renew_deadline / layout_.parameters.tick_interval) &&
          (kind == ObjectKind::page ||
           last_refusal_->reclamation_count == signals_.load_value(Signal::reclamation));
+}
+
+tl::unexpected<Error> Allocator::refuse_charge(const ByteQuota::Charge& charge) {
+  is_fragmented_ = estimate_space(runtime_.get_random()).is_fragmented(charge.max_block_bytes);
+  if (!port_.is_attached()) return make_fenced_error(port_.get_incarnation());
+  return refuse_allocation({ObjectKind::value, charge.max_block_bytes, charge.tenant},
+                           Shortage::tenant_quota);
 }
 
 tl::unexpected<Error> Allocator::refuse_allocation(const AllocationRequest& request,

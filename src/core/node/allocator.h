@@ -9,6 +9,7 @@
 #include "core/membership/signal_board.h"
 #include "core/node/shared_counters.h"
 #include "core/node/stall_budget.h"
+#include "core/reclamation/byte_quota.h"
 #include "core/reclamation/space_estimate.h"
 
 namespace rackpool {
@@ -31,16 +32,36 @@ class Allocator {
   struct Callbacks {
     std::function<void()> request_sealing;
     std::function<void(SpaceDemand)> request_space;
+    // Has another thread call ByteQuota::try_update_sample.
+    std::function<void()> request_quota_sample;
     // Returns whether it has cleaned a segment on the calling thread.
     std::function<bool()> help_cleaning;
   };
 
   Allocator(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
             SignalBoard& signals, SegmentTable& table, Heap& heap, PageUsage& page_usage,
-            SharedCounters& counters);
+            ByteQuota& quota, SharedCounters& counters);
 
   // Must precede the first allocation.
   void connect(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
+
+  // Exempts this node's values from the quota on bytes, and lets them use part of the reserve.
+  void begin_import() {
+    quota_.disable();
+    is_importing_.store(true);
+  }
+
+  // Must precede the `append` of values. As ByteQuota::admit_write, but fails with `full` or
+  // `fenced`.
+  [[nodiscard]] Status charge_quota(const ByteQuota::Charge& charge,
+                                    std::uint64_t& reserved_bytes) {
+    const bool is_admitted = quota_.admit_write(charge, reserved_bytes);
+    if (!charge.may_sample && quota_.needs_sample()) callbacks_.request_quota_sample();
+    if (is_admitted) [[likely]] {
+      return {};
+    }
+    return refuse_charge(charge);
+  }
 
   // As Appender::try_append, but fails only with `full` or `fenced`.
   template <typename Write>
@@ -49,8 +70,6 @@ class Allocator {
     for (Duration wait_duration{};;) {
       if (const auto offset = appender.try_append(request.kind, request.bytes,
                                                   request.aligned_position, write)) [[likely]] {
-        if (request.kind == ObjectKind::value && table_.has_tenant_sample(*offset, request.bytes))
-          table_.record_tenant(*offset, request.bytes, request.tenant);
         return *offset;
       }
       // It repeats only if other sessions have filled the new segment, or it has become idle.
@@ -99,8 +118,8 @@ class Allocator {
   // `estimate` already shows that segment as taken, and otherwise 1.
   Shortage check_limits(const AllocationRequest& request, const SpaceEstimate& estimate,
                         int needed_count);
-  double get_quota_headroom(const AllocationRequest& request, const SpaceEstimate& estimate);
   bool repeats_refusal(ObjectKind kind, Shortage shortage);
+  tl::unexpected<Error> refuse_charge(const ByteQuota::Charge& charge);
   tl::unexpected<Error> refuse_allocation(const AllocationRequest& request, Shortage shortage);
 
   Port& port_;
@@ -111,10 +130,12 @@ class Allocator {
   SegmentTable& table_;
   Heap& heap_;
   PageUsage& page_usage_;
+  ByteQuota& quota_;
   SharedCounters& counters_;
   Callbacks callbacks_;
   // How long an allocation waits after the last sign that memory may become free.
   Duration no_progress_timeout_;
+  std::atomic<bool> is_importing_{false};
   std::atomic<std::uint64_t> draft_bytes_{0};
   // One thread claims at a time, so that a node's threads do not each take a segment.
   Mutex claim_mutex_;

@@ -24,7 +24,7 @@ CleaningJob::Cleaner::Cleaner(const CleaningJob& job)
 
 CleaningJob::CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
                          SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,
-                         SharedCounters& counters)
+                         ByteQuota& quota, SharedCounters& counters)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
@@ -32,6 +32,7 @@ CleaningJob::CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Mem
       table_(table),
       page_usage_(page_usage),
       damage_(damage),
+      quota_(quota),
       counters_(counters),
       cleaner_(*this),
       worker_(runtime) {}
@@ -55,7 +56,6 @@ void CleaningJob::request_space(SpaceDemand demand) {
     const std::lock_guard lock(mutex_);
     demand_.is_for_values |= demand.is_for_values;
     demand_.is_waiting |= demand.is_waiting;
-    demand_.needs_tail |= demand.needs_tail;
     credit_bytes_ = std::min(credit_bytes_ + kCreditSegmentCount * segment_bytes,
                              kMaxCreditSegmentCount * segment_bytes);
   }
@@ -104,6 +104,7 @@ void CleaningJob::add_retired(const Segment& segment) {
 Duration CleaningJob::run_step() {
   port_.register_thread();
   free_expired();
+  quota_.try_update_sample();
   const bool has_more_due = clean_due_segment();
   // Its wait for admission would delay each due segment.
   const bool has_more_demand = admitted_.empty() && clean_for_demand(cleaner_);

@@ -73,6 +73,7 @@ struct Member {
   Heap heap;
   PageUsage page_usage;
   IndexQuota index_quota{port, layout};
+  ByteQuota byte_quota{port, layout, runtime, segments};
   StampTable stamps;
   LockTable locks;
   LockTable load_locks;

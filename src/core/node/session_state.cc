@@ -4,6 +4,7 @@
 
 #include "core/base/errors.h"
 #include "core/index/batch_validator.h"
+#include "core/node/access.h"
 #include "core/node/retry_limit.h"
 
 namespace rackpool::detail {
@@ -182,6 +183,12 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
     if (is_paused) transactions.resume_transactions(pause_epoch);
     return is_complete;
   }
+}
+
+void Access::begin_import(Session& session) {
+  Member& member = get_state(session).get_member();
+  member.index_quota.disable();
+  member.allocator.begin_import();
 }
 
 }  // namespace rackpool::detail

@@ -85,7 +85,7 @@ Result<AllocationRequest> SessionWriter::make_request(ObjectKind kind, const Key
 }
 
 std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may_wait,
-                                          Status& status) {
+                                          Status& status, bool is_charged) {
   const Commit& first = publishes[0].commit;
   if (member_.index_quota.needs_sample() && first.probe.get_kind() == ObjectKind::value)
       [[unlikely]] {
@@ -95,6 +95,7 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
                             first.probe.key.tenant, may_wait && !sections_.is_open()};
   const std::uint64_t max_bytes =
       std::max(member_.layout.geometry.get_segment_bytes() / kRunsPerSegment, kSealBytes / 4);
+  std::uint64_t max_block_bytes = request.bytes;
   std::size_t count = 1;
   for (; count < publishes.size(); ++count) {
     const Commit& next = publishes[count].commit;
@@ -103,6 +104,12 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
       break;
     }
     request.bytes += next.object.get_block_bytes();
+    max_block_bytes = std::max<std::uint64_t>(max_block_bytes, next.object.get_block_bytes());
+  }
+  if (request.kind == ObjectKind::value && !is_charged) {
+    status = member_.allocator.charge_quota(
+        {request.tenant, request.bytes, max_block_bytes, request.may_wait}, quota_reserved_bytes_);
+    if (!status) return count;
   }
   // A host can map a page only if its bytes start at a multiple of the processor's page size.
   if (request.kind == ObjectKind::page && member_.layout.parameters.pin_plane_count != 0 &&
@@ -261,8 +268,9 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
 Status SessionWriter::put_atomic(std::span<Write> writes) {
   member_.port.register_thread();
   if (writes.empty()) return member_.check_attached();
-  Status status = prepare_atomic(writes).and_then(
-      [&] { return commit_atomic({publishes_.data(), writes.size()}); });
+  Status status = prepare_atomic(writes).and_then([&] { return charge_atomic(); }).and_then([&] {
+    return commit_atomic({publishes_.data(), writes.size()});
+  });
   for (std::size_t index = 0; index < writes.size(); ++index) {
     writes[index].result =
         status.map([&] { return publishes_[index].header.get_version(member_.layout); });
@@ -297,6 +305,24 @@ Status SessionWriter::prepare_atomic(std::span<Write> writes) {
   return {};
 }
 
+// A sample of the index would miss the blocks that are not committed yet, so each tenant's blocks
+// are charged at once.
+Status SessionWriter::charge_atomic() {
+  boost::container::static_vector<ByteQuota::Charge, kMaxAtomicWriteCount> charges;
+  for (const Commit* commit : commits_) {
+    const std::string_view tenant = commit->probe.key.tenant;
+    auto charge = std::ranges::find(charges, tenant, &ByteQuota::Charge::tenant);
+    if (charge == charges.end())
+      charge = charges.insert(charge, {.tenant = tenant, .may_sample = !sections_.is_open()});
+    const std::uint64_t block_bytes = commit->object.get_block_bytes();
+    charge->bytes += block_bytes;
+    charge->max_block_bytes = std::max(charge->max_block_bytes, block_bytes);
+  }
+  for (const ByteQuota::Charge& charge : charges)
+    RACKPOOL_TRY(member_.allocator.charge_quota(charge, quota_reserved_bytes_));
+  return {};
+}
+
 // Other writers abort a transaction that delays them, so a slow node can lose every race.
 Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
   const PoolParameters& parameters = member_.layout.parameters;
@@ -308,7 +334,8 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
   std::size_t appended_count = 0;
   while (status && appended_count < publishes.size()) {
     const std::size_t count =
-        append_objects(publishes.subspan(appended_count), time < start_time + timeout, status);
+        append_objects(publishes.subspan(appended_count), time < start_time + timeout, status,
+                       /*is_charged=*/true);
     if (status) appended_count += count;
     time = member_.runtime.get_time();
   }

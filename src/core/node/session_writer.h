@@ -40,13 +40,16 @@ class SessionWriter {
   void prepare_publish(Publish& publish, ObjectKind kind, const Key& key, KeyHasher& hasher,
                        Bytes value, const std::optional<Version>& expected);
   // Allocates one range for as many of the first `publishes` as may share it, and writes their
-  // objects. Returns their count, also if the allocation has failed with `status`.
-  std::size_t append_objects(std::span<Publish> publishes, bool may_wait, Status& status);
+  // objects. Returns their count, also if the allocation has failed with `status`. Unless
+  // `is_charged`, it first charges values to their tenant's quota.
+  std::size_t append_objects(std::span<Publish> publishes, bool may_wait, Status& status,
+                             bool is_charged = false);
   // Performs a non-empty prefix of `writes`, and returns its size. A refusal clears `may_wait`, so
   // that a batch does not wait in vain for each write.
   std::size_t put_group(std::span<Write> writes, bool& may_wait);
   void commit_group(std::span<Publish> publishes);
   Status prepare_atomic(std::span<Write> writes);
+  Status charge_atomic();
   Status commit_atomic(std::span<Publish> publishes);
 
   // Repeats `attempt(may_abort)` on `commits`, each time in a section of its own, until it returns
@@ -70,6 +73,8 @@ class SessionWriter {
   const std::uint64_t lease_tick_count_;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t end_sequence_ = 0;
+  // See ByteQuota::admit_write.
+  std::uint64_t quota_reserved_bytes_ = 0;
   // Whether the current commits have sampled the index, so that `over_quota` is final.
   bool has_sampled_index_ = false;
 

@@ -175,9 +175,6 @@ bool SegmentCleaner::move_objects(std::span<const LinkedObject> objects,
     changes_.push_back(
         {WordOperation::Kind::compare_exchange, object.offset, copy.get_word(), slot.get_word()});
     position += block.size();
-    if (!table_.has_tenant_sample(copy.get_offset(), block.size())) continue;
-    if (const auto probe = parse_key(layout_, ObjectKind::value, copy.get_offset(), block))
-      table_.record_tenant(copy.get_offset(), block.size(), probe->key.tenant);
   }
   if (padded_bytes != total_bytes) {
     const FillerLine line = make_filler_line(begin + total_bytes, padded_bytes - total_bytes);

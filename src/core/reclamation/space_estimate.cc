@@ -84,34 +84,20 @@ bool SpaceEstimate::can_compact() const {
   });
 }
 
-double SpaceEstimate::get_quota_count() const {
+double SpaceEstimate::estimate_quota_bytes() const {
   const double count = static_cast<double>(sample_.size()) - pinned_count_;
   // At least one segment is left for the other tenants.
-  return std::max(1.0, std::min(std::floor(count * layout_.parameters.tenant_quota_percent / 100),
-                                count - reserved_count_ - 1));
+  const double quota_count =
+      std::min(count * layout_.parameters.tenant_quota_percent / 100, count - reserved_count_ - 1);
+  return static_cast<double>(std::max(scale_count(std::max(quota_count, 0.0)), std::uint64_t{1}) *
+                             segment_bytes_);
 }
 
-bool SpaceEstimate::is_near_quota() const {
-  return layout_.parameters.tenant_quota_percent != 100 &&
-         sample_.size() - get_spare_count() + 1 > get_quota_count() / 2;
-}
-
-double SpaceEstimate::get_quota_headroom(std::string_view tenant) const {
-  const std::uint64_t tag = get_tenant_tag(layout_, tenant);
-  double headroom = get_quota_count();
-  for (const SegmentState& state : sample_) {
-    int tag_count = 0;
-    int match_count = 0;
-    for (int index = 0; holds_values(state) && index < kTenantSampleCount; ++index) {
-      const std::uint64_t sample = state.words.tenants >> index * kTenantTagBits & kTenantTagMask;
-      tag_count += sample != 0 ? 1 : 0;
-      match_count += sample == tag ? 1 : 0;
-    }
-    if (match_count == 0) continue;
-    headroom -=
-        (1 - static_cast<double>(state.garbage_bytes) / segment_bytes_) * match_count / tag_count;
-  }
-  return headroom;
+double SpaceEstimate::estimate_max_value_bytes() const {
+  // The segments of a partial sample lie in 64 groups, so its standard error is at most 1/16.
+  const double count = sample_.size() - pinned_count_ - get_spare_count() - value_garbage_count_ +
+                       (is_complete() ? 0 : sample_.size() / 8.0);
+  return static_cast<double>(scale_count(count * segment_bytes_));
 }
 
 std::uint64_t SpaceEstimate::estimate_bytes_for_values() const {
@@ -183,8 +169,7 @@ SpaceEstimate::Victim SpaceEstimate::choose_victim(
   const bool needs_headroom =
       spare_count < reserved_count_ + std::max(2.0, reserved_count_ / 4) || are_cleaners_starved();
   if (needs_headroom && share >= kMinGarbageShare) return {sparsest};
-  if (demand.needs_tail || (demand.is_waiting && spare_count < reserved_count_ + 1))
-    return {sparsest, true};
+  if (demand.is_waiting && spare_count < reserved_count_ + 1) return {sparsest, true};
   return {};
 }
 

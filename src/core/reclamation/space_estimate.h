@@ -5,6 +5,8 @@
 // All counts below are in segments of the sample.
 #pragma once
 
+#include <cmath>
+
 #include "core/heap/segment_table.h"
 #include "core/reclamation/page_usage.h"
 
@@ -15,8 +17,6 @@ struct SpaceDemand {
   bool is_for_values = false;
   // An allocation has found no segment.
   bool is_waiting = false;
-  // Its tenant may have no further segment, so only the tail of a compacted one can help.
-  bool needs_tail = false;
 };
 
 class SpaceEstimate {
@@ -43,6 +43,11 @@ class SpaceEstimate {
   [[nodiscard]] bool permits_value_segments(double count) const {
     return get_spare_count() >= reserved_count_ + count;
   }
+  // An import may take half of the reserve, because its values can pack worse than they did in the
+  // pool that they were exported from.
+  [[nodiscard]] bool permits_imported_segments(double count) const {
+    return permits_value_segments(count - std::floor(reserved_count_ / 2));
+  }
   // Pins may take half of the segments that hold no values, and never the reserve.
   // `new_pin_count` is in segments of the whole pool.
   [[nodiscard]] bool permits_pins(double new_pin_count) const {
@@ -56,11 +61,6 @@ class SpaceEstimate {
   [[nodiscard]] bool are_cleaners_starved() const;
   // Whether cleaning, perhaps after an audit, could make any room for values.
   [[nodiscard]] bool can_compact() const;
-  // By how many segments `tenant` is below its quota. Garbage is not charged, but unused tails are,
-  // so that a tenant whose values pack badly cannot crowd out the others.
-  [[nodiscard]] double get_quota_headroom(std::string_view tenant) const;
-  // Whether the values of all tenants together come near the quota of one.
-  [[nodiscard]] bool is_near_quota() const;
   // Estimates for the whole pool.
   [[nodiscard]] std::uint64_t estimate_free_segment_count() const {
     return scale_count(free_count_);
@@ -69,6 +69,10 @@ class SpaceEstimate {
     return scale_count(page_count_);
   }
   [[nodiscard]] std::uint64_t estimate_bytes_for_values() const;
+  // The bytes that the values of one tenant may have.
+  [[nodiscard]] double estimate_quota_bytes() const;
+  // An upper bound on the bytes of all values, with the unused tails of their segments.
+  [[nodiscard]] double estimate_max_value_bytes() const;
   // Whether the tails of value segments that are shorter than `block_bytes` together exceed the
   // segments that hold no values.
   [[nodiscard]] bool is_fragmented(std::uint64_t block_bytes) const;
@@ -87,7 +91,6 @@ class SpaceEstimate {
   [[nodiscard]] std::uint64_t scale_count(double count) const {
     return static_cast<std::uint64_t>(count * layout_.geometry.segment_count / sample_.size());
   }
-  [[nodiscard]] double get_quota_count() const;
   [[nodiscard]] bool is_worth_cleaning(const SegmentState& state) const;
 
   const Layout& layout_;

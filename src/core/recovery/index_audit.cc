@@ -119,9 +119,6 @@ void IndexAudit::verify_headers() {
     if (probe && probe->buckets.contains(offset)) {
       // A stray store may have changed the label.
       tally.kind = probe->get_kind();
-      if (tally.kind == ObjectKind::value &&
-          table_.has_tenant_sample(slot.get_offset(), slot.get_block_bytes()))
-        table_.record_tenant(slot.get_offset(), slot.get_block_bytes(), probe->key.tenant);
       continue;
     }
     // No cleaner could find this slot. A value keeps reading as corrupt, but references no block.

@@ -1,0 +1,44 @@
+# Tenants that share segments escaped their quota, or paid for each other
+
+**Found by** the history check, a model-run test.
+
+## How it showed
+
+With a quota of 25% in 256 MiB, one tenant stored 237 MiB while a second overwrote a counter of 3 bytes through the same node.
+Two tenants that wrote in turn were refused at 128 and 382 MiB, in place of 256. One that had erased everything was refused at 107 MiB.
+
+## Cause
+
+The quota was checked only when a segment was opened, and only for the tenant that opened it. Usage came from three tenant tags in each
+segment. Their positions were fixed, so a periodic order gave all three to one tenant, and a tag stayed after its value was erased.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Random positions, verified before a refusal | Three samples a segment have a standard error of 4.4% of a pool with 32 segments, and 2.2% with 128. The promise is 3%. More tags need another format |
+| Find the object at fixed positions of the pool | The search for a header reads half a value, so over 1 GB for values of 1 MiB |
+| A counter for each tenant | Drifts after a crash, and is hot |
+| **Sample the index, weighted by the slots' size classes** | Chosen. It deletes the tags from the writer, the cleaner and the audit, and only live values are in the index |
+
+[quotas.md](quotas.md) rejected the index because a few large values among many small ones are never sampled. But each slot has its block's size
+class, so reading slots is cheap and only the headers need sampling. The reader takes buckets until the variance of the sum is small enough,
+counting one unseen value of 1 MiB. It then loads up to 8,192 headers, chosen in proportion to their size by a hash of the slot's position.
+
+Every write now passes `ByteQuota::admit_write`. A node samples again after it has written a segment, or less near a quota. The index is read only if
+all values together may have reached one quota, and precisely only if one tenant is near it. A write inside a read section leaves the sample to the
+cleaner's thread.
+
+Two drafts were wrong. Charging a 1 MiB value its whole 2 MiB segment would have kept the tenant from filling those tails with small values.
+Charging no tails would have let one tenant take all 30 value segments of a 64 MiB pool. Tails now count only against values that pack as badly.
+
+## Tests
+
+`ByteQuotaTest` and `AtomicQuotaTest`. The two scripts now give 62 MiB of 64, and 259, 260 and 250 MiB of 256. In 8 GiB, three tenants that wrote in turn
+got 1,983 to 2,022 MiB of values of 20 kB, and 1,888 to 1,976 MiB of values of 1 MiB, whose blocks have 1/16 more. The quota was 2,048 MiB.
+
+## Cost
+
+No format changes. Far from any quota, a node reads the sample of 512 segments once more for each segment that it writes. Near one, each sample also reads about
+1 MiB of index and up to 3.4 MB of headers, and so does each refused call. By calculation, the index part reaches 64 MB in a large pool that is full of values of 1 MiB.
+Nodes of 0.2.0 undercount what new nodes write, until they are upgraded.
