@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "core/base/file_descriptor.h"
+#include "core/node/access.h"
 #include "services/support/file_replacement.h"
 #include "tools/cli/backup_export.h"
 #include "tools/cli/parallel_sessions.h"
@@ -156,6 +157,7 @@ class ImportCommand : public BackupCommand {
   }
 
   Status import_section(Session& session, BackupReader& reader, const std::stop_token& stop_token) {
+    detail::Access::begin_import(session);
     return reader.read_section(
         [&](std::string_view payload) { return import_block(session, payload); }, stop_token);
   }
@@ -179,9 +181,25 @@ class ImportCommand : public BackupCommand {
 
   Status save_values(Session& session, std::vector<Write> writes) {
     Status status = session.put_batch(writes);
+    if (has_error(status, ErrorCode::full)) status = save_refused_values(session, writes);
     value_count_ +=
         std::ranges::count_if(writes, [](const Write& write) { return write.result.has_value(); });
     return status;
+  }
+
+  // A batch needs adjacent blocks and waits for space only once, so a single value may still fit.
+  // An overwrite needs space too, so a value that an earlier import has saved is skipped. That
+  // holds for all writes from the first refusal on, since a key may occur again.
+  static Status save_refused_values(Session& session, std::span<Write> writes) {
+    const auto is_saved = [](const Write& write) { return write.result.has_value(); };
+    for (Write& write : std::span(std::ranges::find_if_not(writes, is_saved), writes.end())) {
+      const Result<std::string> value = session.get_string(write.key);
+      write.result = value && std::ranges::equal(to_bytes(*value), write.value)
+                         ? Version{}
+                         : session.put(write.key, write.value);
+      RACKPOOL_TRY(write.result);
+    }
+    return {};
   }
 
   std::atomic<std::uint64_t> value_count_ = 0;

@@ -1,0 +1,33 @@
+# A backup of a tenant at its quota did not import
+
+**Found by** the test of the operator's tools, a model-run test.
+
+## How it showed
+
+One tenant wrote until it was refused. Its export then lacked 7 to 470 values after `import` into a new pool of the same settings, in 10 of 12 runs.
+Repeating the import did not help.
+
+## Cause
+
+Both quotas are estimates, so the same values can be within them in one pool and beyond them in the next. An import's batches also leave longer
+tails in segments than single puts do. A repetition was refused while it overwrote the values that were already there.
+
+## Fix
+
+- `import` is exempt from both quotas. It is an operator's command, and its process can write every tenant's data anyway. A tolerance would have needed a bound on
+  the error of two estimates.
+- It may take half of the segments that values otherwise leave alone, for a pool that several tenants had filled.
+- After a batch is refused, its values are written one at a time, which fills tails and waits for cleaning. A value that is already equal is skipped.
+
+## Tests
+
+`test_import_limits.py`. Without the fix, the cases of the key quota and of the default quota failed in the one run that was made; the other two depend on chance.
+
+## Still open
+
+Several tenants together can fill the index to about 1.5 times `index_capacity`, where single pairs of buckets overflow. Which keys fit then depends on the
+pool's hash seed and on the order: 7 of 394,161 were refused. That import needs a larger `index_capacity`. The case `overfull-index` is expected to fail.
+
+## Cost
+
+An import can take a tenant beyond its quota, which then refuses its puts until it erases values. After an import into a full pool, cleaners have half of their reserve.

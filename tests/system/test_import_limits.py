@@ -1,0 +1,48 @@
+"""A backup of a pool that was at a limit imports whole into a pool of the same settings."""
+
+import itertools
+import random
+from ctypes import byref, c_size_t
+
+import pytest
+
+from rack_driver import IS_SANITIZED
+from test_consistent_export import Key, Ledger
+
+pytestmark = pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
+
+
+def fill_pool(rack, tenants, value_sizes):
+    """Writes for each tenant in turn, until each has been refused."""
+    generator = random.Random(1)
+    with Ledger(rack) as client:
+        def put_value(tenant, name):
+            value = bytes(generator.choice(value_sizes))
+            return client.library.rackpool_put(client.session, byref(Key(tenant, name, len(name))),
+                                               value, c_size_t(len(value)), None, None) == 0
+
+        for index in itertools.count():
+            tenants = [tenant for tenant in tenants if put_value(tenant, b"%d" % index)]
+            if not tenants:
+                return
+
+
+@pytest.mark.parametrize("tenants, value_sizes, options", [
+    pytest.param([b"a", b"b"], [3000], {"tenant_quota_percent": 25}, id="byte-quota"),
+    pytest.param([b"a", b"b"], [8], {"tenant_quota_percent": 25}, id="key-quota"),
+    pytest.param([b"a"], [1000], {"index_capacity": 100_000}, id="default-quota"),
+    pytest.param([b"a", b"b"], [100, 5000, 30_000], {}, id="full-pool"),
+    pytest.param([b"a", b"b"], [8], {"index_capacity": 100_000}, id="overfull-index",
+                 marks=pytest.mark.xfail(raises=AssertionError, reason="A new pool has another "
+                                         "hash seed, and the index cannot move a key")),
+])
+def test_a_backup_at_a_limit_imports_whole_and_repeatably(make_rack, tmp_path, tenants, value_sizes,
+                                                          options):
+    source = make_rack(nodes=1, pool_size="64MiB", **options)
+    fill_pool(source, tenants, value_sizes)
+    source.run_command("export", "--all-tenants", tmp_path / "backup")
+    expected_usage = source.run_command("tenants", "--json").stdout
+    target = make_rack(nodes=1, pool_size="64MiB", **options)
+    for _ in range(2):
+        target.run_command("import", "--all-tenants", tmp_path / "backup")
+        assert target.run_command("tenants", "--json").stdout == expected_usage
