@@ -37,6 +37,12 @@ run_with_sanitizers() {
   run_ctest "$build" --label-exclude models "${@:3}"
 }
 
+# A seed replays only if it takes the same steps with either compiler.
+compare_simulator_builds() {
+  local simulator=(bin/rackpool-simulator --seed-count 300 --print-cases)
+  diff <(cd build && "${simulator[@]}" | sed '$d') <(cd "$1" && "${simulator[@]}" | sed '$d')
+}
+
 stages=("$@")
 ((${#stages[@]} > 0)) || stages=(unit system address thread fuzz)
 scripts/build.sh --with-tests
@@ -45,7 +51,10 @@ for stage in "${stages[@]}"; do
   case $stage in
     unit) run_ctest build ;;
     system) run_system_tests ;;
-    address) run_with_sanitizers address address,undefined ;;
+    address)
+      run_with_sanitizers address address,undefined
+      compare_simulator_builds build/address
+      ;;
     # This sanitizer cannot map 4 TB, and its own locks delay the lease threads of a process with
     # hundreds of busy threads.
     thread) run_with_sanitizers thread thread -E 'FourTerabytes|ThirtyTwoNodes|OverloadTest' ;;

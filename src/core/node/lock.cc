@@ -48,7 +48,9 @@ class Poller {
         backoff_(member.runtime, std::min<Duration>(20us, tick_), tick_) {}
 
   void sleep(std::uint32_t ticket, Duration limit) {
-    const Duration delay = std::min(limit, backoff_.get_next_delay() + get_rate_limit_delay());
+    // Both terms are random, and the order of two draws in one expression depends on the compiler.
+    const Duration backoff_delay = backoff_.get_next_delay();
+    const Duration delay = std::min(limit, backoff_delay + get_rate_limit_delay());
     if (sleep_duration_ >= tick_ / 4) waiter_.mark_starving();
     sleep_duration_ += delay;
     if (was_woken_ && !waiter_.is_starving()) return member_.runtime.sleep_for(delay);
