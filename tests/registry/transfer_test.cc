@@ -249,6 +249,20 @@ TEST(HostPolicyTest, PermitsPlainHttpOnLoopbackOrWhereConfigured) {
   EXPECT_EQ(list_endpoints(options, "docker.io")->at(0).url.host, "registry-1.docker.io");
 }
 
+TEST(HostPolicyTest, RemoteMirrorWithHttpSchemeNeedsPermission) {
+  const ClientOptions options{
+      .hosts = {{"registry.example",
+                 {.mirrors = {"http://other.example", "http://plain.example:80/prefix",
+                              "http://localhost:5000"}}},
+                {"plain.example:80", {.allow_plain_http = true}}}};
+  const std::vector<Endpoint> endpoints = list_endpoints(options, "registry.example").value();
+  EXPECT_THAT(check_url_permitted(options, endpoints[0], endpoints[0].url),
+              FailsWith(ErrorCode::io_error, "allow_plain_http for other.example"));
+  for (const Endpoint& endpoint : std::span(endpoints).subspan(1)) {
+    EXPECT_THAT(check_url_permitted(options, endpoint, endpoint.url), IsOk());
+  }
+}
+
 TEST(HostPolicyTest, RefusesReferralFromRemoteRegistryToPlainHttp) {
   const ClientOptions options{.hosts = {{"plain.example", {.allow_plain_http = true}}}};
   const Endpoint endpoint = list_endpoints(options, "registry.example")->at(0);

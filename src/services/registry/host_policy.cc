@@ -93,14 +93,17 @@ Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
 }
 
 Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoint, const Url& url) {
-  if (url.is_tls || url.get_origin() == endpoint.url.get_origin()) return {};
+  if (url.is_tls) return {};
   // A remote registry must not direct requests at the services on this machine's loopback.
   if (url.is_loopback() && endpoint.url.is_loopback()) return {};
-  if (get_host_options(options, url.get_authority()).allow_plain_http) return {};
-  return make_error(ErrorCode::io_error,
-                    concatenate(endpoint.url.get_origin(), " refers to ", url.get_origin(),
-                                ", which uses plain HTTP; set allow_plain_http for ",
-                                url.get_authority(), " to permit it"));
+  const bool is_endpoint = url.get_origin() == endpoint.url.get_origin();
+  const std::string host = is_endpoint ? endpoint.credentials_host : url.get_authority();
+  if (get_host_options(options, host).allow_plain_http) return {};
+  const std::string referral =
+      is_endpoint ? "" : concatenate(" refers to ", url.get_origin(), ", which");
+  return make_error(ErrorCode::io_error, concatenate(endpoint.url.get_origin(), referral,
+                                                     " uses plain HTTP; set allow_plain_http for ",
+                                                     host, " to permit it"));
 }
 
 Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoint& endpoint,
