@@ -25,13 +25,15 @@ spec:
   validations:
     - expression: request.userInfo.username == 'rackpool:' + object.metadata.name
       message: a RackPool user may change only its own node
+    # The API server itself changes managedFields, and ignores a change of the status.
     - expression: >-
-        object.metadata.?labels == oldObject.metadata.?labels &&
-        object.metadata.?annotations == oldObject.metadata.?annotations &&
-        object.metadata.?ownerReferences == oldObject.metadata.?ownerReferences &&
-        object.spec.?unschedulable == oldObject.spec.?unschedulable &&
+        [[dyn(object.metadata), dyn(oldObject.metadata)], [dyn(object.spec), dyn(oldObject.spec)]]
+        .all(pair, pair.all(side, side.all(field, field in ['managedFields', 'taints'] ||
+        pair[0][?field] == pair[1][?field]))) &&
         object.spec.?taints.orValue([]).filter(taint, taint.key != 'rackpool/unavailable') ==
-        oldObject.spec.?taints.orValue([]).filter(taint, taint.key != 'rackpool/unavailable')
+        oldObject.spec.?taints.orValue([]).filter(taint, taint.key != 'rackpool/unavailable') &&
+        object.spec.?taints.orValue([]).all(taint,
+        taint.effect == 'NoSchedule' || taint in oldObject.spec.?taints.orValue([]))
       message: a RackPool user may change only the taint rackpool/unavailable
 ---
 apiVersion: admissionregistration.k8s.io/v1

@@ -108,7 +108,13 @@ def test_failed_node_receives_no_pods_until_it_recovers(cluster):
                            input='{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "b"}}')
     for arguments in (["taint", "node", "b", "rackpool/unavailable:NoSchedule"],
                       ["taint", "node", NODE_NAME, "other:NoSchedule"],
-                      ["label", "node", NODE_NAME, "a=b"]):
+                      ["label", "node", NODE_NAME, "a=b"],
+                      ["taint", "node", NODE_NAME, "rackpool/unavailable:NoExecute"],
+                      *(["patch", "node", NODE_NAME, f"--patch={json.dumps(patch)}"] for patch in (
+                          {"metadata": {"finalizers": ["example.com/keep"]}},
+                          {"metadata": {"labels": None}},
+                          {"spec": {"providerID": "example://other"}},
+                          {"spec": {"podCIDR": "198.51.100.0/24"}}))):
         result = kubernetes.run_kubectl(*arguments, user=TAINT_USER, check=False)
         assert "may change only" in result.stderr
 
