@@ -171,7 +171,10 @@ struct Client::State {
                                                         stop_token, depth > 0 ? cache : nullptr));
       auto manifest = parse_manifest(document.text, options.platform);
       if (!manifest) return reject_image(image, manifest.error());
-      if (depth == 0) image.resolved_digest = document.digest;
+      if (depth == 0) {
+        image.resolved_digest = document.digest;
+        image.is_checkpoint = manifest->is_checkpoint;
+      }
       if (manifest->candidates.empty()) {
         image.manifest_digest = compute_digest(to_bytes(document.text));
         return manifest;

@@ -173,14 +173,17 @@ Result<Manifest> parse_manifest(std::string_view text, const Platform& platform)
                       "the manifest's schemaVersion is not 2; only OCI and Docker schema 2 images "
                       "are supported, as in containerd since 2.1");
   }
-  if (entries.is_null()) return parse_image_manifest(document, platform);
   // One digest would otherwise mean different images to different clients.
-  if (!entries.is_array() || !get_member(document, "layers").is_null() ||
-      !get_member(document, "config").is_null()) {
+  if (!entries.is_null() && (!entries.is_array() || !get_member(document, "layers").is_null() ||
+                             !get_member(document, "config").is_null())) {
     return make_error(ErrorCode::corrupt,
                       "the manifest is neither only an index nor only an image");
   }
-  return parse_index(entries, platform);
+  RACKPOOL_ASSIGN(manifest, entries.is_null() ? parse_image_manifest(document, platform)
+                                              : parse_index(entries, platform));
+  manifest.is_checkpoint =
+      get_member(document, "annotations").contains("org.criu.checkpoint.container.name");
+  return std::move(manifest);
 }
 
 Result<ImageConfig> parse_image_config(std::string_view text) {

@@ -69,15 +69,19 @@ struct ResolvedImage {
   // Bottom layer first.
   std::vector<Layer> layers;
   RuntimeConfig runtime_config;
+  // That of the document `resolved_digest`.
+  bool is_checkpoint = false;
 };
 
 struct Manifest {
-  // An index's manifests that suit the platform, best first. For an index, nothing else is set.
+  // An index's manifests that suit the platform, best first. An index has no other descriptors.
   std::vector<Descriptor> candidates;
   Descriptor config;
   // Every descriptor in the `layers` member, and those among them that containerd takes for layers.
   std::vector<Descriptor> listed_blobs;
   std::vector<Descriptor> layers;
+  // Whether the document has the annotation that marks a CRIU checkpoint of a container.
+  bool is_checkpoint = false;
 };
 
 struct ImageConfig {

@@ -67,6 +67,16 @@ std::string compute_pull_key(const cri::PullImageRequest& request) {
                      handler == annotations.end() ? "" : handler->second);
 }
 
+// To create a container from a checkpoint, containerd 2.1 to 2.3 pull the image that a file in it
+// names, and reuse any snapshot whose diffIDs that image claims.
+Status check_not_checkpoint(const image::Image& image) {
+  if (!image.is_checkpoint) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    image.reference.to_string() +
+                        " is a container checkpoint, whose base image containerd would pull "
+                        "without RackPool's check of its layers");
+}
+
 grpc::StatusCode get_grpc_code(ErrorCode code) {
   switch (code) {
     case ErrorCode::invalid_argument:
@@ -148,7 +158,7 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   const std::string tenant =
       options_.tenant_from_namespace && !pod_namespace.empty() ? pod_namespace : options_.tenant;
   std::shared_ptr<const Pull> pull = puller_.pull_image(tenant, reference, credentials, context);
-  RACKPOOL_TRY(refuse_on_error(pull->image));
+  RACKPOOL_TRY(refuse_on_error(pull->image.and_then(check_not_checkpoint)));
 
   // containerd's calls of Prepare find `pull` while this call waits.
   const registry::ContentDigest digest = pull->image->resolved_digest;

@@ -107,6 +107,8 @@ struct Image {
   registry::ContentDigest resolved_digest;
   Digest manifest_digest;
   registry::ContentDigest config_digest;
+  // As in registry::ResolvedImage.
+  bool is_checkpoint = false;
   // Bottom layer first.
   std::vector<ImageLayer> layers;
   // Names the chain of all layers, as the registry's manifest lists them. It does not depend on

@@ -108,6 +108,7 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
               .resolved_digest = resolved->resolved_digest,
               .manifest_digest = record.manifest_digest,
               .config_digest = resolved->config_digest,
+              .is_checkpoint = resolved->is_checkpoint,
               .layers = record.layers,
               .chain_id = manifest_chain_id,
               .runtime_config = std::move(resolved->runtime_config),

@@ -1,0 +1,35 @@
+"""containerd 2.1 pulls the base image of a checkpoint itself, which would bypass the proxy."""
+
+import json
+from dataclasses import replace
+
+import grpc
+
+from containerd_fixtures import BASE_LAYER, expect_rpc_error, start_cluster  # noqa: F401
+from image_builder import build_image, build_index
+from rack_driver import needs_root
+
+pytestmark = needs_root
+
+ANNOTATION = "org.criu.checkpoint.container.name"
+
+
+def add_members(image, **members):
+    return replace(image, manifest=json.dumps({**json.loads(image.manifest), **members}).encode())
+
+
+def test_proxy_refuses_checkpoint_images(cluster):
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="2")
+    image = build_image([BASE_LAYER])
+    for tag, checkpoint in enumerate([
+        add_members(image, annotations={ANNOTATION: "app"}),
+        add_members(image, Annotations={ANNOTATION: None}),
+        add_members(build_index([image]), annotations={ANNOTATION: ""}),
+    ]):
+        reference = cluster.registry.push_image(f"app:{tag}", checkpoint)
+        assert "checkpoint" in expect_rpc_error(grpc.StatusCode.INVALID_ARGUMENT,
+                                                containerd.pull_image, reference, True, "team")
+    assert containerd.run_ctr("images", "list", "-q") == ""
+    reference = cluster.registry.push_image("app", add_members(image, annotations={"other": ""}))
+    containerd.pull_image(reference, True, "team")
