@@ -19,12 +19,16 @@ run_ctest() {
   ctest --test-dir "$1" --parallel "$job_count" --output-on-failure --no-tests=error "${@:2}"
 }
 
-# Torture sizes its racks for the whole machine, so nothing runs beside it.
+# Deadlines hold only on a machine that is not overloaded, so the tests that depend on one run
+# apart from those that compile or start large racks. Torture sizes its racks for the whole machine,
+# so nothing runs beside it.
 run_system_tests() {
   scripts/install_containerd.sh
   local torture=tests/system/test_torture.py
-  /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" --dist loadfile \
-    --ignore $torture tests/system
+  for marker in 'not deadline' deadline; do
+    /usr/bin/python3 -m pytest --numprocesses "$(((job_count + 1) / 2))" --dist loadfile \
+      -m "$marker" --ignore $torture tests/system
+  done
   /usr/bin/python3 -m pytest $torture
 }
 

@@ -12,6 +12,8 @@ from rack_driver import (BUILD_DIRECTORY, IS_SANITIZED, RACKPOOL, SOURCE_DIRECTO
 sys.path.append(str(SOURCE_DIRECTORY / "scripts"))
 from guests import start_guests  # noqa: E402
 
+pytestmark = pytest.mark.deadline
+
 DEVICE = "/dev/dax0.0"
 
 

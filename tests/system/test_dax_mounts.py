@@ -17,7 +17,8 @@ sys.path.append(str(SOURCE_DIRECTORY / "scripts"))
 from guest_commands import TIMING_OPTIONS, Host, run_on_hosts  # noqa: E402
 from guests import HOST_ADDRESS, start_guests  # noqa: E402
 
-pytestmark = [needs_root, pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")]
+pytestmark = [needs_root, pytest.mark.deadline,
+              pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")]
 
 FILE_BYTES = random.Random(0).randbytes(64 << 10)
 FILE_DIGEST = hashlib.sha256(FILE_BYTES).hexdigest()

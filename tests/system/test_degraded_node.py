@@ -19,7 +19,7 @@ from image_builder import build_layer
 from outage_faults import CACHE_MODES, OUTAGE_CASES, inject_outage
 from rack_driver import EXIT_UNAVAILABLE, wait_until
 
-pytestmark = requires_containers
+pytestmark = [requires_containers, pytest.mark.deadline]
 
 DATA = generate_bytes(12 << 20)
 DATA_LAYER = build_layer({"data": DATA})

@@ -7,6 +7,8 @@ import pytest
 
 from rack_driver import IS_SANITIZED, SOURCE_DIRECTORY, needs_root
 
+pytestmark = pytest.mark.deadline
+
 
 @needs_root
 @pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")

@@ -14,6 +14,8 @@ from image_builder import build_image
 from outage_faults import inject_outage
 from rack_driver import wait_until
 
+pytestmark = pytest.mark.deadline
+
 TAINT_CHECK_TIMEOUT_S = 2
 # The taint follows the first failed check after 4 s, and must be set within 30 s.
 MAX_DETECTION_TIME_S = 24

@@ -12,6 +12,8 @@ from rack_driver import IS_SANITIZED, needs_root, wait_until
 from registry_fixtures import Registry
 from slow_proxy import SlowProxy
 
+pytestmark = pytest.mark.deadline
+
 LAYER = build_layer({"data": generate_bytes(16 << 20)}, "none")
 MAX_WAIT_S = 2
 
