@@ -14,7 +14,7 @@ from container_fixtures import (  # noqa: F401
     compute_sha256, create_registry, generate_bytes, list_host_mounts, push_shell_image,
     receive_keeper_descriptors, requires_containers, run_shell, start_shell)
 from image_builder import list_program_entries
-from rack_driver import Rack, list_processes, wait_until
+from rack_driver import Rack, wait_until
 from test_layer_mounts import mount_snapshot, unpack_image
 from test_mount import find_keeper
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
@@ -34,11 +34,8 @@ while True:
 
 def count_runc_mounts(rack, image):
     """Returns the size of the namespace that runc has copied and parsed."""
-    bundles = set(rack.directory.glob("nodes/0/containers/*"))
     container = start_shell(rack, image, "read line")
-    [bundle] = set(rack.directory.glob("nodes/0/containers/*")) - bundles
-    [pid] = list_processes(f"--root\0{bundle}/runc\0run\0")
-    mount_count = len(Path(f"/proc/{pid}/mounts").read_text().splitlines())
+    mount_count = len(Path(f"/proc/{container.pid}/mounts").read_text().splitlines())
     container.communicate(b"\n")
     return mount_count
 

@@ -4,9 +4,7 @@
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 
-#include <csignal>
 #include <fstream>
 #include <random>
 #include <thread>
@@ -15,7 +13,9 @@
 #include "core/base/file_descriptor.h"
 #include "core/base/parallel.h"
 #include "core/base/waiting.h"
+#include "services/container/container_monitor.h"
 #include "services/container/container_namespace.h"
+#include "services/container/container_streams.h"
 #include "services/mount/layers/layer_mounts.h"
 #include "services/mount/prefetch/path_lookup.h"
 #include "services/support/process.h"
@@ -25,8 +25,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kForwardedSignals = {SIGHUP,  SIGINT,  SIGQUIT, SIGTERM,
-                                          SIGUSR1, SIGUSR2, SIGWINCH};
 constexpr auto kRemovalTimeout = std::chrono::seconds(20);
 constexpr auto kRetryInterval = std::chrono::milliseconds(10);
 
@@ -39,6 +37,7 @@ class Bundle {
 
   [[nodiscard]] const fs::path& get_path() const { return path_; }
   [[nodiscard]] std::string get_id() const { return path_.filename(); }
+  [[nodiscard]] fs::path get_state_directory() const { return path_ / "runc" / get_id(); }
   [[nodiscard]] bool exists() const { return ::access(path_.c_str(), F_OK) == 0; }
   [[nodiscard]] int get_descriptor() const { return directory_.get(); }
   [[nodiscard]] bool try_lock() const { return ::flock(directory_.get(), LOCK_EX | LOCK_NB) == 0; }
@@ -52,7 +51,7 @@ class Bundle {
 
   // Kills the container, if runc has state for it, and removes its cgroups.
   [[nodiscard]] Status delete_container() const {
-    if (::access((path_ / "runc" / get_id()).c_str(), F_OK) != 0) return {};
+    if (::access(get_state_directory().c_str(), F_OK) != 0) return {};
     return run_process(get_runc_command({"delete", "--force"}));
   }
 
@@ -118,28 +117,6 @@ Status write_runtime_spec(const Bundle& bundle, const ContainerOptions& options)
   return {};
 }
 
-// Returns the set of blocked signals.
-sigset_t block_signals() {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::sigaddset(&signals, SIGCHLD);
-  for (const int number : kForwardedSignals) ::sigaddset(&signals, number);
-  ::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard runc's exit code.
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
-
-int wait_for_runc(pid_t pid, const sigset_t& signals) {
-  int status = 0;
-  while (::waitpid(pid, &status, WNOHANG) == 0) {
-    siginfo_t signal{};
-    const int number = ::sigwaitinfo(&signals, &signal);
-    // The terminal's signals (SI_KERNEL) reach runc directly, in the same process group.
-    if (number > 0 && number != SIGCHLD && signal.si_code != SI_KERNEL) ::kill(pid, number);
-  }
-  return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
-}
-
 void remove_abandoned_bundles(const fs::path& containers_directory) {
   for (const fs::path& path : list_bundles(containers_directory)) {
     // A failure is not this container's: `remove_containers` reports it.
@@ -149,11 +126,19 @@ void remove_abandoned_bundles(const fs::path& containers_directory) {
 
 // Forks a process that removes the bundle once this process has ended, for whatever reason. It
 // shares the bundle's lock. Without it, the next container or `remove_containers` does that.
-void start_background_process(const Bundle& bundle, const TreeLayout& tree, pid_t runc_pid) {
+// Returns a descriptor for runc to inherit: the process deletes the container until that is closed.
+Result<FileDescriptor> start_background_process(const Bundle& bundle, const TreeLayout& tree) {
   const FileDescriptor owner = open_process(::getpid());
-  const FileDescriptor runc = open_process(runc_pid);
-  if (::fork() != 0) return;
-  ::setsid();
+  if (!owner) return make_system_error("open a descriptor of this process");
+  RACKPOOL_ASSIGN(runc_lifetime, create_pipe());
+  const pid_t pid = ::fork();
+  if (pid < 0) return make_system_error("cannot start a process");
+  if (pid > 0) {
+    // Before runc starts, so that SIGKILL to this process's group cannot leave a container.
+    ::setpgid(pid, pid);
+    return std::move(runc_lifetime.writer);
+  }
+  const FileDescriptor& runc = runc_lifetime.reader;
   // The caller of `rackpool run` may wait for the end of any pipe that it passed in.
   close_descriptors_except({owner.get(), runc.get(), bundle.get_descriptor()});
   std::jthread lookup_thread;
@@ -172,10 +157,19 @@ void start_background_process(const Bundle& bundle, const TreeLayout& tree, pid_
 Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
   RACKPOOL_TRY(mount_root_file_system(bundle, options));
   RACKPOOL_TRY(write_runtime_spec(bundle, options));
-  const sigset_t signals = block_signals();
-  RACKPOOL_ASSIGN(pid, spawn_process(bundle.get_runc_command({"run"}), {}));
-  start_background_process(bundle, options.tree, pid);
-  return wait_for_runc(pid, signals);
+  const sigset_t signals = block_forwarded_signals();
+  RACKPOOL_ASSIGN(runc_lifetime, start_background_process(bundle, options.tree));
+  // runc synchronises this file, so it is on this mount namespace's tmpfs.
+  const fs::path pid_file = options.tree.get_layers_directory() / "container.pid";
+  std::vector<std::string> arguments{"run", "--detach", "--pid-file", pid_file};
+  if (options.has_terminal)
+    arguments.push_back(concatenate("--console-socket=", kConsoleSocketName));
+  return monitor_container({.arguments = bundle.get_runc_command(std::move(arguments)),
+                            .has_terminal = options.has_terminal,
+                            .pid_file = pid_file,
+                            .state_file = bundle.get_state_directory() / "state.json",
+                            .inherited_descriptor = std::move(runc_lifetime)},
+                           signals);
 }
 
 }  // namespace
@@ -184,7 +178,8 @@ Result<int> run_container(const fs::path& containers_directory, const ContainerO
   RACKPOOL_TRY(enter_container_namespace(containers_directory, options));
   RACKPOOL_ASSIGN(bundle, create_bundle(containers_directory));
   auto exit_code = run_bundle(bundle, options);
-  if (!exit_code) std::ignore = bundle.remove();
+  // After a failure of either, the background process tries again.
+  std::ignore = exit_code ? bundle.delete_container() : bundle.remove();
   return exit_code;
 }
 

@@ -11,10 +11,11 @@
 
 namespace rackpool::mount {
 
-// Runs a container on this process's standard streams, forwards signals to it and returns its exit
-// code, which is 128 + N after signal N. A child process removes the container once this process
-// has ended, by SIGKILL too. Needs root and a single-threaded process, which it moves to a new
-// mount namespace and whose signals it blocks. The caller holds the tree's lock.
+// Runs a container, copies its standard streams, forwards signals to it and returns its exit code,
+// which is 128 + N after signal N. Fails if that is 0 although output was lost. A child process
+// removes the container once this process has ended, by SIGKILL too. Needs root and a
+// single-threaded process, which it moves to a new mount namespace and whose signals it blocks. The
+// caller holds the tree's lock.
 [[nodiscard]] Result<int> run_container(const std::filesystem::path& containers_directory,
                                         const ContainerOptions& options);
 

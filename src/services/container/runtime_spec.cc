@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/errors.h"
+#include "services/container/container_streams.h"
 #include "services/container/container_user.h"
 
 namespace rackpool::mount {
@@ -109,6 +110,10 @@ Result<std::string> build_runtime_spec(const ContainerOptions& options,
   spec["hostname"] = bundle_path.filename();
   Json& process = spec["process"];
   process["terminal"] = options.has_terminal;
+  if (options.has_terminal) {
+    const winsize size = get_terminal_size();
+    process["consoleSize"] = {{"height", size.ws_row}, {"width", size.ws_col}};
+  }
   process["args"] = options.arguments;
   process["env"] = std::move(environment);
   process["cwd"] = (std::filesystem::path("/") / options.working_directory).lexically_normal();

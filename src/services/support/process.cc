@@ -6,12 +6,19 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 
 namespace rackpool {
+
+Result<Pipe> create_pipe() {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return make_system_error("cannot create a pipe");
+  return Pipe{FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
 
 Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                             const SpawnOptions& options) {

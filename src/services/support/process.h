@@ -10,12 +10,21 @@
 #include <utility>
 #include <vector>
 
+#include "core/base/file_descriptor.h"
 #include "rackpool/result.h"
 #include "rackpool/types.h"
 
 namespace rackpool {
 
 inline constexpr int kFirstInheritedDescriptor = 3;
+
+struct Pipe {
+  FileDescriptor reader;
+  FileDescriptor writer;
+};
+
+// Both ends are closed by exec.
+[[nodiscard]] Result<Pipe> create_pipe();
 
 struct SpawnOptions {
   // Whether the child has a session of its own, and /dev/null as its standard streams.
