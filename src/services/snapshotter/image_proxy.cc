@@ -155,8 +155,8 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   RACKPOOL_ASSIGN(credentials, refuse_on_error(parse_credentials(request.auth(),
                                                                  reference.repository.registry)));
   const std::string& pod_namespace = request.sandbox_config().metadata().pod_namespace();
-  const std::string tenant =
-      options_.tenant_from_namespace && !pod_namespace.empty() ? pod_namespace : options_.tenant;
+  const bool is_for_namespace = options_.tenant_from_namespace && !pod_namespace.empty();
+  const std::string& tenant = is_for_namespace ? pod_namespace : options_.tenant;
   std::shared_ptr<const Pull> pull = puller_.pull_image(tenant, reference, credentials, context);
   RACKPOOL_TRY(refuse_on_error(pull->image.and_then(check_not_checkpoint)));
 
@@ -170,6 +170,8 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   std::future<void> preparation;
   if (!pod_namespace.empty())
     preparation = std::async([this, pull] { puller_.prepare_start(*pull); });
+  // containerd reads the lower layers when it unpacks a layer above them.
+  if (!pull->capacity_status) RACKPOOL_TRY(reassign_snapshots(*pull, is_for_namespace));
   RACKPOOL_ASSIGN(response, forward_pull(context, request));
 
   // containerd's image id is the configuration's digest. Its versions prefer different manifests of
@@ -184,12 +186,23 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
     RACKPOOL_TRY(refuse_on_error(pull->image));
   }
   RACKPOOL_TRY(tagger_.publish_name(context, name, digest, response.image_ref()));
-  // containerd may have reused another tenant's snapshot. The pod that follows this pull should
-  // depend on its own tenant's credentials and quota.
-  RACKPOOL_ASSIGN(old_images, snapshots_.reassign_pool_snapshots(
-                                  {tenant, pull->image->chain_id, pull->image->manifest_digest}));
-  puller_.release_unused_images(old_images);
+  RACKPOOL_TRY(reassign_snapshots(*pull, is_for_namespace));
   return response;
+}
+
+// containerd may reuse another tenant's snapshot, but the pod that follows a pull should depend on
+// its own tenant's credentials and quota. The images of Options::tenant, such as the sandbox image,
+// also start without a pull, so no namespace takes their snapshots over.
+RpcResult<void> ImageProxy::reassign_snapshots(const Pull& pull, bool is_for_namespace) {
+  std::vector<OwnedChain> chains;
+  for (const image::ImageLayer& layer : pull.image->layers)
+    chains.push_back({pull.tenant, layer.chain_id, pull.image->manifest_digest});
+  std::ranges::reverse(chains);
+  RACKPOOL_ASSIGN(old_images,
+                  snapshots_.reassign_pool_snapshots(
+                      chains, is_for_namespace ? std::optional(options_.tenant) : std::nullopt));
+  puller_.release_unused_images(old_images);
+  return {};
 }
 
 // containerd commits several transactions for each pull, one at a time, so simultaneous pulls of

@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kUserMapLabel = "containerd.io/snapshot/uidmapping";
 constexpr const char* kGroupMapLabel = "containerd.io/snapshot/gidmapping";
+// The kubelet creates a container right after its pull.
+constexpr std::chrono::seconds kOverrideTimeout{10};
 
 google::protobuf::Timestamp get_current_time() {
   return google::protobuf::util::TimeUtil::NanosecondsToTimestamp(
@@ -166,7 +168,7 @@ RpcResult<api::MountList> SnapshotStore::create_snapshot(api::Kind kind,
     }
     RACKPOOL_ASSIGN(maps, parse_id_maps(record.info()));
     const auto [lower_paths, chain] = find_lower_layers(record);
-    if (chain != nullptr) *record.mutable_mounted_chain() = *chain;
+    if (chain != nullptr) *record.mutable_mounted_chain() = select_chain(*chain);
     RACKPOOL_TRY(to_rpc_result(directory_.create_data(
         record.id(), lower_paths.empty() ? fs::path() : lower_paths.front())));
     if (maps && ::lchown(directory_.get_files_path(record.id()).c_str(), maps->users.root_host_id,
@@ -194,15 +196,29 @@ RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& re
   return store_record(std::move(record));
 }
 
-RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(const OwnedChain& chain) {
+RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(
+    std::span<const OwnedChain> chains, const std::optional<std::string>& retaining_tenant) {
   const std::lock_guard lock(mutex_);
-  const PoolChain new_chain = encode_chain(chain);
+  erase_expired_overrides();
+  // The image's upper layers are local if containerd has unpacked them.
+  const auto chain = std::ranges::find_if(chains, [this](const OwnedChain& candidate) {
+    return std::ranges::any_of(find_records(candidate.chain_id), [&](const Record* record) {
+      return record->pool_chain().chain_id() == encode_digest(candidate.chain_id);
+    });
+  });
+  if (chain == chains.end()) return {};
+  const PoolChain new_chain = encode_chain(*chain);
   std::vector<OwnedImage> old_images;
-  for (const Record* record : find_records(chain.chain_id)) {
+  bool is_retained = false;
+  for (const Record* record : find_records(chain->chain_id)) {
     const PoolChain& old_chain = record->pool_chain();
-    if (old_chain.chain_id() != new_chain.chain_id() ||
-        (old_chain.tenant() == new_chain.tenant() &&
-         old_chain.manifest_digest() == new_chain.manifest_digest())) {
+    if (old_chain.chain_id() != new_chain.chain_id()) continue;
+    if (old_chain.tenant() == retaining_tenant) {
+      is_retained = true;
+      continue;
+    }
+    if (old_chain.tenant() == new_chain.tenant() &&
+        old_chain.manifest_digest() == new_chain.manifest_digest()) {
       continue;
     }
     old_images.emplace_back(old_chain.tenant(), decode_digest(old_chain.manifest_digest()));
@@ -210,7 +226,27 @@ RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(const 
     *updated.mutable_pool_chain() = new_chain;
     RACKPOOL_TRY(store_record(std::move(updated)));
   }
+  if (is_retained) {
+    ChainOverride& entry = overrides_[new_chain.chain_id()];
+    entry = {new_chain, entry.start_count + 1, std::chrono::steady_clock::now() + kOverrideTimeout};
+  } else {
+    overrides_.erase(new_chain.chain_id());
+  }
   return old_images;
+}
+
+PoolChain SnapshotStore::select_chain(const PoolChain& chain) {
+  erase_expired_overrides();
+  const auto entry = overrides_.find(chain.chain_id());
+  if (entry == overrides_.end()) return chain;
+  --entry->second.start_count;
+  return entry->second.chain;
+}
+
+void SnapshotStore::erase_expired_overrides() {
+  std::erase_if(overrides_, [now = std::chrono::steady_clock::now()](const auto& entry) {
+    return entry.second.start_count == 0 || entry.second.expiry_time < now;
+  });
 }
 
 RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request) {
@@ -396,6 +432,11 @@ std::vector<api::Info> SnapshotStore::list_snapshots(
 
 bool SnapshotStore::uses_image(const OwnedImage& image) {
   const std::lock_guard lock(mutex_);
+  erase_expired_overrides();
+  for (const auto& [chain_id, entry] : overrides_) {
+    if (image == OwnedImage(entry.chain.tenant(), decode_digest(entry.chain.manifest_digest())))
+      return true;
+  }
   return std::ranges::any_of(find_records(image.second), [&](const Record* record) {
     return get_chain(*record).tenant() == image.first;
   });

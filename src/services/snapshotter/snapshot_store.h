@@ -18,6 +18,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <span>
 
 #include "services/mount/mount_server.h"
 #include "services/snapshotter/grpc_status.h"
@@ -56,9 +57,12 @@ class SnapshotStore {
   // Does nothing if `request.parent` already has a pool snapshot of this chain id as a child.
   [[nodiscard]] RpcResult<void> create_pool_snapshot(const api::CreateRequest& request,
                                                      const OwnedChain& chain);
-  // Makes later snapshots above the chain id of `chain` use its tenant and its image. Returns the
-  // images that they used before.
-  [[nodiscard]] RpcResult<std::vector<OwnedImage>> reassign_pool_snapshots(const OwnedChain& chain);
+  // `chains` are those of one image, topmost first. Makes later snapshots above the first one that
+  // has a pool snapshot use its tenant and its image, and returns the images that they used before.
+  // A pool snapshot of `retaining_tenant` stays that tenant's: then each call applies only to one
+  // snapshot, if that is created within 10 s.
+  [[nodiscard]] RpcResult<std::vector<OwnedImage>> reassign_pool_snapshots(
+      std::span<const OwnedChain> chains, const std::optional<std::string>& retaining_tenant);
   // The files are durable before the new name exists.
   [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
   [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
@@ -82,6 +86,13 @@ class SnapshotStore {
     const PoolChain* chain = nullptr;
   };
 
+  // Replaces the chain of a pool snapshot for the next `start_count` snapshots above it.
+  struct ChainOverride {
+    PoolChain chain;
+    std::size_t start_count = 0;
+    std::chrono::steady_clock::time_point expiry_time;
+  };
+
   SnapshotStore(StateDirectory directory, mount::MountServer& mount_server)
       : directory_(std::move(directory)), mount_server_(mount_server) {}
 
@@ -102,6 +113,9 @@ class SnapshotStore {
   // These two change memory only.
   void insert_record(Record record);
   void erase_record(const std::string& name);
+  // Returns the chain for a new snapshot above a pool snapshot of `chain`, and counts that start.
+  PoolChain select_chain(const PoolChain& chain);
+  void erase_expired_overrides();
   LowerLayers find_lower_layers(const Record& record) const;
   RpcResult<void> release_mounts(const Record& record);
 
@@ -112,6 +126,8 @@ class SnapshotStore {
   std::map<std::string, Record> records_;
   std::multimap<registry::Digest, const Record*> records_by_digest_;
   std::uint64_t next_id_ = 1;
+  // By encoded chain id. Guarded by `mutex_`.
+  std::map<std::string, ChainOverride> overrides_;
   // Keeps two calls of `remove_unused_data` from removing the same tree.
   std::mutex removal_mutex_;
 };

@@ -1,0 +1,96 @@
+"""A container refetches its layers with the credentials of its own tenant."""
+
+import hashlib
+import random
+
+import pytest
+
+from containerd_fixtures import (  # noqa: F401
+    BASE_LAYER, SLEEP, USERS, build_data_image, fill_pool, get_fallback_count,
+    is_snapshotter_reachable, start_cluster)
+from image_builder import build_image, build_layer
+from rack_driver import needs_root, wait_until
+
+pytestmark = needs_root
+
+
+def pull_as(containerd, user, reference, namespace=None):
+    return containerd.pull_image(reference, True, namespace or f"team-{user}", username=user,
+                                 password=USERS[user])
+
+
+def list_refetched_repositories(cluster, containerd, pod, reference, expected):
+    """Evicts the image's pages, and reads them in a container that follows no further pull."""
+    container_id = containerd.start_container(pod, reference, SLEEP)
+    fill_pool(cluster.rack)
+    cluster.registry.reset_counters()
+    assert containerd.execute_script(container_id, "sha256sum /data") == expected
+    return {request.path.split("/")[2] for request in cluster.registry.list_requests()
+            if "/blobs/" in request.path}
+
+
+@pytest.fixture(name="node")
+def start_node(cluster):
+    """Returns a containerd and a pod."""
+    cluster.start_rack(nodes=1, pool_size="32MiB")
+    containerd = cluster.start_containerd(0)
+    return containerd, containerd.run_pod()
+
+
+@pytest.mark.parametrize("namespace", ["team-alice", "default"])
+def test_pod_does_not_take_over_an_image_that_starts_without_pulls(cluster, node, namespace):
+    containerd, pod = node
+    image, expected = build_data_image(1, 12_000_000)
+    node_reference = cluster.registry.push_image("app", image)
+    containerd.pull_image(node_reference)
+    alice_copy = build_image(image.layers, {"Cmd": SLEEP})
+    alice_id = pull_as(containerd, "alice", cluster.registry.push_image("private", alice_copy),
+                       namespace)
+    container_id = containerd.create_container(pod, alice_id, SLEEP)
+    containerd.runtime.call_method("RemoveContainer", "Id", id=container_id)
+    cluster.permissions["alice"].clear()
+    cluster.rack.inject_fault("restart", 0)
+    wait_until(lambda: is_snapshotter_reachable(containerd))
+    assert "app" in list_refetched_repositories(cluster, containerd, pod, node_reference, expected)
+
+
+@pytest.mark.parametrize("earlier_start_count, repository", [(0, "private"), (1, "app")])
+def test_only_the_start_after_a_pull_uses_that_tenant(cluster, node, earlier_start_count,
+                                                      repository):
+    containerd, pod = node
+    image, expected = build_data_image(1, 12_000_000)
+    containerd.pull_image(cluster.registry.push_image("app", image))
+    image_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image))
+    for _ in range(earlier_start_count):
+        containerd.create_container(pod, image_id, SLEEP)
+    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {repository}
+
+
+@pytest.mark.xfail(reason="containerd reports no pull that finds its snapshots present",
+                   raises=AssertionError, strict=True)
+def test_pull_that_bypasses_the_proxy_takes_over_a_tenants_snapshot(cluster, node):
+    containerd, pod = node
+    image, expected = build_data_image(1, 12_000_000)
+    pull_as(containerd, "alice", cluster.registry.push_image("private", image))
+    image_id = containerd.pull_image(cluster.registry.push_image("app", image))
+    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"app"}
+
+
+def test_pool_layers_under_a_local_layer_use_the_pods_tenant(cluster, node):
+    (containerd, pod), rack = node, cluster.rack
+    data = random.Random(1).randbytes(12_000_000)
+    shared_layers = [BASE_LAYER, build_layer({"data": data})]
+    alice_reference, bob_reference = (
+        cluster.registry.push_image(name, build_image([*shared_layers, {"name": name.encode()}]))
+        for name in ("private", "bob"))
+    pull_as(containerd, "alice", alice_reference)
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 1)
+    pull_as(containerd, "bob", bob_reference)
+    assert get_fallback_count(rack, "pool_unavailable") == 1
+    rack.inject_fault("heal", 0)
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: is_snapshotter_reachable(containerd))
+    image_id = pull_as(containerd, "bob", bob_reference)
+    expected = f"{hashlib.sha256(data).hexdigest()}  /data\n"
+    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
