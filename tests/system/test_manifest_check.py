@@ -10,13 +10,24 @@ import pytest
 from container_fixtures import (  # noqa: F401
     LIBC, create_registry, push_shell_image, requires_containers, run_in_layer_namespace, run_shell)
 from rack_driver import EXIT_CORRUPT
-from test_layer_mounts import mount_snapshot, unpack_image
+from test_layer_mounts import OLD_KERNEL_SOURCE, mount_snapshot, preload_library, unpack_image
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
 pytestmark = requires_containers
 
 MS_BIND = 0x1000
 MISMATCH = "do not match the image's manifest"
+# Reports the device's number as f_fsid, as EROFS does before Linux 6.10.
+OLD_STATFS_SOURCE = r"""
+#include <sys/stat.h>
+#include <sys/statfs.h>
+int statfs(const char* path, struct statfs* file_system) {
+  struct stat status;
+  if (syscall(SYS_statfs, path, file_system) != 0 || stat(path, &status) != 0) return -1;
+  memcpy(&file_system->f_fsid, &status.st_dev, sizeof status.st_dev);
+  return 0;
+}
+"""
 
 
 @pytest.fixture(name="images")
@@ -64,6 +75,12 @@ def test_mount_of_another_layer_is_refused(make_rack, images):
         rack.run_command("run", images[tenant], "--", "ls", tenant=tenant)
     run_in_layer_namespace(rack, lambda: cover_layer(Path("/layers")))
     assert_only_tenant_a_is_refused(rack, images)
+
+
+def test_mount_of_another_layer_is_refused_before_linux_6_10(make_rack, images, tmp_path,
+                                                             monkeypatch):
+    preload_library(OLD_KERNEL_SOURCE + OLD_STATFS_SOURCE, tmp_path, monkeypatch)
+    test_mount_of_another_layer_is_refused(make_rack, images)
 
 
 def test_record_with_the_number_of_another_layer_is_not_trusted(make_rack, images):

@@ -3,10 +3,15 @@
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/sysmacros.h>
 
 #include <bit>
+#include <fstream>
 
 #include "core/base/errors.h"
+#include "services/mount/layers/inode_relocation.h"
+#include "services/mount/layers/metadata_device.h"
+#include "services/support/files.h"
 
 namespace rackpool::mount {
 namespace {
@@ -32,18 +37,36 @@ Status check_diff_ids(const image::Chain& chain, const TreeKey& key) {
   return make_mismatch_error(key, "the node's record has other layers or another tenant");
 }
 
+// Whether `device` is a loop device on an image of `layer`, which is served as `name`. The size of
+// a relocated image depends on the identity. LOOP_GET_STATUS64 could send a FUSE request.
+bool is_loop_device_of_layer(dev_t device, const std::string& name, const image::LayerTree& layer) {
+  constexpr std::uint64_t kSectorBytes = 512;
+  const std::filesystem::path directory =
+      concatenate("/sys/dev/block/", major(device), ':', minor(device));
+  std::uint64_t sector_count = 0;
+  std::ifstream(directory / "size") >> sector_count;
+  const std::string image_path = daemon::read_file(directory / "loop/backing_file").value_or("");
+  const auto has_image = [&](const std::string& image_name, std::uint64_t relocation_offset) {
+    return image_path.ends_with(concatenate('/', kImagesName, '/', image_name, '\n')) &&
+           sector_count * kSectorBytes == relocation_offset + layer.get_image_bytes();
+  };
+  return has_image(get_relocated_name(name), compute_relocation_offset(layer)) ||
+         has_image(name, 0);
+}
+
 // A layer's UUID is the start of its identity, and f_fsid is the XOR of the UUID's halves. Before
-// Linux 6.10, f_fsid is the block device's number, which identifies no layer.
-bool is_mount_of_layer(const std::filesystem::path& path, const Digest& identity) {
+// Linux 6.10, f_fsid is the number of the layer's loop device.
+bool is_mount_of_layer(const std::filesystem::path& path, const image::LayerTree& layer) {
   struct statfs file_system{};
   if (::statfs(path.c_str(), &file_system) != 0 || file_system.f_type != EROFS_SUPER_MAGIC_V1) {
     return false;
   }
   const auto file_system_id = std::bit_cast<std::uint64_t>(file_system.f_fsid);
-  const auto words = std::bit_cast<std::array<std::uint64_t, 4>>(identity.bytes);
+  const auto words = std::bit_cast<std::array<std::uint64_t, 4>>(layer.get_identity().bytes);
   struct stat root{};
   return file_system_id == (words[0] ^ words[1]) ||
-         (::stat(path.c_str(), &root) == 0 && file_system_id == root.st_dev);
+         (::stat(path.c_str(), &root) == 0 && file_system_id == root.st_dev &&
+          is_loop_device_of_layer(root.st_dev, path.filename(), layer));
 }
 
 }  // namespace
@@ -75,8 +98,7 @@ Status check_mounted_layers(const image::Chain& chain, const TreeKey& key,
     return make_mismatch_error(key, concatenate("the overlay has ", lower_names.size(), " layers"));
   }
   for (auto name = lower_names.begin(); const std::uint32_t index : indexes) {
-    if (!is_mount_of_layer(layers_directory / *name++,
-                           chain.get_tree().layers[index].get_identity())) {
+    if (!is_mount_of_layer(layers_directory / *name++, chain.get_tree().layers[index])) {
       return make_mismatch_error(key, concatenate("layer ", index, " has another file system"));
     }
   }
