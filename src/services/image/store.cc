@@ -124,7 +124,9 @@ Status Store::check_registries() { return state_->registry_probe.check_registrie
 
 Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id,
                                 const TreePredicate& is_mounted) {
-  if (auto chain = state_->chains.find_chain(tenant, chain_id)) return Chain(std::move(chain));
+  if (auto chain = state_->chains.find_chain(tenant, chain_id); chain && !is_mounted) {
+    return Chain(std::move(chain));
+  }
   Context& context = state_->context;
   if (const RecordPointer record = context.catalog.find_record(tenant, chain_id)) {
     const auto layers = get_checked(record->find_chain(chain_id));

@@ -81,7 +81,8 @@ class Store {
   // Opens the chain of any layer of an image that `tenant` has pulled on this node, before a
   // restart too, and otherwise fails with `not_found`. A chain that was open before needs neither
   // the registry nor the pool. Cheap if the chain is open already. After a restart, `is_mounted`
-  // tells whether the kernel has a tree mounted, which the chain must then keep.
+  // tells whether the kernel has a tree mounted, which the chain must then keep. No call without it
+  // gets such an outdated tree if the current one can be loaded.
   [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id,
                                          const TreePredicate& is_mounted = {});
 

@@ -70,6 +70,8 @@ class MountServer::State {
 
   Result<TreeMounts> attach(const TreeKey& key, Owner owner) {
     std::unique_lock lock(mutex_);
+    // The other owners have just pulled the image, so its current tables exist.
+    if (owner != Owner::snapshotter) RACKPOOL_TRY(retire_tree_if_outdated(key));
     if (!attachments_.contains(key)) RACKPOOL_TRY(add_tree(key, lock));
     RACKPOOL_TRY(start_serving());
     Attachment& attachment = attachments_.at(key);
@@ -120,24 +122,25 @@ class MountServer::State {
   Status release(const TreeKey& key, Owner owner) {
     std::unique_lock lock(mutex_);
     if (owner == Owner::snapshotter) retained_keys_.erase(key);
-    const auto entry = attachments_.find(key);
-    if (entry == attachments_.end()) return {};
-    if (owner == Owner::snapshotter) {
-      RACKPOOL_TRY(entry->second.record.set_has_snapshot(false));
-    } else {
-      entry->second.expiry_time = {};
+    std::vector<FileDescriptor> unmounts;
+    for (const Entry entry : list_entries(key)) {
+      if (owner == Owner::snapshotter) {
+        RACKPOOL_TRY(entry->second.record.set_has_snapshot(false));
+      } else {
+        entry->second.expiry_time = {};
+      }
+      unmounts.push_back(close_tree_if_unused(entry));
     }
-    const FileDescriptor unmount = close_tree_if_unused(entry);
     lock.unlock();
-    if (unmount) std::ignore = wait_until_readable(unmount, kUnmountTimeout);
+    for (const FileDescriptor& unmount : unmounts) {
+      if (unmount) std::ignore = wait_until_readable(unmount, kUnmountTimeout);
+    }
     return {};
   }
 
   void cancel_idle_timeout(const TreeKey& key) {
     const std::scoped_lock lock(mutex_);
-    if (const auto entry = attachments_.find(key); entry != attachments_.end()) {
-      entry->second.expiry_time = {};
-    }
+    for (const Entry entry : list_entries(key)) entry->second.expiry_time = {};
   }
 
   Status map_ids(std::uint64_t owner_id, const IdMap& users, const IdMap& groups,
@@ -194,6 +197,15 @@ class MountServer::State {
   };
   using Entry = std::map<TreeKey, Attachment>::iterator;
 
+  // Returns the chain's current tree, if it is attached, and its retired ones.
+  std::vector<Entry> list_entries(const TreeKey& key) {
+    std::vector<Entry> entries;
+    const auto end = attachments_.upper_bound({key.tenant, key.chain_id, UINT64_MAX});
+    for (auto entry = attachments_.lower_bound(key); entry != end; ++entry)
+      entries.push_back(entry);
+    return entries;
+  }
+
   TreeLayout get_layout(std::uint64_t tree_number) const {
     return {options_.directory, std::to_string(tree_number)};
   }
@@ -209,6 +221,17 @@ class MountServer::State {
     RACKPOOL_TRY(mount_.ensure_serving());
     for (auto entry = attachments_.begin(); entry != attachments_.end(); ++entry)
       restore_root(entry);
+    return {};
+  }
+
+  // A tree is outdated but not retired if its image could not be loaded when it was mounted.
+  Status retire_tree_if_outdated(const TreeKey& key) {
+    const auto entry = attachments_.find(key);
+    if (entry == attachments_.end() || !entry->second.tree->chain.get_tree().is_outdated) return {};
+    RACKPOOL_TRY(entry->second.record.set_is_current(false));
+    auto node = attachments_.extract(entry);
+    node.key().retired_tree_number = node.mapped().tree->number;
+    attachments_.insert(std::move(node));
     return {};
   }
 
@@ -335,7 +358,7 @@ class MountServer::State {
       was_layer_cold.push_back(!file_system_.layers.find_layer(number));
     }
     file_system_.layers.add_tree(tree);
-    TreeKey key{tree->tenant, tree->chain.get_chain_id()};
+    TreeKey key{tree->tenant, tree->chain.get_chain_id(), tree->is_retired ? tree->number : 0};
     return attachments_.emplace(std::move(key), std::move(attachment)).first;
   }
 

@@ -75,7 +75,8 @@ class MountServer {
   // Does what the first `attach` must do whatever its image is. That call reports any failure.
   void prepare_mount();
   // Attaches a chain that the tenant has pulled into the store. Idempotent, and cheap for an
-  // attached chain. The tree keeps its paths, across restarts too, while it has any owner:
+  // attached chain. The tree keeps its paths, across restarts too, while it has any owner. After
+  // an upgrade, a call gives a new tree, and the same owners keep the retired one too:
   //
   //   Owner          Gets                                   Keeps the tree
   //   tag            The layers, in the layer namespace     While `lock_tree` holds it, and then

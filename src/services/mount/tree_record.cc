@@ -18,6 +18,14 @@ constexpr std::uint32_t kKeyFormatVersion = 1;
 // Has a line for each layer, which starts with "<number> <identity>".
 constexpr const char* kLayerListName = "layers";
 constexpr const char* kSnapshotMarkerName = "snapshotter";
+constexpr const char* kCurrentMarkerName = "current";
+
+Status set_file_exists(const std::filesystem::path& path, bool exists) {
+  if (exists ? !std::ofstream(path) : ::unlink(path.c_str()) != 0 && errno != ENOENT) {
+    return make_system_error(concatenate(exists ? "create " : "remove ", path));
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -26,7 +34,7 @@ TreeRecord::TreeRecord(std::filesystem::path path)
       has_snapshot_(::access((path_ / kSnapshotMarkerName).c_str(), F_OK) == 0) {}
 
 Status TreeRecord::write_key(const TreeKey& key) const {
-  if (::mkdir(path_.c_str(), 0700) != 0 ||
+  if (::mkdir(path_.c_str(), 0700) != 0 || !set_is_current(true) ||
       !(std::ofstream(path_ / kKeyName)
         << kKeyFormatVersion << ' ' << key.chain_id.to_string() << ' ' << key.tenant.size() << ' '
         << key.tenant << std::flush)) {
@@ -73,12 +81,17 @@ Result<std::vector<LayerEntry>> TreeRecord::read_layers() const {
 
 Status TreeRecord::set_has_snapshot(bool has_snapshot) {
   if (has_snapshot == has_snapshot_) return {};
-  const std::filesystem::path path = path_ / kSnapshotMarkerName;
-  if (has_snapshot ? !std::ofstream(path) : ::unlink(path.c_str()) != 0 && errno != ENOENT) {
-    return make_system_error(concatenate(has_snapshot ? "create " : "remove ", path));
-  }
+  RACKPOOL_TRY(set_file_exists(path_ / kSnapshotMarkerName, has_snapshot));
   has_snapshot_ = has_snapshot;
   return {};
+}
+
+Status TreeRecord::set_is_current(bool is_current) const {
+  return set_file_exists(path_ / kCurrentMarkerName, is_current);
+}
+
+bool TreeRecord::is_current() const {
+  return ::access((path_ / kCurrentMarkerName).c_str(), F_OK) == 0;
 }
 
 std::optional<FileDescriptor> TreeRecord::try_exclude_containers() const {

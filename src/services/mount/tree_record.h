@@ -16,6 +16,8 @@ struct TreeKey {
   std::string tenant;
   // Computed from the manifest that the registry has given to the tenant.
   registry::Digest chain_id;
+  // Only MountServer sets it: the number of a retired tree of the chain. It is not stored.
+  std::uint64_t retired_tree_number = 0;
 
   friend auto operator<=>(const TreeKey&, const TreeKey&) = default;
 };
@@ -27,8 +29,9 @@ struct LayerEntry {
   std::string identity;
 };
 
-// A directory with the files "key" and "layers", and with an empty file "snapshotter" while a
-// snapshot uses the tree.
+// A directory with the files "key" and "layers", with an empty file "snapshotter" while a
+// snapshot uses the tree, and with an empty file "current" unless the tree is retired. Releases up
+// to 0.2.0 did not write that.
 class TreeRecord {
  public:
   explicit TreeRecord(std::filesystem::path path);
@@ -43,6 +46,8 @@ class TreeRecord {
 
   [[nodiscard]] Status set_has_snapshot(bool has_snapshot);
   [[nodiscard]] bool has_snapshot() const { return has_snapshot_; }
+  [[nodiscard]] Status set_is_current(bool is_current) const;
+  [[nodiscard]] bool is_current() const;
   // Returns nullopt while `lock_tree` holds the tree, and otherwise a lock that makes it wait.
   [[nodiscard]] std::optional<FileDescriptor> try_exclude_containers() const;
 

@@ -26,7 +26,8 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
     restored.end_number = std::max(restored.end_number, entry.number + 1);
   }
   RACKPOOL_ASSIGN(key, record.read_key());
-  if (!restored_keys.insert(key).second) {
+  const bool has_later_tree = !restored_keys.insert(key).second;
+  if (has_later_tree && record.is_current()) {
     return make_error(ErrorCode::corrupt, "its chain has another tree");
   }
   const auto is_mounted = [&](const image::FileTree& files) {
@@ -40,6 +41,10 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
                   open_checked_chain(store, key, has_keeper ? is_mounted : image::TreePredicate()));
   Tree tree{number, key.tenant, std::move(chain)};
   const image::FileTree& files = tree.chain.get_tree();
+  // Without a keeper, every layer is mounted again, as this release mounts it.
+  tree.is_retired = has_later_tree || (has_keeper && (!record.is_current() || files.is_outdated));
+  // A full disk must not cost the tree's containers their files.
+  std::ignore = record.set_is_current(!tree.is_retired);
   if (!is_mounted(files)) {
     restored.unnumbered_trees.push_back(std::move(tree));
     return {};

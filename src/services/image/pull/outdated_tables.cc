@@ -19,7 +19,7 @@ Result<std::shared_ptr<const FileTree>> open_outdated_tree(Context& context,
   const std::vector<std::string> names = list_outdated_table_names(layers);
   // The hold also keeps the layer tables mapped for `builder`.
   const auto owner = std::make_shared<std::pair<FileTree, std::shared_ptr<const void>>>(
-      FileTree(), context.tables.hold_tables(names));
+      FileTree{.is_outdated = true}, context.tables.hold_tables(names));
   TreeBuilder builder(context.options.limits);
   std::size_t added_count = 0;
   const auto provide_tree_table = [&](std::size_t index) -> Result<MappedTable> {

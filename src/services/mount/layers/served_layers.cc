@@ -34,7 +34,7 @@ void ServedLayers::add_tree(const std::shared_ptr<const Tree>& tree) {
     // Any user may answer another's reads.
     RACKPOOL_ASSERT(layer.get_tree().get_identity() == files.layers[index].get_identity());
     current = std::make_shared<const ServedLayer>(std::move(layer));
-    numbers_[files.layers[index].get_identity()] = number;
+    if (!tree->is_retired) numbers_[files.layers[index].get_identity()] = number;
   }
 }
 
@@ -49,7 +49,8 @@ std::vector<std::uint64_t> ServedLayers::remove_tree(const Tree& tree) {
     if (layer.users.empty()) {
       unused_numbers.push_back(number);
       layers_.erase(number);
-      numbers_.erase(files.layers[index].get_identity());
+      const auto entry = numbers_.find(files.layers[index].get_identity());
+      if (entry != numbers_.end() && entry->second == number) numbers_.erase(entry);
     } else {
       layers_[number] = std::make_shared<const ServedLayer>(std::move(layer));
     }

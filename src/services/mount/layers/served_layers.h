@@ -20,6 +20,9 @@ struct Tree {
   image::Chain chain;
   // For each layer of the chain, its ServedLayer::number, or 0 if it is not mounted.
   std::vector<std::uint64_t> layer_numbers;
+  // A retired tree serves only the users that it had before an upgrade, because its tables or its
+  // inode numbers may be wrong. No other tree gets its layers' mounts.
+  bool is_retired = false;
 };
 
 struct LayerUser {
@@ -57,7 +60,7 @@ class ServedLayers {
 
   // Returns null if no layer has this number.
   [[nodiscard]] std::shared_ptr<const ServedLayer> find_layer(std::uint64_t number) const;
-  // Returns 0 if no layer has this identity.
+  // Returns 0 if only retired trees have a layer with this identity.
   [[nodiscard]] std::uint64_t find_number(const image::Digest& identity) const;
 
  private:
