@@ -15,6 +15,7 @@
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "services/mount/layers/layer_mounts.h"
+#include "services/support/files.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
@@ -69,6 +70,16 @@ void send_descriptors(const FileDescriptor& connection) {
   *rights = {CMSG_LEN(sizeof numbers), SOL_SOCKET, SCM_RIGHTS};
   std::memcpy(CMSG_DATA(rights), numbers.data(), sizeof numbers);
   ::sendmsg(connection.get(), &message.header, MSG_NOSIGNAL);
+}
+
+// The peer is the last process that called `listen`. Up to version 0.2.0 that is the node, whose
+// pid may have been reused.
+void resume_keeper(const FileDescriptor& connection) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return;
+  const Result<std::string> name = daemon::read_file(concatenate("/proc/", peer.pid, "/comm"));
+  if (name && name->starts_with("rackpool-mount")) ::kill(peer.pid, SIGCONT);
 }
 
 }  // namespace
@@ -147,6 +158,7 @@ void run_keeper() {
   const FileDescriptor listener(kFirstInheritedDescriptor);
   const MountDescriptors descriptors{FileDescriptor(kFirstInheritedDescriptor + 1),
                                      FileDescriptor(kFirstInheritedDescriptor + 2)};
+  ::listen(listener.get(), SOMAXCONN);  // For resume_keeper.
   while (!descriptors.is_aborted()) {
     if (!wait_until_readable(listener, kAbortCheckInterval)) continue;
     send_descriptors(FileDescriptor(::accept(listener.get(), nullptr, nullptr)));
@@ -155,6 +167,7 @@ void run_keeper() {
 
 Status remove_mount(const fs::path& directory) {
   if (::access(directory.c_str(), F_OK) != 0) return {};
+  resume_keeper(open_socket(directory / kKeeperSocketName, ::connect));
   RACKPOOL_ASSIGN(mount, connect_to_keeper(directory));
   if (mount) {
     stop_keeper(mount->keeper);
