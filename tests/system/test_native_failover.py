@@ -140,13 +140,17 @@ def test_missing_pool_file_does_not_redirect_a_stopped_rack(start_standby, pool_
     assert result.returncode != 0 and "is missing" in result.stderr
 
 
-def test_link_to_an_unchanged_device_is_not_replaced(create_rack, tmp_path):
-    """A concurrent process would find no link while it is being replaced."""
-    rack, device_link = create_rack(), tmp_path / "device"
-    device_link.symlink_to(os.devnull)
-    for path in (os.devnull, device_link):
-        assert rack.run_command("node", "--detach", pool_file=path, check=False).returncode != 0
-        assert os.readlink(rack.directory / "nodes/pool") == os.devnull
+def test_link_to_an_unchanged_pool_file_is_not_replaced(create_rack, start_standby, pool_file,
+                                                        tmp_path):
+    """A concurrent process must find the link at any time."""
+    start_standby()
+    rack, file_link, link_inodes = create_rack(), tmp_path / "link", set()
+    file_link.symlink_to(pool_file)
+    for node, path in enumerate((pool_file, file_link)):
+        rack.run_command("node", "--detach", node=node, pool_file=path)
+        assert os.readlink(rack.directory / "nodes/pool") == str(pool_file)
+        link_inodes.add((rack.directory / "nodes/pool").lstat().st_ino)
+    assert len(link_inodes) == 1
 
 
 def test_agent_gets_pacemakers_input_and_is_repeated(add_dead_server, start_standby, tmp_path):

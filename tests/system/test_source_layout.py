@@ -63,7 +63,8 @@ def test_only_the_core_can_reach_pool_memory():
                  "core/node/access.h", "core/fabric/tcp/endpoint.h",
                  "core/fabric/tcp/credentials.h", "core/fabric/native/device_alias.h",
                  "core/page_cache/page_pins.h", "core/page_cache/alias_flusher.h",
-                 "core/pool/stored_pool.h", "core/node/scan_amender.h"}
+                 "core/pool/stored_pool.h", "core/pool/attached_nodes.h",
+                 "core/node/scan_amender.h"}
     layers = read_layers()
     # The pool process and the fencing of hosts are the other end of the fabric.
     clients = set(layers[layers.index("core/c_api"):]) - {"services/hosts", "services/pool_process"}

@@ -36,6 +36,9 @@ struct detail::Access {
   [[nodiscard]] static Status start_node(Node& node);
   [[nodiscard]] static Result<Inspector> open_inspector(std::shared_ptr<Fabric> fabric,
                                                         Runtime& runtime = get_system_runtime());
+  // Both map `pool_file`, whatever address its rack directory has.
+  [[nodiscard]] static Result<Node> join_pool_file(const std::filesystem::path& pool_file);
+  [[nodiscard]] static Result<Inspector> inspect_pool_file(const std::filesystem::path& pool_file);
   // Returns null while the node has no incarnation. It makes no round trip.
   [[nodiscard]] static std::shared_ptr<Member> get_member(Node& node);
   // Does nothing while the node has no incarnation.

@@ -7,6 +7,8 @@
 #include "core/base/rack_directory.h"
 #include "core/node/node_core.h"
 #include "core/node/session_state.h"
+#include "core/pool/open_fabric.h"
+#include "core/pool/pool_watch.h"
 
 namespace rackpool {
 
@@ -17,6 +19,10 @@ Result<Node> detail::Access::join(FabricFactory open_pool, Runtime& runtime,
       MemberSettings{options, tuning, std::make_shared<SharedCounters>()});
   RACKPOOL_TRY(core->start());
   return Node(std::move(core));
+}
+
+Result<Node> detail::Access::join_pool_file(const std::filesystem::path& pool_file) {
+  return join([pool_file] { return open_local_fabric(pool_file); }, get_system_runtime(), {});
 }
 
 void detail::Access::inject_wild_stores(Node& node, std::uint64_t seed, std::uint32_t count,
@@ -50,9 +56,13 @@ Result<Node> detail::Access::create_node(const JoinOptions& options) {
   // Resolved once, so that a rejoin does not depend on the working directory or the environment.
   PoolLocation location = options.location;
   location.rack_directory = resolve_rack_directory(location.rack_directory);
+  const auto watch = std::make_shared<PoolWatch>(location);
+  std::function<bool()> is_pool_replaced;
+  if (location.address.empty()) is_pool_replaced = [watch] { return watch->is_pool_replaced(); };
   return Node(
-      std::make_unique<NodeCore>([location] { return open_fabric(location); }, get_system_runtime(),
-                                 MemberSettings{options, {}, std::make_shared<SharedCounters>()}));
+      std::make_unique<NodeCore>([watch] { return watch->open_pool(); }, get_system_runtime(),
+                                 MemberSettings{options, {}, std::make_shared<SharedCounters>()},
+                                 std::move(is_pool_replaced)));
 }
 
 Status detail::Access::start_node(Node& node) { return node.state_->start(); }

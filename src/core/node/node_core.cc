@@ -11,6 +11,7 @@ namespace rackpool::detail {
 namespace {
 
 constexpr Duration kMaxRejoinDelay = std::chrono::milliseconds(100);
+constexpr Duration kPoolCheckInterval = std::chrono::milliseconds(100);
 
 // Ids that read as attached come last: they are free only if their process has died, and over TCP
 // each refusal takes a new connection.
@@ -32,8 +33,10 @@ Result<std::vector<NodeId>> list_application_ids(Fabric& fabric, const Layout& l
 
 }  // namespace
 
-NodeCore::NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings)
+NodeCore::NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings,
+                   std::function<bool()> is_pool_replaced)
     : open_pool_(std::move(open_pool)),
+      is_pool_replaced_(std::move(is_pool_replaced)),
       runtime_(runtime),
       settings_(std::move(settings)),
       node_id_(settings_.options.node_id.value_or(NodeId{})),
@@ -177,7 +180,13 @@ Result<Attachment> NodeCore::attach_application(Fabric& fabric, const Layout& la
 }
 
 Duration NodeCore::run_supervisor() {
-  if (const std::shared_ptr<Member> member = get_member()) member->report_logged_fences();
+  if (const std::shared_ptr<Member> member = get_member()) {
+    member->report_logged_fences();
+    if (is_pool_replaced_ &&
+        catch_exceptions([this] { return Result<bool>(is_pool_replaced_()); }).value_or(false)) {
+      detachment_reason_.store("its pool was deleted, moved or replaced");
+    }
+  }
   if (const char* reason = detachment_reason_.exchange(nullptr)) {
     std::shared_ptr<Member> member;
     {
@@ -187,10 +196,13 @@ Duration NodeCore::run_supervisor() {
     settings_.counters->fence_count.fetch_add(1, std::memory_order_relaxed);
     member->report_event(NodeEvent::Kind::fenced, predecessor_, reason);
     member->stop();
+    // The agent may have reported the same detachment meanwhile.
+    detachment_reason_.store(nullptr);
     seen_epoch_ = std::max(seen_epoch_, member->membership.get_sections().get_node_epoch());
   }
-  if (get_member()) return Worker::kUntilWoken;
-  return join_and_notify() ? Worker::kUntilWoken : get_checked(rejoin_backoff_).get_next_delay();
+  const Duration idle_delay = is_pool_replaced_ ? kPoolCheckInterval : Worker::kUntilWoken;
+  if (get_member()) return idle_delay;
+  return join_and_notify() ? idle_delay : get_checked(rejoin_backoff_).get_next_delay();
 }
 
 }  // namespace rackpool::detail

@@ -13,7 +13,10 @@ namespace rackpool::detail {
 // Thread-safe.
 class NodeCore : public ProcessLocalState<NodeCore> {
  public:
-  NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings);
+  // The node fences itself once `is_pool_replaced` is true of the pool that `open_pool` last
+  // opened.
+  NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings settings,
+           std::function<bool()> is_pool_replaced = {});
   ~NodeCore() { leave(); }
 
   // Attaches the first incarnation.
@@ -35,6 +38,7 @@ class NodeCore : public ProcessLocalState<NodeCore> {
   Duration run_supervisor();
 
   const FabricFactory open_pool_;
+  const std::function<bool()> is_pool_replaced_;
   Runtime& runtime_;
   const MemberSettings settings_;
   std::atomic<NodeId> node_id_{};

@@ -12,6 +12,8 @@
 #include "core/locks/lock_grants.h"
 #include "core/node/access.h"
 #include "core/pool/consistency_check.h"
+#include "core/pool/open_fabric.h"
+#include "core/pool/pool_counters.h"
 #include "core/recovery/rollback.h"
 
 namespace rackpool {
@@ -166,7 +168,7 @@ Status create_pool(const std::filesystem::path& path, const PoolOptions& options
     geometry = *plan_pool(options, pool_id, hash_seed, {.empty_slot_word = 0});
   }
   RACKPOOL_ASSIGN(layout, Layout::parse(geometry));
-  return create_pool_file(path, geometry, layout.get_initial_fill());
+  return create_pool_file(path, geometry, layout.get_initial_fill(), make_initial_tokens(layout));
 }
 
 Result<std::uint64_t> compute_pool_file_bytes(const PoolOptions& options) {
@@ -183,6 +185,11 @@ Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric,
   RACKPOOL_ASSIGN(layout, Layout::parse(fabric->get_geometry()));
   return Inspector(
       std::unique_ptr<InspectorState>(new InspectorState{std::move(fabric), layout, runtime}));
+}
+
+Result<Inspector> detail::Access::inspect_pool_file(const std::filesystem::path& pool_file) {
+  RACKPOOL_ASSIGN(fabric, open_local_fabric(pool_file));
+  return open_inspector(std::move(fabric));
 }
 
 Result<Inspector> Inspector::open(const PoolLocation& location) {

@@ -8,13 +8,15 @@
 #include "core/fabric/mapped/mapped_fabric.h"
 #include "core/fabric/native/native_fabric.h"
 #include "core/fabric/tcp/tcp_fabric.h"
+#include "core/pool/pool_counters.h"
 #include "core/pool/pool_migration.h"
 
 namespace rackpool {
 
 Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, open_migrated_file(path));
-  if (file.get_geometry().is_native == 0) return open_mapped_fabric(std::move(file));
+  if (file.get_geometry().is_native == 0)
+    return open_mapped_fabric(std::move(file), raise_tokens_if_stopped);
   return native::open_system_host(path).and_then(native::NativeFabric::open);
 }
 
@@ -34,6 +36,10 @@ Result<std::shared_ptr<Fabric>> open_fabric(const PoolLocation& location) {
   std::string address;
   for (std::string word; address.empty() && address_file >> word;) {
     address = word.substr(word.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  }
+  if (address.empty()) {
+    return make_error(ErrorCode::unavailable, concatenate("the pool process of the rack in ",
+                                                          directory.native(), " is not running"));
   }
   std::filesystem::path credentials = location.credentials_directory;
   if (std::error_code ignored; credentials.empty() && exists(directory / "credentials", ignored)) {

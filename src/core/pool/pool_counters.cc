@@ -1,5 +1,7 @@
 #include "core/pool/pool_counters.h"
 
+#include <sys/file.h>
+
 #include "core/base/errors.h"
 #include "core/layout/node_record.h"
 #include "core/membership/replicated_counter.h"
@@ -21,12 +23,28 @@ Status store_replicas(const PoolFile& file, const ReplicatedCounter& counter, st
   return {};
 }
 
-}  // namespace
-
 // No counter rises by one per nanosecond, so the clock exceeds every token, also those that follow
 // an earlier call.
+std::uint64_t read_clock_token() {
+  return std::chrono::system_clock::now().time_since_epoch() / Duration(1);
+}
+
+}  // namespace
+
+WordFill make_initial_tokens(const Layout& layout) {
+  constexpr std::uint64_t kCounterBytes = kTokenStripeCount * kLineBytes;
+  const std::uint64_t stride_bytes = layout.replica_stride_bytes;
+  return {
+      layout.lock_tokens, (kReplicaCount - 1) * stride_bytes + kCounterBytes,
+      [stride_bytes, first = layout.lock_tokens, token = read_clock_token()](PoolOffset offset) {
+        const std::uint64_t position = (offset - first) % stride_bytes;
+        const bool is_counter = position < kCounterBytes && position % kLineBytes == 0;
+        return ReplicatedCounter::encode((offset - first) / stride_bytes, is_counter ? token : 0);
+      }};
+}
+
 Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
-  std::uint64_t token = std::chrono::system_clock::now().time_since_epoch() / Duration(1);
+  std::uint64_t token = read_clock_token();
   for (std::uint64_t stripe = 0; stripe < kTokenStripeCount; ++stripe) {
     RACKPOOL_ASSIGN(tokens, load_replicas(file, make_token_counter(layout, stripe)));
     if (tokens.has_majority()) token = std::max(token, tokens.get_median());
@@ -39,6 +57,27 @@ Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
     RACKPOOL_TRY(file.write_words(make_token_counter(layout, 0).get_offset(replica), words));
   }
   return {};
+}
+
+// A concurrent caller waits for the lock, and so takes no token before they are raised.
+Status raise_tokens_if_stopped(const PoolFile& file) {
+  const auto check_stopped = [&](int lock_mode) -> Result<bool> {
+    if (TEMP_FAILURE_RETRY(::flock(file.get_descriptor(), lock_mode)) != 0)
+      return make_system_error(concatenate("cannot lock pool file ", file.get_path()));
+    return file.is_marked_synchronised();
+  };
+  const auto raise_under_lock = [&]() -> Status {
+    for (const int lock_mode : {LOCK_SH, LOCK_EX}) {
+      RACKPOOL_ASSIGN(is_stopped, check_stopped(lock_mode));
+      if (!is_stopped) return {};
+    }
+    RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+    RACKPOOL_TRY(file.mark_in_use());
+    return raise_fencing_tokens(file, layout);
+  };
+  Status status = raise_under_lock();
+  ::flock(file.get_descriptor(), LOCK_UN);
+  return status;
 }
 
 Status reset_epochs(const PoolFile& file, const Layout& layout) {

@@ -18,6 +18,7 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/standard_descriptors.h"
 #include "core/node/access.h"
 #include "services/daemon/client.h"
 #include "services/daemon/http_server.h"
@@ -159,6 +160,12 @@ class Daemon {
   void start_joining(const JoinOptions& options) {
     std::thread([this, options] {
       if (const Status status = join_rack(node_, options, join_state_); !status) {
+        // The id is another machine's. Without the lock file, commands here do not address it, but
+        // `down` needs that file to find a mount.
+        if (has_error(status, ErrorCode::conflict) &&
+            ::access(layout_.get_mount_directory().c_str(), F_OK) != 0) {
+          ::unlink(layout_.get_lock_file().c_str());
+        }
         exit_with_status(status);
       }
     }).detach();
@@ -282,7 +289,11 @@ class Daemon {
     http_server_ = std::move(server);
     const std::string& address = http_server_->get_address();
     spdlog::info("serving metrics at http://{}/metrics", address);
-    return write_private_file(layout_.get_metrics_address_file(), address);
+    // Only `status` reads the file, so a full disk must not stop the node.
+    if (const Status status = write_private_file(layout_.get_metrics_address_file(), address);
+        !status)
+      spdlog::warn("{}", status.error().describe());
+    return {};
   }
 
   Node node_;
@@ -299,6 +310,7 @@ class Daemon {
 };
 
 Status run_daemon(const RackLayout& rack, NodeId node_id) {
+  RACKPOOL_TRY(reserve_standard_descriptors());
   const FileDescriptor stop_signal = block_stop_signals();
   raise_descriptor_limit();
   const ProcessLayout layout = rack.get_node(node_id);

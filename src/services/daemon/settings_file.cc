@@ -7,6 +7,7 @@
 #include "core/base/errors.h"
 #include "services/daemon/settings.h"
 #include "services/registry/reference.h"
+#include "services/support/file_replacement.h"
 #include "services/support/files.h"
 
 namespace rackpool::daemon {
@@ -134,7 +135,7 @@ Status save_settings(const fs::path& path, Settings settings) {
       write_field(get_subtable(hosts, host), field.key, field);
     }
   }
-  return write_private_file(path, concatenate(document, "\n"));
+  return update_file(path, concatenate(document, "\n"));
 }
 
 }  // namespace rackpool::daemon

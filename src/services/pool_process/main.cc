@@ -15,6 +15,7 @@
 #include "core/base/file_descriptor.h"
 #include "core/base/standard_descriptors.h"
 #include "core/fabric/pool_file/pool_file.h"
+#include "core/pool/pool_counters.h"
 #include "rackpool/pool.h"
 #include "services/daemon/layout.h"
 #include "services/daemon/settings.h"
@@ -61,6 +62,7 @@ Status serve_until_signal(const PoolServerOptions& options) {
   populate_code_pages();
   RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
+  RACKPOOL_TRY(raise_tokens_if_stopped(file));
   if (file.get_geometry().is_native != 0) return serve_mailboxes(options.pool_file, signals);
   RACKPOOL_ASSIGN(server, PoolServer::start(options));
   std::cout << "listening on " << server->get_address() << '\n' << std::flush;

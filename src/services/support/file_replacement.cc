@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "core/base/errors.h"
+#include "services/support/files.h"
 
 namespace rackpool {
 namespace {
@@ -50,6 +51,20 @@ Status replace_file(const fs::path& path, std::string_view bytes, Durability dur
     bytes.remove_prefix(size);
   }
   return file.commit(durability);
+}
+
+Status update_file(const fs::path& path, std::string_view bytes) {
+  if (const Result<std::string> current = daemon::read_file(path); current && *current == bytes)
+    return {};
+  Status status = replace_file(path, bytes, Durability::process_crash);
+  if (status) return {};
+  // The file's own blocks are never released, so no other process can take them.
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  const auto size = std::ssize(bytes);
+  const bool is_written = file && ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, size) == 0 &&
+                          ::write(file.get(), bytes.data(), bytes.size()) == size &&
+                          ::ftruncate(file.get(), size) == 0;
+  return is_written ? Status{} : status;
 }
 
 Status sync_file(const fs::path& path) {

@@ -36,6 +36,9 @@ class FileReplacement {
 
 [[nodiscard]] Status replace_file(const std::filesystem::path& path, std::string_view bytes,
                                   Durability durability);
+// Replaces a small file unless it already holds `bytes`. On a full disk, it overwrites the file in
+// place if that has enough blocks, and otherwise fails without changing it.
+[[nodiscard]] Status update_file(const std::filesystem::path& path, std::string_view bytes);
 // Makes a file's bytes, or a directory's entries, survive a power loss.
 [[nodiscard]] Status sync_file(const std::filesystem::path& path);
 

@@ -1,14 +1,23 @@
 #include "tools/cli/settings_options.h"
 
+#include "core/node/access.h"
+#include "tools/rack/rack_files.h"
+
 namespace rackpool::cli {
 namespace {
 
+// Applications wait for the next pool process of a stopped TCP rack, but a command ends by itself.
 template <typename Handle>
 Result<Handle> open_pool(const SettingsOptions& settings_options, const GlobalOptions& options,
-                         Result<Handle> (*open)(const PoolLocation&)) {
+                         Result<Handle> (*open)(const PoolLocation&),
+                         Result<Handle> (*open_file)(const std::filesystem::path&)) {
   RACKPOOL_ASSIGN(settings, settings_options.load_settings());
+  const daemon::RackLayout rack{options.rack_directory};
   Result<Handle> handle =
-      open({options.rack_directory, settings.pool_address, settings.credentials_directory});
+      settings.pool_address.empty() && rack::is_stopped_rack(rack) &&
+              rack::read_pool_address(rack) == ""
+          ? open_file(rack.directory / "pool")
+          : open({rack.directory, settings.pool_address, settings.credentials_directory});
   if (!has_error(handle, ErrorCode::not_found)) return handle;
   return make_error(ErrorCode::unavailable,
                     concatenate("no rack is up in ", options.rack_directory.native(), " (",
@@ -54,13 +63,14 @@ Result<daemon::Settings> SettingsOptions::load_settings() const {
 }
 
 Result<Inspector> SettingsOptions::open_inspector(const GlobalOptions& options) const {
-  return open_pool<Inspector>(*this, options, Inspector::open);
+  return open_pool<Inspector>(*this, options, Inspector::open, detail::Access::inspect_pool_file);
 }
 
 Result<Node> SettingsOptions::join_rack(const GlobalOptions& options) const {
-  return open_pool<Node>(*this, options, [](const PoolLocation& location) {
-    return Node::join({.location = location});
-  });
+  return open_pool<Node>(
+      *this, options,
+      [](const PoolLocation& location) { return Node::join({.location = location}); },
+      detail::Access::join_pool_file);
 }
 
 }  // namespace rackpool::cli

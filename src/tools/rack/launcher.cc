@@ -1,22 +1,20 @@
 #include "tools/rack/launcher.h"
 
-#include <linux/magic.h>
-#include <sys/vfs.h>
+#include <sys/socket.h>
 
 #include <fstream>
 #include <iostream>
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
+#include "core/base/parallel.h"
 #include "core/base/units.h"
 #include "core/fabric/tcp/credentials.h"
 #include "core/fabric/tcp/endpoint.h"
-#include "core/node/access.h"
-#include "core/pool/stored_pool.h"
+#include "core/pool/attached_nodes.h"
 #include "services/daemon/client.h"
-#include "services/daemon/pool_status.h"
 #include "tools/rack/existing_pool.h"
-#include "tools/rack/memory_pool.h"
+#include "tools/rack/pool_selection.h"
 #include "tools/rack/process.h"
 #include "tools/rack/rack_files.h"
 #include "tools/rack/teardown.h"
@@ -60,13 +58,6 @@ Status wait_until_ready(const Process& process, const ProcessLayout& layout, std
     }
   }
   return {};
-}
-
-Status check_not_running(const ProcessLayout& layout, std::string_view name) {
-  const std::optional<pid_t> pid = find_process_id(layout);
-  if (!pid) return {};
-  return make_error(ErrorCode::conflict,
-                    concatenate(name, " is already running as process ", *pid));
 }
 
 std::vector<std::string> make_node_arguments(const RackLayout& rack, NodeId node_id) {
@@ -130,13 +121,32 @@ Status check_listen_settings(const Settings& settings) {
   return {};
 }
 
+// A process in the foreground fails only after its address has been published.
+Status check_can_serve(const RackLayout& rack, const Settings& settings) {
+  if (settings.is_native()) return {};
+  const fs::path file = settings.pool_file.empty() ? rack.directory / "pool" : settings.pool_file;
+  RACKPOOL_TRY(check_pool_is_unused(file));
+  RACKPOOL_ASSIGN(endpoints, tcp::resolve_address(settings.listen_address));
+  const tcp::Endpoint& endpoint = endpoints.front();
+  const FileDescriptor socket(
+      ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int is_enabled = 1;
+  if (socket &&
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled) == 0 &&
+      ::bind(socket.get(), endpoint.data(), endpoint.size()) == 0) {
+    return {};
+  }
+  return make_system_error(concatenate("cannot listen on ", endpoint));
+}
+
 // Uses TLS on loopback too. A container in the host's network has uid 0 and CAP_NET_RAW, so it
 // could open or capture a plaintext connection.
-Status create_pool_process_files(const RackLayout& rack, Settings& settings) {
-  const ProcessLayout layout = rack.get_pool_process();
-  RACKPOOL_TRY(create_process_files(layout, settings));
-  if (settings.is_native() || !settings.credentials_directory.empty()) return {};
-  settings.credentials_directory = layout.get_credentials_directory();
+Status create_pool_process_files(RackChange& change, Settings& settings) {
+  const ProcessLayout layout = change.get_rack().get_pool_process();
+  const bool has_own_credentials = !settings.is_native() && settings.credentials_directory.empty();
+  if (has_own_credentials) settings.credentials_directory = layout.get_credentials_directory();
+  RACKPOOL_TRY(change.create_process_files(layout, settings));
+  if (!has_own_credentials) return {};
   if (tcp::create_tls_context(settings.credentials_directory, tcp::TlsRole::node)) return {};
   // A crash may have left some of the files.
   std::error_code error;
@@ -168,139 +178,11 @@ Status spawn_pool_process(const RackLayout& rack, Settings settings) {
   return record_pool_process(rack, settings);
 }
 
-// Containers on any host may still map the device, and would read the values of a new pool.
-Status check_device_has_pool(const fs::path& device) {
-  if (has_pool_header(device)) return {};
-  return make_error(ErrorCode::corrupt,
-                    concatenate("device ", device,
-                                " has lost its pool, and is not formatted again "
-                                "while hosts may map it; run 'rackpool down' on every host first"));
-}
-
-// A service can start before its device exists or its file system is mounted. A new file at that
-// path would be a second pool, without the saved values and with the same fencing tokens.
-Status check_pool_file_is_new(const RackLayout& rack, const fs::path& path, bool is_restart) {
-  struct statfs file_system = {};
-  const bool is_in_memory =
-      ::statfs(path.parent_path().c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
-  if (std::error_code error; fs::equivalent(path.parent_path(), "/dev", error))
-    return make_error(ErrorCode::not_found, concatenate("device ", path, " is missing"));
-  if (!is_restart || is_in_memory || get_published_pool_file(rack) != path) return {};
-  return make_error(ErrorCode::not_found,
-                    concatenate("pool file ", path, " is missing, although this rack has used it; ",
-                                "mount its file system, or run 'rackpool down' to give it up"));
-}
-
-// The running processes of `rack` reopen their pool through the link that `pool_file` replaces.
-Status check_can_publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
-  const fs::path link = rack.directory / "pool";
-  if (std::error_code error; !fs::exists(link, error) || is_same_file(link, pool_file)) return {};
-  for (const NodeId id : list_local_nodes(rack)) {
-    const Result<Settings> settings = daemon::load_settings(rack.get_node(id).get_settings_file());
-    if (settings && !settings->pool_address.empty()) continue;
-    RACKPOOL_TRY(check_not_running(rack.get_node(id), "a node with another --pool-file"));
-  }
-  return check_not_running(rack.get_pool_process(), "a pool process with another --pool-file");
-}
-
-// `is_restart` says that the rack directory's pool has been in use since the last `down`.
-Status provide_pool(const RackLayout& rack, const Settings& settings, bool is_restart) {
-  PoolOptions options = settings.pool;
-  options.is_remote = settings.transport == daemon::Transport::tcp;
-  options.is_native = settings.is_native();
-  if (settings.pool_file.empty()) {
-    if (fs::exists(rack.directory / "pool")) return {};
-    // After a reboot, the link to a pool in memory remains without its target.
-    RACKPOOL_TRY(remove_memory_pool(rack.directory));
-    return create_memory_pool(rack.directory, options);
-  }
-  RACKPOOL_TRY(check_can_publish_pool_file(rack, settings.pool_file));
-  if (!fs::exists(settings.pool_file)) {
-    RACKPOOL_TRY(check_pool_file_is_new(rack, settings.pool_file, is_restart));
-    RACKPOOL_TRY(create_pool(settings.pool_file, options));
-  }
-  if (options.is_native && fs::is_character_file(settings.pool_file)) {
-    if (is_restart && is_same_file(rack.directory / "pool", settings.pool_file)) {
-      return check_device_has_pool(settings.pool_file);
-    }
-    // A device that holds data is opened as an existing pool.
-    const Status status = create_pool(settings.pool_file, options);
-    if (!status && status.error().code != ErrorCode::conflict) return status;
-  }
-  return publish_pool_file(rack, settings.pool_file);
-}
-
 // Nodes on one machine cannot share a port, so node N uses the given port plus N.
 Result<std::string> get_metrics_address(const std::string& first_address, std::uint32_t node_id) {
   if (first_address == daemon::kMetricsDisabled) return first_address;
   RACKPOOL_ASSIGN(address, daemon::parse_address(first_address));
   return concatenate(address.host, ":", address.port == 0 ? 0 : address.port + node_id);
-}
-
-Status start_all_processes(const RackLayout& rack, Settings settings, bool is_restart) {
-  RACKPOOL_TRY(provide_pool(rack, settings, is_restart));
-  // An existing pool file determines the node count, and is refused here if it is damaged.
-  RACKPOOL_ASSIGN(status, daemon::load_pool_status({.rack_directory = rack.directory}));
-  RACKPOOL_TRY(check_pool_matches(settings, status.options));
-  if (settings.transport != daemon::Transport::file) {
-    if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
-    RACKPOOL_TRY(check_listen_settings(settings));
-    RACKPOOL_TRY(create_pool_process_files(rack, settings));
-    RACKPOOL_TRY(spawn_pool_process(rack, settings));
-  }
-  // The settings file may be that of a rack on several machines.
-  settings.pool_address.clear();
-  const std::string first_metrics_address = settings.metrics_address;
-  std::vector<NodeId> node_ids;
-  for (std::uint32_t id = 0; id < status.options.node_count; ++id) {
-    RACKPOOL_ASSIGN(metrics_address, get_metrics_address(first_metrics_address, id));
-    settings.metrics_address = metrics_address;
-    settings.node_id = id;
-    RACKPOOL_TRY(create_process_files(rack.get_node(node_ids.emplace_back(NodeId{id})), settings));
-  }
-  return spawn_nodes(rack, node_ids, daemon::JoinState::joined);
-}
-
-Status launch_pool_process(const RackLayout& rack, Settings settings, StartMode mode,
-                           bool has_kept_pool) {
-  const ProcessLayout layout = rack.get_pool_process();
-  RACKPOOL_TRY(check_not_running(layout, "the pool process"));
-  if (!settings.pool_file.empty() || !fs::exists(rack.directory / "pool")) {
-    if (!settings.is_native()) settings.transport = daemon::Transport::tcp;
-    const bool is_restart =
-        has_kept_pool || fs::exists(layout.get_settings_file()) || !list_local_nodes(rack).empty();
-    RACKPOOL_TRY(provide_pool(rack, settings, is_restart));
-  }
-  // The pool process would convert it too, but a large index takes longer than kStartTimeout.
-  RACKPOOL_TRY(migrate_pool(rack.directory / "pool"));
-  RACKPOOL_ASSIGN(options, load_pool_options(rack.directory / "pool"));
-  if (const Status status = check_pool_matches(settings, options); !status) {
-    // An edited settings file must not keep a running rack's pool process from restarting.
-    if (!fs::exists(layout.get_settings_file())) return status;
-    std::cerr << "rackpool: warning: " << status.error().message << '\n';
-    settings.transport = options.is_native ? daemon::Transport::native : daemon::Transport::tcp;
-  }
-  RACKPOOL_TRY(create_pool_process_files(rack, settings));
-  if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
-  RACKPOOL_TRY(record_pool_process(rack, settings));
-  return replace_this_process(layout, make_pool_arguments(rack, settings));
-}
-
-// Succeeds while a pool process is unreachable, because the node then serves without it. The
-// settings of a restart are not checked again, since a silent pool would delay it by seconds.
-Status check_node_settings(const RackLayout& rack, const Settings& settings) {
-  const Result<Settings> previous =
-      daemon::load_settings(rack.get_node(NodeId{settings.node_id}).get_settings_file());
-  if (previous && previous->pool_address == settings.pool_address &&
-      previous->credentials_directory == settings.credentials_directory) {
-    return {};
-  }
-  const Result<PoolStatus> status = daemon::load_pool_status(
-      {rack.directory, settings.pool_address, settings.credentials_directory});
-  if (has_error(status, ErrorCode::unavailable) && !settings.pool_address.empty()) return {};
-  if (!status) return tl::unexpected(status.error());
-  if (settings.node_id < status->options.node_count) return {};
-  return daemon::make_unknown_node_error(NodeId{settings.node_id}, status->options.node_count);
 }
 
 // True also for a link whose target is missing.
@@ -309,19 +191,91 @@ bool has_pool_entry(const RackLayout& rack) {
   return fs::exists(fs::symlink_status(rack.directory / "pool", error));
 }
 
-}  // namespace
-
-Status start_rack(const RackLayout& rack, const Settings& settings) {
-  const bool has_kept_pool = has_pool_entry(rack) && is_stopped_rack(rack);
-  if (has_pool_entry(rack) && !has_kept_pool && !has_rack_files(rack) &&
-      settings.pool_file.empty()) {
+Status start_all_processes(RackChange& change, Settings settings) {
+  const RackLayout& rack = change.get_rack();
+  if (change.had_processes()) {
+    return make_error(
+        ErrorCode::conflict,
+        concatenate("a rack already exists in ", rack.directory.native(),
+                    "; 'rackpool fault restart --all' restarts its nodes, and "
+                    "'rackpool down --keep-pool' stops it without deleting its pool"));
+  }
+  if (change.is_new_rack() && has_pool_entry(rack) && settings.pool_file.empty()) {
     return make_error(ErrorCode::conflict,
                       concatenate((rack.directory / "pool").native(), " already exists"));
   }
-  RACKPOOL_ASSIGN(lock, create_rack_files(rack, /*may_exist=*/false));
-  Status status = start_all_processes(rack, settings, has_kept_pool);
-  if (!status) std::ignore = stop_locked_rack(rack, lock, {.keeps_pool = has_kept_pool});
+  const bool needs_pool_process = settings.transport != daemon::Transport::file;
+  if (needs_pool_process) {
+    if (settings.listen_address.empty()) settings.listen_address = "127.0.0.1:0";
+    RACKPOOL_TRY(check_listen_settings(settings));
+  }
+  // An existing pool determines the node count, and is refused here if it is damaged.
+  RACKPOOL_ASSIGN(options, provide_pool(change, settings));
+  RACKPOOL_TRY(check_pool_matches(settings, options));
+  RACKPOOL_TRY(publish_pool(rack, settings));
+  if (needs_pool_process) {
+    RACKPOOL_TRY(create_pool_process_files(change, settings));
+    RACKPOOL_TRY(spawn_pool_process(rack, settings));
+  }
+  // The settings file may be that of a rack on several machines.
+  settings.pool_address.clear();
+  const std::string first_metrics_address = settings.metrics_address;
+  std::vector<NodeId> node_ids;
+  for (std::uint32_t id = 0; id < options.node_count; ++id) {
+    RACKPOOL_ASSIGN(metrics_address, get_metrics_address(first_metrics_address, id));
+    settings.metrics_address = metrics_address;
+    settings.node_id = id;
+    RACKPOOL_TRY(
+        change.create_process_files(rack.get_node(node_ids.emplace_back(NodeId{id})), settings));
+  }
+  return spawn_nodes(rack, node_ids, daemon::JoinState::joined);
+}
+
+Status launch_pool_process(RackChange& change, Settings settings, StartMode mode) {
+  const RackLayout& rack = change.get_rack();
+  const ProcessLayout layout = rack.get_pool_process();
+  RACKPOOL_TRY(check_not_running(layout, "the pool process"));
+  if (!settings.is_native()) settings.transport = daemon::Transport::tcp;
+  RACKPOOL_ASSIGN(options, provide_pool(change, settings));
+  if (const Status status = check_pool_matches(settings, options); !status) {
+    // An edited settings file must not keep a running rack's pool process from restarting.
+    if (!has_pool_process(rack) || !is_current_pool(rack, settings)) return status;
+    std::cerr << "rackpool: warning: " << status.error().message << '\n';
+    settings.transport = options.is_native ? daemon::Transport::native : daemon::Transport::tcp;
+  }
+  RACKPOOL_TRY(check_can_serve(rack, settings));
+  RACKPOOL_TRY(publish_pool(rack, settings));
+  RACKPOOL_TRY(create_pool_process_files(change, settings));
+  if (mode == StartMode::detached) return spawn_pool_process(rack, settings);
+  RACKPOOL_TRY(record_pool_process(rack, settings));
+  return replace_this_process(layout, make_pool_arguments(rack, settings));
+}
+
+Status launch_node(RackChange& change, const Settings& settings, StartMode mode,
+                   const std::optional<PoolStatus>& remote_status) {
+  const RackLayout& rack = change.get_rack();
+  const NodeId node_id{settings.node_id};
+  RACKPOOL_TRY(check_not_running(rack.get_node(node_id), describe_node(node_id)));
+  RACKPOOL_TRY(settings.pool_address.empty() ? select_local_pool(rack, settings)
+                                             : select_remote_pool(rack, settings, remote_status));
+  RACKPOOL_TRY(change.create_process_files(rack.get_node(node_id), settings));
+  if (mode == StartMode::detached) return spawn_nodes(rack, {&node_id, 1});
+  return replace_this_process(rack.get_node(node_id), make_node_arguments(rack, node_id));
+}
+
+// Calls `start` under the rack's lock, and rolls its changes back if it fails.
+Status change_rack(const RackLayout& rack, const std::function<Status(RackChange&)>& start) {
+  RACKPOOL_ASSIGN(change, RackChange::begin(rack));
+  Status status = catch_exceptions([&] { return start(change); });
+  if (!status) change.roll_back();
   return status;
+}
+
+}  // namespace
+
+Status start_rack(const RackLayout& rack, const Settings& settings) {
+  return change_rack(rack,
+                     [&](RackChange& change) { return start_all_processes(change, settings); });
 }
 
 Status restart_nodes(const RackLayout& rack, std::span<const NodeId> node_ids) {
@@ -352,41 +306,18 @@ Status start_pool_process(const RackLayout& rack, Settings settings, StartMode m
     return make_error(ErrorCode::invalid_argument, "--listen: port 0 requires --detach");
   }
   RACKPOOL_TRY(check_listen_settings(settings));
-  const bool has_kept_pool = has_pool_entry(rack) && is_stopped_rack(rack);
-  RACKPOOL_ASSIGN(lock, create_rack_files(rack, /*may_exist=*/true));
-  const bool is_unused = (has_kept_pool || !has_pool_entry(rack)) &&
-                         list_local_nodes(rack).empty() &&
-                         !find_process_id(rack.get_pool_process());
-  Status status = launch_pool_process(rack, settings, mode, has_kept_pool);
-  if (!status && is_unused)
-    std::ignore = stop_locked_rack(rack, lock, {.keeps_pool = has_kept_pool});
-  return status;
+  return change_rack(
+      rack, [&](RackChange& change) { return launch_pool_process(change, settings, mode); });
 }
 
 Status start_node(const RackLayout& rack, const Settings& settings, StartMode mode) {
-  const NodeId node_id{settings.node_id};
-  if (!settings.pool_file.empty() && settings.pool_address.empty()) {
-    const Result<FileDescriptor> link_lock = create_rack_files(rack, /*may_exist=*/true);
-    RACKPOOL_TRY(link_lock);
-    RACKPOOL_TRY(check_can_publish_pool_file(rack, settings.pool_file));
-    // A mistyped path must not replace the record that keeps a used device from being formatted.
-    const fs::path used_file = get_published_pool_file(rack);
-    if (!used_file.empty() && used_file != settings.pool_file && !fs::exists(settings.pool_file)) {
-      return make_error(ErrorCode::not_found,
-                        concatenate("pool file ", settings.pool_file, " is missing"));
-    }
-    RACKPOOL_TRY(publish_pool_file(rack, settings.pool_file));
-  }
-  RACKPOOL_TRY(check_node_settings(rack, settings));
-  Result<FileDescriptor> lock = create_rack_files(rack, /*may_exist=*/true);
-  RACKPOOL_TRY(lock);
-  RACKPOOL_TRY(check_not_running(rack.get_node(node_id), describe_node(node_id)));
-  if (!settings.pool_address.empty()) {
-    RACKPOOL_TRY(publish_pool_address(rack, settings.pool_address, settings.credentials_directory));
-  }
-  RACKPOOL_TRY(create_process_files(rack.get_node(node_id), settings));
-  if (mode == StartMode::detached) return spawn_nodes(rack, {&node_id, 1});
-  return replace_this_process(rack.get_node(node_id), make_node_arguments(rack, node_id));
+  // Outside the lock, because a silent pool process delays it by seconds.
+  Result<std::optional<PoolStatus>> remote_status;
+  if (!settings.pool_address.empty()) remote_status = check_node_settings(rack, settings);
+  RACKPOOL_TRY(remote_status);
+  return change_rack(rack, [&](RackChange& change) {
+    return launch_node(change, settings, mode, *remote_status);
+  });
 }
 
 }  // namespace rackpool::rack

@@ -8,8 +8,8 @@
 
 namespace rackpool::rack {
 
-// Creates the pool, starts every process and returns when all nodes are live. A failure leaves
-// nothing behind.
+// Creates the pool, starts every process and returns when all nodes are live. After a failure of
+// any of the three `start_` functions, the rack directory is as it was before.
 [[nodiscard]] Status start_rack(const daemon::RackLayout& rack, const daemon::Settings& settings);
 
 // Kills the processes that are running, starts new ones with the same settings, and returns when

@@ -15,6 +15,7 @@
 #include "core/base/file_descriptor.h"
 #include "core/base/runtime.h"
 #include "core/base/units.h"
+#include "core/pool/attached_nodes.h"
 #include "services/support/cgroup_limit.h"
 
 namespace rackpool::rack {
@@ -124,24 +125,28 @@ Status create_memory_pool(const fs::path& rack_directory, const PoolOptions& opt
   return status;
 }
 
-Status remove_memory_pool(const fs::path& rack_directory) {
-  const fs::path link = rack_directory / "pool";
+bool has_memory_pool_link(const fs::path& rack_directory) {
   std::error_code error;
-  const fs::path target = fs::read_symlink(link, error);
-  if (target == fs::path(kMountPointName) / "pool") {
+  const fs::path target = fs::read_symlink(rack_directory / "pool", error);
+  return target == fs::path(kMountPointName) / "pool" ||
+         (target.native().starts_with(kSharedMemoryPrefix) && target.parent_path() == "/dev/shm");
+}
+
+Status remove_memory_pool(const fs::path& rack_directory) {
+  if (!has_memory_pool_link(rack_directory)) return {};
+  const fs::path link = rack_directory / "pool";
+  const AttachedNodes nodes(link);
+  std::error_code error;
+  if (const fs::path target = fs::read_symlink(link, error); target.is_relative()) {
     const fs::path mount_point = rack_directory / kMountPointName;
     ::umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
     if (::rmdir(mount_point.c_str()) != 0 && errno != ENOENT && errno != ENOTEMPTY) {
       return make_system_error(concatenate("cannot remove ", mount_point.native()));
     }
-  } else if (target.native().starts_with(kSharedMemoryPrefix) &&
-             target.parent_path() == "/dev/shm") {
-    if (::unlink(target.c_str()) != 0 && errno != ENOENT) {
-      return make_system_error(concatenate("cannot remove ", target.native()));
-    }
-  } else {
-    return {};
+  } else if (::unlink(target.c_str()) != 0 && errno != ENOENT) {
+    return make_system_error(concatenate("cannot remove ", target.native()));
   }
+  RACKPOOL_TRY(nodes.fence_all_nodes());
   if (::unlink(link.c_str()) == 0) return {};
   return make_system_error(concatenate("cannot remove ", link.native()));
 }

@@ -15,8 +15,11 @@ namespace rackpool::rack {
 [[nodiscard]] Status create_memory_pool(const std::filesystem::path& rack_directory,
                                         const PoolOptions& options);
 
+// Whether `rack_directory`/pool is a link of create_memory_pool. Its target may be gone.
+[[nodiscard]] bool has_memory_pool_link(const std::filesystem::path& rack_directory);
+
 // Removes all that create_memory_pool made inside `rack_directory`, even if that call crashed, and
-// nothing else. Succeeds if there is nothing to remove.
+// nothing else. Fences the nodes that still map the pool. Succeeds if there is nothing to remove.
 [[nodiscard]] Status remove_memory_pool(const std::filesystem::path& rack_directory);
 
 }  // namespace rackpool::rack

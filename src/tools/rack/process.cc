@@ -95,6 +95,13 @@ std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout) {
   return lock.l_pid;
 }
 
+Status check_not_running(const daemon::ProcessLayout& layout, std::string_view name) {
+  const std::optional<pid_t> pid = find_process_id(layout);
+  if (!pid) return {};
+  return make_error(ErrorCode::conflict,
+                    concatenate(name, " is already running as process ", *pid));
+}
+
 Result<std::optional<Process>> Process::find_lock_holder(const daemon::ProcessLayout& layout) {
   while (const std::optional<pid_t> pid = find_process_id(layout)) {
     Process process(*pid);

@@ -51,6 +51,9 @@ void signal_child(const ChildProcess& child, int signal_number);
 // Returns the holder of the lock of `layout`, for display only.
 [[nodiscard]] std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout);
 
+// Fails with `conflict` if a process holds the lock of `layout`. The error calls it `name`.
+[[nodiscard]] Status check_not_running(const daemon::ProcessLayout& layout, std::string_view name);
+
 // Takes the lock of `layout` and executes `arguments` in this process. Returns only on failure.
 [[nodiscard]] Status replace_this_process(const daemon::ProcessLayout& layout,
                                           const std::vector<std::string>& arguments);

@@ -1,16 +1,21 @@
 #include "tools/rack/rack_files.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <charconv>
 
 #include "core/base/errors.h"
+#include "core/pool/attached_nodes.h"
 #include "services/mount/layers/process_mounts.h"
+#include "services/support/file_replacement.h"
 #include "services/support/files.h"
 #include "services/support/process.h"
+#include "tools/rack/memory_pool.h"
 
 namespace rackpool::rack {
 namespace {
@@ -23,6 +28,8 @@ using daemon::RackLayout;
 constexpr const char* kPoolName = "pool";
 constexpr const char* kAddressName = "pool.address";
 constexpr const char* kCredentialsName = "credentials";
+// An empty file in the nodes directory, which says that the published pool file is not in memory.
+constexpr const char* kDurabilityName = "pool.durable";
 // The marker file's contents if RackPool also created the rack directory.
 constexpr std::string_view kOwnsRackDirectory = "RackPool created this directory and its parent.\n";
 constexpr std::string_view kOwnsNodesDirectory = "RackPool created this directory.\n";
@@ -46,11 +53,14 @@ Status publish_entry(const RackLayout& rack, const char* name) {
   return create_link(rack.directory / name, get_link_target(rack, name));
 }
 
-Status publish_path(const RackLayout& rack, const char* name, const fs::path& path) {
-  if (is_same_file(rack.directory / name, path)) return {};
+void withdraw_entry(const RackLayout& rack, const char* name) {
+  if (is_published(rack, name)) ::unlink((rack.directory / name).c_str());
   ::unlink((rack.get_nodes_directory() / name).c_str());
-  RACKPOOL_TRY(create_link(rack.get_nodes_directory() / name, path));
-  return publish_entry(rack, name);
+}
+
+bool is_in_memory(const fs::path& path) {
+  struct statfs file_system = {};
+  return ::statfs(path.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
 }
 
 // Returns the mount points below `directory`, oldest first.
@@ -72,9 +82,11 @@ void detach_mount(const std::string& mount_point) {
   }
 }
 
+// Records that cannot be read may exist.
 bool has_snapshots(const daemon::ProcessLayout& process) {
   std::error_code error;
-  return !fs::is_empty(process.get_snapshots_directory() / "records", error) && !error;
+  return !fs::is_empty(process.get_snapshots_directory() / "records", error) &&
+         error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory;
 }
 
 std::vector<NodeId> list_node_directories(const RackLayout& rack) {
@@ -91,25 +103,12 @@ std::vector<NodeId> list_node_directories(const RackLayout& rack) {
   return node_ids;
 }
 
-// Snapshots refer to the image tables, so those are kept with them.
-Status remove_process_files(const daemon::ProcessLayout& process, bool keeps_snapshots) {
-  for (const fs::path& path : process.list_owned_paths()) {
-    if (keeps_snapshots &&
-        (path == process.get_snapshots_directory() || path == process.get_images_directory())) {
-      continue;
-    }
-    std::error_code error;
-    if (path == process.get_snapshots_directory() && fs::exists(path, error)) {
-      RACKPOOL_TRY(remove_container_files(path));
-    }
-    fs::remove_all(path, error);
-    if (error && error != std::errc::not_a_directory) {
-      return make_error(ErrorCode::io_error,
-                        concatenate("cannot remove ", path.native(), ": ", error.message()));
-    }
+// A crash during the replacement of a file or a link leaves one.
+void remove_temporary_files(const fs::path& directory) {
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    if (FileReplacement::is_temporary_path(entry.path())) ::unlink(entry.path().c_str());
   }
-  ::rmdir(process.directory.c_str());
-  return {};
 }
 
 // A directory in which a user has put a file stays.
@@ -131,28 +130,35 @@ bool is_same_file(const fs::path& first_path, const fs::path& second_path) {
 }
 
 Result<FileDescriptor> lock_rack(const RackLayout& rack, int mode) {
-  FileDescriptor directory(::open(rack.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory && TEMP_FAILURE_RETRY(::flock(directory.get(), mode)) == 0) return directory;
-  return make_system_error(concatenate("cannot lock ", rack.directory.native()));
+  while (true) {
+    FileDescriptor directory(::open(rack.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!directory || TEMP_FAILURE_RETRY(::flock(directory.get(), mode)) != 0)
+      return make_system_error(concatenate("cannot lock ", rack.directory.native()));
+    // The lock's previous holder may have removed the directory.
+    struct stat locked = {};
+    struct stat current = {};
+    if (::fstat(directory.get(), &locked) == 0 && ::stat(rack.directory.c_str(), &current) == 0 &&
+        locked.st_dev == current.st_dev && locked.st_ino == current.st_ino) {
+      return directory;
+    }
+  }
 }
 
 bool has_rack_files(const RackLayout& rack) {
   return ::access(rack.get_marker_file().c_str(), F_OK) == 0;
 }
 
-Result<FileDescriptor> create_rack_files(const RackLayout& rack, bool may_exist) {
-  RACKPOOL_ASSIGN(is_new_directory, daemon::create_private_directory(rack.directory));
-  RACKPOOL_ASSIGN(lock, lock_rack(rack));
-  if (has_rack_files(rack)) {
-    if (may_exist) return std::move(lock);
-    return make_error(ErrorCode::conflict,
-                      concatenate("a rack already exists in ", rack.directory.native(),
-                                  "; 'rackpool fault restart --all' restarts its nodes, and "
-                                  "'rackpool down' removes it"));
+bool has_pool_process(const RackLayout& rack) {
+  return ::access(rack.get_pool_process().get_settings_file().c_str(), F_OK) == 0;
+}
+
+Status create_rack_files(const RackLayout& rack, bool is_new_directory) {
+  if (has_rack_files(rack) ||
+      ::rename(rack.get_stopped_marker_file().c_str(), rack.get_marker_file().c_str()) == 0) {
+    return {};
   }
-  if (::rename(rack.get_stopped_marker_file().c_str(), rack.get_marker_file().c_str()) == 0) {
-    return std::move(lock);
-  }
+  if (errno != ENOENT && errno != ENOTDIR)
+    return make_system_error(concatenate("cannot rename ", rack.get_stopped_marker_file()));
   // An empty directory is what a crash before the marker's creation leaves.
   ::rmdir(rack.get_nodes_directory().c_str());
   RACKPOOL_ASSIGN(is_new, daemon::create_private_directory(rack.get_nodes_directory()));
@@ -161,9 +167,8 @@ Result<FileDescriptor> create_rack_files(const RackLayout& rack, bool may_exist)
                       concatenate(rack.get_nodes_directory().native(),
                                   " holds files that RackPool did not create"));
   }
-  RACKPOOL_TRY(daemon::write_private_file(
-      rack.get_marker_file(), is_new_directory ? kOwnsRackDirectory : kOwnsNodesDirectory));
-  return std::move(lock);
+  return daemon::write_private_file(rack.get_marker_file(),
+                                    is_new_directory ? kOwnsRackDirectory : kOwnsNodesDirectory);
 }
 
 Status create_process_files(const daemon::ProcessLayout& process,
@@ -173,16 +178,60 @@ Status create_process_files(const daemon::ProcessLayout& process,
   return daemon::write_private_file(process.get_lock_file(), "");
 }
 
+std::vector<fs::path> list_location_entries(const RackLayout& rack) {
+  std::vector<fs::path> paths{rack.get_nodes_directory() / kDurabilityName};
+  for (const char* name : {kPoolName, kCredentialsName, kAddressName})
+    paths.insert(paths.end(), {rack.get_nodes_directory() / name, rack.directory / name});
+  return paths;
+}
+
+Status update_link(const RackLayout& rack, const fs::path& link, const fs::path& target) {
+  if (std::error_code error; fs::read_symlink(link, error) == target) return {};
+  const fs::path temporary_link = rack.get_nodes_directory() / "link.partial-0";
+  ::unlink(temporary_link.c_str());
+  RACKPOOL_TRY(create_link(temporary_link, target));
+  if (::rename(temporary_link.c_str(), link.c_str()) == 0) return {};
+  return make_system_error(concatenate("cannot replace ", link.native()));
+}
+
 Status publish_pool_file(const RackLayout& rack, const fs::path& pool_file) {
   const fs::path link = rack.directory / kPoolName;
-  if (std::error_code error;
-      !is_published(rack, kPoolName) && fs::exists(link, error) && !is_same_file(link, pool_file)) {
-    return make_error(
-        ErrorCode::conflict,
-        concatenate(link.native(), " already exists, and is another pool than ", pool_file.native(),
-                    "; 'rackpool down' deletes a pool in memory"));
+  const fs::path record = rack.get_nodes_directory() / kPoolName;
+  const fs::path durability_file = rack.get_nodes_directory() / kDurabilityName;
+  const bool is_linked = is_same_file(link, pool_file);
+  if (is_linked && has_memory_pool_link(rack.directory)) return {};
+  // A device is on a tmpfs, but outlives it.
+  const bool is_durable = !is_in_memory(pool_file) || fs::is_character_file(pool_file);
+  if (is_linked && is_same_file(record, pool_file) && is_durable == fs::exists(durability_file))
+    return {};
+  const AttachedNodes previous_nodes(link);
+  if (is_durable) RACKPOOL_TRY(daemon::write_private_file(durability_file, ""));
+  if (!is_same_file(record, pool_file)) RACKPOOL_TRY(update_link(rack, record, pool_file));
+  if (!is_durable) ::unlink(durability_file.c_str());
+  if (!is_linked) {
+    // After a reboot, the link to a pool in memory remains without its target.
+    if (!fs::exists(link)) RACKPOOL_TRY(remove_memory_pool(rack.directory));
+    RACKPOOL_TRY(publish_entry(rack, kPoolName));
+    RACKPOOL_TRY(previous_nodes.fence_remaining_applications());
   }
-  return publish_path(rack, kPoolName, pool_file);
+  RACKPOOL_TRY(sync_file(rack.get_nodes_directory()));
+  return sync_file(rack.directory);
+}
+
+Status withdraw_pool_file(const RackLayout& rack) {
+  const bool was_published = is_published(rack, kPoolName);
+  const AttachedNodes nodes(get_published_pool_file(rack));
+  withdraw_entry(rack, kPoolName);
+  ::unlink((rack.get_nodes_directory() / kDurabilityName).c_str());
+  return was_published ? nodes.fence_remaining_applications() : Status{};
+}
+
+bool is_pool_file_published(const RackLayout& rack) { return is_published(rack, kPoolName); }
+
+// The directory of a durable file can be on a tmpfs while its file system is not mounted.
+bool is_pool_file_volatile(const RackLayout& rack) {
+  return !fs::exists(rack.get_nodes_directory() / kDurabilityName) &&
+         is_in_memory(get_published_pool_file(rack).parent_path());
 }
 
 fs::path get_published_pool_file(const RackLayout& rack) {
@@ -192,16 +241,36 @@ fs::path get_published_pool_file(const RackLayout& rack) {
 
 Status publish_pool_address(const RackLayout& rack, std::string_view address,
                             const fs::path& credentials_directory) {
-  if (!credentials_directory.empty()) {
-    RACKPOOL_TRY(publish_path(rack, kCredentialsName, credentials_directory));
+  if (!credentials_directory.empty() &&
+      !is_same_file(rack.directory / kCredentialsName, credentials_directory)) {
+    RACKPOOL_TRY(
+        update_link(rack, rack.get_nodes_directory() / kCredentialsName, credentials_directory));
+    RACKPOOL_TRY(publish_entry(rack, kCredentialsName));
   }
   // A node that is rejoining may read the file at any time.
-  const fs::path file = rack.get_nodes_directory() / kAddressName;
-  const std::string line = concatenate(address, "\n");
-  if (daemon::read_file(file).value_or("") != line) {
-    RACKPOOL_TRY(daemon::write_private_file(file, line));
-  }
+  RACKPOOL_TRY(update_file(rack.get_nodes_directory() / kAddressName, concatenate(address, "\n")));
   return publish_entry(rack, kAddressName);
+}
+
+Status reserve_pool_address(const RackLayout& rack) {
+  if (read_pool_address(rack)) return {};
+  RACKPOOL_TRY(daemon::write_private_file(rack.get_nodes_directory() / kAddressName, ""));
+  return publish_entry(rack, kAddressName);
+}
+
+Status withdraw_pool_address(const RackLayout& rack) {
+  withdraw_entry(rack, kAddressName);
+  withdraw_entry(rack, kCredentialsName);
+  if (!read_pool_address(rack)) return {};
+  return make_error(ErrorCode::conflict,
+                    concatenate((rack.directory / kAddressName).native(),
+                                " names another pool, and RackPool did not create that file"));
+}
+
+std::optional<std::string> read_pool_address(const RackLayout& rack) {
+  const Result<std::string> text = daemon::read_file(rack.directory / kAddressName);
+  if (has_error(text, ErrorCode::not_found)) return std::nullopt;
+  return text.value_or("");
 }
 
 std::vector<NodeId> list_local_nodes(const RackLayout& rack) {
@@ -230,23 +299,45 @@ Status detach_rack_mounts(const RackLayout& rack) {
   return make_error(ErrorCode::io_error, concatenate("cannot unmount ", remaining.front()));
 }
 
+// Snapshots refer to the image tables, so those are kept with them.
+Status remove_process_files(const daemon::ProcessLayout& process, SnapshotPolicy policy) {
+  const bool keeps_snapshots = policy == SnapshotPolicy::keep && has_snapshots(process);
+  for (const fs::path& path : process.list_owned_paths()) {
+    if (keeps_snapshots &&
+        (path == process.get_snapshots_directory() || path == process.get_images_directory())) {
+      continue;
+    }
+    std::error_code error;
+    if (path == process.get_snapshots_directory() && fs::exists(path, error)) {
+      RACKPOOL_TRY(remove_container_files(path));
+    }
+    fs::remove_all(path, error);
+    if (error && error != std::errc::not_a_directory) {
+      return make_error(ErrorCode::io_error,
+                        concatenate("cannot remove ", path.native(), ": ", error.message()));
+    }
+  }
+  remove_temporary_files(process.directory);
+  ::rmdir(process.directory.c_str());
+  return {};
+}
+
 Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool keeps_pool) {
-  const fs::path nodes_directory = rack.get_nodes_directory();
-  bool keeps_any_snapshots = false;
-  for (const NodeId node_id : list_node_directories(rack)) {
-    const daemon::ProcessLayout node = rack.get_node(node_id);
-    const bool keeps_snapshots = policy == SnapshotPolicy::keep && has_snapshots(node);
-    keeps_any_snapshots |= keeps_snapshots;
-    RACKPOOL_TRY(remove_process_files(node, keeps_snapshots));
+  for (const NodeId node_id : list_node_directories(rack))
+    RACKPOOL_TRY(remove_process_files(rack.get_node(node_id), policy));
+  RACKPOOL_TRY(remove_process_files(rack.get_pool_process(), SnapshotPolicy::remove));
+  if (!keeps_pool) RACKPOOL_TRY(withdraw_pool_file(rack));
+  if (std::error_code error; keeps_pool && is_published(rack, kAddressName) &&
+                             fs::exists(fs::symlink_status(rack.directory / kPoolName, error))) {
+    // Unlike a replacement, this needs no free space.
+    RACKPOOL_TRY(daemon::write_private_file(rack.get_nodes_directory() / kAddressName, ""));
+  } else {
+    withdraw_entry(rack, kAddressName);
   }
-  RACKPOOL_TRY(remove_process_files(rack.get_pool_process(), /*keeps_snapshots=*/false));
-  for (const char* name : {kPoolName, kAddressName, kCredentialsName}) {
-    if (keeps_pool && name == std::string_view(kPoolName)) continue;
-    if (is_published(rack, name)) ::unlink((rack.directory / name).c_str());
-    ::unlink((nodes_directory / name).c_str());
-  }
+  withdraw_entry(rack, kCredentialsName);
+  remove_temporary_files(rack.get_nodes_directory());
   ::rename(rack.get_marker_file().c_str(), rack.get_stopped_marker_file().c_str());
-  if (!keeps_any_snapshots && !keeps_pool) remove_empty_directories(rack);
+  if (!keeps_pool && !has_kept_snapshots(rack)) remove_empty_directories(rack);
   return {};
 }
 

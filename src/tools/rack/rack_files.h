@@ -3,6 +3,8 @@
 
 #include <sys/file.h>
 
+#include <optional>
+
 #include "core/base/file_descriptor.h"
 #include "services/daemon/layout.h"
 #include "services/daemon/settings.h"
@@ -13,11 +15,11 @@ namespace rackpool::rack {
 // `down` finds every process that a killed `up` has forked. Restarts take it with LOCK_SH.
 [[nodiscard]] Result<FileDescriptor> lock_rack(const daemon::RackLayout& rack, int mode = LOCK_EX);
 
-// Creates the rack directory if necessary, locks it, and creates its nodes directory. If the rack
-// already exists, fails with `conflict` unless `may_exist`.
-[[nodiscard]] Result<FileDescriptor> create_rack_files(const daemon::RackLayout& rack,
-                                                       bool may_exist);
+// Creates the nodes directory of a locked rack directory, or takes over that of a stopped rack.
+[[nodiscard]] Status create_rack_files(const daemon::RackLayout& rack, bool is_new_directory);
 [[nodiscard]] bool has_rack_files(const daemon::RackLayout& rack);
+// Whether a pool process has been started since the last `down`. It need not be running.
+[[nodiscard]] bool has_pool_process(const daemon::RackLayout& rack);
 [[nodiscard]] Status create_process_files(const daemon::ProcessLayout& process,
                                           const daemon::Settings& settings);
 
@@ -25,13 +27,34 @@ namespace rackpool::rack {
 [[nodiscard]] bool is_same_file(const std::filesystem::path& first_path,
                                 const std::filesystem::path& second_path);
 
-// Both record the pool's location in the rack directory, where the library reads it.
+// The files and links that record the pool's location, where the library reads it.
+[[nodiscard]] std::vector<std::filesystem::path> list_location_entries(
+    const daemon::RackLayout& rack);
+// Points `link` at `target` atomically.
+[[nodiscard]] Status update_link(const daemon::RackLayout& rack, const std::filesystem::path& link,
+                                 const std::filesystem::path& target);
+
+// `pool_file` is a valid pool. The record survives a power loss.
 [[nodiscard]] Status publish_pool_file(const daemon::RackLayout& rack,
                                        const std::filesystem::path& pool_file);
+// This and a change of the file fence the applications that remain on the previous one.
+[[nodiscard]] Status withdraw_pool_file(const daemon::RackLayout& rack);
 // Returns an empty path if there is none.
 [[nodiscard]] std::filesystem::path get_published_pool_file(const daemon::RackLayout& rack);
+// Whether the rack directory's entry `pool` is the link of `publish_pool_file`.
+[[nodiscard]] bool is_pool_file_published(const daemon::RackLayout& rack);
+// Whether the published file was in memory, so that a reboot is expected to delete it.
+[[nodiscard]] bool is_pool_file_volatile(const daemon::RackLayout& rack);
+
 [[nodiscard]] Status publish_pool_address(const daemon::RackLayout& rack, std::string_view address,
                                           const std::filesystem::path& credentials_directory);
+// Publishes an empty address if there is none. The library then waits for a pool process, instead
+// of mapping the pool file and thereby locking that process out.
+[[nodiscard]] Status reserve_pool_address(const daemon::RackLayout& rack);
+// Fails with `conflict` if `pool.address` is the user's file.
+[[nodiscard]] Status withdraw_pool_address(const daemon::RackLayout& rack);
+// Returns nullopt if the library would open the pool file instead.
+[[nodiscard]] std::optional<std::string> read_pool_address(const daemon::RackLayout& rack);
 
 // In ascending order.
 [[nodiscard]] std::vector<NodeId> list_local_nodes(const daemon::RackLayout& rack);
@@ -41,7 +64,11 @@ enum class SnapshotPolicy { keep, remove };
 
 // Must precede any removal, which would otherwise descend into the mounted file systems.
 [[nodiscard]] Status detach_rack_mounts(const daemon::RackLayout& rack);
-// No process of the rack may be running. With `keeps_pool`, the link to the pool stays.
+// `process` must be neither running nor mounted.
+[[nodiscard]] Status remove_process_files(const daemon::ProcessLayout& process,
+                                          SnapshotPolicy policy);
+// No process of the rack may be running. With `keeps_pool`, the link to the pool stays, and the
+// address of its pool process is reserved.
 [[nodiscard]] Status remove_rack_files(const daemon::RackLayout& rack, SnapshotPolicy policy,
                                        bool keeps_pool);
 // Whether remove_rack_files has kept snapshots or a pool, which the next rack takes over.

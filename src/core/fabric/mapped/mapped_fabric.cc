@@ -167,8 +167,10 @@ class MappedInspectionLink final : public Link {
 
 class MappedFabric final : public EmulatedFabric {
  public:
-  explicit MappedFabric(std::shared_ptr<SharedPool> pool)
-      : pool_(std::move(pool)), device_(pool_->mapping->get_device()) {}
+  MappedFabric(std::shared_ptr<SharedPool> pool, FilePreparer prepare_file)
+      : pool_(std::move(pool)),
+        device_(pool_->mapping->get_device()),
+        prepare_file_(prepare_file) {}
 
   [[nodiscard]] const Geometry& get_geometry() const override { return device_.get_geometry(); }
 
@@ -182,6 +184,7 @@ class MappedFabric final : public EmulatedFabric {
     // So an incarnation's lock is held for exactly as long as it could reach the pool.
     RACKPOOL_ASSIGN(file, pool_->reopen_file());
     RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(options.node_id));
+    RACKPOOL_TRY(prepare_file_(file));
     RACKPOOL_TRY(file.lock_for_mapped_node());
     if (!file.try_lock_incarnation(incarnation) ||
         device_.get_next_incarnation(options.node_id).value_or(Incarnation::none) != incarnation ||
@@ -223,6 +226,7 @@ class MappedFabric final : public EmulatedFabric {
 
   std::shared_ptr<SharedPool> pool_;
   const Device& device_;
+  FilePreparer prepare_file_;
 };
 
 }  // namespace
@@ -235,10 +239,10 @@ Result<std::unique_ptr<Port>> open_file_inspection_port(const PoolFile& file) {
                                         kCacheBytes);
 }
 
-Result<std::shared_ptr<Fabric>> open_mapped_fabric(PoolFile file) {
+Result<std::shared_ptr<Fabric>> open_mapped_fabric(PoolFile file, FilePreparer prepare_file) {
   RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
   return std::make_shared<MappedFabric>(
-      std::make_shared<SharedPool>(SharedPool{std::move(file), std::move(mapping)}));
+      std::make_shared<SharedPool>(SharedPool{std::move(file), std::move(mapping)}), prepare_file);
 }
 
 }  // namespace rackpool

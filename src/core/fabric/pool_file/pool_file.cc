@@ -135,11 +135,24 @@ Status write_headers(const Storage& storage, PoolHeader header) {
 }
 
 // The header comes last, so that no other process opens a pool that is half formatted.
-Status format_storage(const Storage& storage, const Geometry& geometry, const WordFill& fill) {
-  RACKPOOL_TRY(
-      write_words(storage, PoolFileLayout(geometry).get_position(fill.offset), fill.bytes,
-                  [&](std::uint64_t position) { return fill.get_word(fill.offset + position); }));
+Status format_storage(const Storage& storage, const Geometry& geometry,
+                      std::span<const WordFill> fills) {
+  for (const WordFill& fill : fills) {
+    RACKPOOL_TRY(
+        write_words(storage, PoolFileLayout(geometry).get_position(fill.offset), fill.bytes,
+                    [&](std::uint64_t position) { return fill.get_word(fill.offset + position); }));
+  }
   return write_headers(storage, {.geometry = geometry});
+}
+
+// Gives a file of O_TMPFILE its name, after its contents are durable.
+Status link_file(int descriptor, const std::filesystem::path& path) {
+  if (fdatasync(descriptor) == 0 &&
+      linkat(AT_FDCWD, ("/proc/self/fd/" + std::to_string(descriptor)).c_str(), AT_FDCWD,
+             path.c_str(), AT_SYMLINK_FOLLOW) == 0) {
+    return {};
+  }
+  return make_system_error(concatenate("cannot create pool file ", path));
 }
 
 // Returns the cause for refusing the file, or an empty string.
@@ -232,22 +245,26 @@ Status validate_geometry(const Geometry& geometry) {
 }
 
 Status create_pool_file(const std::filesystem::path& path, const Geometry& geometry,
-                        const WordFill& fill) {
+                        const WordFill& fill, const WordFill& counter_fill) {
   RACKPOOL_TRY(validate_geometry(geometry));
+  const std::array fills{fill, counter_fill};
   if (std::error_code error; geometry.is_native != 0 && is_character_file(path, error)) {
     const auto device = ProcessLocalDescriptor::open(path, O_RDWR);
     RACKPOOL_ASSIGN(storage, Storage::open(path, device.get()));
     RACKPOOL_ASSIGN(claim, FormattingClaim::open(path, get_checked(storage.device), device.get()));
     RACKPOOL_TRY(clear_device(path, storage, geometry, claim));
-    return format_storage(storage, geometry, fill).map([&] { claim.release(); });
+    return format_storage(storage, geometry, fills).map([&] { claim.release(); });
   }
-  const auto file = ProcessLocalDescriptor::open(path, O_RDWR | O_CREAT | O_EXCL);
+  // A killed process leaves nothing of an unnamed file. Some file systems, such as NFS, have none.
+  auto file = ProcessLocalDescriptor::open(path.parent_path() / ".", O_RDWR | O_TMPFILE);
+  const bool is_named = !file && errno == EOPNOTSUPP;
+  if (is_named) file = ProcessLocalDescriptor::open(path, O_RDWR | O_CREAT | O_EXCL);
   if (!file) return make_system_error(concatenate("cannot create pool file ", path));
   Status status = size_file(file.get(), PoolFileLayout(geometry), fill).and_then([&] {
-    return format_storage({file.get()}, geometry, fill);
+    return format_storage({file.get()}, geometry, fills);
   });
-  if (!status) unlink(path.c_str());
-  return status;
+  if (!status && is_named) unlink(path.c_str());
+  return status && !is_named ? link_file(file.get(), path) : status;
 }
 
 PoolFile::PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,
@@ -364,6 +381,10 @@ Status PoolFile::lock_for_mapped_node() const {
                                   "which could not revoke this one"));
   }
   return mark_in_use();
+}
+
+Status PoolFile::check_has_no_writer() const {
+  return has_writer() ? make_in_use_error(path_) : Status{};
 }
 
 Status PoolFile::lock_exclusively() const {

@@ -117,6 +117,12 @@ class PoolFile {
   [[nodiscard]] Status set_pool_id(std::uint64_t pool_id);
   // Admits a pool process as the file's only writer.
   [[nodiscard]] Status lock_for_pool_process() const;
+  // Whether another description belongs to a pool process or to a node that maps the file.
+  [[nodiscard]] bool has_writer() const {
+    return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
+  }
+  // Fails with `conflict` if `has_writer`.
+  [[nodiscard]] Status check_has_no_writer() const;
 
   // The checks of `open` that `open_unverified` omits. Their cost is constant.
   [[nodiscard]] Status verify_state() const;
@@ -126,6 +132,10 @@ class PoolFile {
   // Whether `verify_state` fails only because version 0.1.0 did not mark the file when its last
   // node left. The machine may have lost power before it wrote the file, which may thus be torn.
   [[nodiscard]] bool is_stopped_without_mark() const;
+  // Records, before the first write, that the file's contents depend on the kernel's page cache.
+  [[nodiscard]] Status mark_in_use() const;
+  // Whether no process has written to the file since `mark_synchronised`. False for a device.
+  [[nodiscard]] Result<bool> is_marked_synchronised() const;
   // Writes the file to its file system, and records that it is complete, on any boot of any
   // machine. The caller is the only writer, and writes nothing afterwards.
   [[nodiscard]] Status mark_synchronised() const;
@@ -145,14 +155,8 @@ class PoolFile {
 
   [[nodiscard]] bool try_lock_range(short type, off_t start, off_t length) const;
   [[nodiscard]] bool is_range_locked(off_t start, off_t length) const;
-  // Whether another description belongs to a pool process or to a node that maps the file.
-  [[nodiscard]] bool has_writer() const {
-    return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
-  }
   [[nodiscard]] Status verify_trailer() const;
   [[nodiscard]] Status verify_mark() const;
-  // Records, before the first write, that the file's contents depend on the kernel's page cache.
-  [[nodiscard]] Status mark_in_use() const;
 
   PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,
            const std::optional<DaxDevice>& device, const Geometry& geometry);

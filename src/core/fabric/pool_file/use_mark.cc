@@ -172,6 +172,12 @@ bool PoolFile::is_stopped_without_mark() const {
   return has_revoked_port;
 }
 
+Result<bool> PoolFile::is_marked_synchronised() const {
+  if (device_) return false;
+  RACKPOOL_ASSIGN(mark, read_mark(*this));
+  return (mark.checksum & UseMark::kChecksumBit) != 0 && mark.boot_id == BootId{};
+}
+
 Status PoolFile::mark_in_use() const {
   if (device_) return {};
   struct flock range = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kMarkLock, .l_len = 1};

@@ -1,0 +1,77 @@
+#include "core/pool/attached_nodes.h"
+
+#include "core/base/errors.h"
+#include "core/base/runtime.h"
+#include "core/fabric/pool_file/pool_mapping.h"
+#include "core/layout/layout.h"
+
+namespace rackpool {
+namespace {
+
+using namespace std::chrono_literals;
+
+// In ascending order of node id. The nodes of a TCP pool hold no lock, and so are not listed.
+Result<std::vector<Incarnation>> list_mapped_incarnations(const PoolFile& file) {
+  std::vector<Incarnation> incarnations;
+  std::vector<std::uint64_t> words(file.get_geometry().port_count * kWordsPerLine);
+  RACKPOOL_TRY(file.read_words(PoolOffset{0}, words));
+  for (std::size_t index = 0; index < words.size(); index += kWordsPerLine) {
+    const PortWord port = PortWord::decode(words[index]);
+    if (port.state == PortState::attached && file.is_incarnation_locked(port.incarnation))
+      incarnations.push_back(port.incarnation);
+  }
+  return incarnations;
+}
+
+Status detach_incarnations(const PoolFile& file, std::span<const Incarnation> incarnations) {
+  if (incarnations.empty()) return {};
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
+  for (const Incarnation incarnation : incarnations) mapping->get_device().detach(incarnation);
+  return {};
+}
+
+// The kernel may release a dead process's locks tens of milliseconds after its exit.
+void wait_for_writers(const PoolFile& file) {
+  Runtime& runtime = get_system_runtime();
+  const TimePoint deadline = runtime.get_time() + 500ms;
+  while (file.has_writer() && runtime.get_time() < deadline) runtime.sleep_for(5ms);
+}
+
+}  // namespace
+
+Status check_pool_is_unused(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
+  wait_for_writers(file);
+  return file.check_has_no_writer();
+}
+
+AttachedNodes::AttachedNodes(const std::filesystem::path& path) {
+  if (std::error_code error; !is_regular_file(path, error)) return;
+  if (Result<PoolFile> file = PoolFile::open_unverified(path))
+    file_ = std::make_shared<PoolFile>(std::move(*file));
+}
+
+Status AttachedNodes::fence_all_nodes() const {
+  if (!file_) return {};
+  const PoolFile& file = *file_;
+  RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
+  return detach_incarnations(file, incarnations);
+}
+
+Status AttachedNodes::fence_remaining_applications() const {
+  if (!file_) return {};
+  const PoolFile& file = *file_;
+  RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
+  if (incarnations.empty()) return {};
+  RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  if (to_integer(get_node_id(incarnations.front())) < layout.parameters.node_count ||
+      (layout.geometry.is_native != 0 && file.has_writer())) {
+    return {};
+  }
+  RACKPOOL_TRY(detach_incarnations(file, incarnations));
+  // A fenced application unmaps the file once its sessions are closed, but does not mark it.
+  wait_for_writers(file);
+  return file.mark_synchronised_if_unused();
+}
+
+}  // namespace rackpool

@@ -1,0 +1,34 @@
+// Lets commands find and fence the processes that map a pool file, without access to its memory.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "rackpool/result.h"
+
+namespace rackpool {
+
+class PoolFile;
+
+// Fails with `conflict` if a pool process serves the file, or a node of the `file` back end maps
+// it.
+[[nodiscard]] Status check_pool_is_unused(const std::filesystem::path& path);
+
+// The caller opens the file, removes the path through which its nodes would rejoin, and then fences
+// them. That takes effect at once, even for a paused node: each later access fails with `fenced`.
+class AttachedNodes {
+ public:
+  // There are none if `path` is a DAX device, or no pool of the current format.
+  explicit AttachedNodes(const std::filesystem::path& path);
+
+  // For a pool that has been deleted.
+  [[nodiscard]] Status fence_all_nodes() const;
+  // For a pool that stays. Does nothing while a pool process or a node with a configured id uses
+  // it, since those belong to another rack directory.
+  [[nodiscard]] Status fence_remaining_applications() const;
+
+ private:
+  std::shared_ptr<const PoolFile> file_;
+};
+
+}  // namespace rackpool

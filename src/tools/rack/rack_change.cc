@@ -1,0 +1,108 @@
+#include "tools/rack/rack_change.h"
+
+#include "core/base/errors.h"
+#include "services/support/file_replacement.h"
+#include "services/support/files.h"
+#include "tools/rack/memory_pool.h"
+#include "tools/rack/rack_files.h"
+#include "tools/rack/teardown.h"
+
+namespace rackpool::rack {
+
+namespace fs = std::filesystem;
+
+RackChange::RackChange(daemon::RackLayout rack, FileDescriptor lock)
+    : rack_(std::move(rack)),
+      lock_(std::move(lock)),
+      had_marker_(has_rack_files(rack_)),
+      was_stopped_(is_stopped_rack(rack_)),
+      had_processes_(had_marker_ && (has_pool_process(rack_) || !list_local_nodes(rack_).empty())) {
+}
+
+Result<RackChange> RackChange::begin(const daemon::RackLayout& rack) {
+  bool is_new_directory = false;
+  Result<FileDescriptor> lock;
+  // The lock's previous holder may remove the directory.
+  do {
+    RACKPOOL_ASSIGN(is_created, daemon::create_private_directory(rack.directory));
+    is_new_directory = is_created;
+    lock = lock_rack(rack);
+  } while (has_error(lock, ErrorCode::not_found));
+  RACKPOOL_TRY(lock);
+  RackChange change(rack, std::move(*lock));
+  for (const fs::path& path : list_location_entries(rack)) {
+    std::error_code error;
+    SavedEntry entry{path, fs::read_symlink(path, error)};
+    if (fs::is_regular_file(fs::symlink_status(path, error))) {
+      // Directly in the rack directory, it is the user's file or the pool itself.
+      if (path.parent_path() != rack.get_nodes_directory()) continue;
+      RACKPOOL_ASSIGN(contents, daemon::read_file(path));
+      entry.contents = std::move(contents);
+    }
+    change.entries_.push_back(std::move(entry));
+  }
+  RACKPOOL_TRY(create_rack_files(rack, is_new_directory));
+  return change;
+}
+
+Status RackChange::create_memory_pool(const PoolOptions& options) {
+  RACKPOOL_TRY(rack::create_memory_pool(rack_.directory, options));
+  has_created_memory_pool_ = true;
+  return {};
+}
+
+Status RackChange::create_process_files(const daemon::ProcessLayout& process,
+                                        const daemon::Settings& settings) {
+  SavedProcess& saved = processes_.emplace_back(SavedProcess{process});
+  if (::access(process.get_settings_file().c_str(), F_OK) == 0) {
+    const Result<std::string> text = daemon::read_file(process.get_settings_file());
+    if (!text) {
+      processes_.pop_back();
+      return tl::unexpected(text.error());
+    }
+    saved.settings_text = *text;
+  }
+  return rack::create_process_files(process, settings);
+}
+
+void RackChange::restore_processes() const {
+  if (!had_processes_ && !processes_.empty()) {
+    std::ignore = stop_locked_rack(rack_, lock_, {.keeps_pool = true});
+    return;
+  }
+  for (const auto& [layout, settings_text] : processes_) {
+    if (!terminate_processes({&layout, 1})) continue;
+    if (settings_text) {
+      std::ignore = update_file(layout.get_settings_file(), *settings_text);
+    } else if (::access(layout.get_mount_directory().c_str(), F_OK) != 0) {
+      // A node that has a mount keeps its files, through which `down` finds that mount.
+      std::ignore = remove_process_files(layout, SnapshotPolicy::keep);
+    }
+  }
+}
+
+void RackChange::restore_entries() const {
+  for (const auto& [path, link_target, contents] : entries_) {
+    std::error_code error;
+    if (contents) {
+      std::ignore = update_file(path, *contents);
+    } else if (!link_target.empty()) {
+      std::ignore = update_link(rack_, path, link_target);
+    } else if (path.parent_path() == rack_.get_nodes_directory() || fs::is_symlink(path, error)) {
+      ::unlink(path.c_str());
+    }
+  }
+}
+
+void RackChange::roll_back() const {
+  restore_processes();
+  if (has_created_memory_pool_) std::ignore = remove_memory_pool(rack_.directory);
+  restore_entries();
+  if (is_new_rack()) {
+    std::ignore = remove_rack_files(rack_, SnapshotPolicy::keep, /*keeps_pool=*/false);
+  } else if (!had_marker_) {
+    ::rename(rack_.get_marker_file().c_str(), rack_.get_stopped_marker_file().c_str());
+  }
+}
+
+}  // namespace rackpool::rack

@@ -1,0 +1,62 @@
+// The changes that one starting command makes to a rack directory, and their rollback.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/base/file_descriptor.h"
+#include "services/daemon/layout.h"
+#include "services/daemon/settings.h"
+
+namespace rackpool::rack {
+
+// Holds the rack's lock. A command reads the directory only after `begin`, and validates before it
+// publishes; `roll_back` covers the failures that no validation can predict.
+class RackChange {
+ public:
+  // Creates the rack directory if necessary, locks it, and creates its nodes directory.
+  [[nodiscard]] static Result<RackChange> begin(const daemon::RackLayout& rack);
+
+  [[nodiscard]] const daemon::RackLayout& get_rack() const { return rack_; }
+  // Whether the directory held neither a running nor a stopped rack.
+  [[nodiscard]] bool is_new_rack() const { return !had_marker_ && !was_stopped_; }
+  // Whether a node or a pool process had been started since the last `down`.
+  [[nodiscard]] bool had_processes() const { return had_processes_; }
+
+  [[nodiscard]] Status create_memory_pool(const PoolOptions& options);
+  // `process` must not be running.
+  [[nodiscard]] Status create_process_files(const daemon::ProcessLayout& process,
+                                            const daemon::Settings& settings);
+
+  // Stops the processes whose files it created, and restores the pool's location. The only pool
+  // that it deletes is the one of `create_memory_pool`.
+  void roll_back() const;
+
+ private:
+  // A symbolic link or a small file, or neither if both members are empty.
+  struct SavedEntry {
+    std::filesystem::path path;
+    std::filesystem::path link_target;
+    std::optional<std::string> contents;
+  };
+  struct SavedProcess {
+    daemon::ProcessLayout layout;
+    std::optional<std::string> settings_text;
+  };
+
+  RackChange(daemon::RackLayout rack, FileDescriptor lock);
+
+  void restore_processes() const;
+  void restore_entries() const;
+
+  daemon::RackLayout rack_;
+  FileDescriptor lock_;
+  bool had_marker_;
+  bool was_stopped_;
+  bool had_processes_;
+  bool has_created_memory_pool_ = false;
+  std::vector<SavedEntry> entries_;
+  std::vector<SavedProcess> processes_;
+};
+
+}  // namespace rackpool::rack

@@ -1,0 +1,70 @@
+"""A process that has joined a rack through librackpool.so, and runs one call for each request."""
+
+import ctypes
+import json
+import subprocess
+import sys
+
+CODE_NAMES = ["ok", "invalid_argument", "not_found", "conflict", "fenced", "outcome_unknown",
+              "unavailable", "timeout", "full", "corrupt", "access_denied", "io_error"]
+
+
+class Key(ctypes.Structure):
+    _fields_ = [("tenant", ctypes.c_char_p), ("name", ctypes.c_char_p),
+                ("name_size", ctypes.c_size_t)]
+
+
+class Lookup(ctypes.Structure):
+    _fields_ = [("key", Key), ("buffer", ctypes.c_void_p), ("buffer_size", ctypes.c_size_t),
+                ("offset", ctypes.c_size_t), ("value_size", ctypes.c_size_t),
+                ("version", ctypes.c_uint64 * 2), ("code", ctypes.c_int)]
+
+
+class Application:
+    """Each call returns the name of its result code, apart from a `get` that succeeds."""
+
+    def __init__(self, library_path, rack):
+        self.process = subprocess.Popen([sys.executable, __file__, library_path, rack.directory],
+                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def send_request(self, *request):
+        print(json.dumps(request), file=self.process.stdin, flush=True)
+
+    def read_reply(self):
+        return self.process.stdout.readline().strip()
+
+    def call(self, *request):
+        self.send_request(*request)
+        return self.read_reply()
+
+    def close(self):
+        self.process.kill()
+        self.process.communicate()
+
+
+def serve_requests(library, rack_directory):
+    node, session = ctypes.c_void_p(), ctypes.c_void_p()
+    for line in sys.stdin:
+        operation, *arguments = json.loads(line)
+        if operation == "join":
+            code = library.rackpool_join(rack_directory.encode(), ctypes.byref(node))
+        elif operation == "open_session":
+            library.rackpool_close_session(session)
+            session = ctypes.c_void_p()
+            code = library.rackpool_open_session(node, ctypes.c_int64(20_000),
+                                                 ctypes.byref(session))
+        else:
+            name, *values = (argument.encode() for argument in arguments)
+            key, buffer = Key(b"default", name, len(name)), ctypes.create_string_buffer(256)
+            if operation == "put":
+                code = library.rackpool_put(session, ctypes.byref(key), values[0],
+                                            ctypes.c_size_t(len(values[0])), None, None)
+            else:
+                lookup = Lookup(key, ctypes.addressof(buffer), len(buffer))
+                code = library.rackpool_get(session, ctypes.byref(lookup))
+        print(buffer.value.decode() if (operation, code) == ("get", 0) else CODE_NAMES[code],
+              flush=True)
+
+
+if __name__ == "__main__":
+    serve_requests(ctypes.CDLL(sys.argv[1]), sys.argv[2])
