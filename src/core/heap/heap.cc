@@ -195,7 +195,7 @@ void Heap::change_permissions(std::span<const OpenSegment> segments, std::vector
       const std::lock_guard lock(segments_mutex_);
       const auto open = std::ranges::find(segments_, segment.id, &OpenSegment::id);
       open->permission = segment.permission;
-      open->is_current &= !is_marked;
+      if (!RACKPOOL_MUTANT(ignore_eviction_mark)) open->is_current &= !is_marked;
       if (!is_closing) continue;
       segments_.erase(open);
     }

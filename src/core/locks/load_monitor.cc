@@ -269,6 +269,7 @@ bool LoadMonitor::compare_credits(Incarnation incarnation, Duration own_credit,
     return now - entry.second.step_time > kSlowLoaderMemory;
   });
   auto& [window, step_time, slow_time] = holders_[incarnation];
+  if (RACKPOOL_MUTANT(keep_window_after_gap)) step_time = now;
   if (now - std::exchange(step_time, now) > std::max(kMaxWindowGap, 4 * interval_)) window = {};
   window.own_credit += own_credit;
   window.holder_credit.total += holder_credit.total;

@@ -26,6 +26,7 @@ bool BackupScanTimer::try_claim_scan(Epoch safe_epoch, Epoch deadline_epoch,
     const Duration delay = timing_.compute_backup_scan_delay(runtime_.get_random());
     scan_time_ =
         now + std::max(delay - layout_.parameters.tick_interval * overdue_tick_count, delay / 4);
+    if (RACKPOOL_MUTANT(restart_backup_scan_delay)) scan_time_ = now + delay;
   }
   if (!is_due ||
       port_.compare_exchange(layout_.backup_scan_count, scan_count, scan_count + 1) != scan_count) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/base/simulation.h"
+
 namespace rackpool {
 namespace {
 
@@ -52,6 +54,7 @@ Duration LeaseTiming::compute_renewal_interval(Duration renewal_cost) const {
 }
 
 bool LeaseTiming::renews_on_each_tick(double jitter) const {
+  if (RACKPOOL_MUTANT(skip_standby_tickers)) return !defers_renewal;
   return !defers_renewal ||
          jitter * static_cast<double>(parameters.node_count) < kStandbyTickerCount;
 }

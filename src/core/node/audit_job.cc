@@ -78,7 +78,7 @@ std::vector<Segment> AuditJob::list_orphans(const RecoveryState& state) {
     // The rollback finds a segment by its owner, so it comes first. None is pending if a stray
     // store has hit the recovery word during a quarantine.
     if (state.is_unrecovered(segment.permission)) {
-      callbacks_.on_rollback_needed();
+      if (!RACKPOOL_MUTANT(skip_repeated_rollback)) callbacks_.on_rollback_needed();
       return true;
     }
     if (state.get_ports()[to_integer(get_node_id(owner))].allows_takeover(segment.permission))

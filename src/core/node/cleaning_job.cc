@@ -131,6 +131,7 @@ Duration CleaningJob::enqueue_retries() {
 
 void CleaningJob::close_destination(Cleaner& cleaner) {
   cleaner.segments.close_destination();
+  if (RACKPOOL_MUTANT(keep_empty_destination)) std::ignore = cleaner.segments.take_due();
   enqueue_segments(cleaner.segments.take_due());
 }
 

@@ -62,9 +62,11 @@ void SealingJob::seal_heap(bool closes_all) {
 Duration SealingJob::run_step() {
   const TimePoint now = runtime_.get_time();
   // Bounded, because a clock that is slow when a sleep begins lengthens all of it.
-  const Duration closing_delay = append_time_ ? std::min(*append_time_ + get_idle_timeout() - now,
-                                                         layout_.parameters.renew_deadline / 2)
-                                              : Worker::kUntilWoken;
+  Duration max_delay = layout_.parameters.renew_deadline / 2;
+  if (RACKPOOL_MUTANT(sleep_until_closing)) max_delay = Duration::max();
+  const Duration closing_delay = append_time_
+                                     ? std::min(*append_time_ + get_idle_timeout() - now, max_delay)
+                                     : Worker::kUntilWoken;
   if (!heap_.needs_sealing() && closing_delay > Duration::zero()) {
     next_time_.reset();
     return closing_delay;

@@ -173,7 +173,8 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
     const bool is_complete = (!is_paused || limit.allows_retry()) && read_pass(lookups);
     // A pause does not end the transaction of a dead writer.
     if (is_complete && is_paused && pass.pending_slot) {
-      const SectionGuard section(sections_);
+      std::optional<SectionGuard> section(std::in_place, sections_);
+      if (RACKPOOL_MUTANT(settle_batch_marker_outside_section)) section.reset();
       transactions.settle_slot(*pass.pending_slot,
                                Slot(member_->port.load_word(*pass.pending_slot)));
     }

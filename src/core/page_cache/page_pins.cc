@@ -15,6 +15,7 @@ namespace {
 
 // A lookup may have taken a small page from this node's cache, from before its writer damaged it.
 Status compare_with_pool(Member& member, PoolOffset offset, Bytes expected) {
+  if (RACKPOOL_MUTANT(verify_pin_from_cache)) return {};
   std::vector<std::byte> bytes(expected.size());
   member.port.load_batch({{CachedLoad{offset, bytes, true}}});
   RACKPOOL_TRY(member.check_attached());

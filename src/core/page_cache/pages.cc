@@ -63,6 +63,8 @@ Result<bool> store_page(Session& session, Key key, Bytes page, bool may_wait) {
   // Page space returns only with its whole segment, so a duplicate is not even allocated.
   RACKPOOL_ASSIGN(is_present, contains_page(session, key));
   if (is_present) return false;
+  std::optional<SectionGuard> section;
+  if (RACKPOOL_MUTANT(insert_page_inside_section)) section.emplace(state.get_sections());
   Result<Version> version = state.get_writer().put(ObjectKind::page, key, page, kAbsent, may_wait);
   if (has_error(version, ErrorCode::conflict)) return false;
   // A second insert of the same bytes is harmless, so the caller need not know the outcome.

@@ -202,6 +202,7 @@ Result<std::optional<LoadLock>> acquire_load_lock(Session& session, Key key,
   Duration poll_pause = state.get_member().layout.parameters.renew_deadline / 8;
   const auto wait_for_admission = [&](Duration /*stall_duration*/) {
     poll_pause = std::min(2 * poll_pause, max_pause);
+    if (RACKPOOL_MUTANT(pause_fully_at_each_poll)) poll_pause = max_pause;
     state.get_member().port.wait_for_admission(poll_pause);
     return Status{};
   };

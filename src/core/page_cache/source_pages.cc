@@ -94,8 +94,8 @@ Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t ext
                                              MutableBytes buffer, std::uint64_t required_offset,
                                              std::uint64_t required_size, bool loads_whole_extent) {
   // A pause under the load lock would delay every reader of the extent.
-  const SectionStack::PacedCall call(detail::Access::get_state(session).get_sections(),
-                                     /*max_pause=*/{});
+  const Duration max_pause = RACKPOOL_MUTANT(pause_under_load_lock) ? Duration::max() : Duration{};
+  const SectionStack::PacedCall call(detail::Access::get_state(session).get_sections(), max_pause);
   RACKPOOL_ASSIGN(missing_range, find_missing_pages(session, extent_index));
   auto [begin, end] = missing_range;
   if (begin == end) return LoadedRange{};

@@ -120,7 +120,8 @@ class SourceReader : public ProcessLocalState<SourceReader> {
 
   Status read_from_extents(Session& session, std::uint64_t offset, MutableBytes output,
                            ReadOutcome& outcome) {
-    const SectionStack::PacedCall call(Access::get_state(session).get_sections());
+    std::optional<SectionStack::PacedCall> call(Access::get_state(session).get_sections());
+    if (RACKPOOL_MUTANT(pause_for_each_extent)) call.reset();
     while (!output.empty()) {
       const std::size_t size = std::min(output.size(), extent_bytes_ - offset % extent_bytes_);
       RACKPOOL_TRY(read_from_extent(session, offset, output.first(size), outcome));

@@ -231,6 +231,7 @@ bool SegmentCleaner::change_slots() {
       if (change.result == change.expected)
         outcome_.removed_bytes += Slot(change.expected).get_block_bytes();
     }
+    if (RACKPOOL_MUTANT(settle_cleaned_marker_outside_section)) section.reset();
     TransactionTable(port_, layout_).settle_blocked_changes(changes_);
   }
   return true;

@@ -29,19 +29,22 @@ IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
   }
   table.reset_garbage(unscanned_);
   // The counts are loaded before the prefixes, so that none includes a block past its prefix.
-  table.visit_all([&](const SegmentState& state) {
+  const auto store_count = [&](const SegmentState& state) {
     tallies_[to_integer(state.id)].generation = state.get_summary().generation;
     tallies_[to_integer(state.id)].garbage_bytes = state.garbage_bytes;
-  });
+  };
+  table.visit_all(store_count);
   table.visit_all([&](const SegmentState& state) {
     Tally& tally = tallies_[to_integer(state.id)];
     tally.kind = state.get_kind();
+    if (RACKPOOL_MUTANT(skip_open_segments_in_audit) && state.permission.is_writable) return;
     // Fillers that the owner has not reported yet would count twice, and could evict its pages.
     if (state.permission.is_writable && tally.kind == ObjectKind::page) return;
     tally.sealed_bytes =
         std::min(state.permission.sealed_bytes, layout.geometry.get_segment_bytes());
     if (state.permission.is_writable && has_label(state.permission, 0)) awaited_.push_back({state});
   });
+  if (RACKPOOL_MUTANT(load_garbage_after_prefix)) table.visit_all(store_count);
 }
 
 // The first change may belong to a sealing that began before the audit, but the second cannot.
@@ -124,7 +127,7 @@ void IndexAudit::verify_headers() {
     // No cleaner could find this slot. A value keeps reading as corrupt, but references no block.
     RACKPOOL_EVENT(destroyed_header_found, to_integer(slot.get_offset()));
     damage_.report(slot);
-    tally.linked_bytes -= slot.get_block_bytes();
+    if (!RACKPOOL_MUTANT(count_destroyed_object)) tally.linked_bytes -= slot.get_block_bytes();
     Slot repaired = slot.to_destroyed();
     if (slot.get_kind() == ObjectKind::page)
       repaired = Slot(layout_.index.get_cleared_word(offset));

@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "core/index/transaction_table.h"
+#include "core/membership/backup_scan.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
 #include "simulator/campaign.h"
+#include "simulator/engine/hooks.h"
 #include "simulator/rack/rack.h"
 #include "simulator/rack/workload.h"
 #include "simulator/run.h"
@@ -20,6 +22,7 @@ constexpr std::uint32_t kSegmentCount = 12;
 constexpr std::uint64_t kSegmentBytes = 4096;
 // One such value fills a segment.
 constexpr std::size_t kLargeValueBytes = 3700;
+constexpr std::size_t kExtentBytes = 8 * 1024;
 // Each call then pauses for 0.6 to 1.3 s.
 constexpr LinkOptions kCongestedLinks{.is_remote = true, .queueing_delay = 30ms};
 
@@ -50,6 +53,10 @@ class Scenario {
   void set_clock_rate(std::uint32_t id, int percent) {
     rack_.get_process(NodeId{id}).runtime.set_clock_rate(percent);
   }
+  void delay_link(std::uint32_t id, Duration delay) {
+    RACKPOOL_ASSERT(world_.pool.inject_fault(NodeId{id}, LinkFault::delay, delay));
+  }
+  [[nodiscard]] const Device& get_device() const { return world_.pool.get_device(); }
   void request_leave(std::uint32_t id) { rack_.request_leave(NodeId{id}); }
   void pause_node(std::uint32_t id) { rack_.get_process(NodeId{id}).process.is_paused = true; }
   void resume_node(std::uint32_t id) {
@@ -74,10 +81,12 @@ class Scenario {
   Rack rack_;
 };
 
-void expect_no_violation(LinkOptions links, void (*script)(Scenario&),
-                         std::uint32_t node_count = 40, std::uint32_t segment_count = kSegmentCount,
-                         std::uint64_t seed_count = kSeedCount) {
+// `mutant` may be null.
+std::vector<FailedCase> list_failures(const char* mutant, LinkOptions links,
+                                      void (*script)(Scenario&), std::uint32_t node_count,
+                                      std::uint32_t segment_count, std::uint64_t seed_count) {
   const auto run_seed = [&](std::uint64_t seed) {
+    if (mutant != nullptr) set_mutant_enabled(mutant, true);
     const Configuration configuration{
         .seed = seed,
         .pool = {.pool_bytes = segment_count * kSegmentBytes,
@@ -100,9 +109,25 @@ void expect_no_violation(LinkOptions links, void (*script)(Scenario&),
     };
     return run_script(configuration, nullptr, run_scenario).violation;
   };
-  for (const FailedCase& failure : run_campaign({.case_count = seed_count}, run_seed).failures) {
+  return run_campaign({.case_count = seed_count}, run_seed).failures;
+}
+
+void expect_no_violation(LinkOptions links, void (*script)(Scenario&),
+                         std::uint32_t node_count = 40, std::uint32_t segment_count = kSegmentCount,
+                         std::uint64_t seed_count = kSeedCount) {
+  for (const FailedCase& failure :
+       list_failures(nullptr, links, script, node_count, segment_count, seed_count)) {
     ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
   }
+}
+
+// The script must pass, and fail with `mutant`.
+void expect_detection(const char* mutant, LinkOptions links, void (*script)(Scenario&),
+                      std::uint32_t node_count = 40, std::uint32_t segment_count = kSegmentCount) {
+  constexpr std::uint64_t kDetectionSeedCount = 16;
+  expect_no_violation(links, script, node_count, segment_count, kDetectionSeedCount);
+  EXPECT_FALSE(
+      list_failures(mutant, links, script, node_count, segment_count, kDetectionSeedCount).empty());
 }
 
 // The link's estimate of the delay rises with each call.
@@ -463,6 +488,187 @@ TEST(Allocation, KeepsAnIdleSegmentOpenInALargeRemoteRack) {
     });
   };
   expect_no_violation({.is_remote = true}, script, /*node_count=*/100, /*segment_count=*/200);
+}
+
+TEST(Regression, AnOpenSegmentThatIsMarkedIsEvictedDespiteFurtherPages) {
+  expect_detection("ignore_eviction_mark", {}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member& member) {
+      Session& session = client.get_session();
+      std::ignore = page_cache::insert_page(session, {"a", "first"}, {});
+      const SegmentId id = scenario.list_used_segments().at(0).id;
+      member.port.fetch_add(member.layout.get_usage_offset(id), kMarkedBit);
+      for (int index = 0; index < 8; ++index, scenario.sleep_for(25ms))
+        std::ignore = page_cache::insert_page(session, {"a", std::to_string(index)}, {});
+      scenario.require_condition(!page_cache::contains_page(session, {"a", "first"}).value(),
+                                 "the marked segment's page is present after 200 ms");
+    });
+  });
+}
+
+TEST(Regression, APageInsertRetriesOutsideAnyReadSection) {
+  expect_detection("insert_page_inside_section", {}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member&) {
+      // Only an insert outside a section waits for the eviction of earlier pages.
+      const std::vector<std::byte> page(kLargeValueBytes);
+      for (std::uint32_t index = 0; index < 3 * kSegmentCount; ++index) {
+        scenario.require_condition(
+            page_cache::insert_page(client.get_session(), {"a", std::to_string(index)}, page)
+                .has_value(),
+            "a page was refused");
+      }
+    });
+  });
+}
+
+TEST(Regression, ARejoinDoesNotRestartTheWholeDelayOfABackupScan) {
+  expect_detection("restart_backup_scan_delay", {}, [](Scenario& scenario) {
+    scenario.run_client(1, [&](Client&, Member& member) {
+      const LeaseTiming timing(member.layout.parameters, /*has_network_latency=*/false);
+      BackupScanTimer timer(member.port, member.layout, timing, member.runtime);
+      const auto try_claim_scan = [&](std::uint64_t safe_epoch, Duration time) {
+        return timer.try_claim_scan(Epoch{safe_epoch}, /*deadline_epoch=*/Epoch{100},
+                                    member.port.load_word(member.layout.backup_scan_count),
+                                    TimePoint{} + time);
+      };
+      std::ignore = try_claim_scan(10, 0ms);
+      std::ignore = try_claim_scan(11, 100ms);
+      scenario.require_condition(try_claim_scan(11, 250ms),
+                                 "no scan is due 150 ms after the safe epoch rose");
+    });
+  });
+}
+
+TEST(Regression, SomeNodesOfALargeRemoteRackRenewOnEachTick) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client&, Member& member) {
+      const LeaseTiming timing(member.layout.parameters, /*has_network_latency=*/true);
+      scenario.require_condition(
+          timing.renews_on_each_tick(0.05) && !timing.renews_on_each_tick(0.5),
+          "the standby tickers are not between 5 and 50 of 100 nodes");
+    });
+  };
+  expect_detection("skip_standby_tickers", {.is_remote = true}, script, /*node_count=*/100);
+}
+
+TEST(Regression, AnAuditRepeatsARollbackThatARecoveryWordHasLost) {
+  expect_detection("skip_repeated_rollback", {}, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client&, Member& member) {
+      // This incarnation is revoked and recovered. A stray store then names it as an owner.
+      Incarnation owner{};
+      scenario.run_client(1, [&](Client&, Member& other) {
+        owner = other.port.get_incarnation();
+        other.port.detach();
+      });
+      scenario.sleep_for(1s);
+      const PoolOffset word = member.layout.recovery_words + kWordBytes;
+      member.port.fetch_add(word, -member.port.load_word(word));
+      scenario.get_device().get_word(member.layout.geometry.get_permission_offset(SegmentId{0})) =
+          Permission{owner, true, kValueLabel}.encode();
+      member.audit.request_work(PendingRecoveryWork::segments);
+    });
+    scenario.sleep_for(1s);
+    scenario.require_condition(scenario.list_used_segments().empty(), "the segment is not free");
+  });
+}
+
+TEST(Regression, AnAuditCorrectsALostCountWhileTheSegmentGrows) {
+  expect_detection("load_garbage_after_prefix", {}, [](Scenario& scenario) {
+    scenario.delay_link(2, 100ms);
+    for (Duration write_delay{}; write_delay < 500ms; write_delay += 50ms) {
+      scenario.run_client(0, [&](Client& writer, Member& member) {
+        for (const KeyIndex key : {0, 1}) writer.put_value(key, 400);
+        writer.erase_value(0);
+        scenario.sleep_for(300ms);
+        member.segments.reset_garbage(scenario.list_used_segments());
+        bool has_started = false;
+        const Task& task = scenario.start_client(2, [&](Client&, Member& auditor) {
+          has_started = true;
+          IndexAudit audit(auditor.port, auditor.layout, auditor.segments, auditor.damage);
+          complete_audit(audit);
+        });
+        while (!has_started) scenario.sleep_for(1ms);
+        scenario.sleep_for(write_delay);
+        writer.put_value(2, 800);
+        writer.erase_value(2);
+        while (!task.is_finished) scenario.sleep_for(10ms);
+        writer.erase_value(1);
+      });
+      scenario.sleep_for(3s);
+      scenario.require_condition(scenario.list_used_segments().empty(), "a segment is not free");
+    }
+  });
+}
+
+TEST(Regression, AClockThatWasSlowDoesNotKeepAnIdleSegmentOpen) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_client(1, [&](Client& client, Member&) {
+      client.put_value(2, 100);
+      scenario.set_clock_rate(1, 25);
+      scenario.sleep_for(600ms);
+      scenario.set_clock_rate(1, 100);
+      scenario.sleep_for(8s);
+      scenario.require_condition(scenario.list_used_segments().at(0).is_closed(),
+                                 "the idle segment is open after 8 s");
+    });
+  };
+  expect_detection("sleep_until_closing", {.is_remote = true}, script, /*node_count=*/100,
+                   /*segment_count=*/200);
+}
+
+TEST(Regression, APageReadPausesOnceForManyExtentsOnACongestedLink) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member&) {
+      std::vector<std::byte> output(8 * kExtentBytes);
+      const PageSource source{
+          {"a", "source"}, output.size(), [](std::uint64_t, MutableBytes) { return Status(); }};
+      saturate_pacer(client);
+      const Duration start_time = scenario.get_time();
+      std::ignore = page_cache::read(client.get_session(), source, 0, output);
+      scenario.require_condition(scenario.get_time() - start_time < 3s, "the read took over 3 s");
+    });
+  };
+  expect_detection("pause_for_each_extent", kCongestedLinks, script, /*node_count=*/40,
+                   /*segment_count=*/200);
+}
+
+TEST(Regression, AReadAheadDoesNotPauseUnderItsLoadLock) {
+  const auto script = [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member&) {
+      std::vector<Duration> load_times;
+      PageReader reader({{"a", "source"}, 2 * kExtentBytes, [&](std::uint64_t, MutableBytes) {
+                           load_times.push_back(scenario.get_time());
+                           return Status();
+                         }});
+      saturate_pacer(client);
+      reader.announce_range(0, 2 * kExtentBytes);
+      std::vector<std::byte> output(2 * kExtentBytes);
+      std::ignore = reader.read(client.get_session(), 0, output);
+      scenario.require_condition(load_times.size() == 2 && load_times[1] - load_times[0] < 300ms,
+                                 "the two loads did not begin within 300 ms");
+    });
+  };
+  expect_detection("pause_under_load_lock", kCongestedLinks, script, /*node_count=*/40,
+                   /*segment_count=*/200);
+}
+
+TEST(Regression, AWaitersFirstPausesAreShortOnACongestedLink) {
+  expect_detection("pause_fully_at_each_poll", kCongestedLinks, [](Scenario& scenario) {
+    scenario.run_client(0, [&](Client& client, Member&) {
+      auto lock = page_cache::acquire_load_lock(client.get_session(), {"a", "source"}, {}).value();
+      scenario.run_client(1, [&](Client& waiter, Member&) {
+        saturate_pacer(waiter);
+        std::vector<Duration> poll_times;
+        const auto record_poll = [&] {
+          poll_times.push_back(scenario.get_time());
+          return poll_times.size() == 2;
+        };
+        std::ignore = page_cache::acquire_load_lock(waiter.get_session(), {"a", "source"},
+                                                    {.is_loaded = record_poll});
+        scenario.require_condition(poll_times.at(1) - poll_times.at(0) < 600ms,
+                                   "the first two polls are 600 ms apart");
+      });
+    });
+  });
 }
 
 TEST(TransactionPause, OutlastsTheResumptionByAnEarlierBatch) {

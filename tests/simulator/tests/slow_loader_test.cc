@@ -147,6 +147,7 @@ TEST(SlowLoader, DetectsEachMutantInMostSeeds) {
        {std::pair{Scenario::starved_processor, "skip_slow_load_takeover"},
         {Scenario::slow_link, "ignore_loader_round_trip"},
         {Scenario::slow_source, "charge_loader_for_slow_source"},
+        {Scenario::earlier_pause, "keep_window_after_gap"},
         {Scenario::slow_rack, "ignore_waiter_speed"}}) {
     EXPECT_GT(list_failures(scenario, mutant).size(), kSeedCount / 2) << mutant;
   }
