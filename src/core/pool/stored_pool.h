@@ -10,8 +10,12 @@ namespace rackpool {
 // Whether `path` starts like a pool of any format version.
 [[nodiscard]] bool has_pool_header(const std::filesystem::path& path);
 
+// Writes the dirty pages of a pool file that may be in use, so that its last writer exits quickly.
+// After a failure, `synchronise_unused_pool` fails.
+void write_back_pool(const std::filesystem::path& path);
+
 // Lets a pool file whose last writer was killed survive a restart of the machine. Does nothing if
-// the file is missing, refused or in use.
+// the file is missing, refused or in use. Fails if its disk has lost writes.
 [[nodiscard]] Status synchronise_unused_pool(const std::filesystem::path& path);
 
 }  // namespace rackpool

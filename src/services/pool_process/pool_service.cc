@@ -66,6 +66,11 @@ Result<Incarnation> PoolService::attach(NodeId node_id, std::uint64_t first_reco
     finish_revocation(port.incarnation);
   }
   RACKPOOL_ASSIGN(incarnation, device.attach(node_id, first_record_word));
+  // A port word that was stored after a replacement of the mapping would hide it for ever.
+  if (Status status = check_pool(0); !status) {
+    device.detach(incarnation);
+    return tl::unexpected(std::move(status.error()));
+  }
   holder = {incarnation, socket};
   // This frees the port of a silent machine after 10 s, even if no node is left to fence it.
   constexpr int kKeepaliveIdleSeconds = 3;

@@ -66,11 +66,13 @@ Result<Inspector> SettingsOptions::open_inspector(const GlobalOptions& options) 
   return open_pool<Inspector>(*this, options, Inspector::open, detail::Access::inspect_pool_file);
 }
 
-Result<Node> SettingsOptions::join_rack(const GlobalOptions& options) const {
-  return open_pool<Node>(
-      *this, options,
-      [](const PoolLocation& location) { return Node::join({.location = location}); },
-      detail::Access::join_pool_file);
+Result<InterruptibleNode> SettingsOptions::join_rack(const GlobalOptions& options) const {
+  return InterruptibleNode::join([&] {
+    return open_pool<Node>(
+        *this, options,
+        [](const PoolLocation& location) { return Node::join({.location = location}); },
+        detail::Access::join_pool_file);
+  });
 }
 
 }  // namespace rackpool::cli

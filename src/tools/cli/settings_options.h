@@ -4,6 +4,7 @@
 #include "rackpool/pool.h"
 #include "services/daemon/settings.h"
 #include "tools/cli/command.h"
+#include "tools/cli/interruptible_node.h"
 
 namespace rackpool::cli {
 
@@ -15,7 +16,7 @@ class SettingsOptions {
   // Connects to the pool that --pool-address names, or else to the rack's pool.
   [[nodiscard]] Result<Inspector> open_inspector(const GlobalOptions& options) const;
   // Joins that pool as an application.
-  [[nodiscard]] Result<Node> join_rack(const GlobalOptions& options) const;
+  [[nodiscard]] Result<InterruptibleNode> join_rack(const GlobalOptions& options) const;
 
  private:
   std::string settings_file_;

@@ -120,9 +120,7 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   RACKPOOL_ASSIGN(processes, find_processes(layouts));
   // The last writer synchronises the file at its exit. SIGKILL does not interrupt that, so with
   // many dirty pages it would exceed kSignalTimeout.
-  ::fdatasync(
-      FileDescriptor(::open((rack.directory / "pool").c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC))
-          .get());
+  write_back_pool(rack.directory / "pool");
   // Nodes need the pool process in order to leave.
   RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
   RACKPOOL_TRY(terminate_processes(nodes));

@@ -39,12 +39,7 @@ class MappedLink final : public Link {
     if (!mapping_->is_in_this_process()) return;
     mapping_->record_progress();
     MappedLink::detach();
-    if (!has_left_.load()) return;
-    const Result<PoolFile> file = pool_->reopen_file();
-    // This releases the node's locks first, so of several that leave at once, one finds no writer.
-    mapping_.reset();
-    // After a failure the file stays marked as in use, which is safe.
-    if (file) std::ignore = file->mark_synchronised_if_unused();
+    pool_->file.record_write_errors();
   }
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
@@ -80,9 +75,9 @@ class MappedLink final : public Link {
         device_.begin_revocation(incarnation);
       }
     }
-    if (includes_self) has_left_.store(true);
     if (includes_self && device_.is_attached(incarnation_)) device_.begin_revocation(incarnation_);
     if (!complete_revocations(pool_->file, *pool_->mapping, incarnations)) detach();
+    if (includes_self) release_file();
   }
 
   void detach() override { device_.detach(incarnation_); }
@@ -107,6 +102,17 @@ class MappedLink final : public Link {
   }
 
  private:
+  // Ends this node's use of the file, although sessions may keep the link for long.
+  void release_file() {
+    const Result<PoolFile> file = pool_->reopen_file();
+    // Only the older description learns of errors from before `file` was opened.
+    pool_->file.record_write_errors();
+    // First, so that of several nodes that leave at once, one finds no writer.
+    mapping_->release_file();
+    // After a failure the file stays marked as in use, which is safe.
+    if (file) std::ignore = file->mark_synchronised_if_unused();
+  }
+
   // Waits out injected faults and the latency profile. Returns early once the link is detached.
   void wait_for_round_trip(std::span<const WordOperation> operations) {
     if (faults_.word.load() == 0) return;
@@ -125,7 +131,6 @@ class MappedLink final : public Link {
   const FaultState& faults_;
   Incarnation incarnation_;
   Duration timeout_;
-  std::atomic<bool> has_left_{false};
   PriorityInheritingMutex registration_mutex_;
 };
 
@@ -197,8 +202,13 @@ class MappedFabric final : public EmulatedFabric {
     RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
     RACKPOOL_TRY(mapping->get_device().attach(options.node_id, first_record_word));
     mapping->bind_to(incarnation);
-    return std::make_unique<MappedLink>(pool_, std::move(mapping), incarnation,
-                                        options.link_timeout);
+    const PoolMapping& own_mapping = *mapping;
+    auto link =
+        std::make_unique<MappedLink>(pool_, std::move(mapping), incarnation, options.link_timeout);
+    // A port word that was stored after a replacement would hide it for ever.
+    RACKPOOL_TRY(own_mapping.check_intact());
+    RACKPOOL_TRY(pool_->mapping->check_intact());
+    return link;
   }
 
   [[nodiscard]] Result<std::unique_ptr<Link>> open_inspection_link() override {
@@ -208,7 +218,8 @@ class MappedFabric final : public EmulatedFabric {
 
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
     RACKPOOL_TRY(device_.check_node_id(node_id));
-    return pool_->mapping->get_fault_state(node_id).inject(device_, node_id, fault, amount);
+    RACKPOOL_TRY(pool_->mapping->get_fault_state(node_id).inject(device_, node_id, fault, amount));
+    return pool_->mapping->check_intact();
   }
 
  private:

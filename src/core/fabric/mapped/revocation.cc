@@ -115,6 +115,8 @@ bool complete_revocations(const PoolFile& file, const PoolMapping& mapping,
       is_complete = false;
     }
   }
+  // In a replaced mapping, every port and thread table reads as unused.
+  if (!mapping.is_intact()) return false;
   if (signalled.empty()) return is_complete;
   if (syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL_EXPEDITED, 0, 0) != 0) return false;
   for (const Incarnation incarnation : signalled) device.finish_revocation(incarnation);

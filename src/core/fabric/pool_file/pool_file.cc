@@ -83,12 +83,12 @@ Status size_file(int descriptor, const PoolFileLayout& layout, const WordFill& f
         concatenate("cannot size the pool file to ", layout.file_bytes, " bytes"));
   }
   if (fill.bytes == 0) return {};
-  // Some kernels choose a page's size by the call that allocates it, so whole ones come first.
-  const std::uint64_t begin = layout.get_position(fill.offset);
-  const std::uint64_t first_page = begin / kHugePageBytes * kHugePageBytes;
-  const std::uint64_t end = std::min(round_up(begin + fill.bytes, kHugePageBytes), layout.trailer);
-  errno = posix_fallocate(descriptor, static_cast<off_t>(first_page),
-                          static_cast<off_t>(end - first_page));
+  // The words up to the end of the index come too, so that a node can join and read on a full file
+  // system. Some kernels choose a page's size by the call that allocates it, so whole ones come
+  // first.
+  const std::uint64_t end = std::min(
+      round_up(layout.get_position(fill.offset) + fill.bytes, kHugePageBytes), layout.trailer);
+  errno = posix_fallocate(descriptor, 0, static_cast<off_t>(end));
   if (errno == 0) return {};
   return make_system_error(concatenate("cannot initialise ", fill.bytes, " bytes of the pool"));
 }
@@ -393,11 +393,9 @@ Status PoolFile::lock_exclusively() const {
 }
 
 Status PoolFile::write_header(const PoolHeader& header) const {
-  if (fdatasync(get_descriptor()) == 0) {
-    RACKPOOL_TRY(write_headers({get_descriptor()}, header));
-    if (fdatasync(get_descriptor()) == 0) return {};
-  }
-  return make_system_error(concatenate("cannot synchronise pool file ", path_));
+  RACKPOOL_TRY(synchronise());
+  RACKPOOL_TRY(write_headers({get_descriptor()}, header));
+  return synchronise();
 }
 
 Status PoolFile::set_pool_id(std::uint64_t pool_id) {

@@ -136,6 +136,11 @@ class PoolFile {
   [[nodiscard]] Status mark_in_use() const;
   // Whether no process has written to the file since `mark_synchronised`. False for a device.
   [[nodiscard]] Result<bool> is_marked_synchronised() const;
+  // Writes the file to its file system. A failure is recorded as in `record_write_errors`.
+  [[nodiscard]] Status synchronise() const;
+  // If a write-back has failed since this description was opened, the file cannot be marked as
+  // synchronised until it is restored. A writer calls it before it closes its oldest description.
+  void record_write_errors() const;
   // Writes the file to its file system, and records that it is complete, on any boot of any
   // machine. The caller is the only writer, and writes nothing afterwards.
   [[nodiscard]] Status mark_synchronised() const;

@@ -239,6 +239,7 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
                                   " pool mappings"));
   }
   RACKPOOL_TRY(mapping->open_witness(file, access));
+  if (mapping->is_replaced_.load()) RACKPOOL_TRY(mapping->check_intact());
   return mapping;
 }
 
@@ -285,6 +286,13 @@ bool PoolMapping::is_intact() const {
     return std::atomic_ref(header.geometry.pool_id).load() == device_.get_geometry().pool_id;
   };
   return has_pool_id(0) && has_pool_id(layout_.trailer);
+}
+
+Status PoolMapping::check_intact() const {
+  if (is_intact()) return {};
+  return make_error(ErrorCode::io_error,
+                    "cannot access the pool file: its file system is full or failing, or the file "
+                    "was truncated or overwritten");
 }
 
 void PoolMapping::change_permission(WordOperation& operation) {
@@ -336,6 +344,13 @@ bool PoolMapping::remap_range(std::uint64_t position, std::uint64_t size) const 
 
 std::array<MutableBytes, 2> PoolMapping::list_ranges() const {
   return {MutableBytes(address_, layout_.file_bytes), store_mapping_};
+}
+
+void PoolMapping::release_file() {
+  const MappingChangeScope change_scope;
+  if (!is_replaced_.load()) replace();
+  struct flock whole_file = {.l_type = F_UNLCK, .l_whence = SEEK_SET};
+  fcntl(descriptor_.get(), F_OFD_SETLK, &whole_file);
 }
 
 // The port word is replaced first, so that a thread whose store is lost finds itself detached.

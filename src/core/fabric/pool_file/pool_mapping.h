@@ -51,6 +51,8 @@ class PoolMapping {
   }
   // False once the file was truncated, zeroed or reformatted, or the mapping was replaced.
   [[nodiscard]] bool is_intact() const;
+  // Fails with `io_error` unless `is_intact`. It follows any access that must not be lost silently.
+  [[nodiscard]] Status check_intact() const;
   // False in a child process of the one that created the mapping.
   [[nodiscard]] bool is_in_this_process() const;
 
@@ -71,6 +73,8 @@ class PoolMapping {
   [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size, bool is_writable);
   // Replaces the mapping with anonymous zero pages. Async-signal-safe.
   void replace();
+  // Replaces the mapping, and releases the file locks of the description that it was made from.
+  void release_file();
 
  private:
   friend struct MappingRegistry;

@@ -58,13 +58,18 @@ fs::path get_real_path(const PoolFile& file) {
 
 fs::path get_durable_path(const PoolFile& file) { return get_real_path(file) += ".progress"; }
 
-Status synchronise_progress(PoolProgress& progress) {
+// The name of a witness that only has to exist, so that a full /dev/shm can hold it.
+std::uint64_t get_write_error_name(const PoolFile& file) { return ~file.get_geometry().pool_id; }
+
+Status synchronise_progress(const PoolFile& file, PoolProgress& progress) {
   constexpr std::uintptr_t kPageBytes = 4096;
   auto* const address = reinterpret_cast<std::byte*>(&progress);
   if (msync(address - reinterpret_cast<std::uintptr_t>(address) % kPageBytes, kPageBytes,
             MS_SYNC) == 0)
     return {};
-  return make_system_error("cannot synchronise the pool file");
+  const auto error = make_system_error("cannot synchronise the pool file");
+  RACKPOOL_TRY(ProgressWitness::record_write_error(file));
+  return error;
 }
 
 // Fails if another user has created the directory, who could then forge witnesses.
@@ -165,6 +170,16 @@ Status ProgressWitness::create_volatile_witness(const PoolFile& file) {
   return {};
 }
 
+Status ProgressWitness::record_write_error(const PoolFile& file) {
+  RACKPOOL_TRY(open_volatile_witness(file, get_write_error_name(file)));
+  return {};
+}
+
+bool ProgressWitness::has_write_error(const PoolFile& file) {
+  return access(get_volatile_path(get_write_error_name(file)).c_str(), F_OK) == 0 ||
+         errno != ENOENT;
+}
+
 Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& file,
                                                                PoolProgress& progress) {
   std::uint64_t unused = 0;
@@ -175,7 +190,7 @@ Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& f
   if (is_new_pool) {
     remove_obsolete_witnesses(get_volatile_directory());
     // A file that lost its lineage would pass for a new pool.
-    RACKPOOL_TRY(synchronise_progress(progress));
+    RACKPOOL_TRY(synchronise_progress(file, progress));
   }
   const ForkExclusionScope scope;
   void* const address =

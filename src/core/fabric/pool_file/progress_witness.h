@@ -40,6 +40,10 @@ class ProgressWitness {
   [[nodiscard]] static bool is_unchanged_since_persisted(const PoolFile& file);
   // Makes `is_volatile_witness_lost` false.
   [[nodiscard]] static Status create_volatile_witness(const PoolFile& file);
+  // Records, until this machine restarts or the pool gets a new id, that a write-back has failed.
+  [[nodiscard]] static Status record_write_error(const PoolFile& file);
+  // Also true if the record cannot be looked up.
+  [[nodiscard]] static bool has_write_error(const PoolFile& file);
   // For a process that changes the pool. `progress` lies in a mapping of `file`.
   [[nodiscard]] static Result<std::unique_ptr<ProgressWitness>> open(const PoolFile& file,
                                                                      PoolProgress& progress);

@@ -6,6 +6,9 @@
 // 2. The synchronised mark is written after all other writes are durable, while no writer exists.
 // 3. The header and its copy both have the mark. A copy of the file during which a writer started
 //    therefore has two different marks.
+// 4. Linux reports a failed write-back only to the descriptions that were open, or else to the
+//    first that asks, and never writes those pages again. So whoever learns of one records it
+//    outside the file, and only a restore, which rewrites the file, gives it the mark again.
 //
 // A DAX device has no mark, since its memory depends on no host. See journal/pool-rollback.md.
 
@@ -29,10 +32,13 @@ struct UseMark {
   static constexpr std::uint64_t kNoChecksum = 0;
   static constexpr std::uint64_t kInUse = 1;
   static constexpr std::uint64_t kChecksumBit = 2;
+  // In use, but the mark may not be durable yet.
+  static constexpr std::uint64_t kPending = 5;
 
   // The boot during which the file is in use, or zeros.
   BootId boot_id{};
-  // kInUse, or a checksum with kChecksumBit. kNoChecksum in a new file, or one of version 0.1.0.
+  // kInUse, kPending, or a checksum with kChecksumBit. kNoChecksum in a new file, or one of
+  // version 0.1.0.
   std::uint64_t checksum = kNoChecksum;
 
   friend bool operator==(const UseMark&, const UseMark&) = default;
@@ -62,21 +68,52 @@ Result<UseMark> read_mark(const PoolFile& file, std::uint64_t header_position = 
 // The header's mark is the first to become in-use and the last to become synchronised.
 Status write_mark(const PoolFile& file, const UseMark& mark) {
   std::array<std::uint64_t, 2> positions{0, PoolFileLayout(file.get_geometry()).trailer};
-  if (mark.checksum != UseMark::kInUse) std::ranges::reverse(positions);
+  if ((mark.checksum & UseMark::kChecksumBit) != 0) std::ranges::reverse(positions);
   for (const std::uint64_t position : positions) {
     RACKPOOL_TRY(file.write_bytes(position + kBootIdOffset, std::as_bytes(std::span(&mark, 1))));
   }
   return {};
 }
 
-Status synchronise_file(const PoolFile& file) {
-  if (fdatasync(file.get_descriptor()) == 0) return {};
-  return make_system_error(concatenate("cannot synchronise pool file ", file.get_path()));
+Status check_no_write_errors(const PoolFile& file) {
+  if (!ProgressWitness::has_write_error(file)) return {};
+  return make_error(
+      ErrorCode::io_error,
+      concatenate("pool file ", file.get_path(), " stays marked as in use, because its disk has ",
+                  "failed writes. Before the machine restarts, export its values, repair the ",
+                  "disk and run 'rackpool restore'"));
+}
+
+// Fails unless every write to the file, by any process, is on its disk.
+Status complete_writes(const PoolFile& file) {
+  Status status = file.synchronise();
+  RACKPOOL_TRY(check_no_write_errors(file));
+  return status;
+}
+
+// Makes every page that has data dirty again.
+Status rewrite_file(const PoolFile& file) {
+  constexpr off_t kPartBytes = 1 << 20;
+  const auto seek = [&](off_t position, int whence) {
+    return lseek(file.get_descriptor(), position, whence);
+  };
+  std::vector<std::byte> bytes;
+  for (off_t position = 0; (position = seek(position, SEEK_DATA)) >= 0;) {
+    const off_t end = seek(position, SEEK_HOLE);
+    if (end < 0) break;
+    for (; position < end; position += std::ssize(bytes)) {
+      bytes.resize(std::min(kPartBytes, end - position));
+      RACKPOOL_TRY(file.read_bytes(position, bytes));
+      RACKPOOL_TRY(file.write_bytes(position, bytes));
+    }
+  }
+  if (errno == ENXIO) return {};
+  return make_system_error(concatenate("cannot find the data of pool file ", file.get_path()));
 }
 
 Status write_durable_mark(const PoolFile& file, const UseMark& mark) {
   RACKPOOL_TRY(write_mark(file, mark));
-  return synchronise_file(file);
+  return file.synchronise();
 }
 
 // They include the PoolProgress, so every writer changes them before any other word.
@@ -190,13 +227,29 @@ Status PoolFile::mark_in_use() const {
   RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
   if (mark == in_use_mark) return {};
   RACKPOOL_TRY(ProgressWitness::create_volatile_witness(*this));
-  return write_durable_mark(*this, in_use_mark);
+  // Another writer, or a retry after a failure, relies on kInUse without synchronising.
+  RACKPOOL_TRY(write_durable_mark(*this, {in_use_mark.boot_id, UseMark::kPending}));
+  return write_mark(*this, in_use_mark);
+}
+
+Status PoolFile::synchronise() const {
+  if (device_ || fdatasync(get_descriptor()) == 0) return {};
+  const auto error = make_system_error(concatenate("cannot synchronise pool file ", path_));
+  RACKPOOL_TRY(ProgressWitness::record_write_error(*this));
+  return error;
+}
+
+// The call starts no write, and reports the errors of the whole file.
+void PoolFile::record_write_errors() const {
+  if (!device_ && sync_file_range(get_descriptor(), 0, 1, SYNC_FILE_RANGE_WAIT_BEFORE) != 0 &&
+      (errno == EIO || errno == ENOSPC || errno == EDQUOT))
+    std::ignore = ProgressWitness::record_write_error(*this);
 }
 
 Status PoolFile::mark_synchronised() const {
   if (device_) return {};
   RACKPOOL_TRY(ProgressWitness::verify_progress(*this));
-  RACKPOOL_TRY(synchronise_file(*this));
+  RACKPOOL_TRY(complete_writes(*this));
   RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
   RACKPOOL_TRY(write_durable_mark(*this, {.checksum = checksum}));
   return ProgressWitness::persist_progress(*this);
@@ -209,7 +262,7 @@ Status PoolFile::mark_synchronised_if_unused() const {
   RACKPOOL_ASSIGN(mark, read_mark(*this));
   RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
   if (mark.boot_id != in_use_mark.boot_id || has_writer()) return {};
-  RACKPOOL_TRY(synchronise_file(*this));
+  RACKPOOL_TRY(complete_writes(*this));
   RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
   if (!try_lock_range(F_WRLCK, kMarkLock, 1)) return {};
   Status status;
@@ -217,13 +270,16 @@ Status PoolFile::mark_synchronised_if_unused() const {
     status = write_mark(*this, {.checksum = checksum});
   std::ignore = try_lock_range(F_UNLCK, kMarkLock, 1);
   RACKPOOL_TRY(status);
-  RACKPOOL_TRY(synchronise_file(*this));
+  RACKPOOL_TRY(synchronise());
   return ProgressWitness::persist_progress(*this);
 }
 
 Status PoolFile::mark_restoring() const {
   RACKPOOL_TRY(lock_exclusively());
-  return write_durable_mark(*this, kRestoringMark);
+  RACKPOOL_TRY(write_durable_mark(*this, kRestoringMark));
+  if (!ProgressWitness::has_write_error(*this)) return {};
+  RACKPOOL_TRY(rewrite_file(*this));
+  return synchronise();
 }
 
 Status PoolFile::copy_mark_from(const PoolFile& source) const {

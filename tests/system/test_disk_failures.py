@@ -1,0 +1,129 @@
+"""A pool file on ext4 whose file system is full, or whose disk fails writes for a while."""
+
+import contextlib
+import os
+import random
+import signal
+import subprocess
+
+import pytest
+
+from rack_driver import EXIT_CORRUPT, is_running, needs_root, wait_until
+from stored_files import Machine
+
+pytestmark = needs_root
+
+VALUES = {f"key-{seed}": random.Random(seed).randbytes(500_000) for seed in range(8)}
+
+
+def run_shell(command):
+    subprocess.run(command, shell=True, check=True)
+
+
+def fill_file_system(path):
+    """ext4 releases reserved blocks at each write-back, so one failed write does not fill it."""
+    with open(path, "ab", buffering=0) as file:
+        for block_bytes in (1 << 20, 4096, 4096, 4096):
+            with contextlib.suppress(OSError):
+                while True:
+                    file.write(bytes(block_bytes))
+            os.fsync(file.fileno())
+
+
+class ThinDisk:
+    """ext4 on a loop device. While `store` is full, the first write to a block fails."""
+
+    def __init__(self, directory):
+        self.store, self.mount_point = directory / "store", directory / "disk"
+        self.store.mkdir()
+        self.mount_point.mkdir()
+        image = self.store / "image"
+        run_shell(f"mount -t tmpfs -o size=66m store {self.store} && truncate -s 64M {image} && "
+                  f"mkfs.ext4 -q -m 0 -b 4096 -E lazy_itable_init=0,lazy_journal_init=0 {image} && "
+                  f"fallocate -l 64M {image} && mount -o loop {image} {self.mount_point}")
+
+    @contextlib.contextmanager
+    def fail_writes(self):
+        run_shell(f"sync --file-system {self.mount_point} && fstrim {self.mount_point}")
+        fill_file_system(self.store / "filler")
+        yield
+        subprocess.run(["sync", "--file-system", self.mount_point], stderr=subprocess.DEVNULL)
+        (self.store / "filler").unlink()
+
+
+def drop_cached_pages(path):
+    with open(path, "rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+@pytest.fixture(name="disk")
+def mount_thin_disk(tmp_path):
+    disk = ThinDisk(tmp_path)
+    yield disk
+    run_shell(f"umount --lazy {disk.mount_point} {disk.store}")
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp"])
+def test_join_on_a_full_file_system_reads_the_pool_or_fails(disk, make_rack, transport):
+    pool_file = disk.mount_point / "pool"
+    rack = make_rack(nodes=1, pool_size="32MiB", pool_file=pool_file, transport=transport)
+    rack.put_value("key", b"saved")
+    rack.run_command("down")
+    # As version 0.2.0 created it.
+    run_shell(f"fallocate --dig-holes {pool_file}")
+    rack.start_nodes(pool_file=pool_file, transport=transport)
+    fill_file_system(disk.mount_point / "filler")
+
+    result = rack.run_command("list", check=False)
+    assert result.stdout == b"key\n" or (result.returncode != 0 and any(
+        cause in result.stderr for cause in ["file system is full", "fenced"])), result
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_new_pool_file_can_be_exported_from_a_full_file_system(disk, make_rack, tmp_path,
+                                                               transport):
+    rack = make_rack(nodes=1, pool_size="32MiB", pool_file=disk.mount_point / "pool",
+                     transport=transport, cache_mode=None)
+    rack.put_value("key", b"saved")
+    fill_file_system(disk.mount_point / "filler")
+    assert "Exported values: 1" in rack.run_command("export", tmp_path / "backup").stderr
+    (disk.mount_point / "filler").unlink()
+
+
+@pytest.mark.parametrize("transport, event", [
+    ("file", None), ("tcp", None), ("native", None), ("file", "foreign_sync"), ("file", "kill")])
+def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tmp_path, transport,
+                                                           event):
+    pool_file = disk.mount_point / "pool"
+    options = {"pool_file": pool_file, "transport": transport}
+    rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
+    with disk.fail_writes():
+        for key, value in VALUES.items():
+            rack.put_value(key, value)
+    if event == "foreign_sync":
+        # No description that is opened from now on learns of the error.
+        assert subprocess.run(["sync", pool_file], capture_output=True).returncode != 0
+    if event == "kill":
+        pid = rack.get_node_status(0)["pid"]
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not is_running(pid))
+
+    result = rack.run_command("down", check=False)
+    assert result.returncode != 0 and "failed writes" in result.stderr
+    with contextlib.closing(Machine(tmp_path / "rebooted")) as machine:
+        rebooted_rack = type(rack)(tmp_path / "rack", machine.program)
+        try:
+            rebooted_rack.expect_error(EXIT_CORRUPT, "may have lost writes", "up", **options)
+        finally:
+            rebooted_rack.run_command("down", check=False)
+
+    # A second stop does not forget the error, and the values can be exported before it.
+    rack.start_nodes(**options)
+    rack.run_command("export", tmp_path / "backup")
+    assert "failed writes" in rack.run_command("down", check=False).stderr
+
+    rack.run_command("restore", pool_file)
+    drop_cached_pages(pool_file)
+    rack.start_nodes(**options)
+    assert [key for key, value in VALUES.items() if rack.get_value(key) != value] == []
+    rack.run_command("down")
