@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "core/node/access.h"
 #include "support/get_or_throw.h"
 #include "tools/rack/launcher.h"
 #include "tools/rack/memory_pool.h"
@@ -30,7 +31,8 @@ void handle_interruptions() {
 TemporaryPool::TemporaryPool(const RackOptions& options) : is_tcp_(options.is_tcp) {
   PoolOptions pool = options.pool;
   pool.is_remote = options.is_tcp;
-  get_or_throw(options.is_sparse ? create_pool(directory_.get_path() / "pool", pool)
+  get_or_throw(options.is_sparse ? detail::Access::create_pool(directory_.get_path() / "pool", pool,
+                                                               {.empty_slot_word = 0})
                                  : rack::create_memory_pool(directory_.get_path(), pool));
 }
 

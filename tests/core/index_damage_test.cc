@@ -205,11 +205,16 @@ TEST_F(IndexDamageTest, SparsePoolKeepsItsZeroSlots) {
   expect_consistent();
 }
 
-TEST_F(IndexDamageTest, PoolThatExceedsItsFileSystemStaysSparse) {
-  ASSERT_THAT(create_pool(directory_ / "pool", {.pool_bytes = std::uint64_t{4} << 40}), IsOk());
+TEST_F(IndexDamageTest, PoolThatExceedsItsFileSystemHasSparseSegmentsButNoSparseIndex) {
+  const PoolOptions options{.pool_bytes = std::uint64_t{4} << 40, .index_capacity = 4096};
+  ASSERT_THAT(create_pool(directory_ / "pool", options), IsOk());
+  file_ = FileDescriptor(::open((directory_ / "pool").c_str(), O_RDWR | O_CLOEXEC));
+  layout_ =
+      get_or_throw(Layout::parse(get_or_throw(PoolFile::open(directory_ / "pool")).get_geometry()));
   struct stat file_status{};
-  ASSERT_EQ(::stat((directory_ / "pool").c_str(), &file_status), 0);
-  EXPECT_LT(file_status.st_blocks * 512, 16 * kMebibyte);
+  ASSERT_EQ(::fstat(file_.get(), &file_status), 0);
+  EXPECT_LE(file_status.st_blocks * 512, get_file_offset(layout_.data_begin) + 4 * kMebibyte);
+  EXPECT_THAT(read_index(), testing::Each(testing::Ne(0)));
 }
 
 // Two buckets and three fingerprints, so that every operation meets the damaged slot. The parameter

@@ -81,6 +81,7 @@ TEST_P(HostProcessTest, ClosedStandardStreamsStayUnusableWhileAnotherThreadLogs)
 
 TEST_P(HostProcessTest, ChildCanNeitherUseNorReleaseItsParentsHandles) {
   const std::multiset<std::string> initial_resources = list_pool_resources();
+  std::optional inspector = get_or_throw(Inspector::open({directory_}));
   std::optional node = join_application();
   std::optional session = get_or_throw(node->open_session());
   ASSERT_THAT(session->put(kKey, to_bytes("parent")), IsOk());
@@ -134,6 +135,9 @@ TEST_P(HostProcessTest, ChildCanNeitherUseNorReleaseItsParentsHandles) {
     EXPECT_THAT(LoadLockWaiter(kKey, 1s).try_acquire(*session), is_refused);
     EXPECT_THAT(page_cache::evict_all_pages(*session), is_refused);
     EXPECT_THAT(page_cache::list_attached_nodes(*session), is_refused);
+    EXPECT_THAT(inspector->get_status(), is_refused);
+    EXPECT_THAT(inspector->inject_fault(node->get_id(), LinkFault::cut), is_refused);
+    inspector.reset();
     node->leave();
     reader.reset();
     load_lock.reset();

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include "core/base/errors.h"
+#include "core/node/access.h"
 #include "tools/rack/launcher.h"
 #include "tools/rack/teardown.h"
 
@@ -25,7 +26,7 @@ RackTest::~RackTest() {
   }
 }
 
-void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options) {
+void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options, bool has_sparse_index) {
   constexpr std::uint32_t kSpareProcessCount = 6;
   void* memory = ::mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE,
                         MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -39,6 +40,13 @@ void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options) {
   if (options.pool_bytes == 0) options.pool_bytes = kPoolBytes;
   options.node_count = std::max(options.node_count, joined_count + 1);
   if (GetParam() != daemon::Transport::native) options.cache_mode = CacheMode::adversarial;
+  if (has_sparse_index) {
+    options.is_remote = GetParam() == daemon::Transport::tcp;
+    options.is_native = GetParam() == daemon::Transport::native;
+    get_or_throw(detail::Access::create_pool(
+        directory_ / (GetParam() == daemon::Transport::file ? "pool" : "memory"), options,
+        {.empty_slot_word = 0}));
+  }
   if (GetParam() != daemon::Transport::file) {
     get_or_throw(rack::start_pool_process({directory_},
                                           {.pool = options,
@@ -47,7 +55,7 @@ void RackTest::start_rack(std::uint32_t joined_count, PoolOptions options) {
                                            .listen_address = "127.0.0.1:0",
                                            .pool_thread_count = 2},
                                           rack::StartMode::detached));
-  } else {
+  } else if (!has_sparse_index) {
     get_or_throw(create_pool(directory_ / "pool", options));
   }
   inspector_.emplace(get_or_throw(Inspector::open(location)));

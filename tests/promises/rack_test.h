@@ -35,7 +35,8 @@ class RackTest : public testing::TestWithParam<daemon::Transport> {
 
   // Creates the pool and joins `joined_count` nodes, with the ids from 0. `options.pool_bytes`
   // defaults to kPoolBytes.
-  void start_rack(std::uint32_t joined_count, PoolOptions options = {});
+  void start_rack(std::uint32_t joined_count, PoolOptions options = {},
+                  bool has_sparse_index = false);
   // Joins a further process as `id`.
   NodeProcess& join_node(std::uint32_t id, std::size_t cache_bytes = kCacheBytes);
   NodeProcess& get_node(std::size_t index) { return processes_.at(index); }

@@ -73,7 +73,8 @@ class LargePoolTest : public RackTest {
 // A scan of this sparse index would take many seconds, and allocate its 16 GiB.
 TEST_P(LargePoolTest, FourTerabytesAreRolledBackWithinTheLease) {
   constexpr std::uint32_t kNodeCount = 3;
-  start_rack(kNodeCount, {.pool_bytes = std::uint64_t{4} << 40, .index_capacity = 1'000'000'000});
+  start_rack(kNodeCount, {.pool_bytes = std::uint64_t{4} << 40, .index_capacity = 1'000'000'000},
+             /*has_sparse_index=*/true);
   for (std::uint32_t id = 0; id < kNodeCount; ++id) {
     start_overwriting(get_node(id), 1000, kDefaultValueBytes);
   }

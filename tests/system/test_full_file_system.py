@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from rack_driver import EXIT_NOT_FOUND, needs_root, wait_until
+from rack_driver import EXIT_FULL, EXIT_NOT_FOUND, needs_root, wait_until
 
 MIB = 1 << 20
 
@@ -54,3 +54,12 @@ def test_full_file_system_detaches_the_writer_and_loses_no_value(file_system, ma
         assert rack.get_value("later", node=node) == later_value
         rack.expect_error(EXIT_NOT_FOUND, "", "get", "refused", node=node)
     rack.run_command("check")
+
+
+@needs_root
+def test_index_that_exceeds_its_file_system_is_refused(file_system, create_rack):
+    rack = create_rack()
+    options = {"nodes": 1, "pool_size": "64GiB", "pool_file": file_system / "pool"}
+    rack.expect_error(EXIT_FULL, "lower index_capacity", "up", **options)
+    assert list(file_system.iterdir()) == []
+    rack.start_nodes(index_capacity=4096, **options).put_value("key", b"saved")

@@ -27,6 +27,9 @@ using FabricFactory = std::function<Result<std::shared_ptr<Fabric>>()>;
 [[nodiscard]] Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file);
 
 struct detail::Access {
+  // As the public `create_pool`, with a format that only tests and benchmarks choose.
+  [[nodiscard]] static Status create_pool(const std::filesystem::path& path,
+                                          const PoolOptions& options, const FormatTuning& tuning);
   // `runtime` must outlive the node and all its sessions and locks.
   [[nodiscard]] static Result<Node> join(FabricFactory open_pool, Runtime& runtime,
                                          const JoinOptions& options, const Tuning& tuning = {});

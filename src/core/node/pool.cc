@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "core/base/errors.h"
+#include "core/base/units.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/heap/pin_table.h"
 #include "core/heap/segment_table.h"
@@ -18,12 +19,13 @@
 
 namespace rackpool {
 
-struct detail::InspectorState {
+struct detail::InspectorState : ProcessLocalState<InspectorState> {
   // Calls `read(port)` and returns its result if the link survived. A link that is lost, as after a
   // restart of the pool process, is replaced once.
   template <typename Reader>
   Result<std::invoke_result_t<Reader, Port&>> read_pool(Reader read) {
     constexpr std::size_t kCacheBytes = std::size_t{64} << 10;
+    RACKPOOL_TRY(check_process());
     for (int attempt = 0; attempt < 2; ++attempt) {
       std::unique_lock lock(mutex);
       if (!port) {
@@ -157,17 +159,31 @@ IndexUsage sample_index(Port& port, const BucketArray& index) {
 }  // namespace
 
 Status create_pool(const std::filesystem::path& path, const PoolOptions& options) {
+  return detail::Access::create_pool(path, options, {});
+}
+
+Status detail::Access::create_pool(const std::filesystem::path& path, const PoolOptions& options,
+                                   const FormatTuning& tuning) {
   Runtime& runtime = get_system_runtime();
   const std::uint64_t pool_id = runtime.get_random() | 1;
   const std::uint64_t hash_seed = runtime.get_random();
-  RACKPOOL_ASSIGN(geometry, plan_pool(options, pool_id, hash_seed));
-  // A pool that exceeds its file system works only while it is sparse, so its index stays zero.
-  std::error_code error;
-  const auto space = std::filesystem::space(std::filesystem::absolute(path).parent_path(), error);
-  if (to_integer(geometry.get_end_offset()) > space.available && !is_character_file(path, error)) {
-    geometry = *plan_pool(options, pool_id, hash_seed, {.empty_slot_word = 0});
-  }
+  RACKPOOL_ASSIGN(geometry, plan_pool(options, pool_id, hash_seed, tuning));
   RACKPOOL_ASSIGN(layout, Layout::parse(geometry));
+  // The segments may exceed the file system. A hole in the index could not be told from lost
+  // memory.
+  const std::uint64_t required_bytes =
+      PoolFileLayout(geometry).get_position(layout.index.get_end_offset());
+  std::error_code error;
+  const auto space = std::filesystem::space(path.parent_path() / ".", error);
+  if (layout.get_initial_fill().bytes != 0 && required_bytes > space.available &&
+      !is_character_file(path, error)) {
+    return make_error(
+        ErrorCode::full,
+        concatenate("the pool's index and control words need ", format_size(required_bytes),
+                    ", but the file system of ", path, " has only ", format_size(space.available),
+                    " available; lower index_capacity, which is ",
+                    layout.parameters.index_capacity));
+  }
   return create_pool_file(path, geometry, layout.get_initial_fill(), make_initial_tokens(layout));
 }
 
@@ -184,7 +200,7 @@ Result<PoolOptions> load_pool_options(const std::filesystem::path& pool_file) {
 Result<Inspector> detail::Access::open_inspector(std::shared_ptr<Fabric> fabric, Runtime& runtime) {
   RACKPOOL_ASSIGN(layout, Layout::parse(fabric->get_geometry()));
   return Inspector(
-      std::unique_ptr<InspectorState>(new InspectorState{std::move(fabric), layout, runtime}));
+      std::unique_ptr<InspectorState>(new InspectorState{{}, std::move(fabric), layout, runtime}));
 }
 
 Result<Inspector> detail::Access::inspect_pool_file(const std::filesystem::path& pool_file) {
@@ -249,14 +265,17 @@ Result<CheckReport> Inspector::check() {
 }
 
 Status Inspector::confirm_fence(std::optional<NodeId> node_id) {
+  RACKPOOL_TRY(state_->check_process());
   return state_->fabric->confirm_fence(node_id);
 }
 
 Status Inspector::confirm_host_fence(std::string_view host_name) {
+  RACKPOOL_TRY(state_->check_process());
   return state_->fabric->confirm_host_fence(host_name);
 }
 
 Status Inspector::inject_fault(NodeId node_id, LinkFault fault, Duration amount) {
+  RACKPOOL_TRY(state_->check_process());
   return state_->fabric->inject_fault(node_id, fault, amount);
 }
 
