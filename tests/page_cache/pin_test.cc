@@ -1,5 +1,7 @@
 #include "core/base/parallel.h"
 #include "core/fabric/native/mailbox_server.h"
+#include "core/node/access.h"
+#include "core/node/session_state.h"
 #include "core/page_cache/alias_flusher.h"
 #include "core/page_cache/page_pins.h"
 #include "core/rack_fixture.h"
@@ -180,6 +182,33 @@ TEST_F(PinTest, VerifiedRangeIsPinnedOnlyInItsGeneration) {
   // The same page at the same offset says nothing about its neighbours.
   ASSERT_EQ(get_or_throw(insert_and_pin(session, kHost, 0)), range.offset);
   EXPECT_TRUE(has_error(pin_range(), ErrorCode::not_found));
+}
+
+TEST_F(PinTest, GenerationOfVersionOneProvesNothing) {
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const SegmentId segment{get_or_throw(insert_and_verify(session, kHost, 0)).segment_index};
+  const Member& member = detail::Access::get_state(session).get_member();
+  const PoolOffset high_bits = member.layout.segment_words +
+                               to_integer(segment) * sizeof(SegmentWords) +
+                               offsetof(SegmentWords, tenants);
+  std::ignore = member.port.compare_exchange(high_bits, member.port.load_word(high_bits), 0);
+  const SealedRange range = get_or_throw(insert_and_verify(session, kHost, 0));
+  ASSERT_LT(range.generation, 1U << 25);
+  EXPECT_TRUE(has_error(PagePinner(session, kHost).pin_ranges({&range, 1}, {{Key{"t", "0"}}}),
+                        ErrorCode::not_found));
+
+  page_cache::AliasFlusher flusher;
+  int flush_count = 0;
+  const auto count_flush = [&](auto) {
+    ++flush_count;
+    return Status{};
+  };
+  for (const int expected_count : {1, 2}) {
+    ASSERT_THAT(flusher.flush_ranges(session, {&range, 1}, count_flush), IsOk());
+    EXPECT_FALSE(get_or_throw(flusher.flush_sealed_pages(session, kMebibyte, count_flush)));
+    EXPECT_EQ(flush_count, expected_count);
+  }
 }
 
 TEST_F(PinTest, RepeatedAttemptDoesNotExceedTheLimit) {

@@ -64,6 +64,11 @@ struct SegmentSummary {
   std::uint64_t generation : 25;
 };
 
+// False for the 25 bits of a segment that release 0.1.0 opened, which another use may have too.
+[[nodiscard]] constexpr bool is_unique_generation(std::uint64_t page_generation) {
+  return page_generation >> 25 != 0;
+}
+
 // A page segment's words in Layout::segment_usage; see core/reclamation/page_usage.h.
 struct UsageWords {
   std::uint64_t last_use;

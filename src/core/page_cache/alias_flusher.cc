@@ -11,7 +11,7 @@ std::uint64_t AliasFlusher::get_flushed_bytes(std::uint32_t segment_index,
   const std::scoped_lock lock(mutex_);
   const Prefix& prefix = flushed_prefixes_[segment_index];
   if (RACKPOOL_MUTANT(ignore_flushed_generation)) return prefix.size;
-  return prefix.generation == generation ? prefix.size : 0;
+  return prefix.generation == generation && is_unique_generation(generation) ? prefix.size : 0;
 }
 
 Status AliasFlusher::flush_ranges(Session& session, std::span<const SealedRange> ranges,
@@ -60,7 +60,8 @@ Result<bool> AliasFlusher::flush_sealed_pages(Session& session, std::uint64_t ma
   std::vector<std::pair<SegmentState, std::uint64_t>> candidates;
   member.segments.visit_all([&](const SegmentState& state) {
     const std::uint64_t sealed_bytes = get_sealed_bytes(state.permission);
-    if (sealed_bytes == 0) return;
+    // Without a unique generation, `flush_ranges` flushes the segment before each use anyway.
+    if (sealed_bytes == 0 || !is_unique_generation(state.get_page_generation())) return;
     const auto flushed_bytes = get_flushed_bytes(to_integer(state.id), state.get_page_generation());
     if (flushed_bytes < sealed_bytes) candidates.emplace_back(state, sealed_bytes - flushed_bytes);
   });

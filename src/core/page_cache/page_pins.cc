@@ -84,8 +84,9 @@ Status PagePinner::pin_ranges(std::span<const SealedRange> ranges, std::span<con
   Member& member = state.get_member();
   const auto has_generation = [&](const SealedRange& range) {
     if (RACKPOOL_MUTANT(skip_generation_check)) return true;
-    return member.segments.load_state(SegmentId{range.segment_index}).get_page_generation() ==
-           range.generation;
+    return is_unique_generation(range.generation) &&
+           member.segments.load_state(SegmentId{range.segment_index}).get_page_generation() ==
+               range.generation;
   };
   const auto find_witness = [&](std::size_t index) -> Result<bool> {
     Lookup lookup{witnesses[index]};
