@@ -15,6 +15,7 @@ import subprocess
 import tempfile
 import threading
 import time
+import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
@@ -112,6 +113,7 @@ class Guest:
         # The paths are relative, so that no character of `directory` needs escaping.
         arguments = f"""
             -nodefaults -no-reboot -display none -machine q35,nvdimm=on {timing}
+            -uuid {uuid.UUID(int=index + 1)}
             -cpu max,la57=off -smp {1 if has_instruction_clock else core_count}
             -m {memory_mib}M,slots=2,maxmem={memory_mib + 4 * (device_bytes >> 20)}M
             -kernel kernel -initrd initramfs.cpio -serial file:{self.console_file.name}

@@ -59,6 +59,7 @@ class NamedHost final : public Host {
   [[nodiscard]] HostId get_id() const override { return id_; }
   [[nodiscard]] std::string get_name() const override { return name_; }
   [[nodiscard]] bool has_container_name() const override { return name_ == "container"; }
+  [[nodiscard]] std::uint64_t get_hardware_id() const override { return hardware_id; }
   void set_name(std::string name) { name_ = std::move(name); }
   [[nodiscard]] Runtime& get_runtime() const override { return *runtime_; }
   void set_runtime(Runtime& runtime) { runtime_ = &runtime; }
@@ -74,6 +75,7 @@ class NamedHost final : public Host {
 
   std::function<void(const Mapping&)> on_map = [](const Mapping&) {};
   std::atomic<bool> have_processes_ended = false;
+  std::uint64_t hardware_id = 0;
 
  private:
   std::shared_ptr<Host> host_;
@@ -320,6 +322,50 @@ TEST_F(NativeHostsTest, CloneOfARunningHostIsRefused) {
   ASSERT_FALSE(server);
   EXPECT_THAT(server.error().message, HasSubstr("another running host has this host's name"));
   EXPECT_TRUE(table_.load_hosts().front().has_claim());
+}
+
+TEST_F(NativeHostsTest, CloneOfAFrozenHostIsRefusedUntilThatIsOff) {
+  const auto boot_machine = [&](std::uint64_t boot_count, std::uint64_t hardware_id) {
+    const auto host = make_host("original", 3, boot_count);
+    host->hardware_id = hardware_id;
+    host->set_runtime(runtime_);
+    return host;
+  };
+  register_host(boot_machine(0, 5));
+  // A restart of the same machine needs no operator. It takes the claim, and falls silent.
+  register_host(boot_machine(1, 5));
+  table_.store_field(0, &HostRecord::claim, 1);
+
+  const auto clone = NativeFabric::open(boot_machine(2, 7)).value();
+  const auto registration = clone->get_host_table().register_host(/*is_service=*/true);
+  ASSERT_FALSE(registration);
+  EXPECT_THAT(registration.error().message, HasSubstr("fence --host original"));
+  // An unprivileged application cannot read the hardware id.
+  const auto application = NativeFabric::open(boot_machine(2, 0)).value();
+  EXPECT_FALSE(application->get_host_table().register_host(/*is_service=*/false));
+  EXPECT_TRUE(table_.load_hosts().front().has_claim());
+
+  EXPECT_TRUE(clone->confirm_host_fence("original"));
+  EXPECT_TRUE(clone->get_host_table().register_host(/*is_service=*/true));
+  EXPECT_TRUE(application->get_host_table().register_host(/*is_service=*/false));
+  register_host(boot_machine(3, 7));
+}
+
+TEST_F(NativeHostsTest, HostGetsTheGracePeriodIfTheOthersOfAStallReturnBeforeTheTimeout) {
+  grace_period_ = Duration::max();
+  abandon_claim("victim");
+  const auto victim = register_host(make_host("victim", 3));
+  const auto other = register_host(make_host("other", 4));
+  const auto fencer = make_fencer();
+  poll_once(*fencer);
+  store_heartbeat(*victim);
+  // Two of three hosts stall for 70 ms of the timeout's 100 ms, and one of them returns.
+  for (int count = 0; count < 40; ++count) {
+    if (count == 0 || count > 7) store_heartbeat(*other);
+    poll_once(*fencer);
+  }
+  EXPECT_THAT(poll_once(*fencer), ElementsAre(SilentHost{"victim", State::grace_period, "", true}));
+  EXPECT_EQ(agent_call_count_, 0);
 }
 
 TEST_F(NativeHostsTest, AgentsSuccessReleasesNothingWhileTheHostStoresHeartbeats) {

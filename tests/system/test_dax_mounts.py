@@ -195,6 +195,18 @@ def test_pipe_delays_neither_recovery_from_a_lost_pool_nor_down(host):
     assert host.read_job_file("down_pipe.log").startswith(FILE_DIGEST)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="Nothing can revoke a pipe's pages, and any new "
+                   "host formats a blank device.")
+def test_pipe_never_shows_the_next_pool(host):
+    host.start_node()
+    host.splice_file_into_pipe("next_pipe")
+    host.kill_pool_process()
+    host.format_device()
+    host.run_script("touch /run/next_pipe/read")
+    host.wait_for_job("next_pipe")
+    assert host.read_job_file("next_pipe.log").startswith(FILE_DIGEST)
+
+
 def test_fsdax_device_without_the_pool_header_gets_the_ordinary_mount(host):
     host.run_script(
         r"printf '0 8 linear /dev/pmem1 400000\n8 300000 linear /dev/pmem1 8\n' | "

@@ -50,6 +50,9 @@ class Host {
   [[nodiscard]] virtual std::string get_name() const = 0;
   // Whether `get_name` is that of a container, which may differ from its host's.
   [[nodiscard]] virtual bool has_container_name() const { return false; }
+  // A hash of the machine's firmware UUID, which a copy of its disk does not share. It is 0 if the
+  // machine has none, or if this process may not read it.
+  [[nodiscard]] virtual std::uint64_t get_hardware_id() const { return 0; }
   [[nodiscard]] virtual Runtime& get_runtime() const = 0;
   // Returns a read-only mapping. It holds the file lock of `incarnation`, unless that is none.
   // Fails with `conflict` if a process of this host holds that lock, and with `corrupt` if the pool

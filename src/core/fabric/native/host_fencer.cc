@@ -24,10 +24,11 @@ std::vector<SilentHost> HostFencer::poll_hosts() {
   std::vector<SilentHost> silent_hosts;
   std::optional<std::set<std::uint64_t>> holding_boots;
   for (auto& [boot, observation] : observations_) {
-    // Before the timeout, late heartbeats of the survivors can prevent a quorum.
-    if (observation.was_seen_running && observation.silence >= options_.silence_timeout)
-      observation.was_seen_running =
-          has_quorum(observation) || RACKPOOL_MUTANT(ignore_majority_stall);
+    // Hosts that are not silent count as survivors, even if their last heartbeat is late.
+    if (observation.was_seen_running && is_silent(observation)) {
+      observation.was_seen_running = has_quorum(observation, options_.silence_timeout / 2) ||
+                                     RACKPOOL_MUTANT(ignore_majority_stall);
+    }
     if (is_silent(observation) && !holding_boots) holding_boots = list_holding_boots(hosts);
     if (!is_silent(observation) || !get_checked(holding_boots).contains(boot)) {
       observation.quorum_age = {};
@@ -154,12 +155,12 @@ SilentHost HostFencer::assess_host(const HostEntry& target, Hosts hosts) const {
                                                                   : State::no_quorum);
 }
 
-bool HostFencer::has_quorum(const Observation& target) const {
+bool HostFencer::has_quorum(const Observation& target, Duration tolerated_silence) const {
   if (RACKPOOL_MUTANT(fence_without_quorum)) return true;
   const Duration margin = options_.silence_timeout / 2;
   int survivor_surplus = 0;
   for (const auto& [boot, other] : observations_) {
-    if (other.silence + margin <= target.silence) {
+    if (other.silence + margin <= target.silence || other.silence < tolerated_silence) {
       ++survivor_surplus;
     } else if (other.silence < target.silence + margin) {
       --survivor_surplus;

@@ -90,7 +90,8 @@ class HostFencer {
   // Returns the boots that hold a claim, a target, a port or pins.
   [[nodiscard]] std::set<std::uint64_t> list_holding_boots(Hosts hosts) const;
   [[nodiscard]] SilentHost assess_host(const HostEntry& target, Hosts hosts) const;
-  [[nodiscard]] bool has_quorum(const Observation& target) const;
+  // A host whose silence is below `tolerated_silence` counts as having outlived `target`.
+  [[nodiscard]] bool has_quorum(const Observation& target, Duration tolerated_silence = {}) const;
   [[nodiscard]] bool is_silent(const Observation& observation) const {
     return observation.silence >= options_.silence_timeout / 2;
   }

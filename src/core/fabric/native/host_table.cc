@@ -103,10 +103,25 @@ Result<std::size_t> HostTable::register_host(bool is_service) {
   // The records are loaded again after this wait, in which another process may reuse them.
   for (const HostEntry& host : load_hosts()) {
     const bool is_earlier_boot = host.id.machine == id.machine && host.id.boot != id.boot;
-    if (!is_earlier_boot || host.is_off() || !wait_for_heartbeat(host)) continue;
-    return make_error(ErrorCode::invalid_argument,
-                      "another running host has this host's name and the same "
-                      "/var/lib/rackpool-host/token. Rename this host and delete that file");
+    if (!is_earlier_boot || host.is_off()) continue;
+    if (wait_for_heartbeat(host)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "another running host has this host's name and the same "
+                        "/var/lib/rackpool-host/token. Rename this host and delete that file");
+    }
+    // The silent boot may be a frozen machine from whose disk this one was cloned.
+    if (host.hardware_id == 0 || host.hardware_id == host_.get_hardware_id()) continue;
+    if (host_.get_hardware_id() == 0 && !is_service) {
+      return make_error(ErrorCode::unavailable,
+                        "this host has restarted, and its node or pool process must start first");
+    }
+    return make_error(
+        ErrorCode::unavailable,
+        concatenate("a machine with another /sys/class/dmi/id/product_uuid has used this host's "
+                    "name and /var/lib/rackpool-host/token. If that machine is off, run 'rackpool "
+                    "fence --host ",
+                    host.get_name(),
+                    "' on a running host. Otherwise rename this host and delete that token"));
   }
   std::optional<std::size_t> own_index;
   for (const HostEntry& host : load_hosts()) {
@@ -129,6 +144,10 @@ Result<std::size_t> HostTable::register_host(bool is_service) {
       !host || host->id.boot != id.boot || host->is_off())
     return make_error(ErrorCode::unavailable, kLostRecordMessage);
   if (is_service) update_name(hosts);
+  for (const HostEntry& host : hosts) {
+    if (is_service && host.id == id && host.hardware_id != host_.get_hardware_id())
+      store_field(host.index, &HostRecord::hardware_id, host_.get_hardware_id());
+  }
   is_registered_.store(true);
   return index;
 }

@@ -123,6 +123,11 @@ class SystemHost final : public Host {
   [[nodiscard]] bool has_container_name() const override {
     return id_ != kRegularFileHost && !is_in_initial_uts_namespace();
   }
+  [[nodiscard]] std::uint64_t get_hardware_id() const override {
+    if (id_ == kRegularFileHost) return 0;
+    const std::string uuid = read_first_line("/sys/class/dmi/id/product_uuid");
+    return uuid.empty() ? 0 : hash_text(uuid, 0) | 1;
+  }
   [[nodiscard]] Runtime& get_runtime() const override { return get_system_runtime(); }
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool(Incarnation incarnation) override {
