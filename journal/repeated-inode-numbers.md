@@ -10,7 +10,8 @@ layer numbered its inodes from 36, and `xino=off` (`inode-numbers.md`) passes th
 
 **Fix.** An EROFS inode number is the inode's offset divided by 32. The node now serves each image with a second copy at an offset
 between 72 and 120 GiB, which the layer's identity selects, and changes directory entries while it replies, so that they refer to
-that copy. The numbers fit 32 bits and a double, and lie above those of ext4 of up to 36 TiB.
+that copy. The numbers fit 32 bits and a double, and lie above those of ext4 of up to 36 TiB. A zero-copy layer's device maps
+its ranges a second time at that offset.
 
 | Rejected option | Why |
 |---|---|
@@ -19,9 +20,10 @@ that copy. The numbers fit 32 bits and a double, and lie above those of ext4 of 
 | Disjoint ranges that the node allocates | overlayfs stores the lower inode's number at a copy-up, so a layer needs the same numbers in every mount |
 
 **What remains.** The offset is one of 12.6 million, so two given hard-linked files have one number with a probability of at most
-8e-8, and of about 1e-9 on average. A zero-copy mount has no room for the copy, because its device consists of pool ranges, so its
-numbers still repeat. A layer that 0.2.0 has mounted keeps its numbers until it is unmounted.
+8e-8, and of about 1e-9 on average. A container that started under 0.2.0 keeps its numbers (`outdated-tree-after-upgrade.md`).
 
-**Test.** `tests/system/test_inode_numbers.py`.
+**Test.** `tests/system/test_inode_numbers.py`, and `test_layers_that_another_node_verified_equal_the_ordinary_mount` for zero-copy.
 
-**Cost.** No format changes. Each mounted layer takes one more FUSE read, and the node walks the layer's directories once.
+**Cost.** No stored table changes. Each mounted layer takes one more FUSE read, and the node walks the layer's directories once. A
+zero-copy layer is verified again once after the upgrade. Its device has each target twice, and one more for each pool size that
+fits before the copy.

@@ -20,16 +20,19 @@ using erofs::kInodeSlotBytes;
 // An inode has no space for block numbers, so each that needs some is copied to the end.
 class MetadataRewriter {
  public:
-  MetadataRewriter(Bytes metadata, std::span<const std::uint32_t> data_blocks)
+  MetadataRewriter(Bytes metadata, std::span<const std::uint32_t> data_blocks,
+                   std::uint64_t relocation_offset)
       : bytes_(reinterpret_cast<const char*>(metadata.data()), metadata.size()),
         first_data_block_(metadata.size() / kBlockBytes),
-        data_blocks_(data_blocks) {}
+        data_blocks_(data_blocks),
+        number_distance_(relocation_offset / kInodeSlotBytes) {}
 
   std::string rewrite_metadata() {
     auto superblock = read_record<erofs::Superblock>(erofs::kSuperblockOffset);
     superblock.incompatible_features |= erofs::kChunkedFileFeature;
     write_record(erofs::kSuperblockOffset, superblock);
     visit_inode(superblock.root_inode_number);
+    new_numbers_[superblock.root_inode_number] = superblock.root_inode_number;
     for (std::size_t index = 0; index < directory_blocks_.size();)
       rewrite_entries(directory_blocks_[index++]);
     bytes_.append(-bytes_.size() % kBlockBytes, '\0');
@@ -62,12 +65,12 @@ class MetadataRewriter {
 
   // Returns the inode's new number.
   std::uint64_t visit_inode(std::uint64_t number) {
-    const auto [entry, is_new] = new_numbers_.try_emplace(number, number);
+    const auto [entry, is_new] = new_numbers_.try_emplace(number, number + number_distance_);
     if (!is_new) return entry->second;
     const std::size_t offset = number * kInodeSlotBytes;
     const auto inode = read_record<erofs::Inode>(offset);
     if (S_ISREG(inode.mode) && inode.size != 0)
-      entry->second = add_file(offset, inode) / kInodeSlotBytes;
+      entry->second = add_file(offset, inode) / kInodeSlotBytes + number_distance_;
     for (std::uint64_t start = 0; S_ISDIR(inode.mode) && start < inode.size; start += kBlockBytes) {
       directory_blocks_.push_back(erofs::get_content_offset(inode, offset, start));
     }
@@ -101,6 +104,7 @@ class MetadataRewriter {
   std::string bytes_;
   std::uint32_t first_data_block_;
   std::span<const std::uint32_t> data_blocks_;
+  std::uint64_t number_distance_;
   // By the old number of each visited inode.
   std::unordered_map<std::uint64_t, std::uint64_t> new_numbers_;
   // Offsets in `bytes_`.
@@ -111,8 +115,9 @@ class MetadataRewriter {
 
 }  // namespace
 
-std::string build_chunked_metadata(Bytes metadata, std::span<const std::uint32_t> data_blocks) {
-  return MetadataRewriter(metadata, data_blocks).rewrite_metadata();
+std::string build_chunked_metadata(Bytes metadata, std::span<const std::uint32_t> data_blocks,
+                                   std::uint64_t relocation_offset) {
+  return MetadataRewriter(metadata, data_blocks, relocation_offset).rewrite_metadata();
 }
 
 }  // namespace rackpool::mount

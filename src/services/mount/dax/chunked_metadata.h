@@ -14,8 +14,10 @@ namespace rackpool::mount {
 inline constexpr std::uint64_t kMinPageChunkedFileBytes = 1 << 20;
 
 // `metadata` is LayerTree::get_metadata. For each block that follows it in the layer's image,
-// `data_blocks` has that block's distance from the end of the result, in blocks.
+// `data_blocks` has that block's distance from the end of the result, in blocks. Directory entries
+// refer to the inodes of a copy at `relocation_offset` (inode_relocation.h).
 [[nodiscard]] std::string build_chunked_metadata(Bytes metadata,
-                                                 std::span<const std::uint32_t> data_blocks);
+                                                 std::span<const std::uint32_t> data_blocks,
+                                                 std::uint64_t relocation_offset);
 
 }  // namespace rackpool::mount

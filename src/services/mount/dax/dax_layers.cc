@@ -11,6 +11,7 @@
 #include "rackpool/page_cache.h"
 #include "services/mount/dax/alias_flush.h"
 #include "services/mount/dax/layer_extents.h"
+#include "services/mount/layers/inode_relocation.h"
 #include "services/mount/layers/layer_mounts.h"
 
 namespace rackpool::mount {
@@ -150,8 +151,10 @@ Result<OpenDevice> DaxLayers::provide_device(const DaxDevices& devices, const im
   RACKPOOL_ASSIGN(layer, pin_layer_ranges(session, devices, chain, layer_index));
   RACKPOOL_TRY(flusher_.flush_ranges(session, layer.ranges, make_flush(devices, false)));
   for (DeviceExtent& target : layer.targets) target.position += devices.pool.address_space_position;
-  RACKPOOL_ASSIGN(device,
-                  devices.mapper.create_device(identity, devices.alias_device, layer.targets));
+  const DeviceCopy copy{compute_relocation_offset(chain.get_tree().layers[layer_index]),
+                        devices.pool.end_position};
+  RACKPOOL_ASSIGN(
+      device, devices.mapper.create_device(identity, devices.alias_device, layer.targets, copy));
   counters_.target_count += layer.targets.size();
   // If the pool is lost after this check, PoolLossMonitor finds the device.
   RACKPOOL_TRY(session.check_attached());

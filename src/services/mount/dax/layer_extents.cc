@@ -4,6 +4,7 @@
 #include "services/image/format/erofs_format.h"
 #include "services/image/storage/pool_access.h"
 #include "services/mount/dax/chunked_metadata.h"
+#include "services/mount/layers/inode_relocation.h"
 
 namespace rackpool::mount {
 namespace {
@@ -43,7 +44,8 @@ class LayerVerifier {
     std::vector<std::uint32_t> data_blocks;
     const std::vector<Extent> data_extents = merge_pages(data_blocks);
 
-    const std::string metadata = build_chunked_metadata(layer.get_metadata(), data_blocks);
+    const std::string metadata =
+        build_chunked_metadata(layer.get_metadata(), data_blocks, compute_relocation_offset(layer));
     std::vector<Extent> extents;
     for (std::size_t offset = 0; offset < metadata.size(); offset += kMetadataPageBytes) {
       RACKPOOL_ASSIGN(page, insert_derived_page(metadata.substr(offset, kMetadataPageBytes)));
@@ -201,7 +203,7 @@ Result<PinnedLayer> pin_layer(Session& session, std::uint64_t host_token, const 
     return make_error(ErrorCode::full, concatenate("its ", layer.get_image_bytes(),
                                                    " bytes exceed half of the pool"));
   }
-  const std::string name = image::make_name("extents2", {layer.get_identity().to_hex()});
+  const std::string name = image::make_name("extents3", {layer.get_identity().to_hex()});
   const Key key = image::make_shared_key(name);
   PagePinner pinner(session, host_token);
   PinnedLayer pinned;

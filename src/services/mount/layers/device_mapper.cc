@@ -6,6 +6,7 @@
 #include <sys/sysmacros.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
 #include <cstring>
 #include <random>
 
@@ -101,22 +102,43 @@ Result<DeviceMapper::Reply> DeviceMapper::replace_table(std::string_view name,
 
 Result<OpenDevice> DeviceMapper::create_device(std::string_view name_prefix,
                                                dev_t underlying_device,
-                                               std::span<const DeviceExtent> extents) const {
+                                               std::span<const DeviceExtent> extents,
+                                               DeviceCopy copy) const {
   const std::string source =
       concatenate(major(underlying_device), ':', minor(underlying_device), ' ');
   std::string targets;
   std::uint64_t offset = 0;
-  for (const auto& [position, size] : extents) {
-    append_target("linear", offset, size, source + std::to_string(position / kSectorBytes),
-                  targets);
+  std::uint32_t target_count = 0;
+  const auto add_target = [&](std::string_view type, std::uint64_t size, std::string parameters) {
+    append_target(type, offset, size, std::move(parameters), targets);
     offset += size;
-  }
+    ++target_count;
+  };
+  const auto add_extents = [&] {
+    for (const auto& [position, size] : extents)
+      add_target("linear", size, source + std::to_string(position / kSectorBytes));
+  };
+  // `read_table` ends at a target of this type.
+  const auto add_filler = [&](std::uint64_t size) {
+    add_target("striped", size, "1 8 " + source + "0");
+  };
+  add_extents();
   // Version 0.1.0 would retain only the pin of each target's first segment. It cannot parse this
   // unused target, and then releases no pin.
-  append_target("striped", offset, kBlockBytes, "1 8 " + source + "0", targets);
+  add_filler(kBlockBytes);
+  if (copy.offset != 0) {
+    if (offset > copy.offset) {
+      return make_error(ErrorCode::full, concatenate("the layer's device has ", offset,
+                                                     " bytes, more than ", copy.offset));
+    }
+    const std::uint64_t max_size =
+        std::max(kBlockBytes, copy.filler_bytes / kBlockBytes * kBlockBytes);
+    while (offset < copy.offset) add_filler(std::min(max_size, copy.offset - offset));
+    add_extents();
+  }
   const std::string name = concatenate(name_prefix, '-', std::random_device()());
   RACKPOOL_TRY(send_command(DM_DEV_CREATE, name));
-  RACKPOOL_ASSIGN(reply, replace_table(name, targets, extents.size() + 1));
+  RACKPOOL_ASSIGN(reply, replace_table(name, targets, target_count));
   OpenDevice device{concatenate("/dev/dm-", minor(reply.header.dev))};
   device.descriptor = FileDescriptor(::open(device.path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!device.descriptor) return make_system_error("open " + device.path);

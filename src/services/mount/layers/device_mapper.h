@@ -20,6 +20,15 @@ struct DeviceExtent {
   std::uint64_t size = 0;
 };
 
+// A second copy of a device's extents (inode_relocation.h).
+struct DeviceCopy {
+  // Where it starts, or 0 for none.
+  std::uint64_t offset = 0;
+  // Every target must support DAX, so the space before the copy repeats this many bytes from the
+  // start of the underlying device. They have no pins, and no block number refers to them.
+  std::uint64_t filler_bytes = 0;
+};
+
 // The device cannot be removed while `descriptor` is open.
 struct OpenDevice {
   std::string path;
@@ -49,7 +58,8 @@ class DeviceMapper {
   // every reference to its pages.
   [[nodiscard]] Result<OpenDevice> create_device(std::string_view name_prefix,
                                                  dev_t underlying_device,
-                                                 std::span<const DeviceExtent> extents) const;
+                                                 std::span<const DeviceExtent> extents,
+                                                 DeviceCopy copy = {}) const;
   [[nodiscard]] Result<std::set<std::string>> list_devices() const;
   // The table of a device that has been removed is empty.
   [[nodiscard]] Result<DeviceTable> read_table(std::string_view name) const;
