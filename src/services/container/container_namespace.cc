@@ -1,7 +1,9 @@
 #include "services/container/container_namespace.h"
 
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/statfs.h>
 
 #include <set>
 
@@ -102,6 +104,15 @@ Status enter_container_namespace(const fs::path& containers_directory,
   MountClones layer_clones;
   for (const std::string& name : options.lower_names) {
     RACKPOOL_ASSIGN(clone, clone_mount(fs::path(kLayersName) / name));
+    // If the mount has been lost since the node's check, the name can be an empty mount point.
+    struct statfs file_system{};
+    if (!name.starts_with(kMarkerPrefix) &&
+        (::fstatfs(clone.get(), &file_system) != 0 || file_system.f_type != EROFS_SUPER_MAGIC_V1)) {
+      return make_error(
+          ErrorCode::unavailable,
+          "layer " + name +
+              " is not mounted, because the node has lost its mount; run the command again");
+    }
     layer_clones.emplace(layers_directory / name, std::move(clone));
   }
 

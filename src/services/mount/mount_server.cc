@@ -379,8 +379,11 @@ class MountServer::State {
         store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) {
       return {};
     }
-    // An overlay outlives its snapshot's key if that is committed or removed under a container.
-    if (list_overlaid_trees(options_.directory).contains(attachment.tree->number)) {
+    // An overlay outlives its snapshot's key if that is committed or removed under a container,
+    // and a volume outlives `remove`.
+    if (list_overlaid_trees(options_.directory).contains(attachment.tree->number) ||
+        (is_mount_root(attachment.layout.get_root()) &&
+         has_bind_mount_of_root(attachment.layout))) {
       attachment.expiry_time = Clock::now() + kMaintenanceInterval;
       return {};
     }

@@ -104,7 +104,11 @@ std::optional<FileDescriptor> TreeRecord::try_exclude_containers() const {
 
 void TreeRecord::remove() const {
   std::error_code error;
-  std::filesystem::remove_all(path_, error);
+  // The start tracer can replace its list of paths in the directory meanwhile.
+  do {
+    std::filesystem::remove_all(path_, error);
+  } while (error == std::errc::directory_not_empty ||
+           error == std::errc::no_such_file_or_directory);
 }
 
 }  // namespace rackpool::mount

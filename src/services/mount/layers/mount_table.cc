@@ -57,4 +57,23 @@ std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {
   return numbers;
 }
 
+bool has_bind_mount_of_root(const TreeLayout& tree) {
+  const fs::path marker = fs::path(kLayersName) / tree.get_marker_name();
+  // A namespace can have a copy of all the host's mounts, which is no use of the tree.
+  const std::string root_suffix = concatenate('/', kRootsName, '/', tree.name);
+  std::set<fs::path> namespace_names;
+  std::error_code error;
+  for (const fs::directory_entry& process : fs::directory_iterator("/proc", error)) {
+    const fs::path namespace_name = fs::read_symlink(process.path() / "ns/mnt", error);
+    if (error || namespace_names.contains(namespace_name)) continue;
+    for (const MountEntry& mount : read_process_mounts(process.path())) {
+      if (get_bottom_layer(mount) == marker && !mount.mount_point.ends_with(root_suffix))
+        return true;
+      // A process that has called chroot, or has exited, lists only a part of its namespace.
+      if (mount.mount_point == "/") namespace_names.insert(namespace_name);
+    }
+  }
+  return false;
+}
+
 }  // namespace rackpool::mount

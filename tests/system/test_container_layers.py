@@ -1,0 +1,64 @@
+"""A container of `rackpool run` has all its layers and volumes, or does not start."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from container_fixtures import (  # noqa: F401
+    LIBC, create_registry, push_shell_image, requires_containers, run_in_layer_namespace,
+    start_shell)
+from image_builder import build_image
+from rack_driver import wait_until
+from test_layer_mounts import preload_library
+
+pytestmark = requires_containers
+
+MNT_DETACH = 2
+# Stops the process before it first enters a mount namespace, which follows the node's reply.
+STOP_SOURCE = r"""
+#include <signal.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int setns(int descriptor, int type) {
+  static int call_count;
+  if (call_count++ == 0) raise(SIGSTOP);
+  return syscall(SYS_setns, descriptor, type);
+}
+"""
+
+
+def test_run_refuses_a_layer_that_is_not_mounted(make_rack, registry, tmp_path, monkeypatch):
+    """After a lost mount, each layer's mount point is empty until the helper has mounted it."""
+    rack = make_rack(nodes=1)
+    image = push_shell_image(registry, {"file": b"lower"}, {"file": b"top"})
+    with monkeypatch.context() as patch:
+        preload_library(STOP_SOURCE, tmp_path, patch)
+        process = rack.spawn_command("run", image, "--", "cat", "/file")
+    try:
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        [layer_list] = rack.directory.glob("nodes/0/mount/trees/*/layers")
+        top_layer = b"/layers/" + layer_list.read_bytes().split()[0]
+        assert run_in_layer_namespace(rack, lambda: LIBC.umount2(top_layer, MNT_DETACH)) == 0
+    finally:
+        process.send_signal(signal.SIGCONT)
+    output, errors = process.communicate()
+    assert (output, process.returncode != 0) == (b"", True)
+    assert "is not mounted" in os.fsdecode(errors)
+
+
+@pytest.mark.parametrize("subdirectory", ["", "model"])
+def test_volume_stays_readable_after_its_image_is_removed(make_rack, registry, subdirectory):
+    rack = make_rack(nodes=1)
+    model = registry.push_image("model", build_image([{"data": b"text", "model/data": b"text"}]))
+    root = rack.mount_image(model)
+    container = start_shell(rack, push_shell_image(registry), "read line; cat /volume/data",
+                            volume=f"{root / subdirectory}:/volume:ro")
+    # A copy of the host's mounts keeps no image.
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", "echo; read line"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as other_process:
+        other_process.stdout.readline()
+        rack.run_command("remove", model)
+        assert container.communicate(b"\n")[0] == b"text"
+        wait_until(lambda: not root.exists())
