@@ -18,7 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// How long containerd gets to delete the tasks of killed containers. It may not be running.
+// How long containerd gets to delete the next task of a killed container. It may not be running.
 constexpr auto kTaskDeletionTimeout = std::chrono::seconds(5);
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
 
@@ -106,9 +106,16 @@ std::size_t kill_containerd_containers(const ContainerSelection& selection) {
   const auto is_killed_root = [&](const MountEntry& mount) {
     return upper_directories.contains(mount.get_option("upperdir"));
   };
-  const auto deadline = std::chrono::steady_clock::now() + kTaskDeletionTimeout;
-  while (std::ranges::any_of(read_process_mounts("/proc/self"), is_killed_root) &&
-         std::chrono::steady_clock::now() < deadline) {
+  std::chrono::steady_clock::time_point deadline;
+  for (std::ptrdiff_t min_root_count = PTRDIFF_MAX;;) {
+    const auto root_count =
+        std::ranges::count_if(read_process_mounts("/proc/self"), is_killed_root);
+    const auto now = std::chrono::steady_clock::now();
+    if (root_count < min_root_count) {
+      min_root_count = root_count;
+      deadline = now + kTaskDeletionTimeout;
+    }
+    if (root_count == 0 || now > deadline) break;
     std::this_thread::sleep_for(kPollInterval);
   }
   upper_directories.merge(signal_containers(selection, SIGKILL));
