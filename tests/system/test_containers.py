@@ -147,6 +147,16 @@ def test_inode_numbers_differ_as_doubles(rack, registry):
     assert len({tuple(map(float, line.split())) for line in lines}) == 202
 
 
+def test_links_in_place_of_mount_points_change_nothing_on_the_host(rack, registry, tmp_path):
+    (tmp_path / "ptmx").write_text("host file")
+    paths = set(tmp_path.iterdir())
+    for names in (["dev"], ["proc", "sys"]):
+        image = push_shell_image(registry, [make_symlink(name, str(tmp_path)) for name in names])
+        assert run_shell(rack, image, "stat -c %F /dev /proc /sys /dev/null").splitlines() == [
+            "directory", "directory", "directory", "character special file"]
+    assert set(tmp_path.iterdir()) == paths and (tmp_path / "ptmx").read_text() == "host file"
+
+
 def test_terminal_is_passed_on(rack, registry):
     controller, terminal = pty.openpty()
     command = rack.build_command("run", push_shell_image(registry), "--tty", "--", "sh", "-c",

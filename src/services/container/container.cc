@@ -100,6 +100,12 @@ Status mount_root_file_system(const Bundle& bundle, const ContainerOptions& opti
       ::mkdir("work", 0700) != 0 || ::mkdir(kBundleRootName, 0700) != 0) {
     return make_system_error(concatenate("prepare ", bundle.get_path()));
   }
+  // These hide an image's symbolic links. runc 1.1 follows one at /dev outside the root, and then
+  // replaces files of the host.
+  for (const char* path : {"upper/dev", "upper/proc", "upper/sys"}) {
+    if (::mkdir(path, 0755) != 0)
+      return make_system_error(concatenate("create ", bundle.get_path() / path));
+  }
   // The options name only relative paths, so that no character of a path needs escaping. The id in
   // them distinguishes this container's line of a mount table. Without `volatile`, the unmount
   // would sync the whole file system under a layer that is deleted.
