@@ -1,6 +1,6 @@
 # A host got no grace period if the rest of a stall returned early
 
-**Found by** a reading of the code, and reproduced in a unit test.
+**Found by** a reading of the code, and shown on three QEMU guests by the second test of the operator's tools.
 
 **Symptom.** Most hosts stalled for 2 to 4 s, and one stayed away longer. A host that had kept running powered it off
 after 4 s, instead of 10 minutes.

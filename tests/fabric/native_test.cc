@@ -147,6 +147,18 @@ TEST_F(NativeTest, MissingPoolProcessDetachesAfterTheTimeout) {
   EXPECT_TRUE(TestPort(*fabric_, runtime_, 0).is_attached());
 }
 
+TEST_F(NativeTest, NewPoolProcessIgnoresThePendingRequestOfAnEndedProcess) {
+  auto server = start_server().value();
+  TestPort ended_port(*fabric_, runtime_, 0, {.link_timeout = 100ms});
+  EXPECT_TRUE(server->shut_down());
+  server.reset();
+  // After a power loss, the file may have this request without the object that it would commit.
+  EXPECT_EQ(ended_port.fetch_add(control_, 1), kAllOnes);
+  server = start_server().value();
+  EXPECT_EQ(TestPort(*fabric_, runtime_, 1).fetch_add(control_, 0), 0U);
+  EXPECT_TRUE(TestPort(*fabric_, runtime_, 0).is_attached());
+}
+
 TEST_F(NativeTest, RevokedNodeIsQuarantinedUntilItDetaches) {
   const auto server = start_server().value();
   TestPort victim(*fabric_, runtime_, 0);

@@ -88,7 +88,12 @@ void MailboxServer::recover_state() {
     Client& client = clients_[id];
     client.port = PortWord::decode(
         load_cached_word(device_.get_address(Geometry::get_port_offset(NodeId{id}))));
-    if (client.port.state != PortState::attached) continue;
+    // A request that an ended process has left may be newer than the pool file's synchronisation,
+    // so a power loss may have kept it and lost the object that it commits.
+    if (client.port.state != PortState::attached ||
+        fabric_->is_unmapped({.word = client.port.encode()})) {
+      continue;
+    }
     attached_ids_.push_back(NodeId{id});
     const std::byte* const ring = mapping_->for_loads + layout_.get_response(NodeId{id}, 0);
     if (!RACKPOOL_MUTANT(trust_cached_responses)) invalidate_range(ring, MailboxLayout::kRingBytes);

@@ -262,6 +262,8 @@ Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options)
   RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(node_id));
   RACKPOOL_ASSIGN(mapping, host_->map_pool(incarnation));
   RACKPOOL_ASSIGN(host_index, host_table_.register_host(/*is_service=*/false));
+  // An earlier boot may have left a fence target, and this process may end before its first poll.
+  clear_records_of_dead_services(host_table_.load_hosts());
   // Read under the lock. An attach that was executed before it might already be confirmed as gone.
   const PortLine previous = load_port_line(node_id);
   if (previous.get_port().incarnation >= incarnation) return make_port_conflict_error(node_id);

@@ -43,6 +43,8 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   [[nodiscard]] std::uint64_t load_word(std::uint64_t position) const {
     return host_table_.load_word(position);
   }
+  // Whether the incarnation of `line` ran on this machine, and has no mapping any more.
+  [[nodiscard]] bool is_unmapped(const PortLine& line) const;
   // Fails with `corrupt` once the pool's memory was lost, or holds another pool.
   [[nodiscard]] Status check_pool() const;
   // Revokes `incarnation`, whose mapping this process has closed, and ends its quarantine, or has
@@ -67,7 +69,6 @@ class NativeFabric final : public Fabric, public std::enable_shared_from_this<Na
   template <typename Line>
   [[nodiscard]] std::vector<Line> load_lines(PoolOffset offset, std::size_t count) const;
   [[nodiscard]] PortLine load_port_line(NodeId node_id) const;
-  [[nodiscard]] bool is_unmapped(const PortLine& line) const;
   [[nodiscard]] bool is_on_fenced_host(const PortLine& line) const;
   // Repeats `request` until `is_done` accepts the line of its port, and returns that line.
   [[nodiscard]] Result<PortLine> send_request(
