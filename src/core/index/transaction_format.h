@@ -48,18 +48,23 @@ struct EntryWords {
 };
 static_assert(kLineBytes + kMaxAtomicWriteCount * sizeof(EntryWords) == kTransactionBytes);
 
-enum class State : std::uint64_t { free, pending, committed, aborted };
+enum class State : std::uint64_t { free, pending, committed, aborted, wrapping };
 
 inline constexpr int kSerialBits = 25;
+inline constexpr std::uint64_t kMaxSerial = (std::uint64_t{1} << kSerialBits) - 1;
 
 struct StatusFields {
-  // A free descriptor keeps its owner only if its last transaction has committed.
+  // A free descriptor keeps its owner only if its last transaction has committed. A wrapping one
+  // has the low bits of the epoch at which its grace period began.
   std::uint64_t owner : kIncarnationBits;
   std::uint64_t serial : kSerialBits;
   State state : 3;
 
   [[nodiscard]] bool has_committed() const {
     return state == State::committed || (state == State::free && owner != 0);
+  }
+  [[nodiscard]] bool is_wrapping() const {
+    return state == State::wrapping && serial == kMaxSerial;
   }
   // What a follower stores once it has read this transaction. Never zero.
   [[nodiscard]] std::uint64_t get_acknowledgement() const { return serial + 1; }

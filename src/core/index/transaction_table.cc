@@ -3,6 +3,7 @@
 #include "core/base/errors.h"
 #include "core/index/bucket_check.h"
 #include "core/membership/lease_timing.h"
+#include "core/membership/replicated_counter.h"
 
 namespace rackpool {
 namespace {
@@ -51,7 +52,7 @@ bool is_revoked(Incarnation incarnation, std::uint64_t port_word) {
 }  // namespace
 
 struct TransactionTable::Entry {
-  // What the slot held after the other words were loaded.
+  // The marker if the slot held it before and after the other loads, and otherwise its other word.
   Slot current;
   // What the marker stands for. Valid if `current` is still the marker.
   Slot meaning;
@@ -61,19 +62,22 @@ struct TransactionTable::Entry {
   std::optional<std::uint64_t> pending_status;
 };
 
-// The slot is loaded last. If it still holds the marker, the descriptor has not been reused.
+// The slot is loaded first and last. If it held the marker both times, the descriptor has not been
+// reused. The first load is for a `marker` that was loaded before the caller's section began.
 TransactionTable::Entry TransactionTable::load_entry(PoolOffset offset, Slot marker) const {
   const MarkerFields fields = decode_marker(marker);
   const PoolOffset status_offset =
       get_status_offset(layout_, fields.descriptor_index % get_descriptor_count(layout_));
   const PoolOffset words = status_offset + kLineBytes + fields.entry_index * sizeof(EntryWords);
-  std::array<WordOperation, 5> loads{{{.offset = words + offsetof(EntryWords, slot_offset)},
+  std::array<WordOperation, 6> loads{{{.offset = offset},
+                                      {.offset = words + offsetof(EntryWords, slot_offset)},
                                       {.offset = words + offsetof(EntryWords, old_word)},
                                       {.offset = words + offsetof(EntryWords, new_word)},
                                       {.offset = status_offset},
                                       {.offset = offset}}};
   port_.execute(loads);
-  auto& [slot_offset, old_word, new_word, status_word, current] = loads;
+  auto& [initial, slot_offset, old_word, new_word, status_word, current] = loads;
+  if (current.result == marker.get_word()) current = initial;
   const StatusFields status = decode_status(status_word.result);
   if (RACKPOOL_MUTANT(skip_marker_reload)) current.result = marker.get_word();
   if (RACKPOOL_MUTANT(read_pending_transaction) && status.state == State::pending)
@@ -98,8 +102,12 @@ Slot TransactionTable::resolve_marker(PoolOffset offset, Slot marker, bool* is_p
 }
 
 // Each repetition follows the end of another transaction.
-Slot TransactionTable::resolve_slot(PoolOffset offset, Slot slot) const {
-  while (slot.is_marker()) slot = resolve_marker(offset, slot);
+Slot TransactionTable::resolve_slot(SectionStack& sections, PoolOffset offset, Slot slot) const {
+  while (slot.is_marker()) {
+    std::optional<SectionGuard> section(std::in_place, sections);
+    if (RACKPOOL_MUTANT(resolve_marker_outside_section)) section.reset();
+    slot = resolve_marker(offset, slot);
+  }
   return slot;
 }
 
@@ -157,7 +165,8 @@ ArenaVector<TransactionTable::Orphan> TransactionTable::find_orphans(std::uint64
   }
   port_.execute(statuses);
   std::erase_if(statuses, [](const WordOperation& load) {
-    return decode_status(load.result).state == State::free;
+    const StatusFields status = decode_status(load.result);
+    return status.state == State::free || status.is_wrapping();
   });
   // The owner may commit until its revocation, so the status is loaded again after its port word.
   ArenaVector<WordOperation> loads;
@@ -296,9 +305,29 @@ bool Transaction::awaits_follower(const LineWords& control_line, bool is_urgent)
   return false;
 }
 
+// The epoch is loaded after the status, so it is as late as each section that has seen a marker.
+bool Transaction::try_wrap_serial() {
+  const auto load_counter = [this](PoolOffset offset) {
+    ReplicatedCounter::Operations loads = ReplicatedCounter(layout_, offset).make_loads();
+    port_.execute(loads);
+    return ReplicatedCounter::decode(loads);
+  };
+  const std::uint64_t safe_epoch = load_counter(layout_.safe_epoch).get_minimum();
+  const std::uint64_t epoch = load_counter(layout_.epoch).get_median();
+  const StatusFields status = decode_status(status_);
+  // The start is in the past, or damaged, unless it lies from `safe_epoch` to `epoch`.
+  if (status.is_wrapping())
+    return ((status.owner - safe_epoch) & kIncarnationMask) > epoch - safe_epoch;
+  const StatusFields wrapping{epoch & kIncarnationMask, kMaxSerial, State::wrapping};
+  std::ignore = port_.compare_exchange(get_status_offset(layout_, descriptor_index_), status_,
+                                       std::bit_cast<std::uint64_t>(wrapping));
+  return false;
+}
+
 bool Transaction::try_claim() {
   StatusFields claimed = decode_status(status_);
-  if (claimed.state != State::free) return false;
+  if (claimed.state != State::free && !claimed.is_wrapping()) return false;
+  if (claimed.serial == kMaxSerial && !try_wrap_serial()) return false;
   if (RACKPOOL_MUTANT(reuse_serial)) --claimed.serial;
   ++claimed.serial;
   claimed.owner = to_integer(port_.get_incarnation());

@@ -12,6 +12,8 @@
 // 4. Descriptors are control words, so no store into the owner's fault box can lose an old word.
 // 5. A descriptor that has committed is claimed again only once every follower has acknowledged it.
 //    Any node may remove a follower, which then discards its results.
+// 6. A serial number wraps around only after a grace period, so no marker recurs during one read
+//    section. Whoever resolves, settles or recovers a marker must do so inside a section.
 //
 // models/transaction.pml is the model. See journal/atomic-publish.md.
 #pragma once
@@ -25,6 +27,7 @@
 #include "core/index/slot.h"
 #include "core/index/transaction_format.h"
 #include "core/layout/node_record.h"
+#include "core/membership/section_table.h"
 
 namespace rackpool {
 
@@ -42,11 +45,10 @@ class TransactionTable {
   // one round trip and writes nothing. Sets `*is_pending` if the transaction may still commit.
   [[nodiscard]] Slot resolve_marker(PoolOffset offset, Slot marker,
                                     bool* is_pending = nullptr) const;
-  // Repeats that until the result is no marker, so it must not be called inside a read section.
-  [[nodiscard]] Slot resolve_slot(PoolOffset offset, Slot slot) const;
+  // Repeats that until the result is no marker, each time in a new section. None may be open.
+  [[nodiscard]] Slot resolve_slot(SectionStack& sections, PoolOffset offset, Slot slot) const;
   // Replaces `marker`, for which it aborts a pending transaction if `may_abort`. Returns what the
-  // slot then holds. It takes at most four round trips. Only a read section keeps the caller from
-  // stalling until the descriptor's serial number has wrapped around.
+  // slot then holds. It takes at most four round trips.
   Slot settle_slot(PoolOffset offset, Slot marker,
                    bool may_abort = true) const;  // NOLINT(modernize-use-nodiscard)
   // Whether the slot at `offset` holds `marker` although no descriptor accounts for it.
@@ -122,6 +124,9 @@ class Transaction {
   // Whether one of the followers in `control_line` has yet to read the descriptor.
   [[nodiscard]] bool awaits_follower(const transaction_format::LineWords& control_line,
                                      bool is_urgent) const;
+  // Takes the descriptor through the grace period that follows kMaxSerial. Returns whether that has
+  // ended.
+  [[nodiscard]] bool try_wrap_serial();
   [[nodiscard]] bool try_claim();
   [[nodiscard]] Slot make_marker(const WordOperation& change, std::size_t entry_index) const;
 

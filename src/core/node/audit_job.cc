@@ -15,11 +15,12 @@ constexpr int kSealingWaitCount = 4;
 }  // namespace
 
 AuditJob::AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
-                   const DamageReporter& damage)
+                   SectionTable& sections, const DamageReporter& damage)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
       table_(table),
+      sections_(sections),
       damage_(damage),
       worker_(runtime) {}
 
@@ -125,7 +126,7 @@ Duration AuditJob::continue_audit() {
   const Duration sealing_interval = get_sealing_interval(layout_);
   if (!audit_) {
     if (!needs_audit_.exchange(false) && !table_.has_unscanned()) return Worker::kUntilWoken;
-    audit_.emplace(port_, layout_, table_, damage_);
+    audit_.emplace(port_, layout_, table_, sections_, damage_);
     sealing_deadline_ = runtime_.get_time() + kSealingWaitCount * sealing_interval;
   }
   const TimePoint start = runtime_.get_time();

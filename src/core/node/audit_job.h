@@ -19,7 +19,7 @@ class AuditJob {
   };
 
   AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
-           const DamageReporter& damage);
+           SectionTable& sections, const DamageReporter& damage);
 
   // Must precede the first request.
   void connect(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
@@ -45,6 +45,7 @@ class AuditJob {
   const Layout& layout_;
   Runtime& runtime_;
   SegmentTable& table_;
+  SectionTable& sections_;
   const DamageReporter& damage_;
   Callbacks callbacks_;
   Mutex start_mutex_;

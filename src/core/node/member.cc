@@ -45,8 +45,8 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       cleaning(port, layout, runtime, membership, segments, page_usage, damage, byte_quota,
                *counters),
       sealing(port, layout, runtime, signals, heap, *counters),
-      audit(port, layout, runtime, segments, damage),
-      recovery(port, layout, runtime, segments),
+      audit(port, layout, runtime, segments, membership.get_sections(), damage),
+      recovery(port, layout, runtime, segments, membership.get_sections()),
       logs_fences_(settings.options.logs_fences),
       fence_log_(port, layout) {
   constexpr std::size_t kMaxRenewalOperationCount = 32;

@@ -4,8 +4,14 @@
 
 namespace rackpool {
 
-RecoveryJob::RecoveryJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table)
-    : port_(port), layout_(layout), runtime_(runtime), table_(table), worker_(runtime) {}
+RecoveryJob::RecoveryJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
+                         SectionTable& sections)
+    : port_(port),
+      layout_(layout),
+      runtime_(runtime),
+      table_(table),
+      sections_(sections, sections.claim_slot()),
+      worker_(runtime) {}
 
 void RecoveryJob::start(Callbacks callbacks) {
   callbacks_ = std::move(callbacks);
@@ -32,8 +38,13 @@ void RecoveryJob::roll_back_incarnations() {
     return !has_label(segment.permission, 0) || !state.is_unrecovered(segment.permission);
   });
   RACKPOOL_EVENT(rollback_started, segments.size());
-  TransactionTable(port_, layout_).recover_transactions();
-  clear_tentative_slots(port_, layout_, segments);
+  const SectionStack::PacedCall call(sections_, Duration::zero());
+  {
+    std::optional<SectionGuard> section(std::in_place, sections_);
+    if (RACKPOOL_MUTANT(recover_marker_outside_section)) section.reset();
+    TransactionTable(port_, layout_).recover_transactions();
+  }
+  clear_tentative_slots(port_, layout_, sections_, segments);
 
   if (state.record_progress(PendingRecoveryWork::unknown, PendingRecoveryWork::segments)) {
     callbacks_.on_work_pending(PendingRecoveryWork::unknown);

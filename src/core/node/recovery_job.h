@@ -16,7 +16,8 @@ class RecoveryJob {
     std::function<void(std::size_t segment_count)> on_rolled_back;
   };
 
-  RecoveryJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table);
+  RecoveryJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
+              SectionTable& sections);
 
   void start(Callbacks callbacks);
   void stop() { worker_.stop(); }
@@ -31,6 +32,7 @@ class RecoveryJob {
   const Layout& layout_;
   Runtime& runtime_;
   SegmentTable& table_;
+  SectionStack sections_;
   Callbacks callbacks_;
   std::atomic<bool> is_requested_{false};
   Worker worker_;

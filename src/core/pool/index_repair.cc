@@ -94,7 +94,7 @@ class IndexRepair {
   }
 
   Slot verify_slot(PoolOffset offset, Slot slot) {
-    slot = TransactionTable(port_, layout_).resolve_slot(offset, slot);
+    if (slot.is_marker()) slot = TransactionTable(port_, layout_).resolve_marker(offset, slot);
     if (!slot.is_committed()) return {};
     const Slot lost = slot.get_kind() == ObjectKind::value ? slot.to_destroyed() : Slot();
     if (!slot.is_in_bounds(layout_)) return lost;

@@ -27,7 +27,7 @@ SegmentCleaner::SegmentCleaner(Port& port, const Layout& layout, Runtime& runtim
       section_table_(sections),
       sections_(sections, sections.claim_slot()),
       damage_(damage),
-      walker_(port, layout) {}
+      walker_(port, layout, sections_) {}
 
 SegmentCleaner::Outcome SegmentCleaner::clean_segment(const SegmentState& victim,
                                                       const std::function<bool()>& on_progress) {

@@ -117,7 +117,7 @@ std::span<const LinkedObject> SegmentWalker::find_slots() {
       const PoolOffset offset = buckets.get_slot_offset(position);
       if (RACKPOOL_MUTANT(skip_marker_in_walk) && Slot(words[position]).is_marker()) continue;
       const Slot slot =
-          TransactionTable(port_, layout_).resolve_slot(offset, Slot(words[position]));
+          TransactionTable(port_, layout_).resolve_slot(sections_, offset, Slot(words[position]));
       if (!slot.is_empty() && slot.get_offset() == object_offset)
         references_.push_back({{offset, slot}, size_class});
     }

@@ -9,6 +9,7 @@
 #include "core/heap/segment_state.h"
 #include "core/index/object_format.h"
 #include "core/index/object_reader.h"
+#include "core/membership/section_table.h"
 
 namespace rackpool {
 
@@ -29,14 +30,15 @@ struct SegmentRange {
   ObjectKind kind;
 };
 
-// One thread uses it at a time. It needs no read section, and so its results are valid only if the
-// caller then confirms that the segment was not reused.
+// One thread uses it at a time. It opens a read section only to resolve a marker, and so its
+// results are valid only if the caller then confirms that the segment was not reused.
 class SegmentWalker {
  public:
   // Returns whether the walk is to continue.
   using Visitor = std::function<bool(std::span<const LinkedObject>)>;
 
-  SegmentWalker(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
+  SegmentWalker(Port& port, const Layout& layout, SectionStack& sections)
+      : port_(port), layout_(layout), sections_(sections) {}
 
   // Passes the slots of the objects that tile `range` to `visit`, in batches and in order of
   // position. Returns how many bytes it has walked, which is less than the range only if `visit`
@@ -64,6 +66,7 @@ class SegmentWalker {
 
   Port& port_;
   const Layout& layout_;
+  SectionStack& sections_;
   // Scratch.
   std::vector<std::byte> buffer_;
   std::vector<CachedLoad> windows_;

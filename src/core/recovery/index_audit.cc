@@ -17,10 +17,11 @@ std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahen
 }  // namespace
 
 IndexAudit::IndexAudit(Port& port, const Layout& layout, SegmentTable& table,
-                       const DamageReporter& damage)
+                       SectionTable& sections, const DamageReporter& damage)
     : port_(port),
       layout_(layout),
       table_(table),
+      sections_(sections, sections.claim_slot()),
       damage_(damage),
       unscanned_(table.take_unscanned()),
       tallies_(layout.geometry.segment_count) {
@@ -68,6 +69,7 @@ bool IndexAudit::poll_open_segments() {
 }
 
 bool IndexAudit::scan_next_part() {
+  const SectionStack::PacedCall call(sections_, Duration::zero());
   BucketArray part = layout_.index;
   part.offset = layout_.index.get_bucket_offset(next_bucket_);
   part.bucket_count = std::min(kPartBucketCount, layout_.index.bucket_count - next_bucket_);
@@ -77,6 +79,7 @@ bool IndexAudit::scan_next_part() {
   verify_headers();
   while (!repairs_.empty()) {
     port_.execute_unordered(repairs_);
+    const SectionGuard section(sections_);
     TransactionTable(port_, layout_).settle_blocked_changes(repairs_);
   }
   next_bucket_ += part.bucket_count;
@@ -84,7 +87,8 @@ bool IndexAudit::scan_next_part() {
 }
 
 void IndexAudit::count_slot(PoolOffset offset, Slot slot) {
-  if (slot.is_marker()) slot = TransactionTable(port_, layout_).resolve_slot(offset, slot);
+  if (slot.is_marker())
+    slot = TransactionTable(port_, layout_).resolve_slot(sections_, offset, slot);
   if (!slot.is_in_bounds(layout_)) return;
   const SegmentId id = layout_.get_segment_id(slot.get_offset());
   Tally& tally = tallies_[to_integer(id)];

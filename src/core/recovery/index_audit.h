@@ -11,11 +11,12 @@
 
 namespace rackpool {
 
-// One thread uses it at a time. It needs no read section, because this node owns every segment
-// whose bytes it reads.
+// One thread uses it at a time. It needs read sections only for markers, because this node owns
+// every segment whose bytes it reads.
 class IndexAudit {
  public:
-  IndexAudit(Port& port, const Layout& layout, SegmentTable& table, const DamageReporter& damage);
+  IndexAudit(Port& port, const Layout& layout, SegmentTable& table, SectionTable& sections,
+             const DamageReporter& damage);
 
   // Returns whether every value that was written before the audit began is now sealed. The scan
   // should wait for that, since it counts only blocks in sealed prefixes. Tails that it does not
@@ -57,6 +58,7 @@ class IndexAudit {
   Port& port_;
   const Layout& layout_;
   SegmentTable& table_;
+  SectionStack sections_;
   const DamageReporter& damage_;
   std::vector<Segment> unscanned_;
   std::vector<AwaitedSegment> awaited_;

@@ -113,7 +113,8 @@ WordOperation RecoveryState::make_change(NodeId node_id, Incarnation incarnation
 
 // Clearing a tentative slot is always safe, since its inserter then retries. It does no harm if
 // another node has meanwhile recovered and reused a segment.
-void clear_tentative_slots(Port& port, const Layout& layout, std::span<const Segment> segments) {
+void clear_tentative_slots(Port& port, const Layout& layout, SectionStack& sections,
+                           std::span<const Segment> segments) {
   if (RACKPOOL_MUTANT(keep_orphaned_tentative_slot)) return;
   if (segments.empty()) return;
   std::vector<WordOperation> clears;
@@ -127,7 +128,8 @@ void clear_tentative_slots(Port& port, const Layout& layout, std::span<const Seg
   for (const SegmentRange& window : windows) total_bytes += window.size;
   if (total_bytes < layout.index.bucket_count * kLineBytes ||
       RACKPOOL_RARE_PATH(always_walk_open_segments)) {
-    SegmentWalker(port, layout).search_ranges(windows, [&](std::span<const LinkedObject> found) {
+    SegmentWalker walker(port, layout, sections);
+    walker.search_ranges(windows, [&](std::span<const LinkedObject> found) {
       for (const LinkedObject& object : found) {
         if (object.slot.is_tentative() && object.slot.is_in_bounds(layout))
           clear_slot(object.offset, object.slot.get_word());

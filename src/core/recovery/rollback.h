@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/heap/segment_table.h"
+#include "core/membership/section_table.h"
 
 namespace rackpool {
 
@@ -56,6 +57,7 @@ class RecoveryState {
 // Clears the tentative slots that reference `segments`, the open segments of revoked incarnations.
 // It reads either their commit windows or the index, whichever is smaller. The former misses an
 // object whose header is damaged, which the index audit then finds.
-void clear_tentative_slots(Port& port, const Layout& layout, std::span<const Segment> segments);
+void clear_tentative_slots(Port& port, const Layout& layout, SectionStack& sections,
+                           std::span<const Segment> segments);
 
 }  // namespace rackpool

@@ -117,10 +117,10 @@ void BlockChecker::handle_event(std::string_view name, const EventArguments& arg
     task.section_epoch = arguments[0];
   } else if (name == "section_closed") {
     end_section(task);
-  } else if (name == "marker_settled") {
-    // Only a section ends a stall before the serial number wraps around. An audit has none.
-    if (!task.is_in_section && scheduler_.get_current_task().name != "pool-auditor")
-      recorder_.report_violation("reuse", "a marker is replaced outside a read section");
+  } else if (name == "marker_resolved" || name == "marker_settled" ||
+             name == "transaction_recovered") {
+    // Only a section ends a stall before the serial number wraps around.
+    if (!task.is_in_section) recorder_.report_violation("reuse", name, " outside a read section");
   } else if (name == "block_allocated") {
     const auto [offset, size, incarnation] = arguments;
     // A detached incarnation's heap runs on for a while, without any effect.

@@ -250,7 +250,8 @@ TEST(Audit, CorrectsASegmentWhoseGenerationIsDamagedDuringTheScan) {
       const std::vector<Segment> segments = scenario.list_used_segments();
       member.segments.reset_garbage(segments);
 
-      IndexAudit audit(member.port, member.layout, member.segments, member.damage);
+      IndexAudit audit(member.port, member.layout, member.segments,
+                       member.membership.get_sections(), member.damage);
       const SegmentId id = segments.at(0).id;
       const std::uint64_t generation = member.segments.load_state(id).get_summary().generation;
       member.port.fetch_add(member.segments.get_word_offset(id, offsetof(SegmentWords, summary)),
@@ -286,7 +287,8 @@ TEST(Audit, CountsABlockThatIsUnlinkedDuringItOnce) {
     scenario.run_client(0, [&](Client& client, Member& member) {
       for (const KeyIndex key : {0, 1, 2}) client.put_value(key, 500);
       scenario.sleep_for(300ms);
-      IndexAudit audit(member.port, member.layout, member.segments, member.damage);
+      IndexAudit audit(member.port, member.layout, member.segments,
+                       member.membership.get_sections(), member.damage);
       client.erase_value(0);
       scenario.sleep_for(100ms);
       const SegmentId id = scenario.list_used_segments().at(0).id;
@@ -583,7 +585,8 @@ TEST(Regression, AnAuditCorrectsALostCountWhileTheSegmentGrows) {
         bool has_started = false;
         const Task& task = scenario.start_client(2, [&](Client&, Member& auditor) {
           has_started = true;
-          IndexAudit audit(auditor.port, auditor.layout, auditor.segments, auditor.damage);
+          IndexAudit audit(auditor.port, auditor.layout, auditor.segments,
+                           auditor.membership.get_sections(), auditor.damage);
           complete_audit(audit);
         });
         while (!has_started) scenario.sleep_for(1ms);

@@ -6,6 +6,7 @@
 
 #include "core/fabric/cache/emulated_port.h"
 #include "core/index/transaction_table.h"
+#include "core/membership/replicated_counter.h"
 #include "simulator/engine/hooks.h"
 
 namespace rackpool::simulation {
@@ -80,6 +81,43 @@ class Race {
     return get_word(slot_) == saved_word_;
   }
 
+  // The marker of the next transaction was loaded before, as it is after a wrap of the serial
+  // number. Returns whether it resolves to a word that was committed during the call.
+  bool resolve_recurring_marker(int interrupted_index) {
+    const Slot marker(get_word(slot_) + 1);
+    const std::uint64_t earlier_word = saved_word_;
+    commit_marker();
+    Slot result;
+    run_interrupted(
+        interrupted_index, [&] { result = table_.resolve_marker(slot_, marker); },
+        [this] { place_marker(); });
+    EXPECT_EQ(get_word(slot_), marker.get_word());
+    return result.get_word() != earlier_word;
+  }
+
+  // Every descriptor has then used its last serial number.
+  void exhaust_serial_numbers() {
+    using namespace transaction_format;
+    commit_marker();
+    for (std::uint64_t index = 1; index < get_descriptor_count(layout_); ++index) {
+      get_word(get_status_offset(layout_, index)) =
+          std::bit_cast<std::uint64_t>(StatusFields{0, kMaxSerial, State::free});
+    }
+  }
+  // Returns whether any of many attempts claims a descriptor.
+  bool claim_at_epochs(std::uint64_t safe_epoch, std::uint64_t epoch) {
+    for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+      get_word(ReplicatedCounter(layout_, layout_.safe_epoch).get_offset(replica)) =
+          ReplicatedCounter::encode(replica, safe_epoch);
+      get_word(ReplicatedCounter(layout_, layout_.epoch).get_offset(replica)) =
+          ReplicatedCounter::encode(replica, epoch);
+    }
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      if (transaction_.claim_descriptor({})) return true;
+    }
+    return false;
+  }
+
  private:
   static constexpr Incarnation kOwner{kMaxNodeCount};
   static constexpr Incarnation kOther{kMaxNodeCount + 1};
@@ -152,6 +190,20 @@ TEST(TransactionRace, RecoveryKeepsACommitJustBeforeTheRevocation) {
   EXPECT_EQ(count_failures(&Race::recover_beside_last_commit), 0);
   EXPECT_GT(count_failures(&Race::recover_beside_last_commit, "skip_status_reload"), 0);
   EXPECT_GT(count_failures(&Race::recover_beside_last_commit, "recover_live_owner"), 0);
+}
+
+TEST(TransactionRace, RecurringMarkerDoesNotResolveToAnOverwrittenWord) {
+  EXPECT_EQ(count_failures(&Race::resolve_recurring_marker), 0);
+}
+
+TEST(TransactionRace, SerialNumberWrapsOnlyAfterAGracePeriod) {
+  for (const std::uint64_t epoch : {std::uint64_t{100}, kIncarnationMask, kIncarnationMask + 1}) {
+    Race race;
+    race.exhaust_serial_numbers();
+    EXPECT_FALSE(race.claim_at_epochs(epoch - 2, epoch));
+    EXPECT_FALSE(race.claim_at_epochs(epoch, epoch + 50));
+    EXPECT_TRUE(race.claim_at_epochs(epoch + 1, epoch + 50));
+  }
 }
 
 }  // namespace
