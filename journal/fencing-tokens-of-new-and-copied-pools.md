@@ -8,7 +8,8 @@ was put back after a reboot repeated the original's tokens.
 **Cause.** Only `restore` and the conversion of format 2 raised the counters to the clock.
 
 **Fix.** `create_pool` writes the clock's nanoseconds into the counters before the header, on a device too. The first writer of a cleanly
-stopped file raises them again (`raise_tokens_if_stopped`): every copy that is accepted on another boot or machine is such a file.
+stopped file raises them again (`raise_tokens_if_stopped`): every copy that is accepted on another boot or machine is such a file. It
+raises them before it marks the file as in use, since a kill between the two steps would otherwise skip them.
 
 | Rejected option | Reason |
 |---|---|
@@ -17,7 +18,8 @@ stopped file raises them again (`raise_tokens_if_stopped`): every copy that is a
 | Raising only in `up` | An application can be the first writer |
 | A witness in the rack directory | A snapshot of the machine rolls it back too, and another machine has none |
 
-**Remains.** The order across pools depends on the clock. An older copy's values are still served if both witnesses are gone.
+**Remains.** The order across pools depends on the clock. An older copy's values are still served if both witnesses are gone
+(`test_older_copy_without_its_witnesses_is_refused`, which is expected to fail).
 
 **Tests.** `test_replaced_pool.py`: `test_tokens_of_a_new_pool_exceed_those_of_its_predecessor` and
 `test_older_copy_repeats_no_token_after_a_reboot`.

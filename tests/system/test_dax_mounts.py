@@ -169,6 +169,28 @@ def test_pages_stay_pinned_while_a_pipe_references_them(host):
     wait_until(lambda: host.get_pinned_bytes() == 0, TIMEOUT_S)
 
 
+def test_down_releases_the_pins_of_its_layers(host):
+    host.start_node()
+    host.run_script(f"{RACKPOOL} mount --node 0 {host.image}")
+    assert host.get_pinned_bytes() > 0
+    host.run_script(f"{RACKPOOL} down")
+    assert host.server.get_pinned_bytes() == 0
+
+
+def test_mapping_that_outlasts_down_never_shows_the_next_pool(host):
+    host.start_node()
+    root = host.run_script(f"{RACKPOOL} mount --node 0 {host.image}").strip()
+    host.start_job("survivor", f"/shared/hold_mapping {root}/file")
+    wait_until(lambda: host.read_job_file("survivor.log"), TIMEOUT_S)
+    host.run_script(f"{RACKPOOL} down")
+    assert host.server.get_pinned_bytes() > 0 and not host.read_job_file("survivor.exit")
+    host.kill_pool_process()
+    host.format_device()
+    wait_until(lambda: host.read_job_file("survivor.exit") == "137\n", TIMEOUT_S)
+    wait_until(lambda: not host.run_script("pidof rackpool-mount-keeper || true").strip(),
+               TIMEOUT_S)
+
+
 def test_pipe_delays_neither_recovery_from_a_lost_pool_nor_down(host):
     host.start_node()
     host.splice_file_into_pipe("lost_pipe")

@@ -110,6 +110,15 @@ def test_start_that_fails_late_restores_the_location(disk_directory, create_rack
     assert read_entries(rack) == entries
 
 
+def test_failed_first_start_removes_the_pool_file_that_it_created(disk_directory, create_rack,
+                                                                  busy_address):
+    rack = create_rack()
+    rack.expect_error(EXIT_OTHER, "failed to start", "up", pool_file=disk_directory / "pool",
+                      metrics_listen=busy_address, **SMALL_POOL)
+    rack.assert_removed()
+    assert list(disk_directory.iterdir()) == []
+
+
 @needs_root
 def test_pool_file_whose_mount_point_is_in_memory_is_not_recreated(disk_directory, create_rack):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as mount_point:

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "core/base/errors.h"
+#include "core/fabric/pool_file/progress_witness.h"
 #include "core/layout/node_record.h"
 #include "core/membership/replicated_counter.h"
 
@@ -44,7 +45,8 @@ WordFill make_initial_tokens(const Layout& layout) {
 }
 
 Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
-  std::uint64_t token = read_clock_token();
+  // A clock that is behind, as before its first synchronisation, does not exceed the last stop.
+  std::uint64_t token = std::max(read_clock_token(), ProgressWitness::read_persist_time_ns(file));
   for (std::uint64_t stripe = 0; stripe < kTokenStripeCount; ++stripe) {
     RACKPOOL_ASSIGN(tokens, load_replicas(file, make_token_counter(layout, stripe)));
     if (tokens.has_majority()) token = std::max(token, tokens.get_median());
@@ -72,8 +74,10 @@ Status raise_tokens_if_stopped(const PoolFile& file) {
       if (!is_stopped) return {};
     }
     RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-    RACKPOOL_TRY(file.mark_in_use());
-    return raise_fencing_tokens(file, layout);
+    // After an interruption in between, the next writer raises them again. If the machine restarts
+    // first, the checksum refuses the file, as the mark would.
+    RACKPOOL_TRY(raise_fencing_tokens(file, layout));
+    return file.mark_in_use();
   };
   Status status = raise_under_lock();
   ::flock(file.get_descriptor(), LOCK_UN);

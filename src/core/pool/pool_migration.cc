@@ -302,10 +302,11 @@ Result<PoolFile> open_migrated_file(const fs::path& path) {
   Result<PoolFile> file = PoolFile::open(path);
   if (!file && PoolFile::read_format_version(path) != 0) file = migrate_and_open_file(path);
   RACKPOOL_TRY(file);
-  // Another process's migration makes the file valid shortly before it admits nodes again.
-  for (const int operation : {LOCK_SH, LOCK_UN})
-    RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), operation));
+  // Another process's migration makes the file valid shortly before it admits nodes again. The lock
+  // also keeps `raise_tokens_if_stopped` from changing the words under the checksum.
+  RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_SH));
   RACKPOOL_TRY(file->verify_checksum());
+  RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_UN));
   return file;
 }
 

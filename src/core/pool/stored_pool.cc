@@ -1,6 +1,9 @@
 #include "core/pool/stored_pool.h"
 
+#include "core/base/errors.h"
 #include "core/fabric/pool_file/pool_file.h"
+#include "core/fabric/pool_file/progress_witness.h"
+#include "core/pool/exited_nodes.h"
 
 namespace rackpool {
 
@@ -16,7 +19,18 @@ void write_back_pool(const std::filesystem::path& path) {
 Status synchronise_unused_pool(const std::filesystem::path& path) {
   const Result<PoolFile> file = PoolFile::open(path);
   if (has_error(file, ErrorCode::io_error)) return tl::unexpected(file.error());
-  return file ? file->mark_synchronised_if_unused() : Status{};
+  if (!file) return {};
+  RACKPOOL_TRY(wait_for_exited_nodes(*file));
+  return file->mark_synchronised_if_unused();
+}
+
+Status remove_unused_pool(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
+  RACKPOOL_TRY(wait_for_exited_nodes(file));
+  RACKPOOL_TRY(file.lock_exclusively());
+  ProgressWitness::remove_durable_witness(file);
+  if (::unlink(path.c_str()) == 0) return {};
+  return make_system_error(concatenate("cannot remove pool file ", path));
 }
 
 }  // namespace rackpool

@@ -18,4 +18,7 @@ void write_back_pool(const std::filesystem::path& path);
 // the file is missing, refused or in use. Fails if its disk has lost writes.
 [[nodiscard]] Status synchronise_unused_pool(const std::filesystem::path& path);
 
+// Deletes a regular pool file, unless a node or a pool process writes to it.
+[[nodiscard]] Status remove_unused_pool(const std::filesystem::path& path);
+
 }  // namespace rackpool

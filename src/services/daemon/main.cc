@@ -13,6 +13,7 @@
 
 #include <csignal>
 #include <iostream>
+#include <mutex>
 #include <thread>
 
 #include "core/base/checked_optional.h"
@@ -106,12 +107,15 @@ bool is_port_holder_alive(const JoinOptions& options) {
 }
 
 // Waits for an unreachable pool, and for the fence of an incarnation that still holds the port.
-Status join_rack(Node& node, const JoinOptions& options, std::atomic<JoinState>& state) {
+Status join_rack(Node& node, const JoinOptions& options, std::atomic<JoinState>& state,
+                 std::mutex& attempt_mutex) {
   const auto start_time = std::chrono::steady_clock::now();
   std::string logged_reason;
   while (true) {
+    std::unique_lock attempt_lock(attempt_mutex);
     Status status = detail::Access::start_node(node);
     if (status) state = JoinState::joined;
+    attempt_lock.unlock();
     const bool is_unavailable = has_error(status, ErrorCode::unavailable);
     if (!is_unavailable && !has_error(status, ErrorCode::conflict)) return status;
     if (!is_unavailable && is_port_holder_alive(options)) {
@@ -159,7 +163,8 @@ class Daemon {
   // Ends the process if the node can never join.
   void start_joining(const JoinOptions& options) {
     std::thread([this, options] {
-      if (const Status status = join_rack(node_, options, join_state_); !status) {
+      if (const Status status = join_rack(node_, options, join_state_, join_attempt_mutex_);
+          !status) {
         // The id is another machine's. Without the lock file, commands here do not address it, but
         // `down` needs that file to find a mount.
         if (has_error(status, ErrorCode::conflict) &&
@@ -191,7 +196,14 @@ class Daemon {
     return {};
   }
 
+  // The process exits afterwards, so the mutex stays locked.
   void leave_rack() {
+    // An attempt to join a pool file marks it as in use, which only a leave undoes. One over TCP
+    // marks nothing, and may take seconds.
+    if (settings_.pool_address.empty() &&
+        ::access((location_.rack_directory / "pool.address").c_str(), F_OK) != 0) {
+      join_attempt_mutex_.lock();
+    }
     if (join_state_ == JoinState::joined) node_.leave();
     if (host_supervisor_) host_supervisor_->record_departure(node_.get_id());
   }
@@ -298,6 +310,7 @@ class Daemon {
 
   Node node_;
   std::atomic<JoinState> join_state_{JoinState::joining};
+  std::mutex join_attempt_mutex_;
   PoolLocation location_;
   ProcessLayout layout_;
   Settings settings_;

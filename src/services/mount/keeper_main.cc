@@ -1,14 +1,16 @@
-// rackpool-mount-keeper, which only the node daemon starts. Besides being the keeper, it makes each
-// system call that would have the daemon wait for its own mount.
+// rackpool-mount-keeper, which the node daemon and `down` start. Besides being the keeper, it makes
+// each system call that would have the daemon wait for its own mount.
 
 #include <fcntl.h>
 #include <unistd.h>
 
 #include "core/base/errors.h"
 #include "core/base/standard_descriptors.h"
+#include "core/base/units.h"
 #include "services/mount/dax/alias_flush.h"
 #include "services/mount/dax/pool_loss_monitor.h"
 #include "services/mount/fuse/keeper.h"
+#include "services/mount/layers/device_mapper.h"
 #include "services/mount/layers/id_mapping.h"
 #include "services/mount/layers/layer_mounts.h"
 #include "services/mount/layers/metadata_device.h"
@@ -52,6 +54,15 @@ Status run_helper_mode(std::string_view mode, const fs::path& directory,
   return make_error(ErrorCode::invalid_argument, concatenate("invalid mode ", mode));
 }
 
+Status monitor_layers(const fs::path& pool_device, std::uint64_t pool_id, NodeId node_id) {
+  RACKPOOL_ASSIGN(mapper, DeviceMapper::open(pool_id, node_id));
+  const PoolLossMonitor monitor({.pool_device = pool_device});
+  while (
+      !mapper.list_devices().map([](const auto& names) { return names.empty(); }).value_or(false))
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  return {};
+}
+
 // `arguments` are the mode, MountOptions::directory and the mode's operands.
 Status run_mode(const std::vector<std::string>& arguments) {
   if (arguments.size() == 2 && arguments[0] == kFlushAliasArgument) run_alias_flush(arguments[1]);
@@ -64,6 +75,11 @@ Status run_mode(const std::vector<std::string>& arguments) {
   if (arguments.size() == 4 && arguments[0] == kLookUpArgument) {
     look_up_in_next_overlay({arguments[1], arguments[2]}, arguments[3]);
     return {};
+  }
+  if (arguments.size() == 4 && arguments[0] == kMonitorLayersArgument) {
+    RACKPOOL_ASSIGN(pool_id, parse_integer<std::uint64_t>(arguments[2]));
+    RACKPOOL_ASSIGN(node_id, parse_integer<std::uint32_t>(arguments[3]));
+    return monitor_layers(arguments[1], pool_id, NodeId{node_id});
   }
   std::optional<PoolLossMonitor> monitor;
   if (arguments.size() == 3 && arguments[0] == kMonitorArgument) {

@@ -1,13 +1,15 @@
 // rackpool fence.
 
+#include <strings.h>
+
 #include <algorithm>
 #include <iostream>
 #include <thread>
 
+#include "core/base/errors.h"
 #include "rackpool/pool.h"
-#include "services/hosts/host_pins.h"
-#include "services/mount/layers/device_mapper.h"
 #include "tools/cli/command.h"
+#include "tools/rack/node_pins.h"
 
 namespace rackpool::cli {
 namespace {
@@ -16,16 +18,7 @@ Status release_node_pins(Inspector& inspector, const GlobalOptions& options) {
   RACKPOOL_ASSIGN(status, inspector.get_status());
   const auto entry = std::ranges::find(status.nodes, options.node_id, &NodeStatus::id);
   if (entry == status.nodes.end() || entry->pinned_bytes == 0) return {};
-  RACKPOOL_ASSIGN(pins, hosts::HostPins::open(options.rack_directory / "pool"));
-  const auto mapper = mount::DeviceMapper::open(status.pool_id, options.node_id);
-  // For this host's pins, only the device mapper can show that no layer is mounted.
-  if (pins.has_pins(pins.get_fabric()->get_host()->get_id(), options.node_id)) RACKPOOL_TRY(mapper);
-  if (mapper) {
-    RACKPOOL_ASSIGN(names, mapper->remove_unused_devices());
-    if (!names.empty())
-      return make_error(ErrorCode::conflict, "the node's layers are still mounted on this host");
-  }
-  return pins.release_node_pins(options.node_id);
+  return rack::release_node_pins({options.rack_directory}, options.node_id);
 }
 
 // The pool process ends the host's quarantines and pins, and a standby may have to start first.

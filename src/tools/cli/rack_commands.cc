@@ -4,6 +4,7 @@
 
 #include "core/base/units.h"
 #include "core/fabric/tcp/credentials.h"
+#include "core/pool/stored_pool.h"
 #include "services/daemon/client.h"
 #include "services/daemon/pool_status.h"
 #include "tools/cli/settings_options.h"
@@ -98,6 +99,8 @@ class LeaveCommand : public Command {
     RACKPOOL_TRY(daemon::check_node_exists(rack, options.node_id));
     const daemon::ProcessLayout node = rack.get_node(options.node_id);
     RACKPOOL_TRY(rack::terminate_processes({&node, 1}));
+    // The last node synchronises the pool file itself, unless a slow disk has got it killed.
+    RACKPOOL_TRY(synchronise_unused_pool(rack.directory / "pool"));
     return 0;
   }
 };

@@ -108,7 +108,8 @@ Status create_pool_in_memory(RackChange& change, const PoolOptions& options) {
   return change.create_memory_pool(options);
 }
 
-Status provide_pool_file(const RackLayout& rack, const fs::path& path, const PoolOptions& options) {
+Status provide_pool_file(RackChange& change, const fs::path& path, const PoolOptions& options) {
+  const RackLayout& rack = change.get_rack();
   const fs::path link = rack.directory / "pool";
   if (has_memory_pool_link(rack.directory) && is_same_file(link, path)) {
     return make_error(ErrorCode::conflict,
@@ -122,7 +123,7 @@ Status provide_pool_file(const RackLayout& rack, const fs::path& path, const Poo
   RACKPOOL_TRY(check_can_create_pool(rack, path));
   // The link has no target here, and may be `path` itself.
   if (is_missing(link)) RACKPOOL_TRY(remove_memory_pool(rack.directory));
-  const Status status = create_pool(path, options);
+  const Status status = change.create_pool_file(path, options);
   // Another host is formatting the device, or it holds data. Opening it reports either.
   return is_blank_device && has_error(status, ErrorCode::conflict) ? Status{} : status;
 }
@@ -151,7 +152,7 @@ Result<PoolOptions> provide_pool(RackChange& change, const Settings& settings) {
   options.is_remote = settings.transport == daemon::Transport::tcp;
   options.is_native = settings.is_native();
   if (!settings.pool_file.empty()) {
-    RACKPOOL_TRY(provide_pool_file(rack, settings.pool_file, options));
+    RACKPOOL_TRY(provide_pool_file(change, settings.pool_file, options));
     return validate_pool_file(settings.pool_file);
   }
   if (is_missing(rack.directory / "pool")) RACKPOOL_TRY(create_pool_in_memory(change, options));

@@ -1,6 +1,7 @@
 #include "tools/rack/rack_change.h"
 
 #include "core/base/errors.h"
+#include "core/pool/stored_pool.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 #include "tools/rack/memory_pool.h"
@@ -51,6 +52,12 @@ Status RackChange::create_memory_pool(const PoolOptions& options) {
   return {};
 }
 
+Status RackChange::create_pool_file(const fs::path& path, const PoolOptions& options) {
+  RACKPOOL_TRY(create_pool(path, options));
+  if (fs::is_regular_file(path)) created_file_ = path;
+  return {};
+}
+
 Status RackChange::create_process_files(const daemon::ProcessLayout& process,
                                         const daemon::Settings& settings) {
   SavedProcess& saved = processes_.emplace_back(SavedProcess{process});
@@ -97,6 +104,7 @@ void RackChange::restore_entries() const {
 void RackChange::roll_back() const {
   restore_processes();
   if (has_created_memory_pool_) std::ignore = remove_memory_pool(rack_.directory);
+  if (!created_file_.empty()) std::ignore = remove_unused_pool(created_file_);
   restore_entries();
   if (is_new_rack()) {
     std::ignore = remove_rack_files(rack_, SnapshotPolicy::keep, /*keeps_pool=*/false);

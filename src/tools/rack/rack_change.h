@@ -24,12 +24,15 @@ class RackChange {
   [[nodiscard]] bool had_processes() const { return had_processes_; }
 
   [[nodiscard]] Status create_memory_pool(const PoolOptions& options);
+  // `path` is missing, or a blank device.
+  [[nodiscard]] Status create_pool_file(const std::filesystem::path& path,
+                                        const PoolOptions& options);
   // `process` must not be running.
   [[nodiscard]] Status create_process_files(const daemon::ProcessLayout& process,
                                             const daemon::Settings& settings);
 
-  // Stops the processes whose files it created, and restores the pool's location. The only pool
-  // that it deletes is the one of `create_memory_pool`.
+  // Stops the processes whose files it created, and restores the pool's location. It deletes only
+  // a pool that it created, and a pool file only if no other process uses that.
   void roll_back() const;
 
  private:
@@ -55,6 +58,7 @@ class RackChange {
   bool was_stopped_;
   bool had_processes_;
   bool has_created_memory_pool_ = false;
+  std::filesystem::path created_file_;
   std::vector<SavedEntry> entries_;
   std::vector<SavedProcess> processes_;
 };

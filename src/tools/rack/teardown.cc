@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <iostream>
 #include <thread>
 
 #include "core/base/errors.h"
@@ -11,9 +12,11 @@
 #include "core/base/units.h"
 #include "core/pool/stored_pool.h"
 #include "services/container/container.h"
+#include "services/daemon/client.h"
 #include "services/mount/containerd_containers.h"
 #include "services/mount/fuse/keeper.h"
 #include "tools/rack/memory_pool.h"
+#include "tools/rack/node_pins.h"
 #include "tools/rack/process.h"
 
 namespace rackpool::rack {
@@ -85,6 +88,20 @@ Status check_no_containerd_containers(const daemon::RackLayout& rack) {
                   "; drain the node first, or kill the containers with --force"));
 }
 
+// The kernel removes a layer's device shortly after its unmount, unless a page is still referenced.
+// Pins that stay are safe, and the node's next start releases them.
+void release_unmounted_pins(const daemon::RackLayout& rack, NodeId node_id) {
+  const TimePoint deadline = Clock::now() + kLeaveTimeout;
+  Status status;
+  while (has_error(status = release_node_pins(rack, node_id), ErrorCode::conflict) &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  if (status) return;
+  std::cerr << "rackpool: warning: the layers of " << daemon::describe_node(node_id)
+            << " stay pinned: " << status.error().describe() << '\n';
+}
+
 }  // namespace
 
 Status kill_processes(std::span<const ProcessLayout> layouts) {
@@ -124,7 +141,11 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   // Nodes need the pool process in order to leave.
   RACKPOOL_TRY(resume_processes(std::span(layouts).last(1)));
   RACKPOOL_TRY(terminate_processes(nodes));
-  RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
+  // The release of pins needs it too.
+  const std::vector<NodeId> pinning_ids = list_pinning_nodes(rack);
+  if (pinning_ids.empty()) RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
+  // Before the keepers end. A process outside the rack's containers may go on using a layer.
+  for (const NodeId node_id : pinning_ids) RACKPOOL_TRY(start_layer_monitor(rack, node_id));
   // After the nodes, so that containerd can start no replacement.
   mount::kill_containerd_containers(select_all_containers(rack));
   for (const ProcessLayout& node : nodes) {
@@ -135,6 +156,8 @@ Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*
   for (const ProcessLayout& node : nodes) {
     RACKPOOL_TRY(mount::remove_containers(node.get_containers_directory()));
   }
+  for (const NodeId node_id : pinning_ids) release_unmounted_pins(rack, node_id);
+  RACKPOOL_TRY(terminate_processes(std::span(layouts).last(1)));
   if (!options.keeps_pool) RACKPOOL_TRY(remove_memory_pool(rack.directory));
   Status synchronisation = synchronise_unused_pool(rack.directory / "pool");
   RACKPOOL_TRY(remove_rack_files(rack, options.snapshot_policy, options.keeps_pool));

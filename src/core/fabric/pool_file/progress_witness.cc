@@ -164,6 +164,16 @@ bool ProgressWitness::is_unchanged_since_persisted(const PoolFile& file) {
          progress.change_count;
 }
 
+std::uint64_t ProgressWitness::read_persist_time_ns(const PoolFile& file) {
+  struct stat status = {};
+  if (stat(get_durable_path(file).c_str(), &status) != 0 || status.st_mtim.tv_sec < 0) return 0;
+  return std::uint64_t{1'000'000'000} * status.st_mtim.tv_sec + status.st_mtim.tv_nsec;
+}
+
+void ProgressWitness::remove_durable_witness(const PoolFile& file) {
+  unlink(get_durable_path(file).c_str());
+}
+
 Status ProgressWitness::create_volatile_witness(const PoolFile& file) {
   RACKPOOL_ASSIGN(is_lost, is_volatile_witness_lost(file));
   if (is_lost) RACKPOOL_TRY(open_volatile_witness(file, read_progress(file).name));

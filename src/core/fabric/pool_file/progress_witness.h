@@ -38,6 +38,10 @@ class ProgressWitness {
   static void record_verified_path(const PoolFile& file);
   // Whether the counter equals the durable witness.
   [[nodiscard]] static bool is_unchanged_since_persisted(const PoolFile& file);
+  // When the durable witness was last written, in nanoseconds since 1970, or 0 if there is none.
+  [[nodiscard]] static std::uint64_t read_persist_time_ns(const PoolFile& file);
+  // For a file that is about to be deleted.
+  static void remove_durable_witness(const PoolFile& file);
   // Makes `is_volatile_witness_lost` false.
   [[nodiscard]] static Status create_volatile_witness(const PoolFile& file);
   // Records, until this machine restarts or the pool gets a new id, that a write-back has failed.

@@ -54,6 +54,9 @@ void stop_keeper(const Keeper& keeper);
 void run_keeper();
 // Precedes the directory and the pool's path in the arguments of a keeper whose pool is a device.
 inline constexpr const char* kMonitorArgument = "--monitor-device";
+// Precedes a pool's device, its id and a node id. The process only monitors that device, until the
+// node has no DAX layer left. Layers that are in use outlast their mounts and their keeper.
+inline constexpr const char* kMonitorLayersArgument = "--monitor-layers";
 
 // Other modes of the keeper's program. The directory follows each of these arguments, and then the
 // mode's operands. They inherit the layer namespace, and then a file for an error message. The

@@ -1,0 +1,101 @@
+"""A pool file after an orderly stop of its last node, a reboot, or a change of the clock."""
+
+import fcntl
+import os
+import signal
+import struct
+import time
+
+import pytest
+
+from rack_driver import EXIT_CORRUPT, Rack, needs_root, wait_until
+from stored_files import Machine, copy_file, take_token
+
+pytestmark = needs_root
+
+# PoolFile::kMarkLock, for which a joining node waits just before it marks the file as in use.
+MARK_LOCK = 1 << 42
+
+
+@pytest.fixture
+def pool_file(tmp_path):
+    return tmp_path / "pool"
+
+
+@pytest.fixture(name="rack")
+def start_rack(make_rack, pool_file):
+    rack = make_rack(1, "16MiB", pool_file=pool_file)
+    rack.put_value("key", b"saved")
+    return rack
+
+
+def expect_value_after_reboot(rack, machine_directory):
+    machine = Machine(machine_directory)
+    try:
+        assert Rack(rack.directory, machine.program).run_command("list").stdout == b"key\n"
+    finally:
+        machine.close()
+
+
+def test_down_directly_after_a_kill(rack, pool_file, tmp_path):
+    """The kernel releases the locks of the killed node late in most runs, but not in all."""
+    for attempt in range(5):
+        rack.inject_fault("kill", 0)
+        rack.run_command("down", "--keep-pool", reap_timeout=0)
+        expect_value_after_reboot(rack, tmp_path / f"machine-{attempt}")
+        rack.start_nodes(pool_file=pool_file)
+
+
+def test_leave_of_a_node_that_was_killed(rack, tmp_path):
+    """`leave` itself kills a node whose synchronisation takes over 5 s."""
+    rack.inject_fault("kill", 0)
+    rack.run_command("leave")
+    expect_value_after_reboot(rack, tmp_path / "machine")
+
+
+def test_stop_signal_during_the_join(rack, pool_file, tmp_path):
+    rack.run_command("leave")
+    with pool_file.open("r+b") as file:
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK,
+                    struct.pack("hhqqi", fcntl.F_WRLCK, 0, MARK_LOCK, 1, 0))
+        node = rack.spawn_command("node")
+        waiter = f":{pool_file.stat().st_ino} {MARK_LOCK} "
+        wait_until(lambda: any("->" in line and waiter in line for line in open("/proc/locks")))
+        node.send_signal(signal.SIGTERM)
+        assert any(b"leaving the rack" in line for line in node.stderr)
+    log = node.communicate()[1]
+    assert node.returncode == 0 and b"joined as incarnation" in log
+    expect_value_after_reboot(rack, tmp_path / "machine")
+
+
+def test_tokens_exceed_the_time_of_the_last_stop_if_the_clock_is_behind(rack, pool_file):
+    rack.run_command("down", reap_timeout=0)
+    stop_time_ns = time.time_ns() + 3600 * 10**9
+    os.utime(f"{pool_file}.progress", ns=(stop_time_ns, stop_time_ns))
+    rack.run_command("restore", pool_file)
+    assert take_token(rack.start_nodes(pool_file=pool_file)) > stop_time_ns - 10**9
+
+
+@pytest.mark.xfail(reason="both witnesses are lost with the newer file", raises=AssertionError,
+                   strict=True)
+def test_older_copy_without_its_witnesses_is_refused(rack, pool_file, tmp_path):
+    rack.run_command("down", reap_timeout=0)
+    copy_file(pool_file, tmp_path / "copy")
+    rack.start_nodes(pool_file=pool_file).put_value("newer key", b"saved")
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    (tmp_path / "copy").replace(pool_file)
+    (tmp_path / "pool.progress").unlink()
+    machine = Machine(tmp_path / "machine")
+    try:
+        Rack(rack.directory, machine.program).expect_error(EXIT_CORRUPT, "is stale", "list")
+    finally:
+        machine.close()
+
+
+@pytest.mark.xfail(reason="a new pool knows only the clock", raises=AssertionError, strict=True)
+def test_new_pool_exceeds_tokens_that_are_ahead_of_the_clock(rack, pool_file):
+    rack.run_command("down", reap_timeout=0)
+    os.utime(f"{pool_file}.progress", (time.time() + 3600,) * 2)
+    token = take_token(rack.start_nodes(pool_file=pool_file))
+    rack.run_command("down", reap_timeout=0)
+    assert take_token(rack.start_nodes(1, "16MiB")) > token
