@@ -66,6 +66,27 @@ TEST_F(CatalogTest, KeepsOnlyTheCredentialsInUseAndOnlyWhileTheyAreNeeded) {
   EXPECT_FALSE(is_password_on_disk("used"));
 }
 
+TEST_F(CatalogTest, PullThatEndsLateReplacesNeitherNewerCredentialsNorANewerVersion) {
+  start_rack(1);
+  PullRequest late_request{"a", registry_.push_image("app", {make_layer("old", 1)}),
+                           registry_.set_password("app", "revoked")};
+  std::optional<Digest> new_chain_id;
+  late_request.on_progress = [&](std::span<const LayerProgress> layers) {
+    if (new_chain_id || layers.empty() || layers[0].state != LayerState::loaded) return;
+    const auto reference = registry_.push_image("app", {base_});
+    new_chain_id =
+        get_store().pull({"a", reference, registry_.set_password("app", "current")})->chain_id;
+  };
+  ASSERT_THAT(get_store().pull(late_request), IsOk());
+  ASSERT_EQ(new_chain_id, base_.diff_id);
+  EXPECT_FALSE(is_password_on_disk("revoked"));
+  EXPECT_TRUE(wait_until([&] { return count_files(0, "records") == 1; }));
+  const Result<Chain> chain = get_store().open_chain("a", base_.diff_id);
+  ASSERT_THAT(chain, IsOk());
+  evict_all_pages();
+  EXPECT_THAT(verify_refetched_files(*chain, base_), IsOk());
+}
+
 TEST_F(CatalogTest, UnusedVersionsOfAMovingTagAreDeleted) {
   start_rack(1);
   const std::jthread stalled_pull = start_stalled_pull();

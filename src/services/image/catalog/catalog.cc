@@ -86,6 +86,11 @@ Status Catalog::load_records() {
   return {};
 }
 
+std::uint64_t Catalog::allocate_sequence() {
+  const std::lock_guard lock(mutex_);
+  return ++last_sequence_;
+}
+
 Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   record.keychain =
       client_.select_credentials(record.reference.repository.registry, record.keychain);
@@ -98,22 +103,32 @@ Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   for (const RecordPointer& version : versions) {
     if (has_moved) obsolete_names_.insert(make_record_name(*version));
   }
-  record.sequence = ++last_sequence_;
+  const bool is_superseded = has_moved && versions[0]->sequence > record.sequence;
+  // The later pull's sequence number may be in memory only.
+  if (is_superseded) RACKPOOL_TRY(store_record(*versions[0]));
+  if (entries_.contains(name))
+    record.sequence = std::max(record.sequence, entries_[name].record->sequence);
   // A repeated pull changes only the order, which is not worth a write on the start path.
   if (entries_.contains(name) && !entries_[name].record->is_removed && !has_moved) {
     set_record(name, std::make_shared<ImageRecord>(std::move(record)));
   } else {
     RACKPOOL_TRY(store_record(std::move(record)));
   }
+  if (is_superseded) obsolete_names_.insert(name);
   std::shared_ptr<const void> hold = entries_[name].hold.lock();
   if (!hold) entries_[name].hold = hold = std::make_shared<char>();
   return hold;
 }
 
-Status Catalog::share_credentials(const ImageRecord& record) {
+Status Catalog::share_credentials(ImageRecord& record) {
   const Digest repository = hash_repository(record);
   const auto latest = search_index(record.tenant, repository, 1);
   if (latest.empty() || has_same_credentials(*latest[0], record)) return {};
+  if (latest[0]->sequence > record.sequence) {
+    record.keychain = latest[0]->keychain;
+    record.auth_file = latest[0]->auth_file;
+    return {};
+  }
   // The latest record is updated last, so that the next pull completes an interrupted update.
   const auto others = search_index(record.tenant, repository);
   for (auto other = others.rbegin(); other != others.rend(); ++other) {

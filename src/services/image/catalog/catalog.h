@@ -21,8 +21,11 @@ class Catalog {
   // Precedes all other calls. Also deletes the files that a crash has left incomplete.
   [[nodiscard]] Status load_records();
 
-  // Adds or replaces the record, and gives its credentials to the tenant's other records of the
-  // same repository. While the result exists, the record is not deleted, even if it is obsolete.
+  // Returns the ImageRecord::sequence of a pull that is about to ask the registry.
+  [[nodiscard]] std::uint64_t allocate_sequence();
+  // Adds or replaces the record. The tenant's records of its repository all get the credentials of
+  // the one with the greatest sequence number. While the result exists, the record is not deleted,
+  // even if it is obsolete.
   [[nodiscard]] Result<std::shared_ptr<const void>> add_record(ImageRecord record);
   [[nodiscard]] Status mark_removed(const ImageRecord& record);
   // Deletes the obsolete records that no open chain needs, and returns whether there was any. A
@@ -66,7 +69,7 @@ class Catalog {
   [[nodiscard]] std::vector<RecordPointer> search_index(std::string_view tenant,
                                                         const Digest& digest,
                                                         std::size_t max_count = SIZE_MAX) const;
-  [[nodiscard]] Status share_credentials(const ImageRecord& record);
+  [[nodiscard]] Status share_credentials(ImageRecord& record);
   [[nodiscard]] Status store_record(ImageRecord record);
   // Replaces the entry's record, in memory only. Null removes it.
   void set_record(const std::string& name, const RecordPointer& record);

@@ -15,7 +15,7 @@ struct ImageRecord {
   registry::Keychain keychain;
   std::filesystem::path auth_file;
   Owner owner = Owner::tag;
-  // Greater for a later pull.
+  // Greater for a pull that began later. Unique.
   std::uint64_t sequence = 0;
   // Removed from the list, but kept because a chain may still need it.
   bool is_removed = false;
