@@ -1,6 +1,7 @@
 # A checkpoint image gave a container another tenant's layers
 
-**Found by** reading containerd's source for the test of the connectors, and then reproduced on containerd 2.1.9.
+**Found by** reading containerd's source for the test of the connectors. The second test of the connectors
+reproduced it on containerd 2.1.9.
 
 **Symptom.** A tenant pulled an image with the annotation `org.criu.checkpoint.container.name` through
 the proxy. The snapshot of its container had another tenant's private chain as its parent. Starting that

@@ -11,6 +11,7 @@
 | containerd started before the node | CRI had skipped the tag. Its record was right, so the proxy wrote nothing and no event came | It writes the record whenever CRI's cache lacks it |
 | A hung shim blocked CRI's event thread | The wait for the event returned success after 5 s | The wait lasts 30 s, and then fails the pull |
 | The tag's old image was removed during the move | CRI deletes the cached names of an image, whatever their targets are by then | Removals and the naming of images exclude each other |
+| An image was removed directly in containerd during its pull (the second test of the connectors) | The new name had no content, so CRI delayed all its later events for up to 5 minutes | After each write the proxy checks the source record, and otherwise undoes the write and fails the pull |
 
 Every pull now ends by asking CRI for the caller's own text, so any further mismatch fails the pull.
 

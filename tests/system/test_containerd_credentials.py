@@ -7,7 +7,7 @@ import pytest
 
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, SLEEP, USERS, build_data_image, fill_pool, get_fallback_count,
-    is_snapshotter_reachable, start_cluster)
+    restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, build_layer
 from rack_driver import needs_root, wait_until
 
@@ -49,8 +49,7 @@ def test_pod_does_not_take_over_an_image_that_starts_without_pulls(cluster, node
     container_id = containerd.create_container(pod, alice_id, SLEEP)
     containerd.runtime.call_method("RemoveContainer", "Id", id=container_id)
     cluster.permissions["alice"].clear()
-    cluster.rack.inject_fault("restart", 0)
-    wait_until(lambda: is_snapshotter_reachable(containerd))
+    restart_node_and_reconnect(cluster.rack, containerd)
     assert "app" in list_refetched_repositories(cluster, containerd, pod, node_reference, expected)
 
 
@@ -89,8 +88,7 @@ def test_pool_layers_under_a_local_layer_use_the_pods_tenant(cluster, node):
     pull_as(containerd, "bob", bob_reference)
     assert get_fallback_count(rack, "pool_unavailable") == 1
     rack.inject_fault("heal", 0)
-    rack.inject_fault("restart", 0)
-    wait_until(lambda: is_snapshotter_reachable(containerd))
+    restart_node_and_reconnect(rack, containerd)
     image_id = pull_as(containerd, "bob", bob_reference)
     expected = f"{hashlib.sha256(data).hexdigest()}  /data\n"
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}

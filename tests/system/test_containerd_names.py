@@ -1,13 +1,17 @@
 """After a pull, the kubelet's calls give the pod exactly the image and the user that it pulled."""
 
+import select
+import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 
 from containerd_driver import CALL_TIMEOUT_S, VERSIONS
 from containerd_fixtures import (  # noqa: F401
-    BASE_LAYER, USERS, is_snapshotter_reachable, start_cluster)
+    BASE_LAYER, USERS, restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, compute_digest
 from rack_driver import needs_root, wait_until
 
@@ -120,8 +124,7 @@ def test_image_has_its_user_after_containerd_started_before_the_node(cluster, ve
     containerd.stop_process()
     rack.inject_fault("kill", 0)
     containerd.start_process()
-    rack.inject_fault("restart", 0)
-    wait_until(lambda: is_snapshotter_reachable(containerd))
+    restart_node_and_reconnect(rack, containerd)
     assert pull_as(containerd, "bob", reference) == image_id
     assert get_id_and_uid(containerd, reference) == (image_id, 1000)
     assert containerd.run_container(containerd.run_pod(), image_id, ["cat", "/name"]) == "app\n"
@@ -153,3 +156,42 @@ def test_removal_of_old_image_does_not_delete_the_tag_of_a_successful_pull(clust
             "images", "list", f'name=="{reference}"'))
         containerd.remove_image(old_id)
         assert get_id_and_uid(containerd, reference) == (pull.result(), 1000)
+
+
+def relay_connection(listener, target_path, marker, on_marker):
+    """Relays one connection, and calls `on_marker` before the first bytes that contain `marker`."""
+    with listener, listener.accept()[0] as client, socket.socket(socket.AF_UNIX) as server:
+        server.connect(str(target_path))
+        while True:
+            source = select.select([client, server], [], [])[0][0]
+            if not (data := source.recv(65536)):
+                return
+            if marker and marker in data:
+                marker = None
+                on_marker()
+            (server if source is client else client).sendall(data)
+
+
+def test_removal_that_bypasses_the_proxy_fails_only_the_current_pull(cluster):
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    image = build_named_image("app")
+    reference = cluster.registry.push_image("bob:v1", image)
+
+    def remove_image():
+        containerd.images.call_method("RemoveImage", "ImageRequest", image={
+            "image": f"{cluster.registry.host}/bob@{image.digest}"})
+
+    # The test's own channels are connected already, so the node is the listener's only client.
+    real_path = containerd.socket_path.rename(containerd.directory / "real.sock")
+    listener = socket.create_server(str(containerd.socket_path), family=socket.AF_UNIX)
+    threading.Thread(target=relay_connection, daemon=True,
+                     args=(listener, real_path, b"Images/Create", remove_image)).start()
+    try:
+        with pytest.raises(grpc.RpcError, match="was removed during the pull"):
+            pull_as(containerd, "bob", reference)
+    finally:
+        real_path.replace(containerd.socket_path)
+    assert containerd.run_ctr("images", "list", "-q") == ""
+    image_id = pull_as(containerd, "bob", reference)
+    assert get_id_and_uid(containerd, reference) == (image_id, 1000)

@@ -29,6 +29,10 @@ RpcResult<void> lock_unless_cancelled(auto& lock, const grpc::ServerContext& con
   return {};
 }
 
+tl::unexpected<grpc::Status> make_removal_error(const std::string& name) {
+  return make_rpc_error(grpc::ABORTED, name + " was removed during the pull");
+}
+
 // `repo_digests` is in the order of CRI's cache, and includes the names that also have a tag.
 bool has_immutable_first_name(const cri::ImageStatusResponse::Image& image) {
   if (image.repo_digests().empty()) return false;
@@ -69,8 +73,7 @@ RpcResult<void> ImageTagger::publish_name(const Context& context, const Containe
   std::shared_lock removal_lock(removal_mutex_, std::defer_lock);
   RACKPOOL_TRY(lock_unless_cancelled(removal_lock, context));
   RACKPOOL_ASSIGN(image, get_image(context, digest_name));
-  if (image.id() != image_id)
-    return make_rpc_error(grpc::ABORTED, digest_name + " was removed during its pull");
+  if (image.id() != image_id) return make_removal_error(digest_name);
   if (!name.tag.empty() || !image.repo_tags().empty()) {
     RACKPOOL_TRY(add_immutable_name(context, image, tag_name, digest_name));
   }
@@ -115,7 +118,7 @@ RpcResult<void> ImageTagger::set_tag(const Context& context, const std::string& 
     RACKPOOL_TRY(add_immutable_name(context, old_image, tag_name, old_image.id()));
     if (!has_same_user(old_image, image)) std::this_thread::sleep_until(state.user_lookup_deadline);
   }
-  return write_record(context, tag_name, std::move(record));
+  return copy_record(context, tag_name, record);
 }
 
 RpcResult<void> ImageTagger::add_immutable_name(const Context& context, const Image& image,
@@ -123,7 +126,7 @@ RpcResult<void> ImageTagger::add_immutable_name(const Context& context, const Im
                                                 const std::string& source_name) {
   if (has_immutable_first_name(image)) return {};
   RACKPOOL_ASSIGN(record, get_record(context, source_name));
-  RACKPOOL_TRY(write_record(context, tag_name + "@" + record.target().digest(), record));
+  RACKPOOL_TRY(copy_record(context, tag_name + "@" + record.target().digest(), record));
   return wait_for_image(context, image.id(), has_immutable_first_name);
 }
 
@@ -135,6 +138,31 @@ RpcResult<ImageTagger::Record> ImageTagger::get_record(const Context& context,
   const grpc::Status status = records_->Get(create_call_context(context).get(), request, &response);
   if (!status.ok()) return tl::unexpected(status);
   return response.image();
+}
+
+// A removal that bypasses the proxy may delete the target's content before the write. CRI would
+// fail on that event, and delay all later ones of `name` for up to 5 minutes.
+RpcResult<void> ImageTagger::copy_record(const Context& context, const std::string& name,
+                                         const Record& source) {
+  const RpcResult<Record> old_record = get_record(context, name);
+  if (!old_record && old_record.error().error_code() != grpc::NOT_FOUND)
+    return tl::unexpected(old_record.error());
+  RACKPOOL_TRY(write_record(context, name, source));
+  const RpcResult<Record> current_source = get_record(context, source.name());
+  if (current_source) return {};
+  if (current_source.error().error_code() != grpc::NOT_FOUND)
+    return tl::unexpected(current_source.error());
+  if (old_record) {
+    RACKPOOL_TRY(write_record(context, name, *old_record));
+  } else {
+    images::ImageName request;
+    request.set_name(name);
+    images::Empty response;
+    const grpc::Status status =
+        records_->Delete(create_call_context(context).get(), request, &response);
+    if (!status.ok() && status.error_code() != grpc::NOT_FOUND) return tl::unexpected(status);
+  }
+  return make_removal_error(source.name());
 }
 
 RpcResult<void> ImageTagger::write_record(const Context& context, const std::string& name,

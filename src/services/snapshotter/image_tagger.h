@@ -81,6 +81,9 @@ class ImageTagger {
   RpcResult<void> add_immutable_name(const Context& context, const Image& image,
                                      const std::string& tag_name, const std::string& source_name);
   RpcResult<Record> get_record(const Context& context, const std::string& name);
+  // Gives `name` the target of `source`. Fails and undoes that if `source` has been removed.
+  RpcResult<void> copy_record(const Context& context, const std::string& name,
+                              const Record& source);
   // Causes an event even if the record does not change.
   RpcResult<void> write_record(const Context& context, const std::string& name, Record record);
   // The result's id is empty if CRI does not know `name`.
