@@ -268,6 +268,9 @@ def test_layers_that_another_node_verified_equal_the_ordinary_mount(host):
         # A target can span several segments. Each second, a node releases the pins of all others.
         time.sleep(2)
         pinned_bytes = host.get_status()["nodes"][node]["pinned_bytes"]
+        # Inode numbers differ between layers, because each layer has its own high range.
+        numbers = host.run_script(f"cd {root}; stat -c %i link upper_link only_metadata").split()
+        assert len({int(number) >> 12 for number in numbers}) == 3
         return pinned_bytes, host.run_script(
             f"cd {root}; tar -cf /run/tree.tar --sort=name --xattrs "
             f"--pax-option=delete=atime,delete=ctime .; cd /; cksum </run/tree.tar; "
