@@ -1,11 +1,13 @@
 // hold_mapping FILE [FIFO]: maps the first 64 KiB of FILE. It then moves references to the mapped
 // pages into FIFO and exits, or else prints a line and keeps the mapping for ever. With
-// EXIT_MAIN_THREAD in the environment, only a second thread remains.
+// EXIT_MAIN_THREAD in the environment, only a second thread remains. With COPY_UP, it changes the
+// mapped file's mode, so that an overlay copies that file to its upper layer.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 static void* wait_for_signal(void* argument) {
@@ -20,6 +22,7 @@ int main(int argument_count, char** arguments) {
       size};
   if (range.iov_base == MAP_FAILED) return 1;
   if (argument_count > 2) return vmsplice(open(arguments[2], O_WRONLY), &range, 1, 0) != size;
+  if (getenv("COPY_UP") != NULL && chmod(arguments[1], 0600) != 0) return 1;
   write(STDOUT_FILENO, "mapped\n", 7);
   if (getenv("EXIT_MAIN_THREAD") == NULL) return pause();
   pthread_t thread;

@@ -1,8 +1,11 @@
 #include "services/mount/dax/pool_loss_monitor.h"
 
 #include <fcntl.h>
+#include <linux/kernel-page-flags.h>
+#include <linux/magic.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
@@ -33,16 +36,65 @@ bool has_entry(const fs::path& directory, const std::function<bool(const fs::pat
   return false;
 }
 
-// overlayfs hides a file's device, but not its attributes.
 bool is_revoked_file(const fs::path& path) {
-  struct statx status{};
-  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
-      !S_ISREG(status.stx_mode) || (status.stx_attributes & STATX_ATTR_DAX) == 0) {
-    return false;
-  }
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   char byte = 0;
   return file ? ::read(file.get(), &byte, 1) < 0 : errno == EIO;
+}
+
+// `mapping` is an entry of /proc/PID/map_files, and is named after its address range. Returns
+// whether its first resident page of the file lies outside the machine's RAM.
+bool maps_device_memory(const fs::path& mapping) {
+  constexpr std::uint64_t kPageBytes = 4096;
+  // An entry of `pagemap`: present and not anonymous, and its page frame number.
+  constexpr std::uint64_t kFilePageBits = std::uint64_t{1} << 63 | std::uint64_t{1} << 61;
+  constexpr std::uint64_t kFrameMask = (std::uint64_t{1} << 55) - 1;
+  const auto read_words = [](const FileDescriptor& file, std::uint64_t index,
+                             std::span<std::uint64_t> words) {
+    return std::cmp_equal(::pread(file.get(), words.data(), words.size_bytes(),
+                                  static_cast<off_t>(index * sizeof(std::uint64_t))),
+                          words.size_bytes());
+  };
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  (std::istringstream(mapping.filename()) >> std::hex >> start).ignore() >> end;
+  const fs::path process_directory = mapping.parent_path().parent_path();
+  const FileDescriptor page_map(
+      ::open((process_directory / "pagemap").c_str(), O_RDONLY | O_CLOEXEC));
+  std::vector<std::uint64_t> entries;
+  for (std::uint64_t page = start / kPageBytes; page < end / kPageBytes; page += entries.size()) {
+    entries.resize(std::min<std::uint64_t>(end / kPageBytes - page, 8192));
+    if (!read_words(page_map, page, entries)) return false;
+    const auto entry = std::ranges::find_if(
+        entries, [](std::uint64_t word) { return (word & kFilePageBits) == kFilePageBits; });
+    if (entry == entries.end()) continue;
+    const FileDescriptor page_flags(::open("/proc/kpageflags", O_RDONLY | O_CLOEXEC));
+    std::uint64_t flags = 0;
+    std::uint64_t current_entry = 0;
+    // That file ends with the RAM. A page of RAM has flags while it is mapped, so the entry is read
+    // again after them.
+    std::ignore = read_words(page_flags, *entry & kFrameMask, {&flags, 1});
+    return page_flags && (flags & ~(std::uint64_t{1} << KPF_NOPAGE)) == 0 &&
+           read_words(page_map, page + (entry - entries.begin()), {&current_entry, 1}) &&
+           current_entry == *entry;
+  }
+  return false;
+}
+
+// After a copy-up, overlayfs shows the upper file, while the process still maps the lower one.
+// Nothing names that file's device, so every such mapping of device memory counts as revoked.
+bool is_revoked_mapping(const fs::path& mapping) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, mapping.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
+      !S_ISREG(status.stx_mode)) {
+    return false;
+  }
+  // overlayfs hides a file's device, but not its attributes.
+  if ((status.stx_attributes & STATX_ATTR_DAX) != 0) return is_revoked_file(mapping);
+  // The pages come first, because statfs can block on a network or FUSE file system.
+  struct statfs file_system{};
+  return maps_device_memory(mapping) && ::statfs(mapping.c_str(), &file_system) == 0 &&
+         file_system.f_type == OVERLAYFS_SUPER_MAGIC;
 }
 
 // A main thread that has exited lists no mappings, so this uses the first thread that lists any.
@@ -50,7 +102,7 @@ bool maps_revoked_file(const fs::path& process_directory) {
   bool has_revoked_file = false;
   has_entry(process_directory / "task", [&](const fs::path& thread_directory) {
     const fs::path mappings = "/proc" / thread_directory.filename() / "map_files";
-    has_revoked_file = has_entry(mappings, is_revoked_file);
+    has_revoked_file = has_entry(mappings, is_revoked_mapping);
     return has_revoked_file || has_entry(mappings, [](const fs::path&) { return true; });
   });
   return has_revoked_file;
