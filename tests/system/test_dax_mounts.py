@@ -114,11 +114,14 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
     root = host.run_script(f"{RACKPOOL} mount --node 0 {host.image}").strip()
     assert host.get_pinned_bytes() > 0
     host.start_job("container", f"{RACKPOOL} run --node 0 {host.image} -- hold_mapping /file")
+    # Its program is a volume, so the copied-up file is the only one of the pool that it maps.
+    host.start_job("copied_up", f"{RACKPOOL} run --node 0 -v /shared/hold_mapping:/program "
+                                f"-e COPY_UP=1 {host.image} -- /program /file")
     host.start_job("process", f"/shared/hold_mapping {root}/file")
     host.start_job("thread", f"EXIT_MAIN_THREAD=1 /shared/hold_mapping {root}/file")
     host.start_job("reader", f"rm -f /run/read; exec <{root}/file; echo opened; "
                              "until [ -e /run/read ]; do sleep 0.5; done; sha256sum")
-    for name in ("container", "process", "thread", "reader"):
+    for name in ("container", "copied_up", "process", "thread", "reader"):
         wait_until(lambda: host.read_job_file(f"{name}.log"), TIMEOUT_S)
 
     # A command with another --pool-file redirects the rack's link. The mapped pool is still intact.
@@ -138,7 +141,7 @@ def test_mounts_of_a_lost_pool_never_show_the_next_pool(host, node_state):
     host.run_script("mv /dev/pmem1 /dev/pmem1.hidden")
     host.format_device()
     # The keeper does this if the node is not running.
-    for name in ("container", "process", "thread"):
+    for name in ("container", "copied_up", "process", "thread"):
         wait_until(lambda: host.read_job_file(f"{name}.exit") == "137\n", TIMEOUT_S)
     host.run_script("mv /dev/pmem1.hidden /dev/pmem1")
     if node_state != "running":
