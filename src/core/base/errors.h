@@ -1,6 +1,7 @@
 // Assertions and error propagation.
 #pragma once
 
+#include <locale>
 #include <sstream>
 #include <string>
 
@@ -10,10 +11,12 @@ namespace rackpool {
 
 [[noreturn]] void fail_assertion(const char* condition, const char* file, int line);
 
-// Joins the stream representations of `parts`.
+// Joins the stream representations of `parts`. It ignores the program's locale, which may group the
+// digits of a process id in a path.
 template <typename... Parts>
 [[nodiscard]] std::string concatenate(const Parts&... parts) {
   std::ostringstream stream;
+  stream.imbue(std::locale::classic());
   (stream << ... << parts);
   return std::move(stream).str();
 }
