@@ -21,6 +21,15 @@ std::uint64_t read_checksum(Bytes table, std::size_t index) {
   return checksum;
 }
 
+bool shares_output(const RangeReader::Request& request,
+                   std::span<const RangeReader::Request> requests) {
+  return std::ranges::any_of(requests, [&](const RangeReader::Request& other) {
+    return &other != &request &&
+           std::less()(other.output.data(), std::to_address(request.output.end())) &&
+           std::less()(request.output.data(), std::to_address(other.output.end()));
+  });
+}
+
 }  // namespace
 
 std::optional<IdentifiedObject> identify_object(const Layout& layout, Slot slot, Bytes object) {
@@ -75,7 +84,14 @@ void RangeReader::reserve_scratch(std::size_t request_count) {
 
 void RangeReader::read(std::span<Request> requests) {
   grow_to(scratch_, requests.size() * kMaxScratchBytes);
-  while (!requests.empty()) requests = requests.subspan(read_prefix(requests));
+  while (!requests.empty()) {
+    const std::span group = requests.first(read_prefix(requests));
+    // A port may hash the outputs after it has loaded all of them.
+    for (Request& request : group) {
+      if (!request.is_intact && shares_output(request, group)) read_prefix({&request, 1});
+    }
+    requests = requests.subspan(group.size());
+  }
 }
 
 std::size_t RangeReader::read_prefix(std::span<Request> requests) {

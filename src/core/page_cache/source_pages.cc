@@ -115,7 +115,7 @@ Result<LoadedRange> SourcePages::load_extent(Session& session, std::uint64_t ext
       bytes.size() < member.layout.geometry.get_segment_bytes()
           ? TimePoint::max()
           : member.runtime.get_time() + 4 * member.layout.parameters.tick_interval;
-  for (std::uint64_t offset = begin; offset < end; offset += page_bytes_) {
+  for (std::uint64_t offset = begin; offset < end; offset += get_page_size(offset)) {
     const Bytes page = bytes.subspan(offset - begin, get_page_size(offset));
     const bool may_wait = !is_in_convoy_ && member.runtime.get_time() <= wait_deadline;
     Result<bool> is_stored = store_page(session, make_key(0, offset, page.size()), page, may_wait);
