@@ -33,13 +33,30 @@ void delete_on_signal(const std::string& path) {
   }
 }
 
+// A device or a file reports a failed write only now. A pipe or a terminal cannot be synchronised.
+Status write_durably(std::FILE* file, const std::string& name,
+                     const std::function<Status(std::FILE*)>& write) {
+  RACKPOOL_TRY(write(file));
+  if (::fsync(::fileno(file)) == 0 || errno == EINVAL) return {};
+  return make_system_error("cannot write " + name);
+}
+
+// Follows symbolic links, also one whose target does not exist yet.
+fs::path resolve_output_path(const fs::path& path) {
+  const fs::path resolved = fs::weakly_canonical(fs::absolute(path));
+  return fs::is_symlink(resolved)
+             ? resolve_output_path(resolved.parent_path() / fs::read_symlink(resolved))
+             : resolved;
+}
+
 // Replaces a regular file only once `write` has succeeded and its bytes are durable.
 Status write_file_atomically(const fs::path& path, const std::function<Status(std::FILE*)>& write) {
   if (fs::exists(path) && !fs::is_regular_file(path)) {
     const File device(std::fopen(path.c_str(), "we"), std::fclose);
-    return device ? write(device.get()) : make_system_error("cannot open " + path.native());
+    return device ? write_durably(device.get(), path, write)
+                  : make_system_error("cannot open " + path.native());
   }
-  RACKPOOL_ASSIGN(replacement, FileReplacement::create(fs::weakly_canonical(fs::absolute(path))));
+  RACKPOOL_ASSIGN(replacement, FileReplacement::create(resolve_output_path(path)));
   delete_on_signal(replacement.get_temporary_path());
   const File file(::fdopen(::dup(replacement.get_descriptor()), "w"), std::fclose);
   RACKPOOL_TRY(file ? write(file.get()) : make_system_error("cannot open " + path.native()));
@@ -81,9 +98,8 @@ class ExportCommand : public BackupCommand {
       RACKPOOL_TRY(check_earlier_tenant(tenant));
     const bool is_file = replaces_file || (path_ != "-" && !fs::exists(path_));
     std::error_code ignored;
-    const fs::path spool_directory = is_file
-                                         ? fs::weakly_canonical(fs::absolute(path_)).parent_path()
-                                         : fs::temp_directory_path(ignored);
+    const fs::path spool_directory =
+        is_file ? resolve_output_path(path_).parent_path() : fs::temp_directory_path(ignored);
     Result<ExportSummary> summary;
     const auto write_export = [&](std::FILE* file) -> Status {
       BackupWriter writer(file, file == stdout ? "standard output" : path_);
@@ -92,7 +108,8 @@ class ExportCommand : public BackupCommand {
       // The intact values of a damaged pool are exported, but never over an earlier backup.
       return replaces_file ? summary->completeness : Status();
     };
-    RACKPOOL_TRY(path_ == "-" ? write_export(stdout) : write_file_atomically(path_, write_export));
+    RACKPOOL_TRY(path_ == "-" ? write_durably(stdout, "standard output", write_export)
+                              : write_file_atomically(path_, write_export));
     std::cerr << "Exported values: " << summary->value_count << '\n';
     return summary->completeness;
   }

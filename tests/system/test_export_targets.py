@@ -1,0 +1,40 @@
+"""Exports to symbolic links and devices."""
+
+import random
+import subprocess
+
+import pytest
+
+from rack_driver import EXIT_OTHER, needs_root
+from test_full_file_system import MIB, fill_file_system, mount_small_file_system  # noqa: F401
+
+
+def test_an_export_creates_the_target_of_a_link(rack, tmp_path):
+    rack.put_value("key", b"value")
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "first").symlink_to("second")
+    (tmp_path / "second").symlink_to("disk/backup")
+    rack.run_command("export", tmp_path / "first")
+    assert (tmp_path / "first").is_symlink() and (tmp_path / "second").is_symlink()
+    assert (tmp_path / "disk/backup").read_bytes() == rack.run_command("export", "-").stdout
+
+    (tmp_path / "loop").symlink_to("loop")
+    rack.expect_error(EXIT_OTHER, "symbolic links", "export", tmp_path / "loop")
+
+
+@needs_root
+@pytest.mark.parametrize("is_standard_output", [False, True])
+def test_an_export_fails_if_its_device_fails_the_writes(file_system, rack, is_standard_output):
+    rack.put_value("key", random.randbytes(MIB))
+    with open(file_system / "image", "wb") as image:
+        image.truncate(8 * MIB)
+    fill_file_system(file_system / "filler")
+    device = subprocess.check_output(["losetup", "--find", "--show", image.name], text=True).strip()
+    try:
+        with open(device, "wb") as output:
+            result = subprocess.run(
+                rack.build_command("export", "-" if is_standard_output else device), stdout=output,
+                stderr=subprocess.PIPE, timeout=60)
+    finally:
+        subprocess.run(["losetup", "--detach", device], check=True)
+    assert result.returncode == EXIT_OTHER and b"cannot write" in result.stderr
