@@ -83,10 +83,15 @@ class FaultCommand : public Command {
     RACKPOOL_ASSIGN(inspector, settings_.open_inspector(options));
     RACKPOOL_ASSIGN(status, inspector.get_status());
     bool has_target = false;
-    for (const NodeStatus& node : status.nodes) {
-      if (!targets_all_nodes_ && node.id != options.node_id) continue;
+    const std::uint32_t id_count = status.options.node_count + status.options.application_count;
+    for (std::uint32_t index = 0; index < id_count; ++index) {
+      const NodeId id{index};
+      // The status omits an application that a fault has fenced.
+      const bool heals_all = fault == LinkFault::heal && targets_all_nodes_;
+      if (!heals_all && std::ranges::count(status.nodes, id, &NodeStatus::id) == 0) continue;
+      if (!targets_all_nodes_ && id != options.node_id) continue;
       has_target = true;
-      RACKPOOL_TRY(inspector.inject_fault(node.id, fault, delay_));
+      RACKPOOL_TRY(inspector.inject_fault(id, fault, delay_));
     }
     if (has_target) return {};
     return daemon::make_unknown_node_error(options.node_id, status.options.node_count);

@@ -8,6 +8,12 @@ namespace {
 // Small enough to stay in the processor's cache, and to let the peer decrypt meanwhile.
 constexpr std::size_t kPartBytes = std::size_t{128} << 10;
 
+// A node's threads run during `exit`, so OpenSSL must not free its state then. Only the first
+// initialisation of a process decides that.
+[[gnu::constructor]] void disable_cleanup_at_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 }  // namespace
 
 // OpenSSL's memory BIO would add a copy of the input, and zero the output before each use.
