@@ -148,6 +148,33 @@ TEST_P(RestoreTest, IntactValuesSurviveLaterWritesAndStayErased) {
   expect_all_free();
 }
 
+TEST_P(RestoreTest, AFlippedBitOfASlotDoesNotMakeItsKeyAbsent) {
+  create_small_rack();
+  // The kind, the tentative bit and the fingerprint.
+  constexpr int kFirstTagBit = 46;
+  constexpr int kTagBitCount = 18;
+  {
+    Node node = join_node(0);
+    Session session = get_or_throw(node.open_session());
+    for (int index = 0; index < kTagBitCount; ++index) put_value(session, index);
+  }
+  {
+    const PoolFile file = get_or_throw(PoolFile::open(path_));
+    const Layout layout = get_or_throw(Layout::parse(file.get_geometry()));
+    for (int bit = kFirstTagBit; const auto& [offset, slot] : read_slots(file, layout)) {
+      const std::uint64_t word = slot.get_word() ^ std::uint64_t{1} << bit++;
+      if (Slot(word).get_fingerprint() != 0) get_or_throw(file.write_words(offset, {&word, 1}));
+    }
+  }
+  ASSERT_THAT(restore_pool(path_), IsOk());
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  for (int index = 0; index < kTagBitCount; ++index) {
+    EXPECT_THAT(session.get_string({"a", std::to_string(index)}),
+                testing::AnyOf(IsOk(), FailsWith(ErrorCode::corrupt)));
+  }
+}
+
 TEST_P(RestoreTest, EmptiesOneSegmentIfSlotsReferenceAll) {
   create_small_rack();
   std::map<int, std::string> values;

@@ -1,5 +1,6 @@
 #include "core/pool/index_repair.h"
 
+#include <bit>
 #include <set>
 
 #include "core/base/errors.h"
@@ -93,7 +94,24 @@ class IndexRepair {
     return block_;
   }
 
+  // Returns the tag of the value that `slot` references, if the slot's own differs from it in one
+  // bit. An old slot whose block was reused differs in about half of the bits.
+  std::optional<std::uint32_t> find_undamaged_tag(PoolOffset offset, Slot slot) {
+    const Slot committed(slot.get_committed_tag(), slot.get_offset(), slot.get_size_class());
+    if (slot.get_size_class() >= Slot::kTentativeClass || !committed.is_in_bounds(layout_))
+      return std::nullopt;
+    PrefixBuffer buffer;
+    const std::optional<Probe> probe = parse_key(layout_, ObjectKind::value, slot.get_offset(),
+                                                 load_prefix(port_, committed, buffer));
+    if (probe && probe->buckets.contains(offset) &&
+        std::has_single_bit(probe->tag ^ slot.get_tag()))
+      return probe->tag;
+    return std::nullopt;
+  }
+
   Slot verify_slot(PoolOffset offset, Slot slot) {
+    if (const std::optional<std::uint32_t> tag = find_undamaged_tag(offset, slot))
+      return Slot(*tag, {}, {}).to_destroyed();
     if (slot.is_marker()) slot = TransactionTable(port_, layout_).resolve_marker(offset, slot);
     if (!slot.is_committed()) return {};
     const Slot lost = slot.get_kind() == ObjectKind::value ? slot.to_destroyed() : Slot();
