@@ -62,6 +62,14 @@ TEST_F(PageProtectionTest, HeaderAndItsCopyAreReadOnly) {
   EXPECT_EQ(count_writable_addresses(pool_.get_path(), PoolFileLayout(geometry_).trailer), 0);
 }
 
+TEST_F(PageProtectionTest, FaultStatesAndThreadTablesAreReadOnly) {
+  ASSERT_TRUE(fabric_->inject_fault(NodeId{1}, LinkFault::cut, {}));
+  const PoolFileLayout layout(geometry_);
+  for (std::uint64_t position = layout.fault_states; position < layout.address_space;
+       position += 16 << 10)
+    ASSERT_EQ(count_writable_addresses(pool_.get_path(), position), 0) << position;
+}
+
 TEST_F(PageProtectionTest, WordsAreWritableOnlyWithoutProtectionKeys) {
   const int expected_count = get_protection_key() == kNoProtectionKey ? 1 : 0;
   const PoolOffset control = geometry_.get_control_offset();

@@ -1,7 +1,5 @@
 #include "core/fabric/mapped/mapped_fabric.h"
 
-#include <mutex>
-
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/fabric/cache/emulated_port.h"
@@ -23,6 +21,15 @@ struct SharedPool {
     return make_pool_file_error(file.get_path(), "was replaced or lost its memory");
   }
 };
+
+template <typename T>
+Status change_switch_state(PoolMapping& mapping, T& object,
+                           const std::function<Status(T&)>& change) {
+  Status status;
+  if (mapping.modify_switch_state<T>(object, [&](T& state) { status = change(state); }))
+    return status;
+  return make_system_error("cannot set the page protection of the pool mapping");
+}
 
 class MappedLink final : public Link {
  public:
@@ -90,11 +97,13 @@ class MappedLink final : public Link {
   [[nodiscard]] DirectAccess get_direct_access() override { return {&device_, &faults_.word}; }
 
   void register_thread() override {
-    const std::scoped_lock lock(registration_mutex_);
-    if (!register_for_revocation(mapping_->get_thread_table(get_node_id(incarnation_)),
-                                 incarnation_)) {
+    ThreadTable& own_table = mapping_->get_thread_table(get_node_id(incarnation_));
+    bool is_registered = false;
+    const auto add_thread = [&](ThreadTable& table) {
+      is_registered = register_for_revocation(table, incarnation_);
+    };
+    if (!mapping_->modify_switch_state<ThreadTable>(own_table, add_thread) || !is_registered)
       detach();
-    }
   }
 
   [[nodiscard]] std::uint64_t count_busiest_line_atomics() override {
@@ -131,7 +140,6 @@ class MappedLink final : public Link {
   const FaultState& faults_;
   Incarnation incarnation_;
   Duration timeout_;
-  PriorityInheritingMutex registration_mutex_;
 };
 
 class MappedInspectionLink final : public Link {
@@ -197,8 +205,14 @@ class MappedFabric final : public EmulatedFabric {
       return make_port_conflict_error(options.node_id);
     }
     RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::node));
-    RACKPOOL_TRY(prepare_for_revocation(mapping->get_thread_table(options.node_id)));
-    faults.set_latency_profile(get_geometry().round_trip_latency_ns != 0);
+    RACKPOOL_TRY(change_switch_state<ThreadTable>(
+        *mapping, mapping->get_thread_table(options.node_id), prepare_for_revocation));
+    if (get_geometry().round_trip_latency_ns != 0) {
+      RACKPOOL_TRY(change_switch_state<FaultState>(*pool_->mapping, faults, [](FaultState& state) {
+        state.set_latency_profile(true);
+        return Status();
+      }));
+    }
     RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
     RACKPOOL_TRY(mapping->get_device().attach(options.node_id, first_record_word));
     mapping->bind_to(incarnation);
@@ -218,7 +232,9 @@ class MappedFabric final : public EmulatedFabric {
 
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
     RACKPOOL_TRY(device_.check_node_id(node_id));
-    RACKPOOL_TRY(pool_->mapping->get_fault_state(node_id).inject(device_, node_id, fault, amount));
+    RACKPOOL_TRY(change_switch_state<FaultState>(
+        *pool_->mapping, pool_->mapping->get_fault_state(node_id),
+        [&](FaultState& state) { return state.inject(device_, node_id, fault, amount); }));
     return pool_->mapping->check_intact();
   }
 

@@ -181,6 +181,12 @@ void map_huge_pages(const PoolFile& file, MutableBytes mapping) {
   }
 }
 
+// Changes every page that holds a part of `range`.
+bool protect_pages(MutableBytes range, int protection) {
+  const std::uint64_t skipped_bytes = reinterpret_cast<std::uintptr_t>(range.data()) % kSealBytes;
+  return mprotect(range.data() - skipped_bytes, skipped_bytes + range.size(), protection) == 0;
+}
+
 }  // namespace
 
 PoolMapping::PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
@@ -227,9 +233,11 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
       !is_restricted || pkey_mprotect(stores->data(), stores->size(), PROT_READ, key) == 0;
   if (is_protected && (access == Access::port_words || access == Access::node)) {
     std::byte* const words = mapping->get_memory(layout.address_space).for_word_stores;
-    is_protected = mprotect(&whole[layout.fault_states], layout.address_space - layout.fault_states,
-                            kReadWrite) == 0 &&
-                   pkey_mprotect(words, word_bytes, kReadWrite, key) == 0;
+    is_protected = pkey_mprotect(words, word_bytes, kReadWrite, key) == 0;
+  }
+  if (is_protected && access == Access::node && geometry.round_trip_latency_ns != 0) {
+    is_protected = protect_pages(
+        whole.subspan(layout.line_queues, layout.thread_tables - layout.line_queues), kReadWrite);
   }
   if (!is_protected) return make_system_error("cannot set the page protection of the pool mapping");
   if (access == Access::node || access == Access::native_node) map_huge_pages(file, whole);
@@ -241,6 +249,14 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
   RACKPOOL_TRY(mapping->open_witness(file, access));
   if (mapping->is_replaced_.load()) RACKPOOL_TRY(mapping->check_intact());
   return mapping;
+}
+
+bool PoolMapping::modify_range(MutableBytes range, const std::function<void()>& modify) {
+  const std::scoped_lock lock(switch_state_mutex_);
+  const MappingChangeScope change_scope;
+  if (!protect_pages(range, PROT_READ | PROT_WRITE)) return false;
+  modify();
+  return protect_pages(range, PROT_READ);
 }
 
 PoolProgress& PoolMapping::get_progress(std::byte* address_space) const {

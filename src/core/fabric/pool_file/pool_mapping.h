@@ -5,9 +5,11 @@
 // A replaced mapping reads as an unused port, so its owner finds itself detached.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 
+#include "core/base/priority_inheriting_mutex.h"
 #include "core/fabric/device.h"
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/pool_file/progress_witness.h"
@@ -49,6 +51,13 @@ class PoolMapping {
   [[nodiscard]] ThreadTable& get_thread_table(NodeId node_id) const {
     return reinterpret_cast<ThreadTable*>(address_ + layout_.thread_tables)[to_integer(node_id)];
   }
+  // Calls `modify` while `object`, a fault state or a thread table, is writable. At any other time
+  // no stray store can reach those. Returns false if the kernel refuses. It is not for Access::all.
+  template <typename T>
+  [[nodiscard]] bool modify_switch_state(T& object, const std::function<void(T&)>& modify) {
+    return modify_range({reinterpret_cast<std::byte*>(&object), sizeof object},
+                        [&] { modify(object); });
+  }
   // False once the file was truncated, zeroed or reformatted, or the mapping was replaced.
   [[nodiscard]] bool is_intact() const;
   // Fails with `io_error` unless `is_intact`. It follows any access that must not be lost silently.
@@ -81,6 +90,7 @@ class PoolMapping {
   PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
               const PoolFile& file);
 
+  [[nodiscard]] bool modify_range(MutableBytes range, const std::function<void()>& modify);
   [[nodiscard]] PoolProgress& get_progress(std::byte* address_space) const;
   [[nodiscard]] Status open_witness(const PoolFile& file, Access access);
   [[nodiscard]] DeviceMemory get_memory(std::uint64_t position) const;
@@ -96,6 +106,7 @@ class PoolMapping {
   ProcessLocalDescriptor descriptor_;
   // The ends of the segments whose page tables `store_mapping_` keeps for their next use.
   std::set<std::uint64_t> retained_segments_;
+  PriorityInheritingMutex switch_state_mutex_;
   int protection_key_;
   std::uint64_t page_bytes_;
   PoolFileLayout layout_;
