@@ -28,18 +28,12 @@ std::optional<int> try_reap(pid_t pid) {
   return WIFSIGNALED(status) ? kSignalExitCodeBase + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
-// A caller such as `nohup` may have set this.
-bool is_ignored(int number) {
-  struct sigaction action = {};
-  return ::sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
-}
-
 bool is_stop_signal(int number) { return number == SIGTSTP || number == SIGTTIN; }
 
 // Whether the signal would end a process that has no handler for it.
 bool is_fatal(int number) {
   return !is_stop_signal(number) && number != SIGCONT && number != SIGURG && number != SIGWINCH &&
-         !is_ignored(number);
+         !is_signal_ignored(number);
 }
 
 class ContainerMonitor {
@@ -129,10 +123,10 @@ class ContainerMonitor {
   void forward_signals() {
     for (const signalfd_siginfo& signal : std::exchange(pending_signals_, {})) {
       const int number = static_cast<int>(signal.ssi_signo);
-      if (is_stop_signal(number) && !is_ignored(number)) {
+      if (is_stop_signal(number) && !is_signal_ignored(number)) {
         suspend_job(number);
       } else if (number != SIGWINCH || !runc_.has_terminal) {
-        const bool is_from_terminal = signal.ssi_code == SI_KERNEL && !is_ignored(number);
+        const bool is_from_terminal = signal.ssi_code == SI_KERNEL && !is_signal_ignored(number);
         send_signal(number, /*is_for_group=*/is_from_terminal || number == SIGCONT);
       }
     }

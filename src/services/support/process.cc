@@ -123,6 +123,11 @@ Status remove_container_files(const std::filesystem::path& path) {
   return run_process({"rm", "-rf", "--one-file-system", "--", path});
 }
 
+bool is_signal_ignored(int number) {
+  struct sigaction action = {};
+  return ::sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
+
 void close_descriptors_except(std::vector<int> kept) {
   const int null_device = ::open("/dev/null", O_RDWR);
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {

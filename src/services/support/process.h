@@ -83,6 +83,9 @@ class ChildProcess {
 // for each level of the tree, and would enter mounts.
 [[nodiscard]] Status remove_container_files(const std::filesystem::path& path);
 
+// A caller such as `nohup` may have set this.
+[[nodiscard]] bool is_signal_ignored(int number);
+
 // Redirects the standard streams to /dev/null, and closes every other descriptor but `kept`.
 void close_descriptors_except(std::vector<int> kept);
 

@@ -13,9 +13,10 @@ class LockCommand : public Command {
   void add_options(CLI::App& parser) override {
     parser.add_option("NAME", name_, "The lock's name; each tenant has its own locks")->required();
     add_duration_option(parser, "--timeout", timeout_, "Fail if the lock is not free in time");
-    parser.add_flag("--no-trace", is_untraced_,
-                    "For debuggers and setuid programs. Descendants of COMMAND then survive if the "
-                    "supervising process is stopped or killed");
+    parser.add_flag(
+        "--no-trace", is_untraced_,
+        "For debuggers and setuid programs. Descendants of COMMAND then survive if both "
+        "processes of 'rackpool lock' are stopped or killed");
     parser.footer(
         "rackpool lock NAME -- COMMAND... exits with the code of COMMAND. If the lock is lost, it\n"
         "kills COMMAND and its descendants and exits with 4. COMMAND gets the lock's fencing\n"

@@ -15,6 +15,7 @@ namespace {
 constexpr int kRenewalPercent = 7;
 constexpr int kExpiryPercent = 80;
 constexpr int kKillPercent = 86;
+constexpr Duration kPausePollInterval = std::chrono::milliseconds(10);
 
 Duration get_boot_time() {
   timespec time{};
@@ -43,16 +44,23 @@ Duration LockLease::get_renewal_delay() const {
   return (pending_request_time_ ? expiry_time_ : next_request_time_) - get_boot_time();
 }
 
-Status LockLease::renew() { return status_ = exchange_messages(); }
+Status LockLease::renew(const std::function<bool()>& is_paused) {
+  return status_ = exchange_messages(is_paused);
+}
 
-Status LockLease::exchange_messages() {
+Status LockLease::exchange_messages(const std::function<bool()>& is_paused) {
   while (daemon::wait_for_events(get_descriptor(), POLLIN, {})) {
     RACKPOOL_TRY(receive_frame());
     set_timer(kill_time_);
   }
   if (get_renewal_delay() > Duration{}) return {};
-  if (!pending_request_time_) return request_extension();
-  return make_error(ErrorCode::unavailable, "the node did not extend it in time");
+  if (pending_request_time_)
+    return make_error(ErrorCode::unavailable, "the node did not extend it in time");
+  if (!is_paused()) return request_extension();
+  const Duration now = get_boot_time();
+  if (now >= expiry_time_) return make_error(ErrorCode::unavailable, "this process was paused");
+  next_request_time_ = std::min(now + kPausePollInterval, expiry_time_);
+  return {};
 }
 
 Status LockLease::release() {

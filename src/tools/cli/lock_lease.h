@@ -6,6 +6,7 @@
 #pragma once
 
 #include <ctime>
+#include <functional>
 #include <optional>
 
 #include "services/daemon/client.h"
@@ -20,15 +21,15 @@ class LockLease {
   // Waits for the first extension and starts the timer.
   [[nodiscard]] Status start();
   // Call `renew` when the descriptor is readable, or after the delay. It fails if the lock is lost
-  // or is about to be.
+  // or is about to be. It asks for no extension while `is_paused` returns true.
   [[nodiscard]] int get_descriptor() const { return client_.get_descriptor(); }
   [[nodiscard]] Duration get_renewal_delay() const;
-  [[nodiscard]] Status renew();
+  [[nodiscard]] Status renew(const std::function<bool()>& is_paused);
   // Stops the timer and unlocks. After a failure of `renew`, it returns that error.
   [[nodiscard]] Status release();
 
  private:
-  [[nodiscard]] Status exchange_messages();
+  [[nodiscard]] Status exchange_messages(const std::function<bool()>& is_paused);
   [[nodiscard]] Status request_extension();
   [[nodiscard]] Status receive_frame();
   // Zero stops the timer.

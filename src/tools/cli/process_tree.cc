@@ -1,17 +1,17 @@
 #include "tools/cli/process_tree.h"
 
-#include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <fstream>
 #include <iostream>
+#include <iterator>
 
 #include "core/base/errors.h"
+#include "services/support/process.h"
 #include "tools/rack/process.h"
 
 namespace rackpool::cli {
@@ -21,8 +21,8 @@ namespace {
 constexpr int kCannotExecuteExitCode = 126;
 constexpr int kNoSuchProgramExitCode = 127;
 
-constexpr long kTraceOptions =
-    PTRACE_O_EXITKILL | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE;
+constexpr long kTraceOptions = PTRACE_O_EXITKILL | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
+                               PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC | PTRACE_O_TRACEEXIT;
 
 [[noreturn]] void execute_command(const std::vector<std::string>& arguments,
                                   const sigset_t& signal_mask, int start_pipe) {
@@ -37,25 +37,43 @@ constexpr long kTraceOptions =
 
 }  // namespace
 
+std::set<pid_t> list_children() {
+  std::ifstream file("/proc/thread-self/children");
+  return {std::istream_iterator<pid_t>(file), std::istream_iterator<pid_t>()};
+}
+
+bool has_children() {
+  siginfo_t event{};
+  return ::waitid(P_ALL, 0, &event, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0;
+}
+
+// A subreaper inherits the children of each process that it kills.
+void kill_descendants_except(const std::set<pid_t>& spared_pids) {
+  while (true) {
+    std::set<pid_t> pids = list_children();
+    for (const pid_t pid : spared_pids) pids.erase(pid);
+    if (pids.empty()) return;
+    for (const pid_t pid : pids) ::kill(pid, SIGKILL);
+    for (const pid_t pid : pids) ::waitpid(pid, nullptr, __WALL);
+  }
+}
+
 Result<ProcessTree> ProcessTree::create(const std::vector<std::string>& arguments,
                                         const sigset_t& signal_mask, bool is_traced) {
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return make_system_error("cannot create a pipe");
-  const FileDescriptor reader(ends[0]);
-  FileDescriptor writer(ends[1]);
+  RACKPOOL_ASSIGN(pipe, create_pipe());
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   // A fork would be traced by the tracer of this process, such as an outer `rackpool lock`.
   const auto pid = static_cast<pid_t>(::syscall(
       SYS_clone, SIGCHLD | (is_traced ? CLONE_UNTRACED : 0), nullptr, nullptr, nullptr, nullptr));
   if (pid < 0) return make_system_error("cannot start the command");
   if (pid == 0) {
-    writer = {};
-    execute_command(arguments, signal_mask, reader.get());
+    pipe.writer = {};
+    execute_command(arguments, signal_mask, pipe.reader.get());
   }
   if (is_traced && ::ptrace(PTRACE_SEIZE, pid, nullptr, kTraceOptions) != 0) {
     return make_system_error("cannot trace the command (see --no-trace)");
   }
-  return ProcessTree(pid, std::move(writer));
+  return ProcessTree(pid, std::move(pipe.writer));
 }
 
 void ProcessTree::start_command() {
@@ -83,12 +101,20 @@ bool ProcessTree::handle_event(int options) {
   thread_ids_.erase(thread_id);
   if (thread_id == command_pid_) {
     exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitCodeBase + WTERMSIG(status);
+    was_command_signalled_ = WIFSIGNALED(status);
   }
   return true;
 }
 
 void ProcessTree::resume_thread(pid_t thread_id, int status) {
   const int event = status >> 16;
+  // A main thread that exits before the others is a zombie, which could never be detached.
+  if (event == PTRACE_EVENT_EXIT) {
+    if (::ptrace(PTRACE_DETACH, thread_id, nullptr, nullptr) == 0) thread_ids_.erase(thread_id);
+    return;
+  }
+  // An exec gives a thread the id of its main thread.
+  thread_ids_.insert(thread_id);
   if (unsigned long child_id = 0;
       event != 0 && event != PTRACE_EVENT_STOP &&
       ::ptrace(PTRACE_GETEVENTMSG, thread_id, nullptr, &child_id) == 0) {
@@ -121,8 +147,7 @@ void ProcessTree::kill_all() {
     interrupt_threads();
     for (const pid_t id : thread_ids_) ::kill(id, SIGKILL);
     thread_ids_.clear();
-    std::ifstream children("/proc/thread-self/children");
-    for (pid_t pid = 0; children >> pid;) ::kill(pid, SIGKILL);
+    for (const pid_t pid : list_children()) ::kill(pid, SIGKILL);
   } while (handle_event(0));
 }
 

@@ -18,6 +18,13 @@ namespace rackpool::cli {
 // The shell's exit code for a command that a signal ended is this plus the signal's number.
 inline constexpr int kSignalExitCodeBase = 128;
 
+// These three require a process with one thread.
+[[nodiscard]] std::set<pid_t> list_children();
+// Also counts traced processes and zombies.
+[[nodiscard]] bool has_children();
+// Kills and reaps the children of a subreaper and their descendants, except `spared_pids`.
+void kill_descendants_except(const std::set<pid_t>& spared_pids);
+
 // The process must have one thread and no other children.
 class ProcessTree {
  public:
@@ -32,7 +39,9 @@ class ProcessTree {
   }
   // Empty until `handle_events` has seen the command end.
   [[nodiscard]] std::optional<int> get_exit_code() const { return exit_code_; }
-  // Call it after each SIGCHLD: a traced process waits for it at each fork and signal.
+  // Whether a signal has ended the command, which can also exit with a code above 128 by itself.
+  [[nodiscard]] bool was_command_signalled() const { return was_command_signalled_; }
+  // Call it after each SIGCHLD: a traced process waits for it at each fork, exec, exit and signal.
   void handle_events();
   // Stops tracing, so that the processes outlive this one. Returns whether that is complete, and
   // must otherwise be repeated after `handle_events`.
@@ -51,6 +60,7 @@ class ProcessTree {
   pid_t command_pid_;
   FileDescriptor start_pipe_;
   std::optional<int> exit_code_;
+  bool was_command_signalled_ = false;
   // A superset of the traced threads.
   std::set<pid_t> thread_ids_;
   bool is_releasing_ = false;

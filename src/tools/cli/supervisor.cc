@@ -6,90 +6,206 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <fstream>
 
 #include "core/base/errors.h"
 #include "core/base/priority_boost.h"
+#include "services/support/process.h"
 #include "tools/cli/process_tree.h"
 
 namespace rackpool::cli {
 namespace {
 
-sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
+using namespace std::chrono_literals;
+
+// How long the client's exit waits for the release of a thread in uninterruptible sleep.
+constexpr Duration kReleaseTimeout = 1s;
+constexpr timespec kTracerPollInterval{.tv_nsec = Duration(100ms).count()};
+
+bool is_stop_signal(int number) {
+  return number == SIGTSTP || number == SIGTTIN || number == SIGTTOU;
+}
+
+// Blocks all signals but `excluded_numbers`, and returns a descriptor that receives them.
+Result<FileDescriptor> receive_signals_except(std::initializer_list<int> excluded_numbers) {
+  sigset_t signals;
+  ::sigfillset(&signals);
+  for (const int number : excluded_numbers) ::sigdelset(&signals, number);
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  FileDescriptor descriptor(::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!descriptor) return make_system_error("cannot create a signalfd");
+  return descriptor;
+}
+
+// Whether the terminal has sent `signal` to the whole process group, and so to the command too.
+bool is_terminal_group_signal(const signalfd_siginfo& signal) {
+  const int number = static_cast<int>(signal.ssi_signo);
+  // A hangup reaches only the session leader.
+  return signal.ssi_code == SI_KERNEL &&
+         (number == SIGINT || number == SIGQUIT || number == SIGWINCH ||
+          (number == SIGHUP && ::getsid(0) != ::getpid()));
+}
+
+// Returns the value of the field `name` in /proc/`pid`/status.
+std::string read_status_field(pid_t pid, std::string_view name) {
+  std::ifstream file(concatenate("/proc/", std::to_string(pid), "/status"));
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(concatenate(name, ":\t"))) return line.substr(name.size() + 2);
+  }
+  return {};
+}
+
+bool is_process_stopped(pid_t pid) {
+  const std::string state = read_status_field(pid, "State");
+  return state.starts_with('T') || state.starts_with('t');
+}
+
+bool has_tracer() {
+  const std::string tracer_pid = read_status_field(::getpid(), "TracerPid");
+  return !tracer_pid.empty() && tracer_pid != "0";
+}
+
+// Forwards signals until `exit_pipe` is readable. Returns only if a signal has killed the
+// supervisor.
+void exit_with_supervisor(pid_t supervisor_pid, int signal_descriptor, int exit_pipe) {
+  std::array<pollfd, 2> sources{{{signal_descriptor, POLLIN}, {exit_pipe, POLLIN}}};
+  while (sources[1].revents == 0) {
+    ::poll(sources.data(), sources.size(), -1);
+    for (signalfd_siginfo signal{}; ::read(signal_descriptor, &signal, sizeof signal) > 0;) {
+      if (is_terminal_group_signal(signal)) continue;
+      ::kill(supervisor_pid, static_cast<int>(signal.ssi_signo));
+      // As the kernel does, so that a stopped command handles the hangup.
+      if (signal.ssi_signo == SIGHUP && signal.ssi_code == SI_KERNEL)
+        ::kill(supervisor_pid, SIGCONT);
+    }
+  }
+  if (unsigned char exit_code = 0; ::read(exit_pipe, &exit_code, 1) == 1) ::_exit(exit_code);
+  int status = 0;
+  if (::waitpid(supervisor_pid, &status, 0) == supervisor_pid && WIFEXITED(status))
+    ::_exit(WEXITSTATUS(status));
+}
+
+class Supervisor {
+ public:
+  Supervisor(ProcessTree& processes, pid_t client_pid, int signal_descriptor)
+      : processes_(processes), client_pid_(client_pid), signal_descriptor_(signal_descriptor) {}
+
+  // Returns true if the command has exited normally.
+  bool wait_for_command(LockLease& lease) {
+    // A command that job control has stopped keeps its lock.
+    const auto is_paused = [this] { return !is_job_stopped_ && is_process_stopped(client_pid_); };
+    while (::getppid() == client_pid_ && lease.renew(is_paused)) {
+      std::array<pollfd, 2> sources{
+          {{signal_descriptor_, POLLIN}, {lease.get_descriptor(), POLLIN}}};
+      const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(lease.get_renewal_delay());
+      ::poll(sources.data(), sources.size(), std::max<int>(timeout.count(), 0));
+      signalfd_siginfo signal{};
+      if (::read(signal_descriptor_, &signal, sizeof signal) <= 0) continue;
+      handle_signal(signal);
+      processes_.handle_events();
+      if (const std::optional<int> exit_code = processes_.get_exit_code()) {
+        return !processes_.was_command_signalled() && !is_terminating_ &&
+               !(is_interrupted_ && *exit_code != 0);
+      }
+    }
+    return false;
+  }
+
+ private:
+  void handle_signal(const signalfd_siginfo& signal) {
+    const int number = static_cast<int>(signal.ssi_signo);
+    if (!is_signal_ignored(number)) {
+      is_terminating_ |= number == SIGTERM;
+      is_interrupted_ |= number == SIGHUP || number == SIGINT || number == SIGQUIT;
+      is_job_stopped_ |= is_stop_signal(number);
+    }
+    if (number == SIGCONT) is_job_stopped_ = false;
+    // Job control signals the whole process group.
+    if (number == SIGCHLD || number == SIGPIPE || is_stop_signal(number) ||
+        (number == SIGCONT && std::cmp_not_equal(signal.ssi_pid, client_pid_)) ||
+        is_terminal_group_signal(signal)) {
+      return;
+    }
+    if (const std::optional<pid_t> pid = processes_.get_command_pid()) ::kill(*pid, number);
+  }
+
+  ProcessTree& processes_;
+  pid_t client_pid_;
+  int signal_descriptor_;
+  bool is_job_stopped_ = false;
+  bool is_terminating_ = false;
+  // Whether a signal has arrived that a command may handle without exiting.
+  bool is_interrupted_ = false;
+};
+
+// Stops tracing the background processes. A supervisor that is traced itself, as under an outer
+// `rackpool lock`, waits for its own release, so that the death of its tracer still kills them.
+// Before a long wait it sends `exit_code` to the client, and the call then does not return.
+void release_background_processes(ProcessTree& processes, int exit_pipe, unsigned char exit_code) {
+  const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int number : signal_numbers) ::sigaddset(&signals, number);
-  return signals;
-}
-
-// Waits for one signal and passes it on to `child_pid`. Returns whether it asks for termination.
-bool forward_signal(int signal_descriptor, std::optional<pid_t> child_pid) {
-  signalfd_siginfo signal{};
-  if (::read(signal_descriptor, &signal, sizeof signal) != sizeof signal) return false;
-  if (signal.ssi_signo == SIGCHLD) return false;
-  // The terminal signals the whole process group, so the child has had those signals already.
-  if (child_pid && signal.ssi_code != SI_KERNEL)
-    ::kill(*child_pid, static_cast<int>(signal.ssi_signo));
-  return true;
-}
-
-// Returns only if a signal has killed the supervisor.
-tl::unexpected<Error> exit_with_supervisor(pid_t supervisor_pid, int signal_descriptor) {
-  int status = 0;
-  while (::waitpid(supervisor_pid, &status, WNOHANG) == 0)
-    forward_signal(signal_descriptor, supervisor_pid);
-  if (WIFEXITED(status)) ::_exit(WEXITSTATUS(status));
-  return make_error(ErrorCode::fenced,
-                    "its supervising process was killed, or stopped for too long");
-}
-
-// Returns true if the command has exited by itself and its descendants are released.
-bool wait_for_command(ProcessTree& processes, LockLease& lease, pid_t parent_pid,
-                      int signal_descriptor) {
-  bool is_terminating = false;
-  while (::getppid() == parent_pid && lease.renew()) {
-    std::array<pollfd, 2> sources{{{signal_descriptor, POLLIN}, {lease.get_descriptor(), POLLIN}}};
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(lease.get_renewal_delay());
-    ::poll(sources.data(), sources.size(), std::max<int>(timeout.count(), 0));
-    if (sources[0].revents == 0) continue;
-    is_terminating |= forward_signal(signal_descriptor, processes.get_command_pid());
+  ::sigaddset(&signals, SIGCHLD);
+  bool has_sent_exit_code = false;
+  while (has_children()) {
+    const bool is_nested = has_tracer();
+    if (!is_nested && processes.try_release()) break;
+    if (!has_sent_exit_code && (is_nested || std::chrono::steady_clock::now() >= deadline)) {
+      close_descriptors_except({exit_pipe});
+      std::ignore = ::chdir("/");
+      std::ignore = ::write(exit_pipe, &exit_code, 1);
+      has_sent_exit_code = true;
+    }
+    ::sigtimedwait(&signals, nullptr, &kTracerPollInterval);
     processes.handle_events();
-    const std::optional<int> exit_code = processes.get_exit_code();
-    if (!exit_code) continue;
-    if (is_terminating || *exit_code > kSignalExitCodeBase) return false;
-    if (processes.try_release()) return true;
   }
-  return false;
+  if (has_sent_exit_code) ::_exit(EXIT_SUCCESS);
 }
 
 }  // namespace
 
 Result<int> supervise_command(const std::vector<std::string>& arguments, LockLease& lease,
                               bool is_traced) {
-  const sigset_t signals = make_signal_set({SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM});
   sigset_t previous_mask;
+  ::sigprocmask(SIG_BLOCK, nullptr, &previous_mask);
   ::signal(SIGCHLD, SIG_DFL);
-  ::sigprocmask(SIG_BLOCK, &signals, &previous_mask);
-  const FileDescriptor signal_descriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
-  if (!signal_descriptor) return make_system_error("cannot create a signalfd");
+  RACKPOOL_ASSIGN(client_signals,
+                  receive_signals_except({SIGCHLD, SIGCONT, SIGTSTP, SIGTTIN, SIGTTOU}));
+  RACKPOOL_ASSIGN(exit_pipe, create_pipe());
+  // As after `job & exec rackpool lock`.
+  const std::set<pid_t> unrelated_pids = list_children();
+  if (!is_traced) ::prctl(PR_SET_CHILD_SUBREAPER, 1);
 
-  const pid_t parent_pid = ::getpid();
+  const pid_t client_pid = ::getpid();
   const pid_t supervisor_pid = ::fork();
   if (supervisor_pid < 0) return make_system_error("cannot start the command");
-  if (supervisor_pid > 0) return exit_with_supervisor(supervisor_pid, signal_descriptor.get());
+  if (supervisor_pid > 0) {
+    const ScopedPriorityBoost boost;
+    exit_pipe.writer = {};
+    exit_with_supervisor(supervisor_pid, client_signals.get(), exit_pipe.reader.get());
+    if (!is_traced) kill_descendants_except(unrelated_pids);
+    return make_error(ErrorCode::fenced,
+                      "its supervising process was killed, or stopped for too long");
+  }
+  RACKPOOL_ASSIGN(signals, receive_signals_except({}));
   ::prctl(PR_SET_PDEATHSIG, SIGCHLD);
-  // A command that job control has stopped keeps its lock.
-  const sigset_t ignored_signals = make_signal_set({SIGTSTP, SIGTTIN, SIGTTOU, SIGPIPE});
-  ::sigprocmask(SIG_BLOCK, &ignored_signals, nullptr);
 
   RACKPOOL_ASSIGN(processes, ProcessTree::create(arguments, previous_mask, is_traced));
-  const ScopedPriorityBoost boost;
+  std::optional<ScopedPriorityBoost> boost(std::in_place);
   RACKPOOL_TRY(lease.start());
-  if (::getppid() == parent_pid) processes.start_command();
-  if (!wait_for_command(processes, lease, parent_pid, signal_descriptor.get()))
+  if (::getppid() == client_pid) processes.start_command();
+  const bool is_normal_exit =
+      Supervisor(processes, client_pid, signals.get()).wait_for_command(lease);
+  if (!is_normal_exit) processes.kill_all();
+  const Status status = lease.release();
+  boost.reset();
+  const int exit_code = processes.get_exit_code().value_or(kSignalExitCodeBase + SIGKILL);
+  if (!status) {
     processes.kill_all();
-  if (const Status status = lease.release(); !status)
     return make_error(ErrorCode::fenced, status.error().describe());
-  return processes.get_exit_code().value_or(kSignalExitCodeBase + SIGKILL);
+  }
+  if (is_traced) release_background_processes(processes, exit_pipe.writer.get(), exit_code);
+  return exit_code;
 }
 
 }  // namespace rackpool::cli
