@@ -62,4 +62,4 @@ a dying supervisor's socket closes before the kernel signals its tracees.
 ## What remains
 
 A paused virtual machine stops the timer too, and a process in uninterruptible sleep completes its system
-call. A pool that is replaced knows nothing of the old one's extensions. The fencing token covers these.
+call. The fencing token covers these.

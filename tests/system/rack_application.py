@@ -59,6 +59,9 @@ def serve_requests(library, rack_directory):
             if operation == "put":
                 code = library.rackpool_put(session, ctypes.byref(key), values[0],
                                             ctypes.c_size_t(len(values[0])), None, None)
+            elif operation == "lock":
+                code = library.rackpool_acquire_lock(session, ctypes.byref(key), ctypes.c_int64(0),
+                                                     ctypes.byref(ctypes.c_void_p()), None)
             else:
                 lookup = Lookup(key, ctypes.addressof(buffer), len(buffer))
                 code = library.rackpool_get(session, ctypes.byref(lookup))

@@ -1,6 +1,7 @@
 #include "core/locks/lock_grants.h"
 
 #include "core/base/errors.h"
+#include "core/index/index_scan.h"
 
 namespace rackpool {
 namespace {
@@ -13,6 +14,29 @@ PoolOffset get_grant_offset(const Layout& layout, PoolOffset slot) {
 
 PoolOffset get_extension_offset(const Layout& layout, PoolOffset slot) {
   return get_grant_offset(layout, slot) + layout.locks.bucket_count * kLineBytes;
+}
+
+bool is_canary(PoolOffset offset) { return (to_integer(offset) + kWordBytes) % kLineBytes == 0; }
+
+// Each epoch is loaded after its canaries, so it is later than the loss of their memory.
+void set_missing_canaries(Port& port, const Layout& layout, Membership& membership) {
+  constexpr std::uint64_t kPartBucketCount = 4096;
+  const BucketArray extensions{get_extension_offset(layout, layout.locks.offset),
+                               layout.locks.bucket_count};
+  for (std::uint64_t first = 0; first < extensions.bucket_count; first += kPartBucketCount) {
+    std::vector<WordOperation> changes;
+    scan_buckets(
+        port,
+        {extensions.get_bucket_offset(first),
+         std::min(kPartBucketCount, extensions.bucket_count - first)},
+        [](std::uint64_t word) { return word == 0; },
+        [&](PoolOffset offset, std::uint64_t) {
+          if (is_canary(offset)) changes.push_back({kCompareExchange, offset});
+        });
+    const std::uint64_t extension = to_integer(membership.load_epoch()) + 1;
+    for (WordOperation& change : changes) change.operand = extension;
+    port.execute(changes);
+  }
 }
 
 // A lock that is released and acquired between the loads may look damaged, but not every time.
@@ -116,12 +140,52 @@ bool LockGrant::extend() {
 }
 
 bool LockGrant::release() {
+  // An extension at epoch 0 has ended.
+  const std::uint64_t no_extension = is_canary(entry_.slot) ? 1 : 0;
   std::array<WordOperation, 3> operations{
-      {{kCompareExchange, get_extension_offset(layout_, entry_.slot), 0, extension_},
+      {{kCompareExchange, get_extension_offset(layout_, entry_.slot), no_extension, extension_},
        {kCompareExchange, get_grant_offset(layout_, entry_.slot), 0, entry_.word},
        {kCompareExchange, entry_.slot, 0, entry_.word}}};
   port_.execute(std::span(operations).subspan(extension_ == 0 ? 1 : 0));
   return repair_words(operations[1], operations[2], 0);
+}
+
+// A release clears the extension before the grant, so the grant is loaded first.
+bool has_orphaned_extension(Port& port, const Layout& layout, Membership& membership,
+                            std::uint64_t name_hash) {
+  const BucketPair buckets = BucketPair::select(layout.locks, name_hash);
+  std::array<WordOperation, 2 * kPairSlotCount> loads;
+  for (std::size_t position = 0; position < kPairSlotCount; ++position) {
+    loads[2 * position].offset = get_grant_offset(layout, buckets.get_slot_offset(position));
+    loads[2 * position + 1].offset =
+        get_extension_offset(layout, buckets.get_slot_offset(position));
+  }
+  port.execute(loads);
+  const std::uint64_t epoch = to_integer(membership.load_epoch());
+  // Epochs are at least one tick apart. A node that has just joined has no other measure.
+  const std::uint64_t max_age_epochs =
+      membership.get_timing().lock_extension / layout.parameters.tick_interval + 1;
+  for (std::size_t position = 0; position < kPairSlotCount; ++position) {
+    const std::uint64_t grant = loads[2 * position].result;
+    const PoolOffset offset = loads[2 * position + 1].offset;
+    const std::uint64_t extension = loads[2 * position + 1].result;
+    if (extension == 0 && is_canary(offset)) {
+      set_missing_canaries(port, layout, membership);
+      return true;
+    }
+    if (extension == 0 || (grant != 0 && !is_same_lock(grant, get_lock_fingerprint(name_hash))))
+      continue;
+    if (extension - 1 > epoch) {
+      membership.report_damage(ControlWord::lock_word, offset);
+      std::ignore = port.compare_exchange(offset, extension, epoch + 1);
+      return true;
+    }
+    if (epoch - (extension - 1) <= max_age_epochs &&
+        !membership.has_lock_extension_ended(Epoch{extension - 1})) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::vector<std::string> find_lock_damage(Port& port, const Layout& layout) {

@@ -4,6 +4,9 @@
 // copy of the lock word, written after it and erased before it. An acquirer writes its own grant
 // and then reads all grants of its buckets, so a damaged lock word cannot give a lock twice. The
 // extension is zero, or one more than the epoch at which the holder last extended the lock.
+//
+// Lost memory is zero too, and so is a pool that replaces another. The last extension of each line
+// is therefore a canary: `has_orphaned_extension` sets it, and no release clears it.
 #pragma once
 
 #include "core/locks/lock_table.h"
@@ -50,6 +53,13 @@ class LockGrant {
   LockEntry entry_;
   std::uint64_t extension_ = 0;
 };
+
+// For the holder of the lock with `name_hash`, before its first extension. Returns whether an
+// earlier holder's extension may still last although its grant is missing. A missing canary counts
+// as an extension at the current epoch, so the first caller in a pool waits for one whole
+// extension.
+[[nodiscard]] bool has_orphaned_extension(Port& port, const Layout& layout, Membership& membership,
+                                          std::uint64_t name_hash);
 
 // Describes the damaged lock words and grants, for `check`.
 [[nodiscard]] std::vector<std::string> find_lock_damage(Port& port, const Layout& layout);

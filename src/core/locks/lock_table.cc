@@ -33,6 +33,10 @@ HolderState get_holder_state(std::uint64_t word, std::uint64_t port_word) {
 
 }  // namespace
 
+std::uint64_t get_lock_fingerprint(std::uint64_t name_hash) {
+  return name_hash << kIncarnationBits & kFingerprintMask;
+}
+
 bool is_same_lock(std::uint64_t word, std::uint64_t other) {
   return ((word ^ other) & kFingerprintMask) == 0;
 }
@@ -48,8 +52,7 @@ std::uint64_t LockTable::hash_name(Key name) const {
 
 LockTable::Attempt LockTable::try_acquire(std::uint64_t name_hash) {
   const BucketPair buckets = BucketPair::select(buckets_, name_hash);
-  const std::uint64_t fingerprint = name_hash << kIncarnationBits & kFingerprintMask;
-  const std::uint64_t word = fingerprint | to_integer(port_.get_incarnation());
+  const std::uint64_t word = get_lock_fingerprint(name_hash) | to_integer(port_.get_incarnation());
   std::unique_lock lock(attempt_mutexes_[name_hash % attempt_mutexes_.size()], std::defer_lock);
   if (!RACKPOOL_MUTANT(skip_lock_attempt_mutex)) lock.lock();
 

@@ -22,6 +22,8 @@ struct LockEntry {
   friend bool operator==(const LockEntry&, const LockEntry&) = default;
 };
 
+// Returns the bits of a lock word that depend on its name.
+[[nodiscard]] std::uint64_t get_lock_fingerprint(std::uint64_t name_hash);
 // Whether two lock words have the same fingerprint.
 [[nodiscard]] bool is_same_lock(std::uint64_t word, std::uint64_t other);
 

@@ -52,6 +52,12 @@ struct detail::Access {
   // within them must be restored whole, although they are only estimated.
   static void begin_import(Session& session);
 
+  // Call it after `session` has acquired the lock `name`, outside a read section. It waits for the
+  // extension of any holder that the pool has no record of, because the pool has lost memory or has
+  // replaced another one. Fails with `timeout` on a stop request.
+  [[nodiscard]] static Status wait_for_orphaned_extensions(Session& session, Key name,
+                                                           const std::stop_token& stop_token);
+
   [[nodiscard]] static SessionState& get_state(Session& session) { return *session.state_; }
   // Whether the session's accesses are now plain loads and stores.
   [[nodiscard]] static bool is_direct(Session& session);

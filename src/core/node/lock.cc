@@ -2,6 +2,7 @@
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/locks/lock_grants.h"
+#include "core/node/access.h"
 #include "core/node/retry_limit.h"
 #include "core/node/session_state.h"
 #include "rackpool/session.h"
@@ -201,6 +202,20 @@ Result<Lock> Session::acquire_lock(Key name, Duration timeout, const std::stop_t
   RACKPOOL_ASSIGN(token, acquisition.take_token());
   if (!RACKPOOL_MUTANT(take_token_before_lock)) state->fencing_token = token;
   return Lock(std::move(state));
+}
+
+Status detail::Access::wait_for_orphaned_extensions(Session& session, Key name,
+                                                    const std::stop_token& stop_token) {
+  Member& member = get_state(session).get_member();
+  while (true) {
+    const bool must_wait = has_orphaned_extension(member.port, member.layout, member.membership,
+                                                  member.locks.hash_name(name));
+    if (!member.port.confirm_round_trips()) return member.make_fenced_error();
+    if (!must_wait) return {};
+    if (stop_token.stop_requested())
+      return make_error(ErrorCode::timeout, "an earlier holder's extension has not ended");
+    member.runtime.sleep_for(member.layout.parameters.tick_interval);
+  }
 }
 
 Lock::Lock(std::unique_ptr<detail::LockState> state) : state_(std::move(state)) {}

@@ -4,6 +4,7 @@
 #include "core/base/runtime.h"
 #include "core/fabric/pool_file/pool_mapping.h"
 #include "core/layout/layout.h"
+#include "core/membership/lease_timing.h"
 
 namespace rackpool {
 namespace {
@@ -28,6 +29,21 @@ Status detach_incarnations(const PoolFile& file, std::span<const Incarnation> in
   RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
   for (const Incarnation incarnation : incarnations) mapping->get_device().detach(incarnation);
   return {};
+}
+
+Result<bool> has_extended_lock(const PoolFile& file, const Layout& layout) {
+  constexpr std::uint64_t kPartBytes = 256 << 10;
+  const std::uint64_t table_bytes = layout.locks.bucket_count * kLineBytes;
+  for (std::uint64_t position = 0; position < table_bytes; position += kPartBytes) {
+    std::vector<std::uint64_t> grants(std::min(kPartBytes, table_bytes - position) / kWordBytes);
+    std::vector<std::uint64_t> extensions(grants.size());
+    RACKPOOL_TRY(file.read_words(layout.lock_grants + position, grants));
+    RACKPOOL_TRY(file.read_words(layout.lock_grants + table_bytes + position, extensions));
+    for (std::size_t index = 0; index < grants.size(); ++index) {
+      if (grants[index] != 0 && extensions[index] != 0) return true;
+    }
+  }
+  return false;
 }
 
 // The kernel may release a dead process's locks tens of milliseconds after its exit.
@@ -55,7 +71,13 @@ Status AttachedNodes::fence_all_nodes() const {
   if (!file_) return {};
   const PoolFile& file = *file_;
   RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
-  return detach_incarnations(file, incarnations);
+  RACKPOOL_TRY(detach_incarnations(file, incarnations));
+  // A damaged pool must remain deletable.
+  if (const Result<Layout> layout = Layout::parse(file.get_geometry());
+      layout && has_extended_lock(file, *layout).value_or(true)) {
+    get_system_runtime().sleep_for(LeaseTiming(layout->parameters, {}).lock_extension);
+  }
+  return {};
 }
 
 Status AttachedNodes::fence_remaining_applications() const {

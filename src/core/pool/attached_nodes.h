@@ -21,7 +21,8 @@ class AttachedNodes {
   // There are none if `path` is a DAX device, or no pool of the current format.
   explicit AttachedNodes(const std::filesystem::path& path);
 
-  // For a pool that has been deleted.
+  // For a pool that has been deleted. If one of its locks is extended, the call waits until that
+  // extension has ended, since the next pool has no record of it.
   [[nodiscard]] Status fence_all_nodes() const;
   // For a pool that stays. Does nothing while a pool process or a node with a configured id uses
   // it, since those belong to another rack directory.

@@ -62,9 +62,12 @@ Result<Lock> wait_for_lock(Node& node, const Message& request, Connection& conne
   const Duration timeout(request.at("timeout_ns").get<std::int64_t>());
   const TimePoint deadline = add_saturating(Clock::now(), timeout);
   while (true) {
-    Result<Lock> lock = run_in_session(node, connection, [&](Session& session) {
-      return session.acquire_lock(get_key(request), deadline - Clock::now(),
-                                  connection.get_stop_token());
+    Result<Lock> lock = run_in_session(node, connection, [&](Session& session) -> Result<Lock> {
+      const std::stop_token stop_token = connection.get_stop_token();
+      const Key name = get_key(request);
+      RACKPOOL_ASSIGN(acquired, session.acquire_lock(name, deadline - Clock::now(), stop_token));
+      RACKPOOL_TRY(detail::Access::wait_for_orphaned_extensions(session, name, stop_token));
+      return std::move(acquired);
     });
     // A lock whose acquisition was interrupted by a fence is free again.
     if (has_error(lock, ErrorCode::outcome_unknown)) continue;
