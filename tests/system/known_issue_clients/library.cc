@@ -1,0 +1,146 @@
+// The scenarios of test_known_issues_library.py.
+#include <rackpool/page_cache.h>
+#include <rackpool/rackpool.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <csetjmp>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "scenario.h"
+
+using namespace rackpool;
+using namespace std::chrono_literals;
+
+namespace {
+
+thread_local int malloc_count = 0;
+
+constexpr Key kKey{"default", "key"};
+
+// Argument: the address space to allow beyond what the joined process uses, in bytes. Gets the node
+// fenced, and prints the result of opening a new session while the old one exists.
+void rejoin_with_address_space_limit(const Arguments& arguments) {
+  Application application;
+  std::uint64_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count;
+  set_limit(RLIMIT_AS, page_count * getpagesize() + arguments[0]);
+  require_value(application.session.put(kKey, to_bytes("value")));
+  {
+    ReadSection section = application.session.begin_read();
+    const Result<ObjectView> view = section.find(kKey);
+    for (std::array<std::byte, 5> output; view->load(0, output);) std::this_thread::sleep_for(10ms);
+  }
+  print_result(application.node.open_session(3s));
+}
+
+void read_pages_at_thread_limit(const Arguments&) {
+  Application application;
+  std::vector<std::byte> output(16 << 20);
+  PageReader reader({kKey, output.size(), [](std::uint64_t, MutableBytes bytes) {
+                       std::ranges::fill(bytes, std::byte{7});
+                       std::this_thread::sleep_for(20ms);
+                       return Status{};
+                     }});
+  set_limit(RLIMIT_NPROC, 0);
+  // The limit does not apply to root. The raw system call changes only this thread's user.
+  require_condition(geteuid() != 0 || syscall(SYS_setuid, 65534) == 0, "setuid");
+  print_result(reader.read(application.session, 0, output));
+}
+
+void join_in_deleted_directory(const Arguments&) {
+  const auto directory = std::filesystem::path(std::getenv("RACKPOOL_RACK")) / "deleted";
+  create_directory(directory);
+  current_path(directory);
+  remove(directory);
+  rackpool_node* node = nullptr;
+  print_line(rackpool_join("rack", &node) == RACKPOOL_OK ? "ok" : "error");
+}
+
+void look_up_too_many_pages(const Arguments&) {
+  Application application;
+  std::vector<Lookup> lookups(page_cache::kMaxPageBatchSize + 1, Lookup{kKey});
+  print_result(
+      page_cache::look_up_pages(application.session, lookups, page_cache::PageAccess::probe));
+}
+
+// Reads past the end of a file twice. The handler relies on SA_NODEFER for the signal mask.
+void handle_two_bus_errors(const Arguments&) {
+  static sigjmp_buf recovery_point;
+  struct sigaction action = {};
+  action.sa_handler = [](int) { siglongjmp(recovery_point, 1); };
+  action.sa_flags = SA_NODEFER;
+  sigaction(SIGBUS, &action, nullptr);
+  const Application application;
+  const auto* bytes = static_cast<volatile char*>(
+      mmap(nullptr, 4096, PROT_READ, MAP_SHARED, memfd_create("empty", 0), 0));
+  if (sigsetjmp(recovery_point, 0) == 0) print_line(*bytes);
+  if (sigsetjmp(recovery_point, 0) == 0) print_line(*bytes);
+  print_line("ok");
+}
+
+void ignore_three_bus_errors(const Arguments&) {
+  struct sigaction action = {};
+  action.sa_handler = SIG_IGN;
+  action.sa_flags = SA_RESETHAND;
+  sigaction(SIGBUS, &action, nullptr);
+  const Application application;
+  for (int count = 0; count < 3; ++count) raise(SIGBUS);
+  print_line("ok");
+}
+
+// Prints the number of calls of `malloc` in a successful `get` that is not the thread's first.
+void count_allocations_of_get(const Arguments&) {
+  Application application;
+  std::array<std::byte, 5> output;
+  require_value(application.session.put(kKey, to_bytes("value")));
+  require_value(application.session.get(kKey, output));
+  malloc_count = 0;
+  const Result<ValueInfo> result = application.session.get(kKey, output);
+  const int count = malloc_count;
+  require_value(result);
+  print_line(count);
+}
+
+// More threads use the node while no descriptor is free. Prints the result of a later `get` in the
+// first session.
+void add_threads_at_descriptor_limit(const Arguments&) {
+  Application application;
+  require_value(application.session.put(kKey, to_bytes("value")));
+  set_limit(RLIMIT_NOFILE, 64);
+  std::vector<int> descriptors;
+  for (int descriptor = 0; (descriptor = dup(STDIN_FILENO)) >= 0;)
+    descriptors.push_back(descriptor);
+  for (int count = 0; count < 8; ++count) {
+    const std::jthread thread([&] {
+      if (Result<Session> session = application.node.open_session(0s))
+        std::ignore = session->get(kKey, {});
+    });
+  }
+  for (const int descriptor : descriptors) close(descriptor);
+  print_result(application.session.get(kKey, {}));
+}
+
+}  // namespace
+
+extern "C" void* __libc_malloc(std::size_t size);
+
+extern "C" void* malloc(std::size_t size) {
+  ++malloc_count;
+  return __libc_malloc(size);
+}
+
+int main(int argument_count, char** words) {
+  run_scenario(argument_count, words,
+               {{"rejoin_with_address_space_limit", rejoin_with_address_space_limit},
+                {"read_pages_at_thread_limit", read_pages_at_thread_limit},
+                {"join_in_deleted_directory", join_in_deleted_directory},
+                {"look_up_too_many_pages", look_up_too_many_pages},
+                {"handle_two_bus_errors", handle_two_bus_errors},
+                {"ignore_three_bus_errors", ignore_three_bus_errors},
+                {"count_allocations_of_get", count_allocations_of_get},
+                {"add_threads_at_descriptor_limit", add_threads_at_descriptor_limit}});
+}

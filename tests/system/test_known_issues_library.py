@@ -1,0 +1,66 @@
+"""Known issues: the library at resource limits, with bad arguments, and beside signal handlers."""
+
+import pytest
+
+from known_issue_fixtures import provide_clients  # noqa: F401
+
+CLIENT_SOURCE = "library.cc"
+
+
+@pytest.fixture
+def rack(make_rack):
+    return make_rack(1, "64MiB", "fast")
+
+
+@pytest.fixture
+def tcp_rack(make_rack):
+    return make_rack(1, "64MiB", "fast", transport="tcp")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A fenced session keeps its three mappings of the pool.")
+def test_node_rejoins_under_address_space_limit(make_rack, start_client, tmp_path):
+    rack = make_rack(1, "1GiB", "fast", index_capacity=4096, pool_file=tmp_path / "pool")
+    assert start_client(rack, "rejoin_with_address_space_limit", 1 << 30).read_line() == "ok"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A failure to start a read-ahead thread throws std::system_error.")
+def test_page_reader_works_at_thread_limit(rack, start_client):
+    assert start_client(rack, "read_pages_at_thread_limit").read_line() == "ok"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="std::filesystem::absolute throws, which aborts a C call.")
+def test_join_returns_error_in_deleted_working_directory(rack, start_client):
+    assert start_client(rack, "join_in_deleted_directory").read_line() == "error"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="An assertion checks the number of lookups.")
+def test_oversized_page_batch_is_invalid_argument(rack, start_client):
+    assert start_client(rack, "look_up_too_many_pages").read_line() == "invalid_argument"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="The library's handler ignores the previous action's SA_NODEFER.")
+def test_sigbus_handler_with_nodefer_receives_second_fault(rack, start_client):
+    assert start_client(rack, "handle_two_bus_errors").read_line() == "ok"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="The library applies SA_RESETHAND although no handler runs.")
+def test_ignored_sigbus_with_resethand_stays_ignored(rack, start_client):
+    assert start_client(rack, "ignore_three_bus_errors").read_line() == "ok"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="OpenSSL allocates memory for each TLS record.")
+def test_get_over_tcp_allocates_no_memory(tcp_rack, start_client):
+    assert start_client(tcp_rack, "count_allocations_of_get").read_line() == "0"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A failure to open an additional connection detaches the link.")
+def test_tcp_node_stays_attached_at_descriptor_limit(tcp_rack, start_client):
+    assert start_client(tcp_rack, "add_threads_at_descriptor_limit").read_line() == "ok"

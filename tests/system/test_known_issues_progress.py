@@ -1,0 +1,107 @@
+"""Known issues: calls that starve, miss a deadline, or get a healthy node fenced.
+
+No marker is strict, because each outcome depends on timing.
+"""
+
+import time
+
+import pytest
+
+from known_issue_fixtures import TIMED_OUT, provide_clients, run_with_timeout  # noqa: F401
+from rack_driver import wait_until
+
+CLIENT_SOURCE = "progress.cc"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="Sealing waits without a timeout for the stalled thread's appender.")
+def test_stalled_put_does_not_fill_the_pool(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast")
+    assert start_client(rack, "overwrite_beside_stalled_put").read_line() in ("ok", "fenced")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A batch pauses atomic publishes for less time than one pass takes.")
+def test_large_get_batch_returns_beside_atomic_publishes(make_rack, start_client):
+    client = start_client(make_rack(1, "256MiB", "fast"), "get_batch_beside_atomic_publishes")
+    assert client.read_line() == "ready"
+    assert client.read_line(timeout_s=4) == "ok"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A write that loses a race is repeated without a deadline.")
+def test_erase_of_busy_key_returns_on_slow_node(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast", transport="tcp")
+    assert start_client(rack, "update_key_and_lock").read_line() == "ready"
+    rack.inject_fault("delay", 0, by="20ms")
+    assert run_with_timeout(rack.build_command("erase", "key"), timeout_s=6) != TIMED_OUT
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A contended attempt is repeated before the deadline is examined.")
+def test_busy_lock_times_out_on_slow_node(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast")
+    assert start_client(rack, "update_key_and_lock").read_line() == "ready"
+    rack.inject_fault("delay", 0, by="10ms")
+    command = rack.build_command("lock", "job", "--", "true", timeout="200ms")
+    for _ in range(10):
+        assert run_with_timeout(command, timeout_s=2) != TIMED_OUT
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="Without protection keys, each insert's checksum takes two round trips.")
+def test_put_batch_does_not_fence_slow_node(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast")
+    client = start_client(rack, "put_batch_of_new_keys")
+    rack.inject_fault("delay", client.read_line(), by="3ms")
+    client.close_input()
+    assert client.read_line() == "ok"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="New pages refill the slots that an atomic publish has cleared.")
+def test_atomic_publish_displaces_pages_in_small_index(make_rack, start_client):
+    rack = make_rack(1, "256MiB", "fast", index_capacity=500)
+    assert start_client(rack, "put_atomic_beside_pages").read_line() == "ok"
+
+
+@pytest.mark.deadline
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A node measures a lock's extension only from its own join.")
+def test_new_node_acquires_lock_of_long_dead_holder_at_once(make_rack):
+    rack = make_rack(2, "64MiB", "fast")
+    with rack.spawn_command("lock", "job", "--", "sh", "-c", "echo; exec cat", node=1) as holder:
+        holder.stdout.readline()
+        rack.inject_fault("kill", 1)
+    # The lease and the extension both end within 2 s.
+    time.sleep(3)
+    rack.inject_fault("restart", 1)
+    start_time = time.monotonic()
+    rack.run_command("lock", "job", "--", "true", node=1, timeout="100ms")
+    assert time.monotonic() - start_time < 0.8
+
+
+@pytest.mark.deadline
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="Every TCP rack allows 1.5 s, not only one of over 64 nodes.")
+def test_small_tcp_rack_fences_open_section_after_renew_deadline(make_rack, start_client):
+    rack = make_rack(2, "64MiB", "fast", transport="tcp")
+    duration_ms = start_client(rack, "hold_read_section").read_line()
+    assert duration_ms.isdigit()
+    assert int(duration_ms) < 1400
+
+
+@pytest.mark.deadline
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A fence takes several consecutive round trips after the deadline.")
+def test_slow_survivor_fences_paused_node_within_the_lease(make_rack):
+    rack = make_rack(2, "64MiB", "fast", transport="tcp")
+    rack.inject_fault("delay", 0, by="150ms")
+    rack.inject_fault("pause", 1)
+    start_time = time.monotonic()
+    try:
+        wait_until(lambda: rack.get_node_status(1)["state"] != "live", timeout_s=8)
+        assert time.monotonic() - start_time < 2
+    finally:
+        rack.inject_fault("resume", 1)
+        rack.inject_fault("heal", 0)
