@@ -23,10 +23,14 @@ The in-use mark had the same fault. After its `fdatasync` had failed, or while t
 mark in the page cache and wrote to a file whose disk said "clean". The mark now has a pending form, which every
 join synchronises itself.
 
-**Limits.** If another program's `fsync` sees the error and every node is then killed, nothing is left to report
-it. A running rack does not notice the error, so it can read a dropped page's old contents.
+`leave` now reports the error too, and `export` to a block device ends with `fdatasync`, which it lacked.
 
-**Test.** `test_disk_failures.py::test_down_reports_lost_writes_and_restore_repeats_them`, on ext4 over a loop
-device whose backing store is full.
+**Limits.** If another program's `fsync` sees the error and every node is then killed, nothing is left to report
+it. A running rack does not notice the error, so it can read a dropped page's old contents. On
+ext4, a dropped page instead gave `EIO`, which fenced its reader and failed `restore`. The test met that on a machine
+that evicts idle pages, and now locks the file's pages in memory.
+
+**Tests.** `test_disk_failures.py::test_down_reports_lost_writes_and_restore_repeats_them` and
+`test_export_to_a_device_that_fails_writes_fails`, on a loop device whose backing store is full.
 
 **Cost.** One system call for each leave. After a write error, every `down` fails until `restore` or a reboot.

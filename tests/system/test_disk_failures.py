@@ -1,6 +1,7 @@
 """A pool file on ext4 whose file system is full, or whose disk fails writes for a while."""
 
 import contextlib
+import mmap
 import os
 import random
 import signal
@@ -8,7 +9,7 @@ import subprocess
 
 import pytest
 
-from rack_driver import EXIT_CORRUPT, is_running, needs_root, wait_until
+from rack_driver import EXIT_CORRUPT, EXIT_OTHER, is_running, needs_root, wait_until
 from stored_files import Machine
 
 pytestmark = needs_root
@@ -51,6 +52,13 @@ class ThinDisk:
         (self.store / "filler").unlink()
 
 
+def lock_cached_pages(path):
+    """Returns a mapping that keeps the kernel from evicting the only copy of an unwritten page."""
+    map_locked = 0x2000
+    with open(path, "rb") as file:
+        return mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | map_locked, mmap.PROT_READ)
+
+
 def drop_cached_pages(path):
     with open(path, "rb") as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -91,12 +99,14 @@ def test_new_pool_file_can_be_exported_from_a_full_file_system(disk, make_rack, 
 
 
 @pytest.mark.parametrize("transport, event", [
-    ("file", None), ("tcp", None), ("native", None), ("file", "foreign_sync"), ("file", "kill")])
+    ("file", None), ("tcp", None), ("native", None), ("file", "foreign_sync"), ("file", "kill"),
+    ("file", "leave")])
 def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tmp_path, transport,
                                                            event):
     pool_file = disk.mount_point / "pool"
     options = {"pool_file": pool_file, "transport": transport}
     rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
+    locked_pages = lock_cached_pages(pool_file)
     with disk.fail_writes():
         for key, value in VALUES.items():
             rack.put_value(key, value)
@@ -107,6 +117,8 @@ def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tm
         pid = rack.get_node_status(0)["pid"]
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not is_running(pid))
+    if event == "leave":
+        rack.expect_error(EXIT_OTHER, "failed writes", "leave", node=0)
 
     result = rack.run_command("down", check=False)
     assert result.returncode != 0 and "failed writes" in result.stderr
@@ -123,7 +135,21 @@ def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tm
     assert "failed writes" in rack.run_command("down", check=False).stderr
 
     rack.run_command("restore", pool_file)
+    locked_pages.close()
     drop_cached_pages(pool_file)
     rack.start_nodes(**options)
     assert [key for key, value in VALUES.items() if rack.get_value(key) != value] == []
     rack.run_command("down")
+
+
+def test_export_to_a_device_that_fails_writes_fails(disk, make_rack):
+    rack = make_rack(nodes=1, pool_size="32MiB")
+    rack.put_value("key", VALUES["key-0"])
+    run_shell(f"truncate -s 8M {disk.store}/backup")
+    device = subprocess.check_output(["losetup", "--find", "--show", disk.store / "backup"],
+                                     text=True).strip()
+    try:
+        fill_file_system(disk.store / "filler")
+        rack.expect_error(EXIT_OTHER, f"cannot write {device}", "export", device)
+    finally:
+        run_shell(f"losetup --detach {device}")

@@ -157,6 +157,7 @@ Result<ExportSummary> export_values(Node& node, const std::string& tenant, Backu
   RACKPOOL_TRY(writer.write_block(""));
   RACKPOOL_TRY(amendments.copy_records(writer));
   RACKPOOL_TRY(writer.write_block(""));
+  RACKPOOL_TRY(writer.synchronise_file());
   return summary;
 }
 

@@ -1,5 +1,6 @@
 #include "tools/cli/backup_format.h"
 
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <cstring>
@@ -78,6 +79,12 @@ Status BackupWriter::write_block(std::string_view payload) {
     return make_system_error(concatenate("cannot write ", name_));
   }
   return {};
+}
+
+Status BackupWriter::synchronise_file() {
+  // EINVAL is the result for a pipe, a socket or a terminal.
+  if (::fdatasync(::fileno(file_)) == 0 || errno == EINVAL) return {};
+  return make_system_error(concatenate("cannot write ", name_));
 }
 
 Status BackupReader::read_bytes(void* output, std::size_t size) {

@@ -49,6 +49,8 @@ class BackupWriter {
   [[nodiscard]] Status write_header(std::string_view tenant);
   // An empty `payload` ends a section.
   [[nodiscard]] Status write_block(std::string_view payload);
+  // Waits for the disk of a file or block device, whose write errors only this reports.
+  [[nodiscard]] Status synchronise_file();
 
  private:
   std::FILE* file_;

@@ -276,10 +276,12 @@ Status PoolFile::mark_synchronised_if_unused() const {
 
 Status PoolFile::mark_restoring() const {
   RACKPOOL_TRY(lock_exclusively());
-  RACKPOOL_TRY(write_durable_mark(*this, kRestoringMark));
-  if (!ProgressWitness::has_write_error(*this)) return {};
-  RACKPOOL_TRY(rewrite_file(*this));
-  return synchronise();
+  // Before the mark, so that the values can still be exported if the disk fails again.
+  if (ProgressWitness::has_write_error(*this)) {
+    RACKPOOL_TRY(rewrite_file(*this));
+    RACKPOOL_TRY(synchronise());
+  }
+  return write_durable_mark(*this, kRestoringMark);
 }
 
 Status PoolFile::copy_mark_from(const PoolFile& source) const {
