@@ -249,15 +249,16 @@ class Coordinator {
   // Nodes report their usage with a delay, so one reading of zero is not conclusive before that.
   Status measure_leak() {
     RACKPOOL_TRY(poll_until(get_elapsed_time() + 600ms));
-    observations_.leaked_bytes = unfree_bytes_;
+    std::uint64_t leaked_bytes = unfree_bytes_;
     for (Duration progress_time = get_elapsed_time();
-         observations_.leaked_bytes != 0 && get_elapsed_time() < progress_time + kReclaimTimeout;) {
+         leaked_bytes != 0 && get_elapsed_time() < progress_time + kReclaimTimeout;) {
       RACKPOOL_TRY(poll_until(get_elapsed_time() + 20ms));
-      if (unfree_bytes_ < observations_.leaked_bytes) {
-        observations_.leaked_bytes = unfree_bytes_;
+      if (unfree_bytes_ < leaked_bytes) {
+        leaked_bytes = unfree_bytes_;
         progress_time = get_elapsed_time();
       }
     }
+    observations_.leaked_bytes = leaked_bytes;
     return {};
   }
 

@@ -19,7 +19,8 @@ struct Observations {
   // CPU time of all node processes while the clock ran.
   Duration cpu_time{};
   std::uint64_t peak_pending_reclaim_bytes = 0;
-  std::uint64_t leaked_bytes = 0;
+  // Absent if the replay ended before the measurement did.
+  std::optional<std::uint64_t> leaked_bytes;
   std::vector<Sample> timeline;
 };
 

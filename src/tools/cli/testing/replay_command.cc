@@ -40,7 +40,10 @@ void print_summary(const Json& report) {
             << report["max_fence_ms"].get<double>() << " ms, recovered within "
             << report["max_recovery_ms"].get<double>() << " ms\n"
             << "violations: " << report["violation_count"] << ", errors: " << report["error_count"]
-            << ", leaked: " << format_size(report["leaked_bytes"]) << '\n';
+            << ", leaked: "
+            << (report["leaked_bytes"].is_null() ? "not measured"
+                                                 : format_size(report["leaked_bytes"]))
+            << '\n';
   for (const Json& message : report["messages"]) {
     std::cerr << "rackpool: " << message.dump(-1, ' ', false, Json::error_handler_t::replace)
               << '\n';
