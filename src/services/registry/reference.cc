@@ -57,12 +57,12 @@ bool is_valid_tag(std::string_view tag) {
 }
 
 // Docker's rule: the first component is a host only if it could not be a path component.
-Repository split_name(std::string_view name) {
+Repository split_name(std::string_view name, bool is_expanded) {
   Repository repository{std::string(kDockerHub), std::string(name)};
   const std::size_t slash = name.find('/');
   const std::string_view first = name.substr(0, slash);
-  if (slash != kNone &&
-      (first.find_first_of(".:") != kNone || first == "localhost" || first != to_lower(first))) {
+  if (slash != kNone && (is_expanded || first.find_first_of(".:") != kNone ||
+                         first == "localhost" || first != to_lower(first))) {
     repository = {normalize_registry(first), std::string(name.substr(slash + 1))};
   }
   if (repository.registry == kDockerHub && repository.path.find('/') == kNone) {
@@ -75,7 +75,7 @@ Repository split_name(std::string_view name) {
 
 std::string Repository::to_string() const { return registry + "/" + path; }
 
-Result<Reference> Reference::parse(std::string_view text) {
+Result<Reference> Reference::parse(std::string_view text, bool is_expanded) {
   std::string_view name = trim_whitespace(text);
   // Neither of these two errors quotes the text, which may contain a password.
   if (name.find("://") != kNone) {
@@ -109,7 +109,7 @@ Result<Reference> Reference::parse(std::string_view text) {
   } else if (!reference.digest) {
     reference.tag = "latest";
   }
-  reference.repository = split_name(name);
+  reference.repository = split_name(name, is_expanded);
   const auto& [registry, path] = reference.repository;
   if (registry.size() > kMaxNameBytes || path.size() > kMaxNameBytes) {
     return reject("the registry or the repository path exceeds 255 bytes");

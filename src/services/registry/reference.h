@@ -30,9 +30,11 @@ struct Reference {
   // Takes precedence over `tag`.
   std::optional<ContentDigest> digest;
 
-  // Expands short names: "debian" is "docker.io/library/debian:latest".
-  [[nodiscard]] static Result<Reference> parse(std::string_view text);
-  // Returns the expanded form, which `parse` accepts.
+  // Expands short names: "debian" is "docker.io/library/debian:latest". With `is_expanded`, the
+  // first component is always the registry.
+  [[nodiscard]] static Result<Reference> parse(std::string_view text, bool is_expanded = false);
+  // Returns the expanded form. Only `parse` with `is_expanded` reverses it: "Build/app" expands to
+  // "build/app:latest", which is otherwise a short name.
   [[nodiscard]] std::string to_string() const;
 
   friend bool operator==(const Reference&, const Reference&) = default;

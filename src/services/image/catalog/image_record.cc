@@ -90,7 +90,8 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
   ImageRecord record;
   document.at("tenant").get_to(record.tenant);
   record.reference =
-      registry::Reference::parse(document.at("reference").get<std::string>()).value();
+      registry::Reference::parse(document.at("reference").get<std::string>(), /*is_expanded=*/true)
+          .value();
   record.manifest_digest = get_digest(document.at("manifest_digest"));
   record.keychain = registry::Keychain::parse(document.at("keychain").get<std::string>()).value();
   record.auth_file = document.value("auth_file", "");
