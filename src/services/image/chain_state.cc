@@ -15,6 +15,7 @@ constexpr std::size_t kPrefetchThreadCount = 8;
 Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
                       std::span<const PageRecord> pages, std::uint32_t index,
                       std::uint32_t end_index, const std::stop_token& stop_token) {
+  std::vector<std::byte> page;
   while (index < end_index) {
     RACKPOOL_TRY(check_not_stopped(stop_token));
     const std::size_t count =
@@ -25,13 +26,17 @@ Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
         std::find(is_resident.begin(), is_resident.end(), false) - is_resident.begin();
     index += resident_count;
     if (resident_count == count) continue;
+    page.resize(pages[index].size);
     // This also fetches the following pages of the same span.
     RACKPOOL_TRY(chain.get_refetcher().read_page({.tenants = {&chain.get_tenant(), 1},
                                                   .diff_id = layer.diff_id,
                                                   .page_index = index,
                                                   .expected = pages[index],
+                                                  .output = page,
                                                   .arrival_time = std::chrono::steady_clock::now(),
                                                   .stop_token = stop_token}));
+    // A read also succeeds from the node's spill file or page buffer.
+    RACKPOOL_TRY(chain.get_context().pool.insert_page(make_content_key(pages[index].digest), page));
     ++index;
   }
   return {};
@@ -39,10 +44,11 @@ Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
 
 }  // namespace
 
-Status Chain::prefetch(const std::stop_token& stop_token) const {
+Result<std::uint64_t> Chain::prefetch(const std::stop_token& stop_token) const {
   Context& context = state_->get_context();
   const CombinedStopSource stop_source(context.stop_source.get_token(), stop_token);
   LayerProvider provider(context, *state_->get_record(), stop_token);
+  std::vector<OpenLayer> opened_layers;
   for (const ImageLayer& layer : state_->get_layers()) {
     RACKPOOL_ASSIGN(opened, provider.open_layer(layer));
     const auto pages = opened.table.shared.pages;
@@ -51,8 +57,15 @@ Status Chain::prefetch(const std::stop_token& stop_token) const {
                             pages.size() * (part + 1) / kPrefetchThreadCount,
                             stop_source.get_token());
     }));
+    opened_layers.push_back(opened);
   }
-  return {};
+  // Counted last, because the pool may have evicted earlier pages for later ones.
+  std::uint64_t absent_page_count = 0;
+  for (const OpenLayer& opened : opened_layers) {
+    RACKPOOL_ASSIGN(is_resident, context.pool.find_resident_pages(opened.table.shared.pages));
+    absent_page_count += std::count(is_resident.begin(), is_resident.end(), false);
+  }
+  return absent_page_count;
 }
 
 Status Chain::load_tables() const { return state_->load_tables(); }
