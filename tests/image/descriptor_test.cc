@@ -53,7 +53,15 @@ class DescriptorTest : public StoreFixture {
   // too.
   using Publisher = std::function<bool(json& descriptor, const std::string& bytes)>;
 
-  DescriptorTest() { start_rack(1); }
+  DescriptorTest() {
+    client_ = registry::Client({.hosts = {{storage_.get_server().get_host(), {}},
+                                          {private_storage_.get_server().get_host(), {}}},
+                                .certificates_directory = {},
+                                .stall_timeout = std::chrono::minutes(5),
+                                .max_attempt_count = 2,
+                                .retry_delay = std::chrono::milliseconds(1)});
+    start_rack(1);
+  }
 
   // Pushes an index, a manifest, a configuration and `layer_` as app:`tag`.
   registry::Reference push_image(const std::string& tag, const Publisher& publish) {
@@ -93,6 +101,9 @@ class DescriptorTest : public StoreFixture {
   ContentDigest algorithm_;
   std::string index_digest_;
   FileServer origin_;
+  // The settings name these two, which permits `urls` to their loopback addresses.
+  FileServer storage_;
+  FileServer private_storage_{"Basic " + registry::encode_base64("user:password")};
 };
 
 TEST_F(DescriptorTest, InlineDataReplacesTheRegistryAndProvesNothingForOtherTenants) {
@@ -111,7 +122,7 @@ TEST_F(DescriptorTest, InlineDataOfAnotherSizeIsIgnored) {
 }
 
 TEST_F(DescriptorTest, UrlsReplaceTheRegistryAndProveNothingForOtherTenants) {
-  FileServer storage;
+  FileServer& storage = storage_;
   expect_pull_and_refetch(push_image("urls", [&](json& descriptor, const std::string& bytes) {
     const std::string url =
         storage.add_file("/?key=" + descriptor["digest"].get<std::string>(), bytes);
@@ -141,7 +152,7 @@ TEST_F(DescriptorTest, OtherBytesAtAUrlOrInlineGiveNoAccessToALayerOfAnotherRepo
 }
 
 TEST_F(DescriptorTest, UrlReceivesNoCredentials) {
-  FileServer storage("Basic " + registry::encode_base64("user:password"));
+  FileServer& storage = private_storage_;
   registry::Keychain keychain;
   for (FileServer* server : {&storage, &origin_}) {
     keychain.set_credentials(server->get_server().get_host(), {"user", "password"});
@@ -180,7 +191,7 @@ TEST_F(DescriptorTest, NegativeSizeIsTakenFromTheRegistry) {
 }
 
 TEST_F(DescriptorTest, StartRecordsTheUrlsOfItsOwnManifest) {
-  FileServer storage;
+  FileServer& storage = storage_;
   for (const std::string target : {"/expired", "/current"}) {
     const auto reference = push_image("urls", [&](json& descriptor, const std::string& bytes) {
       if (bytes == layer_.blob) descriptor["urls"] = json::array({storage.add_file(target, bytes)});
@@ -200,7 +211,8 @@ TEST_F(DescriptorTest, MissingUrlDoesNotHideAnOutageOfTheRegistry) {
   MockServer failing_registry([](const MockRequest&) { return MockResponse{503}; });
   registry::Descriptor blob{layer_.digest, layer_.blob.size()};
   blob.urls = {"http://" + origin_.get_server().get_host() + "/absent"};
-  registry::Client client({.max_attempt_count = 1});
+  registry::Client client(
+      {.hosts = {{origin_.get_server().get_host(), {}}}, .max_attempt_count = 1});
   const Status status = client.stream_blob({failing_registry.get_host(), "app"}, {}, blob,
                                            [](Bytes) { return Status{}; });
   EXPECT_THAT(status, FailsWith(ErrorCode::io_error, "HTTP 503"));
@@ -236,7 +248,7 @@ TEST(DescriptorUrlTest, HostPolicyOfTheRegistryApplies) {
   for (std::size_t index = 0; index < urls.size(); ++index) {
     const registry::Url url = registry::Url::parse(urls[index]).value_or(registry::Url());
     EXPECT_EQ(check_url_permitted(options, endpoints[2 + index], url).has_value(), index == 0);
-    EXPECT_EQ(load_tls_settings(options, endpoints[2 + index], url)->client_certificate_file, "");
+    EXPECT_EQ(load_tls_settings(options, endpoints[2 + index], url)->client_certificate_pem, "");
   }
   host.fall_back_to_registry = false;
   EXPECT_EQ(list_endpoints(options, "registry.invalid", urls)->size(), 1);

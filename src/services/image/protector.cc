@@ -156,7 +156,9 @@ Status Protector::restore_metadata(const OpenedLayer& opened) {
     RACKPOOL_ASSIGN(table, context_.tables.find_table(name));
     if (table) RACKPOOL_TRY(context_.tables.publish_table(name, *table));
   }
-  const LayerProofs proofs(context_.pool, *opened.record);
+  const LayerProofs proofs(
+      context_.pool, *opened.record,
+      context_.client.describe_endpoints(opened.record->reference.repository.registry));
   RACKPOOL_ASSIGN(proven_layers, proofs.find_proofs({opened.layer, 1}));
   if (proven_layers[0]) return {};
   RACKPOOL_ASSIGN(table, find_layer_table(context_, *opened.layer));

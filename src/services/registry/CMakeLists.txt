@@ -9,7 +9,8 @@ add_library(rackpool_registry_names STATIC base64.cc credential_helper.cc digest
 target_link_libraries(rackpool_registry_names PUBLIC rackpool_core
                       PRIVATE rackpool_support Boost::headers nlohmann_json::nlohmann_json)
 
-add_library(rackpool_registry STATIC authorization.cc client.cc download.cc endpoint_client.cc
-                                     hasher.cc host_policy.cc http_transport.cc manifest.cc url.cc)
+add_library(rackpool_registry STATIC address_scope.cc authorization.cc client.cc download.cc
+                                     endpoint_client.cc hasher.cc host_policy.cc http_transport.cc
+                                     manifest.cc url.cc)
 target_link_libraries(rackpool_registry PUBLIC rackpool_registry_names
                       PRIVATE OpenSSL::Crypto PkgConfig::curl nlohmann_json::nlohmann_json)

@@ -18,6 +18,8 @@ struct Challenge {
   std::string scheme;
   // By lowercase name.
   std::map<std::string, std::string> parameters;
+  // HttpRequest::max_scope for the realm: that of the server that sent this challenge.
+  AddressScope max_scope = AddressScope::global;
 };
 
 struct Authorization {

@@ -29,6 +29,10 @@ Error add_context(const std::string& context, const Error& error) {
   return {error.code, context + ": " + error.describe()};
 }
 
+bool is_outage(const Failure& failure) {
+  return failure.scope == Scope::attempt && failure.error.code == ErrorCode::io_error;
+}
+
 // A manifest or a configuration, and the digest that it was verified against.
 struct Document {
   std::string text;
@@ -70,10 +74,13 @@ struct Client::State {
   }
 
   // Reports the errors of the registry and of `request.urls`, with the first code other than
-  // `not_found`, or else the last mirror's error. `context` precedes all but the sink's errors.
+  // `not_found`, or else the last mirror's error. An outage of any endpoint makes it an `io_error`,
+  // because that endpoint may be the only one with the resource. `context` precedes all but the
+  // sink's errors.
   Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
     RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry, request.urls));
     Error last_error{};
+    std::vector<std::pair<const Endpoint*, Failure>> failed_mirrors;
     for (const Endpoint& endpoint : endpoints) {
       // The next endpoint is a faster retry than a delay at a mirror.
       const bool has_retries = !endpoint.is_mirror || &endpoint == &endpoints.back();
@@ -83,11 +90,24 @@ struct Client::State {
       if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
       const Error& error = result.error().error;
       if (endpoint.descriptor_url) {
-        if (last_error.code == ErrorCode::not_found) last_error.code = error.code;
+        if (last_error.code == ErrorCode::not_found || is_outage(result.error()))
+          last_error.code = error.code;
         last_error.message += "; " + error.describe();
       } else {
         last_error = add_context(context, error);
       }
+      if (!has_retries && is_outage(result.error()) && !request.is_probe)
+        failed_mirrors.emplace_back(&endpoint, result.error());
+    }
+    for (auto& [mirror, failure] : failed_mirrors) {
+      if (options.max_attempt_count > 1) {
+        auto result = fetch_with_retries(*mirror, request, options.max_attempt_count - 1);
+        if (result) return {};
+        failure = std::move(result.error());
+      }
+      if (failure.scope == Scope::call) return tl::unexpected(failure.error);
+      if (is_outage(failure)) last_error.code = ErrorCode::io_error;
+      last_error.message += "; " + failure.error.describe();
     }
     return tl::unexpected(std::move(last_error));
   }
@@ -104,7 +124,8 @@ struct Client::State {
                                   const std::string& resource,
                                   const std::optional<Descriptor>& descriptor,
                                   DocumentDownload::Options limits,
-                                  const std::stop_token& stop_token, const DocumentCache* cache) {
+                                  const std::stop_token& stop_token, const DocumentCache* cache,
+                                  bool needs_new_token = false) {
     std::span<const std::string> urls;
     if (descriptor) {
       const ContentDigest& digest = descriptor->digest;
@@ -117,9 +138,9 @@ struct Client::State {
       urls = descriptor->urls;
     }
     DocumentDownload download(std::move(limits));
-    Status status =
-        fetch_from_endpoints({reference.repository, keychain, resource, download, stop_token, urls},
-                             "image " + reference.to_string());
+    Status status = fetch_from_endpoints(
+        {reference.repository, keychain, resource, download, stop_token, urls, needs_new_token},
+        "image " + reference.to_string());
     metadata_bytes += download.get_received_bytes();
     RACKPOOL_TRY(status);
     Document document{download.take_text(), download.get_digest()};
@@ -135,18 +156,21 @@ struct Client::State {
                                            const std::optional<Descriptor>& descriptor,
                                            const Keychain& keychain,
                                            const std::stop_token& stop_token,
-                                           const DocumentCache* cache = nullptr) {
+                                           const DocumentCache* cache = nullptr,
+                                           bool needs_new_token = false) {
     const std::string name = descriptor ? descriptor->digest.to_string() : reference.tag;
     return fetch_document(reference, keychain, "manifests/" + name, descriptor,
-                          {std::string(kManifestTypes), kMaxManifestBytes}, stop_token, cache);
+                          {std::string(kManifestTypes), kMaxManifestBytes}, stop_token, cache,
+                          needs_new_token);
   }
 
   Status fetch_blob(const Repository& repository, const Keychain& keychain, const Descriptor& blob,
-                    BlobDownload& download, const std::stop_token& stop_token) {
+                    BlobDownload& download, const std::stop_token& stop_token,
+                    bool is_probe = false) {
     const std::string digest = blob.digest.to_string();
-    return fetch_from_endpoints(
-        {repository, keychain, "blobs/" + digest, download, stop_token, blob.urls},
-        "blob " + repository.to_string() + "@" + digest);
+    return fetch_from_endpoints({repository, keychain, "blobs/" + digest, download, stop_token,
+                                 blob.urls, /*needs_new_token=*/false, is_probe},
+                                "blob " + repository.to_string() + "@" + digest);
   }
 
   // Replaces kUnknownSize, with a request for one byte.
@@ -168,7 +192,8 @@ struct Client::State {
     std::optional<Descriptor> descriptor = get_root_descriptor(image.reference);
     for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
       RACKPOOL_ASSIGN(document, fetch_manifest_document(image.reference, descriptor, keychain,
-                                                        stop_token, depth > 0 ? cache : nullptr));
+                                                        stop_token, depth > 0 ? cache : nullptr,
+                                                        /*needs_new_token=*/depth == 0));
       auto manifest = parse_manifest(document.text, options.platform);
       if (!manifest) return reject_image(image, manifest.error());
       if (depth == 0) {
@@ -201,6 +226,8 @@ struct Client::State {
 Client::Client(ClientOptions options) : state_(std::make_unique<State>(std::move(options))) {}
 
 Client::~Client() = default;
+
+Client& Client::operator=(Client&&) noexcept = default;
 
 Result<ResolvedImage> Client::resolve_image(const Reference& reference, const Keychain& keychain,
                                             const std::stop_token& stop_token,
@@ -272,8 +299,20 @@ Status Client::stream_blob_range(const Repository& repository, const Keychain& k
 Status Client::check_blob_access(const Repository& repository, const Keychain& keychain,
                                  const Descriptor& blob, const std::stop_token& stop_token) {
   // GET rather than HEAD: some registries refuse HEAD, and it would prove a weaker permission.
-  return stream_blob_range(repository, keychain, {blob.digest, blob.size},
-                           {0, std::min<std::uint64_t>(blob.size, 1)}, kDiscardingSink, stop_token);
+  BlobDownload download(blob.size, {0, std::min<std::uint64_t>(blob.size, 1)}, kDiscardingSink,
+                        state_->blob_bytes);
+  return state_->fetch_blob(repository, keychain, {blob.digest, blob.size}, download, stop_token,
+                            /*is_probe=*/true);
+}
+
+EndpointSet Client::describe_endpoints(const std::string& registry) const {
+  const auto endpoints =
+      list_endpoints(state_->options, registry).value_or(std::vector<Endpoint>());
+  if (endpoints.empty() || !endpoints.front().is_mirror) return {};
+  EndpointSet set{.has_several = endpoints.size() > 1};
+  for (const Endpoint& endpoint : endpoints)
+    set.name_suffix += " " + endpoint.url.get_authority() + endpoint.url.target;
+  return set;
 }
 
 Keychain Client::select_credentials(const std::string& registry, const Keychain& keychain) const {

@@ -36,6 +36,15 @@ struct DocumentCache {
   std::function<void(const ContentDigest&, std::string_view text)> store_document;
 };
 
+// The servers that answer for one registry: its mirrors and the registry itself.
+struct EndpointSet {
+  // Follows a repository's name in the key of what these servers supplied. Empty without mirrors.
+  std::string name_suffix;
+  // Each server has its own contents and permissions, so one that serves a manifest then proves no
+  // access to a blob that another has supplied.
+  bool has_several = false;
+};
+
 // Totals since the client was constructed.
 struct ClientCounters {
   // Response body bytes of blob requests, discarded ones included.
@@ -54,9 +63,10 @@ class Client {
  public:
   explicit Client(ClientOptions options = {});
   ~Client();
+  Client& operator=(Client&&) noexcept;
 
-  // Asks the registry for the manifest on every call, which also proves access to it. The documents
-  // that this one names may come from `cache`.
+  // Asks the registry for the manifest on every call, with a new token, which proves current
+  // access to it. The documents that this one names may come from `cache`.
   [[nodiscard]] Result<ResolvedImage> resolve_image(const Reference& reference,
                                                     const Keychain& keychain,
                                                     const std::stop_token& stop_token = {},
@@ -83,9 +93,12 @@ class Client {
 
   // Succeeds only if the registry serves `blob` from `repository` to these credentials now. Costs
   // one request for one byte. The result is never cached, and `urls` and `data` are not used.
+  // A refusal is returned even if a mirror has an outage.
   [[nodiscard]] Status check_blob_access(const Repository& repository, const Keychain& keychain,
                                          const Descriptor& blob,
                                          const std::stop_token& stop_token = {});
+
+  [[nodiscard]] EndpointSet describe_endpoints(const std::string& registry) const;
 
   // Returns the part of `keychain` that requests for the images of `registry` can use: the entries
   // of the registry, of its mirrors, and of the hosts that it has redirected to.

@@ -67,6 +67,7 @@ Failure classify_transport_failure(const HttpOutcome& outcome, const std::string
     failure.scope = Scope::endpoint;
     failure.error.message += "; check this host's ca_file and client certificate";
   }
+  if (outcome.failure == TransportFailure::internal_address) failure.scope = Scope::endpoint;
   return failure;
 }
 
@@ -79,8 +80,9 @@ Digest compute_redirect_key(const std::string& registry, const std::string& targ
 
 Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const RepositoryRequest& request) {
   if (endpoint.descriptor_url) {
-    const HttpRequest first_request{*endpoint.descriptor_url,
-                                    request.download.get_request_headers()};
+    const HttpRequest first_request{.url = *endpoint.descriptor_url,
+                                    .headers = request.download.get_request_headers(),
+                                    .max_scope = AddressScope::global};
     const auto send_anonymously = [&](const HttpRequest& http_request) {
       return send_request(endpoint, http_request, request.download, request.stop_token);
     };
@@ -138,15 +140,17 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
 
   std::optional<Authorization> authorization = authorizations_.find_entry(cache_key);
   std::optional<Challenge> challenge;
-  if (authorization && authorization->expiry_time <= std::chrono::steady_clock::now()) {
+  if (authorization && (authorization->expiry_time <= std::chrono::steady_clock::now() ||
+                        (request.needs_new_token && authorization->challenge.scheme == "bearer"))) {
     challenge = authorization->challenge;
   }
   std::optional<Reply> refusal;
   for (int authentication_count = 0;;) {
     if (challenge) {
-      authorizations_.erase_entry(cache_key);
       auto answer =
           answer_challenge(endpoint, request, *challenge, credentials, authentication_count++ > 0);
+      // Concurrent requests keep using a token that no server has refused.
+      if (refusal || !answer) authorizations_.erase_entry(cache_key);
       // Storage may refuse an expired URL with a challenge that nobody can answer.
       if (!answer && !is_endpoint && refusal) return std::move(*refusal);
       RACKPOOL_TRY(answer);
@@ -169,6 +173,8 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
       return std::move(reply);
     }
     challenge = select_challenge(reply.outcome.response.challenges);
+    if (challenge)
+      challenge->max_scope = std::min(http_request.max_scope, reply.outcome.peer_scope);
     const bool is_answerable =
         challenge && (challenge->scheme == "bearer" ||
                       (authentication_count > 0 && !format_basic_header(credentials).empty()));
@@ -222,6 +228,7 @@ Attempt<Authorization> EndpointClient::fetch_token(const Endpoint& endpoint,
                                                    const std::stop_token& stop_token) {
   DocumentDownload download({"application/json", kMaxTokenResponseBytes});
   request.headers = download.get_request_headers();
+  request.max_scope = challenge.max_scope;
   RACKPOOL_ASSIGN(reply, follow_redirects(request, [&](const HttpRequest& http_request) {
                     return send_request(endpoint, http_request, download, stop_token);
                   }));
@@ -238,11 +245,12 @@ Attempt<Authorization> EndpointClient::fetch_token(const Endpoint& endpoint,
 }
 
 Attempt<EndpointClient::Reply> EndpointClient::send_request(const Endpoint& endpoint,
-                                                            const HttpRequest& request,
-                                                            BodyReader& reader,
+                                                            HttpRequest request, BodyReader& reader,
                                                             const std::stop_token& stop_token) {
   RACKPOOL_TRY(to_attempt(check_url_permitted(options_, endpoint, request.url)));
   RACKPOOL_ASSIGN(tls, to_attempt(load_tls_settings(options_, endpoint, request.url)));
+  if (is_any_address_permitted(options_, endpoint, request.url))
+    request.max_scope = AddressScope::local;
   return Reply{transport_.perform_request(request, tls, reader, stop_token),
                request.url.get_origin()};
 }
@@ -267,6 +275,7 @@ Attempt<EndpointClient::Reply> EndpointClient::follow_redirects(HttpRequest requ
       request.form.clear();
     }
     request.url = std::move(*url);
+    request.max_scope = std::min(request.max_scope, reply.outcome.peer_scope);
   }
   return make_failure(ErrorCode::io_error, concatenate(first_origin, " redirects more than ",
                                                        kMaxRedirectCount, " times"));

@@ -4,6 +4,8 @@
 // 1. An Authorization header goes only to the origin that it was made for.
 // 2. Credentials answer only a challenge from the host under which the keychain holds them.
 // 3. No error message holds a credential, a URL's query or free text from a response.
+// 4. Unless the settings permit it, no server directs a request to a more internal address than its
+//    own.
 #pragma once
 
 #include <set>
@@ -24,6 +26,10 @@ struct RepositoryRequest {
   const std::stop_token& stop_token;
   // Descriptor::urls.
   std::span<const std::string> urls;
+  // A cached Bearer token may be older than a revocation.
+  bool needs_new_token = false;
+  // The last endpoint's answer is final, although a failed mirror might have the resource.
+  bool is_probe = false;
 };
 
 // Thread-safe.
@@ -59,8 +65,8 @@ class EndpointClient {
                                           const Credentials& credentials, bool is_repeated);
   Attempt<Authorization> fetch_token(const Endpoint& endpoint, const Challenge& challenge,
                                      HttpRequest request, const std::stop_token& stop_token);
-  Attempt<Reply> send_request(const Endpoint& endpoint, const HttpRequest& request,
-                              BodyReader& reader, const std::stop_token& stop_token);
+  Attempt<Reply> send_request(const Endpoint& endpoint, HttpRequest request, BodyReader& reader,
+                              const std::stop_token& stop_token);
   static Attempt<Reply> follow_redirects(HttpRequest request, const Sender& send);
   static Attempt<void> check_reply(const Reply& reply, Download& download);
 

@@ -9,13 +9,18 @@
 namespace rackpool::registry {
 namespace {
 
-const HostOptions& get_host_options(const ClientOptions& options, const std::string& host) {
-  static const HostOptions defaults;
+const HostOptions* find_host_options(const ClientOptions& options, const std::string& host) {
   const std::string registry = normalize_registry(host);
   for (const auto& [name, host_options] : options.hosts) {
-    if (normalize_registry(name) == registry) return host_options;
+    if (normalize_registry(name) == registry) return &host_options;
   }
-  return defaults;
+  return nullptr;
+}
+
+const HostOptions& get_host_options(const ClientOptions& options, const std::string& host) {
+  static const HostOptions defaults;
+  const HostOptions* host_options = find_host_options(options, host);
+  return host_options != nullptr ? *host_options : defaults;
 }
 
 // `address` is [http://|https://]HOST[:PORT][/PATH_PREFIX].
@@ -47,23 +52,39 @@ Status append_ca_file(const std::filesystem::path& path, std::string& ca_pem) {
   return {};
 }
 
-// Adds the authorities and the client certificate of `host` to `tls`.
-Status add_host_files(const ClientOptions& options, const std::string& host, TlsSettings& tls) {
+// An unreadable file fails a request as a rejected certificate does.
+Result<std::string> read_client_file(const std::filesystem::path& path) {
+  if (path.empty()) return std::string();
+  return read_text_file(path).map_error([](const Error& error) {
+    return Error{ErrorCode::io_error, "cannot load the client certificate: " + error.message};
+  });
+}
+
+// Adds the authorities of the endpoint's host to `tls`, and its client certificate unless the
+// request goes to a descriptor's URL.
+Status add_host_files(const ClientOptions& options, const Endpoint& endpoint, TlsSettings& tls) {
+  const std::string& host = endpoint.credentials_host;
   const HostOptions& host_options = get_host_options(options, host);
   RACKPOOL_TRY(append_ca_file(host_options.ca_file, tls.ca_pem));
-  tls.client_certificate_file = host_options.client_certificate_file;
-  tls.client_key_file = host_options.client_key_file;
-  if (options.certificates_directory.empty()) return {};
+  std::filesystem::path certificate_file = host_options.client_certificate_file;
+  std::filesystem::path key_file = host_options.client_key_file;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(options.certificates_directory / host, error), end;
-       !error && entry != end; entry.increment(error)) {
+  std::filesystem::directory_iterator entry;
+  if (!options.certificates_directory.empty())
+    entry = std::filesystem::directory_iterator(options.certificates_directory / host, error);
+  for (; !error && entry != end(entry); entry.increment(error)) {
     std::filesystem::path path = entry->path();
     if (path.extension() == ".crt") RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
-    if (path.extension() == ".cert" && tls.client_certificate_file.empty()) {
-      tls.client_certificate_file = path;
-      tls.client_key_file = path.replace_extension(".key");
+    if (path.extension() == ".cert" && certificate_file.empty()) {
+      certificate_file = path;
+      key_file = path.replace_extension(".key");
     }
   }
+  if (endpoint.descriptor_url || certificate_file.empty()) return {};
+  RACKPOOL_ASSIGN(certificate_pem, read_client_file(certificate_file));
+  RACKPOOL_ASSIGN(key_pem, read_client_file(key_file));
+  tls.client_certificate_pem = std::move(certificate_pem);
+  tls.client_key_pem = std::move(key_pem);
   return {};
 }
 
@@ -106,6 +127,14 @@ Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoin
                                                      host, " to permit it"));
 }
 
+bool is_any_address_permitted(const ClientOptions& options, const Endpoint& endpoint,
+                              const Url& url) {
+  return url.get_authority() == endpoint.url.get_authority() ||
+         find_host_options(options, url.get_authority()) != nullptr ||
+         (!endpoint.descriptor_url &&
+          (endpoint.is_mirror || find_host_options(options, endpoint.credentials_host) != nullptr));
+}
+
 Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoint& endpoint,
                                       const Url& url) {
   TlsSettings tls;
@@ -114,8 +143,8 @@ Result<TlsSettings> load_tls_settings(const ClientOptions& options, const Endpoi
     RACKPOOL_TRY(append_ca_file(path, tls.ca_pem));
   // As in containerd, these are the endpoint's files wherever it directs the request. With the
   // target's client certificate, any registry could obtain that host's tokens.
-  RACKPOOL_TRY(add_host_files(options, endpoint.credentials_host, tls));
-  return endpoint.descriptor_url ? TlsSettings{.ca_pem = tls.ca_pem} : tls;
+  RACKPOOL_TRY(add_host_files(options, endpoint, tls));
+  return tls;
 }
 
 }  // namespace rackpool::registry

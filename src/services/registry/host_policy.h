@@ -34,6 +34,12 @@ struct Endpoint {
 [[nodiscard]] Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoint,
                                          const Url& url);
 
+// Whether a request on behalf of `endpoint` may go to `url` whatever its address: `url` is the
+// endpoint itself or a host in the settings, or the server that names it is one. The author of an
+// image, not a server, names a descriptor's URL.
+[[nodiscard]] bool is_any_address_permitted(const ClientOptions& options, const Endpoint& endpoint,
+                                            const Url& url);
+
 // Reads the files on every call, so that a replaced certificate needs no restart.
 [[nodiscard]] Result<TlsSettings> load_tls_settings(const ClientOptions& options,
                                                     const Endpoint& endpoint, const Url& url);

@@ -1,6 +1,7 @@
 #include "services/registry/http_transport.h"
 
 #include <curl/curl.h>
+#include <netdb.h>
 
 #include <algorithm>
 #include <array>
@@ -23,6 +24,7 @@ constexpr std::size_t kMinProgressBytes = 1024;
 // The state of one request, shared with libcurl's callbacks.
 struct Exchange {
   CURL* handle;
+  const HttpRequest& request;
   BodyReader& reader;
   const std::stop_token& stop_token;
   Duration stall_timeout;
@@ -31,6 +33,7 @@ struct Exchange {
   std::size_t header_bytes = 0;
   bool has_begun = false;
   bool is_ended_by_receiver = false;
+  bool has_refused_address = false;
   HttpResponse response;
 };
 
@@ -97,13 +100,61 @@ int handle_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_
          Clock::now() - exchange.progress_time > exchange.stall_timeout;
 }
 
+// Returns the scope of the server of `url`, for a connection to `address` and `port`. Another port
+// than the URL's is a proxy's, whose address says nothing about the server.
+AddressScope get_server_scope(const Url& url, const std::string& address, const std::string& port) {
+  const char* default_port = url.is_tls ? "443" : "80";
+  const bool is_direct = port == (url.port.empty() ? default_port : url.port);
+  return std::max(get_address_scope(url.host),
+                  is_direct ? get_address_scope(address) : AddressScope::global);
+}
+
+// Checks the address that libcurl is about to use, which a second DNS query might not return.
+curl_socket_t open_socket(void* context, curlsocktype, curl_sockaddr* peer) {
+  auto& exchange = *static_cast<Exchange*>(context);
+  std::array<char, NI_MAXHOST> address{};
+  std::array<char, NI_MAXSERV> port{};
+  if (::getnameinfo(&peer->addr, peer->addrlen, address.data(), address.size(), port.data(),
+                    port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return CURL_SOCKET_BAD;
+  }
+  if (get_server_scope(exchange.request.url, address.data(), port.data()) >
+      exchange.request.max_scope) {
+    exchange.has_refused_address = true;
+    return CURL_SOCKET_BAD;
+  }
+  return ::socket(peer->family, peer->socktype | SOCK_CLOEXEC, peer->protocol);
+}
+
+AddressScope get_peer_scope(const Exchange& exchange) {
+  char* address = nullptr;
+  long port = 0;
+  curl_easy_getinfo(exchange.handle, CURLINFO_PRIMARY_IP, &address);
+  curl_easy_getinfo(exchange.handle, CURLINFO_PRIMARY_PORT, &port);
+  return get_server_scope(exchange.request.url, address != nullptr ? address : "",
+                          std::to_string(port));
+}
+
+std::string get_written_authority(const Url& url) {
+  return url.written_port.empty() ? url.host : url.host + ":" + url.written_port;
+}
+
 HeaderList build_header_list(const HttpRequest& request) {
   curl_slist* list = curl_slist_append(nullptr, "User-Agent: rackpool");
+  // libcurl would omit a default port.
+  if (request.url.port != request.url.written_port)
+    list = curl_slist_append(list, ("Host: " + get_written_authority(request.url)).c_str());
   for (const std::string& header : request.headers) list = curl_slist_append(list, header.c_str());
   if (!request.authorization.empty()) {
     list = curl_slist_append(list, ("Authorization: " + request.authorization).c_str());
   }
   return {list, curl_slist_free_all};
+}
+
+void set_blob_option(CURL* handle, CURLoption option, const std::string& text) {
+  if (text.empty()) return;
+  curl_blob blob{const_cast<char*>(text.data()), text.size(), CURL_BLOB_COPY};
+  curl_easy_setopt(handle, option, &blob);
 }
 
 void set_tls_options(CURL* handle, const TlsSettings& tls) {
@@ -112,20 +163,15 @@ void set_tls_options(CURL* handle, const TlsSettings& tls) {
   // each handle (journal/registry-client.md).
   curl_easy_setopt(handle, CURLOPT_CAINFO, static_cast<char*>(nullptr));
   curl_easy_setopt(handle, CURLOPT_CAPATH, "/etc/ssl/certs");
-  if (!tls.ca_pem.empty()) {
-    curl_blob blob{const_cast<char*>(tls.ca_pem.data()), tls.ca_pem.size(), CURL_BLOB_COPY};
-    curl_easy_setopt(handle, CURLOPT_CAINFO_BLOB, &blob);
-  }
-  if (!tls.client_certificate_file.empty()) {
-    curl_easy_setopt(handle, CURLOPT_SSLCERT, tls.client_certificate_file.c_str());
-  }
-  if (!tls.client_key_file.empty()) {
-    curl_easy_setopt(handle, CURLOPT_SSLKEY, tls.client_key_file.c_str());
-  }
+  set_blob_option(handle, CURLOPT_CAINFO_BLOB, tls.ca_pem);
+  set_blob_option(handle, CURLOPT_SSLCERT_BLOB, tls.client_certificate_pem);
+  set_blob_option(handle, CURLOPT_SSLKEY_BLOB, tls.client_key_pem);
 }
 
 void set_request_options(CURL* handle, const HttpRequest& request, Duration connect_timeout) {
-  curl_easy_setopt(handle, CURLOPT_URL, (request.url.get_origin() + request.url.target).c_str());
+  const std::string url = concatenate(request.url.is_tls ? "https://" : "http://",
+                                      get_written_authority(request.url), request.url.target);
+  curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
   // One connection for each transfer: HTTP/2 would add framing cost and multiplex nothing.
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kReceiveBufferBytes);
@@ -145,6 +191,8 @@ void set_callbacks(Exchange& exchange) {
   curl_easy_setopt(exchange.handle, CURLOPT_XFERINFOFUNCTION, handle_progress);
   curl_easy_setopt(exchange.handle, CURLOPT_XFERINFODATA, &exchange);
   curl_easy_setopt(exchange.handle, CURLOPT_NOPROGRESS, 0L);
+  curl_easy_setopt(exchange.handle, CURLOPT_OPENSOCKETFUNCTION, open_socket);
+  curl_easy_setopt(exchange.handle, CURLOPT_OPENSOCKETDATA, &exchange);
 }
 
 HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& message) {
@@ -157,6 +205,13 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
   };
   if (code == CURLE_OK || exchange.is_ended_by_receiver) return {std::move(exchange.response)};
   if (exchange.stop_token.stop_requested()) return fail(TransportFailure::cancelled, "cancelled");
+  if (exchange.has_refused_address && code == CURLE_COULDNT_CONNECT) {
+    return fail(
+        TransportFailure::internal_address,
+        concatenate("a registry or an image refers to this internal address; add "
+                    "[registry.hosts.\"",
+                    exchange.request.url.get_authority(), "\"] to the settings to permit it"));
+  }
   switch (code) {
     case CURLE_ABORTED_BY_CALLBACK:
       return fail(TransportFailure::stalled,
@@ -182,9 +237,9 @@ HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& 
 
 HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const TlsSettings& tls,
                                            BodyReader& reader, const std::stop_token& stop_token) {
-  std::string origin = request.url.get_origin();
-  Handle handle = acquire_handle(origin);
-  Exchange exchange{handle.get(), reader, stop_token, options_.stall_timeout};
+  std::string key = concatenate(request.url.get_origin(), " ", static_cast<int>(request.max_scope));
+  Handle handle = acquire_handle(key);
+  Exchange exchange{handle.get(), request, reader, stop_token, options_.stall_timeout};
   const HeaderList headers = build_header_list(request);
   std::array<char, CURL_ERROR_SIZE> message{};
   curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
@@ -200,19 +255,20 @@ HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const Tls
   ++request_count_;
   HttpOutcome outcome =
       build_outcome(exchange, code, message[0] != 0 ? message.data() : curl_easy_strerror(code));
+  outcome.peer_scope = get_peer_scope(exchange);
   curl_easy_reset(handle.get());
-  if (code == CURLE_OK) release_handle(std::move(origin), std::move(handle));
+  if (code == CURLE_OK) release_handle(std::move(key), std::move(handle));
   return outcome;
 }
 
-HttpTransport::Handle HttpTransport::acquire_handle(const std::string& origin) {
+HttpTransport::Handle HttpTransport::acquire_handle(const std::string& key) {
   // Deferred to the first request, so that an idle node does not initialise OpenSSL.
   static const CURLcode initialization_code = curl_global_init(CURL_GLOBAL_DEFAULT);
   RACKPOOL_ASSERT(initialization_code == CURLE_OK);
   {
     const std::lock_guard lock(mutex_);
-    const auto idle = std::ranges::find(idle_handles_.rbegin(), idle_handles_.rend(), origin,
-                                        &IdleHandle::origin);
+    const auto idle =
+        std::ranges::find(idle_handles_.rbegin(), idle_handles_.rend(), key, &IdleHandle::key);
     if (idle != idle_handles_.rend()) {
       Handle handle = std::move(idle->handle);
       idle_handles_.erase(std::next(idle).base());
@@ -224,11 +280,11 @@ HttpTransport::Handle HttpTransport::acquire_handle(const std::string& origin) {
   return handle;
 }
 
-void HttpTransport::release_handle(std::string origin, Handle handle) {
+void HttpTransport::release_handle(std::string key, Handle handle) {
   // Declared first, so that its connection closes after the mutex is released.
   Handle evicted(nullptr, curl_easy_cleanup);
   const std::lock_guard lock(mutex_);
-  idle_handles_.push_back({std::move(origin), std::move(handle)});
+  idle_handles_.push_back({std::move(key), std::move(handle)});
   if (idle_handles_.size() > kMaxIdleHandleCount) {
     evicted = std::move(idle_handles_.front().handle);
     idle_handles_.pop_front();

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "services/registry/address_scope.h"
 #include "services/registry/client_options.h"
 #include "services/registry/url.h"
 
@@ -19,8 +20,10 @@ namespace rackpool::registry {
 struct TlsSettings {
   // Authorities in addition to the system's.
   std::string ca_pem;
-  std::filesystem::path client_certificate_file;
-  std::filesystem::path client_key_file;
+  // Contents, not paths: libcurl reuses a connection or a TLS session while these are equal.
+  std::string client_certificate_pem;
+  // If empty, `client_certificate_pem` has the key.
+  std::string client_key_pem;
 };
 
 struct HttpResponse {
@@ -56,6 +59,9 @@ struct HttpRequest {
   std::string authorization;
   // If not empty, the request is a POST of this form.
   std::string form;
+  // No connection is made to a more internal address. A proxy resolves host names itself, so with
+  // one this applies only to an address in `url`.
+  AddressScope max_scope = AddressScope::local;
 };
 
 enum class TransportFailure {
@@ -64,6 +70,7 @@ enum class TransportFailure {
   interrupted,  // The peer closed or reset the connection, or spoke another protocol.
   stalled,
   certificate,
+  internal_address,  // The host's address exceeds HttpRequest::max_scope.
   cancelled,
 };
 
@@ -71,6 +78,8 @@ struct HttpOutcome {
   HttpResponse response;
   TransportFailure failure = TransportFailure::none;
   std::string failure_message;
+  // Of the server's address.
+  AddressScope peer_scope = AddressScope::global;
 };
 
 // Thread-safe.
@@ -88,12 +97,13 @@ class HttpTransport {
   // A libcurl easy handle, which keeps its connection open.
   using Handle = std::unique_ptr<void, void (*)(void*)>;
   struct IdleHandle {
-    std::string origin;
+    // The origin, and the `max_scope` with which the connection was made.
+    std::string key;
     Handle handle;
   };
 
-  Handle acquire_handle(const std::string& origin);
-  void release_handle(std::string origin, Handle handle);
+  Handle acquire_handle(const std::string& key);
+  void release_handle(std::string key, Handle handle);
 
   const ClientOptions& options_;
   std::mutex mutex_;

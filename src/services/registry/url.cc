@@ -31,11 +31,11 @@ std::optional<Url> Url::parse(const std::string& text) {
   const std::string scheme = get_url_part(url.get(), CURLUPART_SCHEME);
   if (scheme != "http" && scheme != "https") return std::nullopt;
   const std::string query = get_url_part(url.get(), CURLUPART_QUERY);
-  return Url{
-      .is_tls = scheme == "https",
-      .host = to_lower(get_url_part(url.get(), CURLUPART_HOST)),
-      .port = get_url_part(url.get(), CURLUPART_PORT, CURLU_NO_DEFAULT_PORT),
-      .target = get_url_part(url.get(), CURLUPART_PATH) + (query.empty() ? "" : "?" + query)};
+  return Url{.is_tls = scheme == "https",
+             .host = to_lower(get_url_part(url.get(), CURLUPART_HOST)),
+             .port = get_url_part(url.get(), CURLUPART_PORT, CURLU_NO_DEFAULT_PORT),
+             .target = get_url_part(url.get(), CURLUPART_PATH) + (query.empty() ? "" : "?" + query),
+             .written_port = get_url_part(url.get(), CURLUPART_PORT)};
 }
 
 std::string Url::get_authority() const { return port.empty() ? host : host + ":" + port; }

@@ -15,6 +15,8 @@ struct Url {
   std::string port;
   // The path and the query. A redirect's query may be a secret.
   std::string target;
+  // Empty only if the text had no port. A URL's signature may cover it, in the Host header.
+  std::string written_port;
 
   [[nodiscard]] static std::optional<Url> parse(const std::string& text);
 

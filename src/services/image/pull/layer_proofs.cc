@@ -51,8 +51,9 @@ Result<ImageLayer> verify_layer(const ImageLayer& layer, const LayerTable& table
 }
 
 std::string LayerProofs::make_origin_name(const registry::Repository& repository,
-                                          const ImageLayer& layer) {
-  return make_name("origin2", {repository.to_string(), layer.blob.digest.to_hex()});
+                                          const ImageLayer& layer) const {
+  return make_name("origin2",
+                   {repository.to_string() + endpoints_.name_suffix, layer.blob.digest.to_hex()});
 }
 
 std::string LayerProofs::make_grant_name(const ImageLayer& layer) const {
@@ -80,19 +81,31 @@ Result<std::vector<std::optional<ImageLayer>>> LayerProofs::find_proofs(
   RACKPOOL_TRY(pool_.look_up_pages(lookups, page_cache::PageAccess::probe));
   std::vector<std::optional<ImageLayer>> proven_layers(layers.size());
   for (std::size_t index = 0; index < names.size(); ++index) {
+    const bool is_origin = index % 2 == 0;
+    if (is_origin && endpoints_.has_several) continue;
     if (!is_page_hit(lookups[index]) || proven_layers[index / 2]) continue;
-    RACKPOOL_ASSIGN(layer, apply_proof(layers[index / 2], proofs[index], index % 2 == 0));
+    RACKPOOL_ASSIGN(layer, apply_proof(layers[index / 2], proofs[index], is_origin));
     proven_layers[index / 2] = layer;
   }
   return proven_layers;
 }
 
+Result<bool> LayerProofs::has_unproven_origin(const ImageLayer& layer) const {
+  if (!endpoints_.has_several) return false;
+  Proof proof;
+  return pool_.probe_page(make_shared_key(make_origin_name(record_.reference.repository, layer)), 0,
+                          get_object_bytes(proof));
+}
+
 Status LayerProofs::publish_proof(const ImageLayer& layer) const {
-  const std::string name = layer.has_origin ? make_origin_name(record_.reference.repository, layer)
-                                            : make_grant_name(layer);
   Proof proof{layer.diff_id, layer.blob.size, layer.size_bytes, layer.page_count};
-  RACKPOOL_TRY(pool_.replace_page(make_shared_key(name), get_object_bytes(proof)));
-  return layer.has_origin ? offer_source(layer) : Status{};
+  const auto write_page = [&](const std::string& name) {
+    return pool_.replace_page(make_shared_key(name), get_object_bytes(proof));
+  };
+  if (!layer.has_origin || endpoints_.has_several) RACKPOOL_TRY(write_page(make_grant_name(layer)));
+  if (!layer.has_origin) return {};
+  RACKPOOL_TRY(write_page(make_origin_name(record_.reference.repository, layer)));
+  return offer_source(layer);
 }
 
 Result<std::optional<ImageLayer>> LayerProofs::grant_from_source(const registry::Repository& source,

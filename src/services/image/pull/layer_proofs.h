@@ -6,6 +6,10 @@
 // proved this through another repository, or that has fetched the blob with its credentials for the
 // target of a redirect, or from its descriptor's `urls` or `data`. A source page names one
 // repository of a registry that has an origin page of the blob, or from which a node is loading it.
+//
+// If several endpoints answer for a registry, the one that authorised a tenant need not be the one
+// that supplied the blob. Each tenant then needs a grant, which it gets for the origin page and one
+// byte of the blob.
 #pragma once
 
 #include "services/image/catalog/image_record.h"
@@ -20,16 +24,20 @@ namespace rackpool::image {
 // Acts for the tenant and the repository of one record, which must outlive it. Thread-safe.
 class LayerProofs {
  public:
-  LayerProofs(PoolAccess& pool, const ImageRecord& record) : pool_(pool), record_(record) {}
+  LayerProofs(PoolAccess& pool, const ImageRecord& record, registry::EndpointSet endpoints)
+      : pool_(pool), record_(record), endpoints_(std::move(endpoints)) {}
 
   // Also names the lock for a load from `repository`.
-  [[nodiscard]] static std::string make_origin_name(const registry::Repository& repository,
-                                                    const ImageLayer& layer);
+  [[nodiscard]] std::string make_origin_name(const registry::Repository& repository,
+                                             const ImageLayer& layer) const;
 
-  // Returns each layer as verify_layer does, or nullopt if it has neither an origin nor a grant.
+  // Returns each layer as verify_layer does, or nullopt if no origin or grant proves it.
   [[nodiscard]] Result<std::vector<std::optional<ImageLayer>>> find_proofs(
       std::span<const ImageLayer> layers) const;
-  // Writes the origin page of a verified layer if it `has_origin`, and otherwise its grant.
+  // Whether the record's repository has an origin page that find_proofs does not accept.
+  [[nodiscard]] Result<bool> has_unproven_origin(const ImageLayer& layer) const;
+  // Writes the origin page of a verified layer if it `has_origin`, and a grant unless that
+  // suffices.
   [[nodiscard]] Status publish_proof(const ImageLayer& layer) const;
   // Writes a grant, and returns the verified layer, if `source` has an origin page. The caller has
   // checked the tenant's access to `source`.
@@ -49,6 +57,7 @@ class LayerProofs {
 
   PoolAccess& pool_;
   const ImageRecord& record_;
+  const registry::EndpointSet endpoints_;
 };
 
 }  // namespace rackpool::image

@@ -193,6 +193,16 @@ Status LayerProvider::run_job(Job& job, Duration timeout) {
 Result<bool> LayerProvider::find_proof(Job& job) {
   RACKPOOL_ASSIGN(proven_layers, proofs_.find_proofs({job.layer, 1}));
   job.verified_layer = proven_layers[0];
+  if (job.verified_layer || job.has_checked_access) return job.verified_layer.has_value();
+  RACKPOOL_ASSIGN(has_origin, proofs_.has_unproven_origin(*job.layer));
+  job.has_checked_access = has_origin;
+  // After a refusal, the download reports the cause.
+  const registry::Repository& repository = record_.reference.repository;
+  if (has_origin && context_.client.check_blob_access(repository, record_.keychain, job.layer->blob,
+                                                      stop_source_.get_token())) {
+    RACKPOOL_ASSIGN(granted_layer, proofs_.grant_from_source(repository, *job.layer));
+    job.verified_layer = granted_layer;
+  }
   return job.verified_layer.has_value();
 }
 
@@ -220,7 +230,7 @@ Status LayerProvider::use_source(Job& job, const registry::Repository& source, D
     has_stalled = stall_duration >= std::min(kSourceStallTimeout, context_.options.stall_timeout);
     return Status{};
   };
-  return context_.pool.run_single_flight({.name = LayerProofs::make_origin_name(source, layer),
+  return context_.pool.run_single_flight({.name = proofs_.make_origin_name(source, layer),
                                           .is_loaded = is_wait_over,
                                           .load = erase_source,
                                           .stall_timeout = Duration::max(),
@@ -244,7 +254,7 @@ Status LayerProvider::run_load(const ImageLayer& layer,
       return permit ? load({*permit, report_progress}) : Status{};
     };
     Status status = context_.pool.run_single_flight(
-        {.name = LayerProofs::make_origin_name(record_.reference.repository, layer),
+        {.name = proofs_.make_origin_name(record_.reference.repository, layer),
          .is_loaded = is_loaded,
          .load = load_with_permit,
          .stall_timeout = context_.options.stall_timeout,

@@ -51,6 +51,7 @@ class LayerProvider {
     std::optional<ImageLayer> verified_layer;
     std::atomic<LayerState> state{LayerState::waiting};
     std::atomic<std::uint64_t> fetched_bytes{0};
+    bool has_checked_access = false;
   };
 
   // What the loader of a layer holds: the node's permit, and the rack's lock, which needs reports.
@@ -87,7 +88,9 @@ class LayerProvider {
   Context& context_;
   const ImageRecord& record_;
   const bool is_for_start_;
-  const LayerProofs proofs_{context_.pool, record_};
+  const LayerProofs proofs_{
+      context_.pool, record_,
+      context_.client.describe_endpoints(record_.reference.repository.registry)};
   CombinedStopSource stop_source_;
   // One for each distinct blob.
   std::deque<Job> jobs_;

@@ -132,7 +132,10 @@ Result<registry::ResolvedImage> Puller::resolve_image(const PullRequest& request
       "resolve", {request.tenant, request.reference.to_string(), request.keychain.serialize(),
                   std::to_string(resolve_count_++ % kMaxConcurrentResolveCount)});
   return resolve_calls_.run_call(key, {stop_token, Clock::now()}, [&] {
-    const auto cache = make_document_cache(context_.pool, request.reference.repository);
+    const registry::Repository& repository = request.reference.repository;
+    const auto cache = make_document_cache(context_.pool, repository,
+                                           context_.client.describe_endpoints(repository.registry),
+                                           request.tenant);
     return context_.client.resolve_image(request.reference, request.keychain, stop_token, &cache);
   });
 }

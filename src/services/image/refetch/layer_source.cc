@@ -25,10 +25,15 @@ Status LayerSource::try_credentials(
   std::vector<registry::Keychain> denied_keychains;
   const auto is_accepted = [&](const Result<registry::Keychain>& keychain) {
     if (!keychain || std::ranges::count(denied_keychains, *keychain) != 0) return false;
-    status = attempt(*keychain);
+    Status result = attempt(*keychain);
     denied_keychains.push_back(*keychain);
     // Some registries answer 404 for a repository that the credentials may not read.
-    return !has_error(status, ErrorCode::access_denied) && !has_error(status, ErrorCode::not_found);
+    const bool is_denied =
+        has_error(result, ErrorCode::access_denied) || has_error(result, ErrorCode::not_found);
+    // An outage of a mirror hides the registry's denial, and outranks a later one.
+    const bool is_outage = has_error(result, ErrorCode::io_error);
+    if (!is_denied || !has_error(status, ErrorCode::io_error)) status = std::move(result);
+    return !is_denied && !is_outage;
   };
   for (const RecordPointer& pull : {record, latest_record}) {
     if (!pull) continue;

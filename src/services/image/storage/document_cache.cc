@@ -3,9 +3,13 @@
 namespace rackpool::image {
 
 registry::DocumentCache make_document_cache(PoolAccess& pool,
-                                            const registry::Repository& repository) {
-  const auto make_page_name = [&](const registry::ContentDigest& digest) {
-    return make_name("document", {repository.to_string(), digest.to_hex()});
+                                            const registry::Repository& repository,
+                                            const registry::EndpointSet& endpoints,
+                                            const std::string& tenant) {
+  const std::string owner =
+      repository.to_string() + endpoints.name_suffix + (endpoints.has_several ? "\n" + tenant : "");
+  const auto make_page_name = [owner](const registry::ContentDigest& digest) {
+    return make_name("document", {owner, digest.to_hex()});
   };
   const auto find_document = [=, &pool](const registry::ContentDigest& digest) {
     std::string text(kPageBytes, '\0');

@@ -7,9 +7,12 @@
 
 namespace rackpool::image {
 
-// A manifest can name any digest, so each repository has its own documents. The cache keeps those
-// of up to kPageBytes, and never waits for a rejoin. Both arguments must outlive it.
+// A manifest can name any digest, so each repository has its own documents, and with several
+// `endpoints` each tenant. The cache keeps those of up to kPageBytes, and never waits for a rejoin.
+// `pool` must outlive it.
 [[nodiscard]] registry::DocumentCache make_document_cache(PoolAccess& pool,
-                                                          const registry::Repository& repository);
+                                                          const registry::Repository& repository,
+                                                          const registry::EndpointSet& endpoints,
+                                                          const std::string& tenant);
 
 }  // namespace rackpool::image

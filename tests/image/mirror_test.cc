@@ -1,0 +1,101 @@
+// A registry and its mirror, which have different contents and permissions.
+#include <fstream>
+
+#include "image/store_fixture.h"
+
+namespace rackpool::image::testing {
+namespace {
+
+class MirrorTest : public StoreFixture {
+ protected:
+  MirrorTest() {
+    client_ = registry::Client({.hosts = {{host_, {.mirrors = {mirror_server_.get_host()}}}},
+                                .certificates_directory = {},
+                                .stall_timeout = std::chrono::minutes(5),
+                                .max_attempt_count = 2,
+                                .retry_delay = std::chrono::milliseconds(1)});
+    start_rack(2);
+  }
+
+  // Returns a keychain for the mirror.
+  registry::Keychain set_mirror_password() {
+    const auto entries = mirror_.set_password("app", "password").get_entries();
+    registry::Keychain keychain;
+    keychain.set_credentials(mirror_server_.get_host(), entries.begin()->second);
+    return keychain;
+  }
+
+  const TestLayer layer_ = make_layer("secret", 1);
+  const std::string host_ = registry_.push_image("other", {}).repository.registry;
+  const registry::Reference reference_ = registry::Reference::parse(host_ + "/app").value();
+  TestRegistry mirror_;
+  // So many further requests to the mirror fail.
+  std::atomic<int> failure_count_{0};
+  registry::testing::MockServer mirror_server_{[this](MockRequest request) {
+    if (failure_count_-- > 0) return MockResponse{503};
+    request.target.resize(request.target.find('?'));
+    return mirror_.handle_request(request);
+  }};
+};
+
+TEST_F(MirrorTest, ManifestFromTheRegistryGivesNoLayerFromTheMirror) {
+  mirror_.push_image("app", {layer_});
+  const auto keychain = set_mirror_password();
+  registry_.push_image("app", {layer_}, /*has_blobs=*/false);
+  ASSERT_THAT(get_store().pull({"a", reference_, keychain}), IsOk());
+  EXPECT_THAT(get_store(1).pull({"b", reference_}), FailsWith(ErrorCode::access_denied));
+}
+
+TEST_F(MirrorTest, ManifestFromTheMirrorGivesNoLayerFromTheRegistry) {
+  mirror_.push_image("app", {layer_}, /*has_blobs=*/false);
+  registry_.push_image("app", {layer_});
+  ASSERT_THAT(get_store().pull({"a", reference_, registry_.set_password("app", "a")}), IsOk());
+  EXPECT_THAT(get_store(1).pull({"b", reference_}), FailsWith(ErrorCode::access_denied));
+}
+
+TEST_F(MirrorTest, AuthorisedTenantDownloadsOneByteOfAPooledLayerOnce) {
+  mirror_.push_image("app", {layer_});
+  const auto keychain = set_mirror_password();
+  ASSERT_THAT(get_store().pull({"a", reference_, keychain}), IsOk());
+  mirror_.take_layer_bytes();
+  for (const char* tenant : {"a", "b"}) {
+    for (const std::size_t index : {1, 0})
+      EXPECT_THAT(get_store(index).pull({tenant, reference_, keychain}), IsOk());
+  }
+  EXPECT_EQ(mirror_.take_layer_bytes(), 1);
+}
+
+TEST_F(MirrorTest, RefetchWaitsForTheMirrorIfTheRegistryLacksTheLayer) {
+  mirror_.push_image("app", {layer_});
+  const Chain chain = mount_image(0, reference_).value();
+  evict_all_pages();
+  failure_count_ = 5;
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
+}
+
+TEST_F(MirrorTest, OutageOfTheMirrorDoesNotEndTheSearchForCredentials) {
+  registry_.push_image("app", {layer_});
+  failure_count_ = 1'000'000;
+  const auto auth_file = directory_ / "config.json";
+  std::ofstream(auth_file) << "{}";
+  const auto image = get_store()
+                         .pull({.tenant = "a",
+                                .reference = reference_,
+                                .keychain = registry_.set_password("app", "password"),
+                                .auth_file = auth_file})
+                         .value();
+  const Chain chain = get_store().open_chain("a", image.chain_id).value();
+  evict_all_pages();
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
+}
+
+TEST_F(MirrorTest, PullRetriesTheMirrorAndReportsItsOutage) {
+  mirror_.push_image("app", {layer_});
+  failure_count_ = 2;
+  EXPECT_THAT(get_store().pull({"a", reference_}), FailsWith(ErrorCode::io_error, "HTTP 503"));
+  failure_count_ = 1;
+  EXPECT_THAT(get_store().pull({"a", reference_}), IsOk());
+}
+
+}  // namespace
+}  // namespace rackpool::image::testing

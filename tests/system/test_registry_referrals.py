@@ -1,0 +1,142 @@
+"""Where a registry can direct requests, and which credentials those carry after a change.
+
+Every address here belongs to the loopback of a network namespace of the test.
+"""
+
+import http.server
+import re
+import shutil
+import ssl
+import subprocess
+import threading
+from contextlib import ExitStack
+
+import pytest
+
+from image_builder import build_image
+from outage_faults import enter_network_namespace
+from rack_driver import EXIT_ACCESS_DENIED
+from registry_fixtures import Registry, create_certificate
+
+IMAGE = build_image([{"file": b"contents"}])
+PUBLIC, OTHER_PUBLIC, PRIVATE, OTHER_PRIVATE = "192.0.2.1", "192.0.2.2", "10.0.0.1", "10.0.0.2"
+ADDRESSES = [PUBLIC, OTHER_PUBLIC, PRIVATE, OTHER_PRIVATE]
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    """Serves IMAGE and a token, unless `server.intercept` returns a status and headers."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        self.server.host_headers.append(self.headers["Host"])
+        status, headers = self.server.intercept(self) or (200, {})
+        key = re.search(r"[^/]*$", self.path.partition("?")[0])[0]
+        body = {"token": b'{"token": "t"}', **IMAGE.blobs}.get(key, IMAGE.manifest)
+        body = body if status == 200 else b""
+        self.send_response(status)
+        for name, value in {**headers, "Content-Length": len(body)}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *arguments):
+        pass
+
+
+@pytest.fixture(name="start_server")
+def serve_in_network_namespace(tmp_path, monkeypatch):
+    names = ",".join(f"IP:{address}" for address in [*ADDRESSES, "127.0.0.1"])
+    certificate, key = create_certificate(tmp_path, "server", names + ",DNS:localhost")
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    monkeypatch.setenv("no_proxy", "*")
+
+    def start_server(address, intercept=lambda request: None, port=0, client_ca_files=()):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(certificate, key)
+        for ca_file in client_ca_files:
+            context.load_verify_locations(ca_file)
+            context.verify_mode = ssl.CERT_REQUIRED
+        server = stack.enter_context(http.server.ThreadingHTTPServer((address, port), Handler))
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.intercept, server.host_headers = intercept, []
+        server.host = f"{address}:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        stack.callback(server.shutdown)
+        return server
+
+    # HTTPServer would otherwise ask DNS for the name of its address.
+    monkeypatch.setattr("socket.getfqdn", lambda name: name)
+    with enter_network_namespace(), ExitStack() as stack:
+        for address in ADDRESSES:
+            subprocess.run(["ip", "address", "add", f"{address}/32", "dev", "lo"], check=True)
+        yield start_server
+
+
+def refer_by_redirect(host):
+    return lambda request: (307, {"Location": f"https://{host}{request.path}"})
+
+
+def refer_by_realm(host):
+    challenge = {"WWW-Authenticate": f'Bearer realm="https://{host}/token"'}
+    return lambda request: None if "Authorization" in request.headers else (401, challenge)
+
+
+@pytest.mark.parametrize("refer", [refer_by_redirect, refer_by_realm])
+def test_registry_refers_to_no_more_internal_address(tmp_path, start_server, make_rack, refer):
+    listed_target = start_server(PRIVATE)
+    listed_registry = start_server(PUBLIC, refer(start_server(PRIVATE).host))
+    config = tmp_path / "rackpool.toml"
+    config.write_text("".join(f'[registry.hosts."{server.host}"]\n'
+                              for server in (listed_target, listed_registry)))
+    rack = make_rack(nodes=1, config=config)
+    rack.run_command("pull", f"{listed_registry.host}/app")
+    rack.run_command("pull", f"{start_server(PUBLIC, refer(listed_target.host)).host}/app")
+    for source, target in [(PUBLIC, OTHER_PUBLIC), (PRIVATE, OTHER_PRIVATE), (PRIVATE, PUBLIC)]:
+        registry = start_server(source, refer(start_server(target).host))
+        rack.run_command("pull", f"{registry.host}/app")
+    for source, target in [(PUBLIC, PRIVATE), (PUBLIC, "localhost"), (PRIVATE, "127.0.0.1")]:
+        service = start_server(target)
+        # The second registry reaches the service through a host like itself.
+        for host in (service.host, start_server(source, refer_by_redirect(service.host)).host):
+            rack.expect_error(1, "internal address", "pull",
+                              f"{start_server(source, refer(host)).host}/app")
+        assert service.host_headers == []
+
+
+@pytest.mark.parametrize("authority", [f"{OTHER_PUBLIC}:443", OTHER_PUBLIC])
+def test_redirect_keeps_the_authority_as_written(start_server, make_rack, authority):
+    storage = start_server(OTHER_PUBLIC, port=443)
+    registry = start_server(PUBLIC, refer_by_redirect(authority))
+    make_rack(nodes=1).run_command("pull", f"{registry.host}/app")
+    assert set(storage.host_headers) == {authority}
+
+
+def test_replaced_client_certificate_is_presented(tmp_path, start_server, make_rack):
+    def check_certificate(request):
+        name = request.connection.getpeercert()["subject"][0][0][1]
+        return None if name == current_name else (403, {})
+
+    files = {name: create_certificate(tmp_path, name) for name in ("old", "new")}
+    registry = start_server(PRIVATE, check_certificate,
+                            client_ca_files=[certificate for certificate, _ in files.values()])
+    config = tmp_path / "rackpool.toml"
+    config.write_text(f'[registry.hosts."{registry.host}"]\n'
+                      f'client_certificate_file = "{tmp_path}/client.pem"\n'
+                      f'client_key_file = "{tmp_path}/client.key"\n')
+    rack = None
+    for current_name, (certificate, key) in files.items():
+        shutil.copy(certificate, tmp_path / "client.pem")
+        shutil.copy(key, tmp_path / "client.key")
+        rack = rack or make_rack(nodes=1, config=config)
+        rack.run_command("pull", f"{registry.host}/app")
+
+
+def test_pull_after_a_revocation_is_denied(tmp_path, make_rack):
+    with Registry(tmp_path / "registry", {"alice": "password"}, {"alice": ["app"]}) as registry:
+        reference, auth_file = registry.push_image("app", IMAGE), registry.write_auth_file("alice")
+        rack = make_rack(nodes=1)
+        rack.run_command("pull", reference, auth_file=auth_file)
+        registry.permissions["alice"].clear()
+        rack.expect_error(EXIT_ACCESS_DENIED, "access denied", "pull", reference,
+                          auth_file=auth_file)
