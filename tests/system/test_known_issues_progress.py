@@ -44,8 +44,9 @@ def test_busy_lock_times_out_on_slow_node(make_rack, start_client):
     assert start_client(rack, "update_key_and_lock").read_line() == "ready"
     rack.inject_fault("delay", 0, by="10ms")
     command = rack.build_command("lock", "job", "--", "true", timeout="200ms")
+    # The first command in a pool may also wait for one lock extension of 1.5 s.
     for _ in range(10):
-        assert run_with_timeout(command, timeout_s=2) != TIMED_OUT
+        assert run_with_timeout(command, timeout_s=3) != TIMED_OUT
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,

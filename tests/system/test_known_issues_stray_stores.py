@@ -114,8 +114,6 @@ def test_zeroed_change_count_does_not_stop_the_rack(rack, store_word):
     assert rack.get_value("key", check=False) == b"saved"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Every node can write all fault states, even with protection keys.")
 def test_store_into_fault_state_does_not_cut_other_node(rack, store_word):
     rack.put_value("key", b"saved")
     store_word(rack, POINTER_VALUE, PoolFile(rack).fault_states + LINE_BYTES)
