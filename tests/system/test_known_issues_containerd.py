@@ -1,0 +1,212 @@
+"""Known issues: pods under containerd, and differences from its overlayfs snapshotter."""
+
+import os
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+import grpc
+import pytest
+
+from container_fixtures import (  # noqa: F401
+    create_registry, push_shell_image, requires_containers, start_shell)
+from containerd_driver import NODE_NAMESPACE, TOOLS_DIRECTORY, Pod
+from containerd_fixtures import (  # noqa: F401
+    BASE_LAYER, POOL_LAYERS, SLEEP, build_data_image, is_snapshotter_reachable, start_cluster)
+from image_builder import Entry, build_image, list_program_entries, make_directory
+from rack_driver import SOURCE_DIRECTORY, list_processes, wait_until
+from registry_fixtures import Registry
+from test_containerd_credentials import list_refetched_repositories, pull_as
+from test_snapshot_service import Snapshots
+from test_tree_restore import kill_node_and_keeper
+
+pytestmark = requires_containers
+
+NODE_NETWORK = {"security_context": {"namespace_options": {"network": NODE_NAMESPACE}}}
+CRI_TABLE = '[plugins."io.containerd.grpc.v1.cri"]'
+
+
+def run_pod(containerd, namespace, linux=NODE_NETWORK, runtime_handler=""):
+    name = uuid.uuid4().hex
+    config = {"metadata": {"name": name, "uid": name, "namespace": namespace},
+              "log_directory": str(containerd.directory), "linux": linux}
+    return Pod(containerd.runtime.call_method("RunPodSandbox", "RunPodSandboxRequest", "Id",
+                                              config=config, runtime_handler=runtime_handler).id,
+               config)
+
+
+def get_rpc_error(function, *arguments, **options):
+    """Returns the message of the call's error, or None if it succeeds."""
+    try:
+        function(*arguments, **options)
+        return None
+    except grpc.RpcError as error:
+        return error.details()
+
+
+def merge_new_base_config(rack, containerd, text):
+    """Restarts containerd, and returns False if `containerd-config --merge` refuses `text`."""
+    (containerd.directory / "base.toml").write_text(text)
+    try:
+        containerd.write_config(rack.get_node_status(0)["snapshotter_socket"])
+    except subprocess.CalledProcessError:
+        return False
+    containerd.stop_process()
+    containerd.start_process()
+    return True
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="A container takes the tenant of the latest pull of its layers.")
+def test_container_keeps_its_tenant_after_another_tenants_pull(cluster):
+    cluster.start_rack(nodes=1, pool_size="32MiB")
+    containerd = cluster.start_containerd(0)
+    pod, (image, expected) = run_pod(containerd, "team-alice"), build_data_image(1, 12_000_000)
+    image_id = pull_as(containerd, "alice", cluster.registry.push_image("private", image))
+    bob_image = build_image(image.layers, {"Cmd": SLEEP})
+    pull_as(containerd, "bob", cluster.registry.push_image("bob", bob_image))
+    assert "private" in list_refetched_repositories(cluster, containerd, pod, image_id, expected)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="The proxy reads auth_file only for a pod without credentials.")
+def test_pod_secret_leaves_the_credentials_of_a_mirror(cluster, tmp_path):
+    registry, image = cluster.registry, build_image([{"file": b"text"}])
+    with Registry(tmp_path / "mirror", {"node": "password"}) as mirror:
+        cluster.start_rack(f'auth_file = "{mirror.write_auth_file("node")}"\n'
+                           f'[registry.hosts."{registry.host}"]\nmirrors = ["{mirror.host}"]\n'
+                           "fall_back_to_registry = false\n", nodes=1)
+        mirror.push_image("bob", image)
+        containerd = cluster.start_containerd(0)
+        assert get_rpc_error(pull_as, containerd, "bob", registry.push_image("bob", image)) is None
+
+
+@pytest.mark.skipif(not (TOOLS_DIRECTORY / "runc").exists(),
+                    reason="needs scripts/install_containerd.sh --with-runc")
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="The snapshotter returns id-mapped layers, so a VOLUME is mapped twice.")
+def test_volume_in_a_user_namespace_keeps_its_owner(cluster, monkeypatch):
+    monkeypatch.setenv("PATH", f"{TOOLS_DIRECTORY}/runc/bin", prepend=":")
+    monkeypatch.syspath_prepend(SOURCE_DIRECTORY / "tests/kubernetes")
+    from kubernetes_driver import install_cni_plugin
+    install_cni_plugin(cluster.directory / "c0/cni")
+    cluster.directory.chmod(0o711)
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="2")
+    layer = [Entry("plain", uid=999), make_directory("data", mode=0o700, uid=999)]
+    reference = cluster.registry.push_image(
+        "app", build_image([BASE_LAYER, layer], {"Volumes": {"/data": {}}}))
+    containerd.pull_image(reference, True, "team-a")
+    assert rack.get_metrics()[POOL_LAYERS] == 2
+    id_map = [{"host_id": 1 << 20, "length": 65536}]
+    linux = {"security_context": {"namespace_options": {
+        "userns_options": {"uids": id_map, "gids": id_map}}}}
+    output = containerd.run_container(run_pod(containerd, "team-a", linux), reference,
+                                      ["stat", "-c", "%u", "/plain", "/data"], linux=linux)
+    assert output.split() == ["999", "999"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="containerd has no blobs of pool layers to unpack for that snapshotter.")
+def test_merged_config_runs_a_runtime_with_its_own_snapshotter(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="1.7")
+    text = (containerd.directory / "base.toml").read_text() + f"""
+        containerd.runtimes.other.runtime_type = "io.containerd.runc.v2"
+        containerd.runtimes.other.snapshotter = "native"
+        containerd.runtimes.other.options.Root = "{containerd.directory}/runc"
+        """
+    if merge_new_base_config(rack, containerd, text):
+        containerd.run_pod()
+        assert rack.get_metrics()[POOL_LAYERS] == 1
+        assert get_rpc_error(run_pod, containerd, "default", runtime_handler="other") is None
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="In containerd 1.x an import replaces the CRI plugin's whole table.")
+def test_merged_config_with_imports_uses_the_pool(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="1.7")
+    main_text, _, cri_text = (containerd.directory / "base.toml").read_text().partition(CRI_TABLE)
+    imported_file = containerd.directory / "cri.toml"
+    imported_file.write_text(f"version = 2\n{CRI_TABLE}{cri_text}")
+    if merge_new_base_config(rack, containerd, f'imports = ["{imported_file}"]\n{main_text}'):
+        image = build_data_image(1)[0]
+        containerd.pull_image(cluster.registry.push_image("app", image), True, "team-a")
+        assert cluster.count_layer_bytes(image, "containerd") == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="The recovery from a lost mount examines only containers' root mounts.")
+def test_container_with_a_lost_image_volume_is_killed(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="2")
+    volume_id = containerd.pull_image(cluster.registry.push_image("other", build_data_image(1)[0]),
+                                      True, "team-a")
+    reference = cluster.registry.push_image("app", build_image([list_program_entries("sleep")]))
+    # Images that are first pulled during an outage get local layers.
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 1)
+    containerd.pull_image(reference, True, "team-a")
+    pod = containerd.run_pod()
+    rack.inject_fault("heal", 0)
+    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 0)
+    container_id = containerd.start_container(pod, reference, SLEEP, mounts=[
+        {"container_path": "/volume", "readonly": True, "image": {"image": volume_id}}])
+    kill_node_and_keeper(rack)
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: is_snapshotter_reachable(containerd), interval_s=0.2)
+    wait_until(lambda: containerd.has_exited(container_id), timeout_s=3)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A restarted node forgets which overlays containerd has yet to mount.")
+def test_layers_of_a_slow_start_outlast_a_restart_of_the_node(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    # A node keeps 64 unused layers, and removes the others after 20 s.
+    image = build_image([{f"file-{index}": b""} for index in range(70)])
+    containerd.pull_image(cluster.registry.push_image("app", image), True)
+    snapshots = Snapshots(rack)
+    try:
+        infos = snapshots.list_snapshots()
+        [top_name] = infos.keys() - {parent for _, parent, _ in infos.values()}
+        options = snapshots.get_mount("Prepare", "key", top_name).options
+    finally:
+        snapshots.channel.close()
+    [lower_option] = [option for option in options if option.startswith("lowerdir=")]
+    lower_paths = lower_option.removeprefix("lowerdir=").split(":")
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: is_snapshotter_reachable(containerd))
+    assert len(lower_paths) >= 70 and all(map(os.path.isdir, lower_paths))
+    time.sleep(23)
+    assert [path for path in lower_paths if not os.path.isdir(path)] == []
+
+
+def list_file_with_du(root):
+    assert b"/image-file\n" in subprocess.run(["du", "-ax", f"{root}/"], capture_output=True).stdout
+
+
+def open_for_direct_io(root):
+    os.close(os.open(root / "image-file", os.O_RDONLY | os.O_DIRECT))
+
+
+def copy_file_range(root):
+    with open(root / "image-file", "rb") as source, open(root / "copy", "wb") as target:
+        os.copy_file_range(source.fileno(), target.fileno(), 4096)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A layer is its own EROFS file system. Results depend on the kernel.")
+@pytest.mark.parametrize("call", [list_file_with_du, open_for_direct_io, copy_file_range])
+def test_call_on_an_unmodified_file_works_as_on_overlayfs(make_rack, registry, call):
+    image, marker = push_shell_image(registry, {"image-file": bytes(4096)}), uuid.uuid4().hex
+    container = start_shell(make_rack(1, "32MiB"), image, f"read line # {marker}")
+    try:
+        roots = [Path(f"/proc/{pid}/root") for pid in list_processes(marker)]
+        call(next(root for root in roots if os.path.isfile(root / "image-file")))
+    except OSError as error:
+        raise AssertionError(f"{call.__name__} failed: {error}") from error
+    finally:
+        container.communicate()
