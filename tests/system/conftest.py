@@ -2,12 +2,20 @@
 
 import re
 import shutil
+import signal
 import tempfile
 from pathlib import Path
 
 import pytest
 
 from rack_driver import Rack
+
+
+def pytest_configure():
+    """A shell's background job ignores these signals, and every program would inherit that."""
+    for number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
+        if signal.getsignal(number) == signal.SIG_IGN:
+            signal.signal(number, lambda *_: None)
 
 
 def pytest_collection_modifyitems(items):
