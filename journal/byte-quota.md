@@ -26,19 +26,32 @@ class, so reading slots is cheap and only the headers need sampling. The reader 
 counting one unseen value of 1 MiB. It then loads up to 8,192 headers, chosen in proportion to their size by a hash of the slot's position.
 
 Every write now passes `ByteQuota::admit_write`. A node samples again after it has written a segment, or less near a quota. The index is read only if
-all values together may have reached one quota, and precisely only if one tenant is near it. A write inside a read section leaves the sample to the
-cleaner's thread.
+all values together may have reached one quota, and precisely only if one tenant is near it. Inside a read section the sample reads at most 8 MiB of
+index, so it is less exact for large values in a large pool.
 
 Two drafts were wrong. Charging a 1 MiB value its whole 2 MiB segment would have kept the tenant from filling those tails with small values.
 Charging no tails would have let one tenant take all 30 value segments of a 64 MiB pool. Tails now count only against values that pack as badly.
 
+The test of these fixes, a model-run test, then found three regressions:
+
+| Regression | Cause | Fix |
+|---|---|---|
+| Short programs that wrote inside a read section saved 229 MiB under a quota of 64 | Such a write left the sample to the cleaner's thread, and a new node had none | It samples itself, and that hand-over is deleted |
+| Eight concurrent atomic publishes of one node saved up to 214 MiB | Each sample forgot the blocks that were admitted but not committed | A node adds its pending writes to each sample |
+| A tenant with values of 1 MiB and 60 kB was refused at 32 of 48 MiB | Tails were charged although small values had filled them | Tails are scaled down to the unused bytes in the segment table |
+
+**Still open:** the pending writes of other nodes are in no sample, so atomic publishes that several nodes make at once can each use the whole headroom. The tags saw those blocks.
+`test_atomic_publishes_of_several_nodes_share_the_quota` is expected to fail.
+
 ## Tests
 
-`ByteQuotaTest` and `AtomicQuotaTest`. The two scripts now give 62 MiB of 64, and 259, 260 and 250 MiB of 256. In 8 GiB, three tenants that wrote in turn
+`ByteQuotaTest`, `AtomicQuotaTest` and `TailQuotaTest`. The two scripts now give 62 MiB of 64, and 259, 260 and 250 MiB of 256. In 8 GiB, three tenants that wrote in turn
 got 1,983 to 2,022 MiB of values of 20 kB, and 1,888 to 1,976 MiB of values of 1 MiB, whose blocks have 1/16 more. The quota was 2,048 MiB.
 
 ## Cost
 
-No format changes. Far from any quota, a node reads the sample of 512 segments once more for each segment that it writes. Near one, each sample also reads about
-1 MiB of index and up to 3.4 MB of headers, and so does each refused call. By calculation, the index part reaches 64 MB in a large pool that is full of values of 1 MiB.
+No format changes. Far from any quota, a node reads the sample of 512 segments once more for each segment that it writes. Near one, each sample also reads up to
+3.4 MB of headers, and 1 MiB of index, or more if the index has over one entry per 4 KiB of pool, and so does each refused call. By calculation, the index part reaches 64 MB in a large pool that is full of values of 1 MiB.
+Far from the quota, three alternating runs of 8 nodes gave 14.0M single puts/s (13.6 to 14.7) against 13.6M (12.9 to 14.2) for 0.2.0, and 33.9M in batches against 32.5M. They
+compare 7b9a7f0, with its other fixes and before the three above. The rate near a quota was not timed.
 Nodes of 0.2.0 undercount what new nodes write, until they are upgraded.

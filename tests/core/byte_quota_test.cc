@@ -1,6 +1,7 @@
 // The quota on bytes, for tenants whose values share segments.
 #include <map>
 #include <random>
+#include <thread>
 
 #include "core/rack_fixture.h"
 
@@ -87,36 +88,83 @@ TEST_P(ByteQuotaTest, ErasedValuesAreNotCharged) {
 }
 
 TEST_P(ByteQuotaTest, WritesInsideReadSectionsAreLimitedToo) {
-  const auto put_in_section = [this] {
+  for (bool is_saved = true; is_saved;) {
     const ReadSection section = get_session().begin_read();
-    return put_next_value("tenant");
-  };
-  // Such a write does not wait for a sample, so it can be refused on an outdated one.
-  EXPECT_TRUE(wait_until([&] {
-    while (put_in_section()) {
-    }
-    return get_block_bytes("tenant") > kQuotaBytes - kToleranceBytes;
-  }));
-  EXPECT_LT(get_block_bytes("tenant"), kQuotaBytes + kToleranceBytes);
+    is_saved = put_next_value("tenant");
+  }
+  EXPECT_NEAR(get_block_bytes("tenant"), kQuotaBytes, kToleranceBytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(BlockSizes, ByteQuotaTest, testing::Values(1024, 64 << 10, 512 << 10));
 
 using AtomicQuotaTest = RackFixture;
 
+// Returns whether `value_count` values of 500 kB were saved.
+bool publish_values(Session& session, const std::string& prefix, std::size_t value_count) {
+  const std::string value(500'000, 'v');
+  std::vector<std::string> names(value_count);
+  std::vector<Write> writes;
+  for (std::string& name : names) {
+    name = prefix + std::to_string(writes.size());
+    writes.push_back({{"tenant", name}, to_bytes(value)});
+  }
+  return session.put_atomic(writes).has_value();
+}
+
 TEST_F(AtomicQuotaTest, AllValuesOfAnAtomicPublishAreCharged) {
   create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 10});
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
-  const std::string value(500'000, 'v');
-  std::vector<std::string> names(kMaxAtomicWriteCount);
-  std::vector<Write> writes;
-  for (std::string& name : names) {
-    name = std::to_string(writes.size());
-    writes.push_back({{"tenant", name}, to_bytes(value)});
+  EXPECT_FALSE(publish_values(session, "", kMaxAtomicWriteCount));
+  EXPECT_TRUE(publish_values(session, "", 16));
+}
+
+TEST_F(AtomicQuotaTest, ANewNodeIsLimitedInItsFirstReadSection) {
+  create_rack({.pool_bytes = 64 * kMebibyte, .tenant_quota_percent = 25});
+  int saved_count = 0;
+  for (int index = 0; index < 16; ++index) {
+    Node node = join_node(0);
+    Session session = get_or_throw(node.open_session());
+    const ReadSection section = session.begin_read();
+    saved_count += publish_values(session, std::to_string(index) + "/", 4) ? 1 : 0;
   }
-  EXPECT_THAT(session.put_atomic(writes), FailsWith(ErrorCode::full));
-  EXPECT_THAT(session.put_atomic(std::span(writes).first(16)), IsOk());
+  // Each takes 2 MiB of the quota of 16 MiB.
+  EXPECT_NEAR(saved_count, 8, 2);
+}
+
+TEST_F(AtomicQuotaTest, ConcurrentPublishesOfANodeShareTheQuota) {
+  create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 25});
+  Node node = join_node(0);
+  std::atomic<int> saved_count = 0;
+  std::vector<std::jthread> threads(6);
+  for (int index = 0; std::jthread & thread : threads) {
+    thread = std::jthread([&, prefix = std::to_string(index++) + "/"] {
+      Session session = get_or_throw(node.open_session());
+      saved_count += publish_values(session, prefix, 40) ? 1 : 0;
+    });
+  }
+  threads.clear();
+  // Each takes 20 MiB of the quota of 32 MiB.
+  EXPECT_EQ(saved_count, 1);
+}
+
+using TailQuotaTest = RackFixture;
+
+TEST_F(TailQuotaTest, TailsThatSmallValuesFillAreChargedOnce) {
+  create_rack({.pool_bytes = 96 * kMebibyte, .tenant_quota_percent = 50});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const std::string large(kMaxValueBytes, 'v');
+  const std::string small(60'000, 'v');
+  for (int index = 0; index < 500; ++index)
+    get_or_throw(session.put({"other", std::to_string(index)}, to_bytes(small)));
+  std::uint64_t saved_bytes = 0;
+  for (int index = 0;; ++index) {
+    const std::string& value = index % 16 == 0 ? large : small;
+    if (!session.put({"tenant", std::to_string(index)}, to_bytes(value))) break;
+    saved_bytes += value.size();
+  }
+  EXPECT_GT(saved_bytes, 40 * kMebibyte);
 }
 
 }  // namespace

@@ -31,9 +31,9 @@ Allocator::Allocator(Port& port, const Layout& layout, Runtime& runtime, Members
           kMaxEstimateReuseCount)) {}
 
 Status Allocator::add_draft(const AllocationRequest& request) {
-  std::uint64_t reserved_bytes = request.bytes;
-  RACKPOOL_TRY(charge_quota({request.tenant, request.bytes, request.bytes, request.may_wait},
-                            reserved_bytes));
+  ByteQuota::Writer writer(quota_, /*reserved_bytes=*/request.bytes);
+  RACKPOOL_TRY(
+      charge_quota({request.tenant, request.bytes, request.bytes, !request.may_wait}, writer));
   Duration wait_duration{};
   RACKPOOL_TRY(ensure_capacity(request, wait_duration));
   const std::uint64_t other_bytes = draft_bytes_.fetch_add(request.bytes);

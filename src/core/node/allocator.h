@@ -32,8 +32,6 @@ class Allocator {
   struct Callbacks {
     std::function<void()> request_sealing;
     std::function<void(SpaceDemand)> request_space;
-    // Has another thread call ByteQuota::try_update_sample.
-    std::function<void()> request_quota_sample;
     // Returns whether it has cleaned a segment on the calling thread.
     std::function<bool()> help_cleaning;
   };
@@ -51,13 +49,9 @@ class Allocator {
     is_importing_.store(true);
   }
 
-  // Must precede the `append` of values. As ByteQuota::admit_write, but fails with `full` or
-  // `fenced`.
-  [[nodiscard]] Status charge_quota(const ByteQuota::Charge& charge,
-                                    std::uint64_t& reserved_bytes) {
-    const bool is_admitted = quota_.admit_write(charge, reserved_bytes);
-    if (!charge.may_sample && quota_.needs_sample()) callbacks_.request_quota_sample();
-    if (is_admitted) [[likely]] {
+  // Must precede the `append` of values. Fails with `full` or `fenced`.
+  [[nodiscard]] Status charge_quota(const ByteQuota::Charge& charge, ByteQuota::Writer& writer) {
+    if (writer.admit_write(charge)) [[likely]] {
       return {};
     }
     return refuse_charge(charge);

@@ -24,7 +24,7 @@ CleaningJob::Cleaner::Cleaner(const CleaningJob& job)
 
 CleaningJob::CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
                          SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,
-                         ByteQuota& quota, SharedCounters& counters)
+                         SharedCounters& counters)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
@@ -32,7 +32,6 @@ CleaningJob::CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Mem
       table_(table),
       page_usage_(page_usage),
       damage_(damage),
-      quota_(quota),
       counters_(counters),
       cleaner_(*this),
       worker_(runtime) {}
@@ -104,7 +103,6 @@ void CleaningJob::add_retired(const Segment& segment) {
 Duration CleaningJob::run_step() {
   port_.register_thread();
   free_expired();
-  quota_.try_update_sample();
   const bool has_more_due = clean_due_segment();
   // Its wait for admission would delay each due segment.
   const bool has_more_demand = admitted_.empty() && clean_for_demand(cleaner_);

@@ -8,7 +8,6 @@
 #include "core/base/worker.h"
 #include "core/membership/membership.h"
 #include "core/node/shared_counters.h"
-#include "core/reclamation/byte_quota.h"
 #include "core/reclamation/segment_cleaner.h"
 #include "core/reclamation/space_estimate.h"
 #include "core/recovery/rollback.h"
@@ -20,7 +19,7 @@ class CleaningJob {
  public:
   CleaningJob(Port& port, const Layout& layout, Runtime& runtime, Membership& membership,
               SegmentTable& table, PageUsage& page_usage, const DamageReporter& damage,
-              ByteQuota& quota, SharedCounters& counters);
+              SharedCounters& counters);
 
   // `on_malformed_segment` is called when a sample has a damaged permission word.
   void start(std::function<void()> on_malformed_segment);
@@ -30,8 +29,6 @@ class CleaningJob {
 
   // An allocation has taken one of the last free segments, or has found none.
   void request_space(SpaceDemand demand);
-  // A write that may not wait has found the sample of the quota outdated.
-  void request_quota_sample() { worker_.wake(); }
   // Cleans one segment on the calling thread, which is outside any read section, if that is needed
   // and few other threads do. Returns whether it has.
   bool help_cleaning();
@@ -75,7 +72,6 @@ class CleaningJob {
   SegmentTable& table_;
   PageUsage& page_usage_;
   const DamageReporter& damage_;
-  ByteQuota& quota_;
   SharedCounters& counters_;
   std::function<void()> on_malformed_segment_;
 

@@ -42,8 +42,7 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       lock_queue(runtime),
       allocator(port, layout, runtime, membership, signals, segments, heap, page_usage, byte_quota,
                 *counters),
-      cleaning(port, layout, runtime, membership, segments, page_usage, damage, byte_quota,
-               *counters),
+      cleaning(port, layout, runtime, membership, segments, page_usage, damage, *counters),
       sealing(port, layout, runtime, signals, heap, *counters),
       audit(port, layout, runtime, segments, membership.get_sections(), damage),
       recovery(port, layout, runtime, segments, membership.get_sections()),
@@ -60,7 +59,6 @@ void Member::start(std::function<void(const char* reason)> on_detached,
   allocator.connect({
       .request_sealing = [this] { sealing.request_sealing(); },
       .request_space = [this](SpaceDemand demand) { cleaning.request_space(demand); },
-      .request_quota_sample = [this] { cleaning.request_quota_sample(); },
       .help_cleaning = [this] { return cleaning.help_cleaning(); },
   });
   audit.connect({

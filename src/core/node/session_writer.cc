@@ -56,6 +56,7 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
              member.damage, member.index_quota),
       objects_(member.port),
       appender_(member.heap),
+      quota_writer_(member.byte_quota),
       lease_tick_count_(member.layout.parameters.lease_duration /
                         member.layout.parameters.tick_interval) {}
 
@@ -108,7 +109,8 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
   }
   if (request.kind == ObjectKind::value && !is_charged) {
     status = member_.allocator.charge_quota(
-        {request.tenant, request.bytes, max_block_bytes, request.may_wait}, quota_reserved_bytes_);
+        {request.tenant, request.bytes, max_block_bytes, sections_.is_open(), may_wait},
+        quota_writer_);
     if (!status) return count;
   }
   // A host can map a page only if its bytes start at a multiple of the processor's page size.
@@ -145,6 +147,7 @@ Result<Version> SessionWriter::put(ObjectKind kind, const Key& key, Bytes value,
   member_.port.prefetch_lines(probe.buckets.lines);
   Status status;
   append_objects({&publish, 1}, may_wait, status);
+  if (!status) quota_writer_.end_writes();
   RACKPOOL_TRY(status);
   Commit& commit = publish.commit;
   if (kind == ObjectKind::page) {
@@ -217,6 +220,7 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
       commit_group(remaining.first(count));
     } else {
       may_wait = false;
+      quota_writer_.end_writes();
       for (const Publish& publish : remaining.first(count))
         publish.write->result = tl::unexpected(status.error());
     }
@@ -271,6 +275,7 @@ Status SessionWriter::put_atomic(std::span<Write> writes) {
   Status status = prepare_atomic(writes).and_then([&] { return charge_atomic(); }).and_then([&] {
     return commit_atomic({publishes_.data(), writes.size()});
   });
+  quota_writer_.end_writes();
   for (std::size_t index = 0; index < writes.size(); ++index) {
     writes[index].result =
         status.map([&] { return publishes_[index].header.get_version(member_.layout); });
@@ -313,13 +318,13 @@ Status SessionWriter::charge_atomic() {
     const std::string_view tenant = commit->probe.key.tenant;
     auto charge = std::ranges::find(charges, tenant, &ByteQuota::Charge::tenant);
     if (charge == charges.end())
-      charge = charges.insert(charge, {.tenant = tenant, .may_sample = !sections_.is_open()});
+      charge = charges.insert(charge, {.tenant = tenant, .is_in_section = sections_.is_open()});
     const std::uint64_t block_bytes = commit->object.get_block_bytes();
     charge->bytes += block_bytes;
     charge->max_block_bytes = std::max(charge->max_block_bytes, block_bytes);
   }
   for (const ByteQuota::Charge& charge : charges)
-    RACKPOOL_TRY(member_.allocator.charge_quota(charge, quota_reserved_bytes_));
+    RACKPOOL_TRY(member_.allocator.charge_quota(charge, quota_writer_));
   return {};
 }
 
@@ -426,6 +431,7 @@ void SessionWriter::finish_commits() {
     }
   }
   has_sampled_index_ = false;
+  quota_writer_.end_writes();
   appender_.end_commits();
 }
 

@@ -70,11 +70,10 @@ class SessionWriter {
   IndexWriter index_;
   ObjectWriter objects_;
   Appender appender_;
+  ByteQuota::Writer quota_writer_;
   const std::uint64_t lease_tick_count_;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t end_sequence_ = 0;
-  // See ByteQuota::admit_write.
-  std::uint64_t quota_reserved_bytes_ = 0;
   // Whether the current commits have sampled the index, so that `over_quota` is final.
   bool has_sampled_index_ = false;
 

@@ -16,6 +16,8 @@ constexpr double kOvershootDivisor = 200;
 constexpr std::uint64_t kMinErrorDivisor = 32;
 constexpr std::uint64_t kMaxErrorDivisor = 128;
 constexpr double kErrorFactor = 4;
+// With the headers, a sample inside a read section takes at most 17 round trips.
+constexpr std::uint64_t kMaxSectionBucketCount = 131072;
 constexpr std::uint64_t kReservationsPerSegment = 64;
 
 double get_pool_bytes(const Layout& layout) {
@@ -29,9 +31,12 @@ std::uint64_t get_tenant_bit(std::uint64_t tenant_hash) {
 double get_total_bytes(const TenantBytes& usage) { return usage.block_bytes + usage.tail_bytes; }
 
 std::unordered_map<std::uint64_t, TenantBytes> estimate_usage(Port& port, const Layout& layout,
-                                                              double quota_bytes) {
+                                                              double quota_bytes,
+                                                              bool is_in_section) {
+  if (is_in_section)
+    return estimate_tenant_bytes(port, layout, kMaxErrorDivisor, kMaxSectionBucketCount);
   for (std::uint64_t divisor = kMinErrorDivisor;; divisor *= 2) {
-    auto usage = estimate_tenant_bytes(port, layout, divisor);
+    auto usage = estimate_tenant_bytes(port, layout, divisor, layout.index.bucket_count);
     const double safe_bytes = quota_bytes - kErrorFactor * get_pool_bytes(layout) / divisor;
     const auto is_safe = [&](const auto& entry) {
       return get_total_bytes(entry.second) < safe_bytes;
@@ -39,6 +44,14 @@ std::unordered_map<std::uint64_t, TenantBytes> estimate_usage(Port& port, const 
     if (divisor == kMaxErrorDivisor || (safe_bytes > 0 && std::ranges::all_of(usage, is_safe)))
       return usage;
   }
+}
+
+// Smaller values fill some of the tails that `usages` predicts.
+void limit_tail_bytes(std::unordered_map<std::uint64_t, TenantBytes>& usages, double max_bytes) {
+  double sum = 0;
+  for (const auto& [hash, usage] : usages) sum += usage.tail_bytes;
+  if (sum <= max_bytes) return;
+  for (auto& [hash, usage] : usages) usage.tail_bytes *= max_bytes / sum;
 }
 
 }  // namespace
@@ -61,34 +74,33 @@ std::uint64_t ByteQuota::reserve_bytes(std::uint64_t min_bytes) {
   return bytes;
 }
 
-bool ByteQuota::admit_tracked_write(const Charge& charge) {
+bool ByteQuota::admit_tracked_write(const Charge& charge, PendingWrites& pending) {
   const std::uint64_t sample_count = sample_count_.load();
   if (!needs_sample() &&
       (tracked_mask_.load() & get_tenant_bit(hash_tenant(layout_, charge.tenant))) == 0) {
     return true;
   }
-  if (!charge.may_sample) {
-    if (add_charge(charge)) return true;
-    needs_tenants_.store(true);
-    needs_sample_.store(true);
-    return false;
+  if (!needs_sample() && add_charge(charge, pending)) return true;
+  std::unique_lock lock(sample_mutex_, std::defer_lock);
+  if (!charge.is_in_section) {
+    lock.lock();
+  } else if (!lock.try_lock()) {
+    return add_charge(charge, pending);
   }
-  if (!needs_sample() && add_charge(charge)) return true;
-  const std::lock_guard lock(sample_mutex_);
-  if (needs_sample()) update_sample();
-  if (add_charge(charge)) return true;
-  if (has_tenants_ && sample_count_.load() != sample_count) return false;
-  needs_tenants_.store(true);
-  update_sample();
-  return add_charge(charge);
+  if (needs_sample()) update_sample(charge.is_in_section, false);
+  if (add_charge(charge, pending)) return true;
+  if (has_tenants_ && (!charge.confirms_refusal || sample_count_.load() != sample_count))
+    return false;
+  update_sample(charge.is_in_section, true);
+  return add_charge(charge, pending);
 }
 
-bool ByteQuota::add_charge(const Charge& charge) {
+bool ByteQuota::add_charge(const Charge& charge, PendingWrites& pending) {
+  const std::uint64_t tenant_hash = hash_tenant(layout_, charge.tenant);
   const auto bytes = static_cast<double>(charge.bytes);
   const double packing_ratio = get_packing_ratio(layout_, charge.max_block_bytes);
   const std::lock_guard lock(mutex_);
-  Account& account =
-      accounts_.try_emplace(hash_tenant(layout_, charge.tenant), default_account_).first->second;
+  Account& account = accounts_.try_emplace(tenant_hash, default_account_).first->second;
   // Tails count, so that a tenant whose values pack badly cannot take every segment. They do not
   // count against smaller values, which can fill them.
   const double tail_bytes = std::min(account.usage.tail_bytes, quota_bytes_ * (1 - packing_ratio));
@@ -96,15 +108,19 @@ bool ByteQuota::add_charge(const Charge& charge) {
   account.usage.block_bytes += bytes;
   account.usage.tail_bytes += bytes / packing_ratio - bytes;
   account.budget_bytes -= bytes;
-  account.recent_bytes += bytes;
+  pending.emplace_back(tenant_hash, charge.bytes);
+  pending_bytes_[tenant_hash] += charge.bytes;
+  unsampled_bytes_[tenant_hash] += charge.bytes;
   if (account.budget_bytes < 0) needs_sample_.store(true);
   return true;
 }
 
-void ByteQuota::try_update_sample() {
-  if (!needs_sample()) return;
-  const std::unique_lock lock(sample_mutex_, std::try_to_lock);
-  if (lock && needs_sample()) update_sample();
+void ByteQuota::release_pending(PendingWrites& pending) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [hash, bytes] : pending) {
+    if ((pending_bytes_[hash] -= bytes) == 0) pending_bytes_.erase(hash);
+  }
+  pending.clear();
 }
 
 // Every other node may spend as much at the same time.
@@ -114,27 +130,24 @@ double ByteQuota::get_budget_bytes(const TenantBytes& usage) const {
                     max_budget_bytes_);
 }
 
-void ByteQuota::update_sample() {
+void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {
   ++sample_count_;
   std::unique_lock lock(mutex_);
-  for (auto& [hash, account] : accounts_) account.recent_bytes = 0;
+  unsampled_bytes_ = pending_bytes_;
   lock.unlock();
 
   const SpaceEstimate estimate(layout_, table_, runtime_.get_random());
   const double quota_bytes = estimate.estimate_quota_bytes();
   const double max_value_bytes = estimate.estimate_max_value_bytes();
-  has_tenants_ =
-      needs_tenants_.exchange(false) || max_value_bytes + max_budget_bytes_ > quota_bytes;
+  has_tenants_ = needs_tenants || max_value_bytes + max_budget_bytes_ > quota_bytes;
   const TenantBytes default_usage{has_tenants_ ? 0 : max_value_bytes};
   std::unordered_map<std::uint64_t, TenantBytes> usages;
-  if (has_tenants_) usages = estimate_usage(port_, layout_, quota_bytes);
+  if (has_tenants_) usages = estimate_usage(port_, layout_, quota_bytes, is_in_section);
+  limit_tail_bytes(usages, estimate.estimate_tail_bytes());
 
   lock.lock();
-  // Writes that could not wait for this sample may be missing from it.
-  for (const auto& [hash, account] : accounts_) {
-    if (account.recent_bytes != 0)
-      usages.try_emplace(hash, default_usage).first->second.block_bytes += account.recent_bytes;
-  }
+  for (const auto& [hash, bytes] : unsampled_bytes_)
+    usages.try_emplace(hash, default_usage).first->second.block_bytes += bytes;
   quota_bytes_ = quota_bytes;
   default_account_ = {default_usage, get_budget_bytes(default_usage)};
   accounts_.clear();

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <string_view>
+#include <vector>
 
 #include "core/heap/segment_table.h"
 #include "core/reclamation/tenant_usage.h"
@@ -15,55 +16,74 @@ namespace rackpool {
 
 // Thread-safe. Lock order: `sample_mutex_`, `mutex_`.
 class ByteQuota {
+  // The tenant's hash and the bytes of each admitted write that a sample of the index would miss.
+  using PendingWrites = std::vector<std::pair<std::uint64_t, std::uint64_t>>;
+
  public:
   struct Charge {
     std::string_view tenant;
     // The sum of the blocks, and the largest of them.
     std::uint64_t bytes;
     std::uint64_t max_block_bytes;
-    // Whether the call may take a sample. Otherwise it uses the latest one.
-    bool may_sample;
+    // Such a call waits for no other thread's sample, and bounds the round trips of its own.
+    bool is_in_section;
+    // Whether a refusal must rest on a sample from the same call, so that an erase takes effect at
+    // once.
+    bool confirms_refusal = true;
+  };
+
+  // A session's access to the quota. One thread uses it at a time.
+  class Writer {
+   public:
+    explicit Writer(ByteQuota& quota, std::uint64_t reserved_bytes = 0)
+        : quota_(quota), reserved_bytes_(reserved_bytes) {}
+    Writer(const Writer&) = delete;
+    ~Writer() { end_writes(); }
+
+    // Returns whether the tenant may write the blocks, and then counts them.
+    [[nodiscard]] bool admit_write(const Charge& charge) {
+      if (!quota_.is_enabled_.load(std::memory_order_relaxed)) return true;
+      if (reserved_bytes_ < charge.bytes) reserved_bytes_ += quota_.reserve_bytes(charge.bytes);
+      reserved_bytes_ -= charge.bytes;
+      return (!quota_.needs_sample() &&
+              quota_.tracked_mask_.load(std::memory_order_relaxed) == 0) ||
+             quota_.admit_tracked_write(charge, pending_);
+    }
+    // Declares that each admitted block is in the index, or never will be.
+    void end_writes() {
+      if (!pending_.empty()) quota_.release_pending(pending_);
+    }
+
+   private:
+    ByteQuota& quota_;
+    // Its part of what the node may write before the next sample. It spares most calls a write to a
+    // shared counter.
+    std::uint64_t reserved_bytes_;
+    PendingWrites pending_;
   };
 
   ByteQuota(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table);
 
   // Admits every write from now on.
   void disable() { is_enabled_.store(false); }
-  [[nodiscard]] bool is_enabled() const { return is_enabled_.load(std::memory_order_relaxed); }
-
-  // Returns whether the tenant may write the blocks, and then counts them. If `charge.may_sample`,
-  // a refusal rests on a sample from the same call, so an erase takes effect at once.
-  // `reserved_bytes` is the calling session's part of what the node may write before its next
-  // sample. It spares most calls a write to a shared counter.
-  [[nodiscard]] bool admit_write(const Charge& charge, std::uint64_t& reserved_bytes) {
-    if (!is_enabled()) return true;
-    if (reserved_bytes < charge.bytes) reserved_bytes += reserve_bytes(charge.bytes);
-    reserved_bytes -= charge.bytes;
-    return (!needs_sample() && tracked_mask_.load(std::memory_order_relaxed) == 0) ||
-           admit_tracked_write(charge);
-  }
-
-  [[nodiscard]] bool needs_sample() const { return needs_sample_.load(std::memory_order_relaxed); }
-  // Takes a sample if one is needed and no other thread is taking one.
-  void try_update_sample();
 
  private:
   struct Account {
     TenantBytes usage;
     // What this node may write for the tenant before the next sample.
     double budget_bytes;
-    // What it has admitted since the latest sample began.
-    double recent_bytes = 0;
   };
 
   // Returns at least `min_bytes`.
   std::uint64_t reserve_bytes(std::uint64_t min_bytes);
-  bool admit_tracked_write(const Charge& charge);
+  [[nodiscard]] bool needs_sample() const { return needs_sample_.load(std::memory_order_relaxed); }
+  bool admit_tracked_write(const Charge& charge, PendingWrites& pending);
   // Decides on the latest sample, and on what this node has admitted since.
-  bool add_charge(const Charge& charge);
-  // Needs `sample_mutex_`. Unless `needs_tenants_`, it reads the index only if the values of all
+  bool add_charge(const Charge& charge, PendingWrites& pending);
+  void release_pending(PendingWrites& pending);
+  // Needs `sample_mutex_`. Unless `needs_tenants`, it reads the index only if the values of all
   // tenants together may have reached the quota of one.
-  void update_sample();
+  void update_sample(bool is_in_section, bool needs_tenants);
   // Needs `mutex_`.
   [[nodiscard]] double get_budget_bytes(const TenantBytes& usage) const;
 
@@ -82,8 +102,6 @@ class ByteQuota {
   alignas(kLineBytes) std::atomic<std::int64_t> unreserved_bytes_{0};
   // The number of samples that have begun.
   std::atomic<std::uint64_t> sample_count_{0};
-  // Set by a refusal, which the next sample must decide on the tenant's own usage.
-  std::atomic<bool> needs_tenants_{false};
   Mutex sample_mutex_;
   // Whether the latest sample has read the index. Guarded by `sample_mutex_`.
   bool has_tenants_ = false;
@@ -92,6 +110,10 @@ class ByteQuota {
   Mutex mutex_;
   double quota_bytes_;
   std::unordered_map<std::uint64_t, Account> accounts_;
+  // By tenant: the bytes of pending writes, and of those that were pending at any time since the
+  // latest sample began.
+  std::unordered_map<std::uint64_t, std::uint64_t> pending_bytes_;
+  std::unordered_map<std::uint64_t, std::uint64_t> unsampled_bytes_;
   // For a tenant that has none in `accounts_`.
   Account default_account_{};
 };

@@ -100,6 +100,15 @@ double SpaceEstimate::estimate_max_value_bytes() const {
   return static_cast<double>(scale_count(count * segment_bytes_));
 }
 
+double SpaceEstimate::estimate_tail_bytes() const {
+  double bytes = 0;
+  for (const SegmentState& state : sample_) {
+    if (holds_values(state))
+      bytes += segment_bytes_ - std::min(state.permission.sealed_bytes, segment_bytes_);
+  }
+  return static_cast<double>(scale_count(bytes));
+}
+
 std::uint64_t SpaceEstimate::estimate_bytes_for_values() const {
   double bytes =
       (static_cast<double>(sample_.size()) - reserved_count_ - pinned_count_) * segment_bytes_;

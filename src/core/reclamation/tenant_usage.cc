@@ -8,7 +8,7 @@ namespace rackpool {
 namespace {
 
 constexpr std::uint64_t kMinLoadBucketCount = 1024;
-constexpr std::uint64_t kMaxLoadBucketCount = 16384;
+constexpr std::uint64_t kMaxLoadBucketCount = 65536;
 
 // Keys are spread by a seeded hash, so the first buckets are a uniform sample of the values.
 struct IndexSample {
@@ -25,7 +25,8 @@ struct IndexSample {
   double total_bytes = 0;
 };
 
-IndexSample load_index_sample(Port& port, const Layout& layout, std::uint64_t error_divisor) {
+IndexSample load_index_sample(Port& port, const Layout& layout, std::uint64_t error_divisor,
+                              std::uint64_t max_bucket_count) {
   const auto pool_bytes = static_cast<double>(layout.data_end - layout.data_begin);
   const double max_error_bytes = pool_bytes / error_divisor;
   const double max_entry_count = static_cast<double>(error_divisor * error_divisor) / 2;
@@ -58,16 +59,17 @@ IndexSample load_index_sample(Port& port, const Layout& layout, std::uint64_t er
       return entry.max_step_bytes <= sample.step_bytes;
     });
     // This is the variance of `total_bytes`. It is zero once the whole index has been read.
-    if (square_sum * scale * (scale - 1) <= max_error_bytes * max_error_bytes) return sample;
+    if (square_sum * scale * (scale - 1) <= max_error_bytes * max_error_bytes ||
+        bucket_count >= max_bucket_count)
+      return sample;
   }
 }
 
 }  // namespace
 
-std::unordered_map<std::uint64_t, TenantBytes> estimate_tenant_bytes(Port& port,
-                                                                     const Layout& layout,
-                                                                     std::uint64_t error_divisor) {
-  const IndexSample sample = load_index_sample(port, layout, error_divisor);
+std::unordered_map<std::uint64_t, TenantBytes> estimate_tenant_bytes(
+    Port& port, const Layout& layout, std::uint64_t error_divisor, std::uint64_t max_bucket_count) {
+  const IndexSample sample = load_index_sample(port, layout, error_divisor, max_bucket_count);
   const auto get_weight = [&](Slot slot) {
     return std::max<double>(slot.get_block_bytes(), sample.step_bytes);
   };

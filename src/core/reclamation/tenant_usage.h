@@ -23,8 +23,8 @@ struct TenantBytes {
 // Returns the usage by `hash_tenant`, with a standard error of at most about the pool's size
 // divided by `error_divisor`. The cost grows with the square of `error_divisor` and with the size
 // of the values, but not with the pool. The same index gives the same result, so repeating a call
-// gains a tenant nothing.
+// gains a tenant nothing. The error is larger if that would take over `max_bucket_count` buckets.
 [[nodiscard]] std::unordered_map<std::uint64_t, TenantBytes> estimate_tenant_bytes(
-    Port& port, const Layout& layout, std::uint64_t error_divisor);
+    Port& port, const Layout& layout, std::uint64_t error_divisor, std::uint64_t max_bucket_count);
 
 }  // namespace rackpool

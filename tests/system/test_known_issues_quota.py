@@ -1,0 +1,34 @@
+"""Open bugs of the quotas."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from ctypes import c_size_t
+
+import pytest
+
+from rack_driver import IS_SANITIZED
+from test_consistent_export import Key, Ledger, Write
+
+pytestmark = pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
+
+APPLICATION_COUNT = 6
+VALUE = bytes(500_000)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="A sample misses other nodes' uncommitted blocks")
+def test_atomic_publishes_of_several_nodes_share_the_quota(make_rack):
+    rack = make_rack(nodes=1, pool_size="256MiB", segment_size="2MiB", tenant_quota_percent=25)
+    barrier = threading.Barrier(APPLICATION_COUNT)
+
+    def publish_values(application_index):
+        names = [b"%d/%d" % (application_index, index) for index in range(64)]
+        writes = (Write * 64)(*(Write(Key(b"a", name, len(name)), VALUE, len(VALUE))
+                                for name in names))
+        with Ledger(rack) as client:
+            barrier.wait()
+            return client.library.rackpool_put_atomic(client.session, writes, c_size_t(64))
+
+    with ThreadPoolExecutor(APPLICATION_COUNT) as executor:
+        codes = list(executor.map(publish_values, range(APPLICATION_COUNT)))
+    # Each takes 32 MiB of the quota of 64 MiB.
+    assert codes.count(0) <= 2
