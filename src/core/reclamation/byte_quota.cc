@@ -118,7 +118,8 @@ bool ByteQuota::add_charge(const Charge& charge, PendingWrites& pending) {
 void ByteQuota::release_pending(PendingWrites& pending) {
   const std::lock_guard lock(mutex_);
   for (const auto& [hash, bytes] : pending) {
-    if ((pending_bytes_[hash] -= bytes) == 0) pending_bytes_.erase(hash);
+    pending_bytes_[hash] -= bytes;
+    if (pending_bytes_[hash] == 0) pending_bytes_.erase(hash);
   }
   pending.clear();
 }
