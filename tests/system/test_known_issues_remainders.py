@@ -1,0 +1,152 @@
+"""Known issues: the cases that the fixes of related bugs do not cover."""
+
+import os
+import signal
+import struct
+import subprocess
+import sys
+from contextlib import closing, suppress
+
+import pytest
+
+from container_fixtures import create_registry  # noqa: F401
+from image_builder import build_image
+from known_issue_fixtures import run_with_timeout
+from rack_application import Application
+from rack_driver import BUILD_DIRECTORY, EXIT_CORRUPT, IS_SANITIZED, SOURCE_DIRECTORY, is_running
+from test_image_commands import list_images
+from test_lock_command import get_supervisor_pid, start_holder
+from test_lock_records import round_up
+from test_lock_supervision import (  # noqa: F401
+    START_DAEMON, assert_dead_before_next_holder, read_pid)
+
+LIBRARY = BUILD_DIRECTORY / "lib/librackpool.so"
+TRAILER_BYTES = 4096
+LINE_NUMBER_MASK = (1 << 38) - 1
+FINGERPRINT_SHIFT = 48
+
+requires_plain_library = pytest.mark.skipif(IS_SANITIZED,
+                                            reason="the client cannot load a sanitized library")
+
+
+def send_signal(pid, signal_number):
+    with suppress(ProcessLookupError):
+        os.kill(pid, signal_number)
+
+
+def find_slot(contents, value):
+    """Returns the file offset and the word of the slot that references `value`.
+
+    `value` must start in the first line of its block. See docs/formats.md for the layout.
+    """
+    port_count, segment_count, shift, control_bytes = struct.unpack_from("<4Q", contents, 24)
+    segments_offset = len(contents) - TRAILER_BYTES - (segment_count << shift)
+    control_end = port_count * (64 + 256) + round_up(segment_count * 8, 64) + control_bytes
+    pool_offset = segments_offset - round_up(control_end, 1 << shift)
+    line_number = (contents.index(value, segments_offset) - pool_offset) // 64
+    words = memoryview(contents)[pool_offset:segments_offset].cast("Q")
+    slots = [(pool_offset + 8 * index, word) for index, word in enumerate(words)
+             if word & LINE_NUMBER_MASK == line_number and word >> FINGERPRINT_SHIFT]
+    assert len(slots) == 1
+    return slots[0]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="Without ptrace, only a process of `lock` can kill the descendants.")
+def test_untraced_descendants_die_with_both_lock_processes(make_rack, read_pid):  # noqa: F811
+    rack = make_rack(2, "16MiB")
+    with rack.spawn_command("lock", "--no-trace", "name", "--", "sh", "-c",
+                            f"{START_DAEMON}; echo $PPID; exec cat") as holder:
+        pid, supervisor_pid = read_pid(holder.stdout), read_pid(holder.stdout)
+        # SIGSTOP keeps each process from reacting to the other's death.
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            holder.send_signal(signal_number)
+            send_signal(supervisor_pid, signal_number)
+        assert_dead_before_next_holder(rack, pid)
+
+
+@requires_plain_library
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="Only `rackpool lock` waits for the extensions of an earlier pool.")
+def test_acquire_lock_waits_for_the_extensions_of_a_deleted_pool(create_rack):
+    old_rack, new_rack = create_rack().start_nodes(1, "16MiB"), create_rack()
+    with closing(Application(LIBRARY, new_rack)) as application:
+        holder, pid = start_holder(old_rack)
+        with holder:
+            # The holder does not notice the loss. Its command runs for the rest of the extension.
+            send_signal(get_supervisor_pid(holder), signal.SIGSTOP)
+            old_rack.inject_fault("kill", 0)
+            (old_rack.directory / "pool").resolve(strict=True).unlink()
+            new_rack.start_nodes(1, "16MiB")
+            assert [application.call("join"), application.call("open_session")] == ["ok", "ok"]
+            assert application.call("lock", "name") != "ok" or not is_running(pid)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="`restore` detects a damaged fingerprint only if one bit differs.")
+def test_overwritten_fingerprint_is_not_absent_after_restore(make_rack, tmp_path):
+    pool_file, value = tmp_path / "pool", b"the only value"
+    rack = make_rack(1, "16MiB", pool_file=pool_file)
+    rack.put_value("key", value)
+    rack.run_command("down", "--keep-pool")
+    offset, word = find_slot(pool_file.read_bytes(), value)
+    # Eight bits change, and the fingerprint stays nonzero.
+    mask = 0x00FF if word >> FINGERPRINT_SHIFT != 0x00FF else 0xFF00
+    with open(pool_file, "r+b") as file:
+        os.pwrite(file.fileno(), struct.pack("<Q", word ^ mask << FINGERPRINT_SHIFT), offset)
+    rack.run_command("restore", pool_file)
+    result = rack.start_nodes(pool_file=pool_file).run_command("get", "key", check=False)
+    assert (result.returncode, result.stdout) in [(0, value), (EXIT_CORRUPT, b"")]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="`lock` forwards a signal that the command has already received.")
+def test_signal_to_the_process_group_reaches_the_command_once(make_rack):
+    # Real-time signals are queued, and delivered in order. SIGRTMIN + 1 ends the count.
+    source = ("import signal;"
+              "numbers = [signal.SIGRTMIN, signal.SIGRTMIN + 1];"
+              "signal.pthread_sigmask(signal.SIG_BLOCK, numbers);"
+              "signal.alarm(30);"
+              "print(flush=True);"
+              "print(len(list(iter(lambda: signal.sigwait(numbers), numbers[1]))))")
+    command = make_rack(1, "16MiB").build_command("lock", "name", "--", sys.executable, "-c",
+                                                  source)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as holder:
+        assert holder.stdout.readline() == b"\n"
+        os.killpg(holder.pid, signal.SIGRTMIN)
+        holder.send_signal(signal.SIGRTMIN + 1)
+        assert holder.stdout.read() == b"1\n"
+
+
+@requires_plain_library
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="OpenSSL's first initialisation registers its cleanup at exit.")
+def test_tcp_node_works_during_exit_if_openssl_was_initialised_first(make_rack, tmp_path):
+    rack, program = make_rack(1, "16MiB", transport="tcp"), tmp_path / "client"
+    subprocess.run(["cc", "-o", program, "-I", SOURCE_DIRECTORY / "include",
+                    SOURCE_DIRECTORY / "tests/system/data/load_library_after_openssl.c",
+                    "-pthread", "-ldl", "-lcrypto"], check=True)
+    assert run_with_timeout([program, LIBRARY, rack.directory], 8) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="The listed name, build/app:latest, is a short name of docker.io.")
+def test_remove_accepts_the_listed_name_of_a_single_label_registry(make_rack, registry, tmp_path):
+    settings = tmp_path / "rackpool.toml"
+    settings.write_text(f'[registry.hosts."build"]\nmirrors = ["{registry.host}"]\n'
+                        "fall_back_to_registry = false\n")
+    rack = make_rack(1, "16MiB", config=settings)
+    registry.push_image("app", build_image([{"file": b"text"}]))
+    rack.run_command("pull", "Build/app")
+    [image] = list_images(rack)
+    result = rack.run_command("remove", image["image"], check=False)
+    assert list_images(rack) == [], result.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="`up` does not allocate the segments of a pool file.")
+def test_new_pool_file_is_not_sparse(make_rack, tmp_path):
+    """On saturated cores, the page faults that allocate a segment can get a healthy node fenced."""
+    pool_file = tmp_path / "pool"
+    make_rack(1, "64MiB", pool_file=pool_file)
+    assert pool_file.stat().st_blocks * 512 >= 64 << 20
