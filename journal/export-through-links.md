@@ -6,7 +6,7 @@
 
 **Cause.** `weakly_canonical` does not follow a dangling link.
 
-**Fix.** The command follows it itself.
+**Fix.** The command follows it itself. The first version normalised each target, and so recursed for ever on `missing/../backup`.
 
 **Test.** `test_an_export_creates_the_target_of_a_link`.
 

@@ -31,3 +31,9 @@ pool's hash seed and on the order: 7 of 394,161 were refused. That import needs 
 ## Cost
 
 An import can take a tenant beyond its quota, which then refuses its puts until it erases values. After an import into a full pool, cleaners have half of their reserve.
+
+## Packing
+
+The test of these fixes, a model-run test, filled 64 MiB with values of five sizes up to 1 MiB. Three imports still lacked one of 150, because small values had taken the room of large
+ones. A file is now imported in up to three passes by falling size, each of which reads it again. The case `large-and-small` failed in 4 of 8 runs before that, and in none of 8 after.
+With the five sizes, the first import still fails and the second succeeds, so `many-sizes` is expected to fail. Nine passes would pack better, at nine reads of a backup. A pipe has one pass.

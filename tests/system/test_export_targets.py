@@ -20,6 +20,8 @@ def test_an_export_creates_the_target_of_a_link(rack, tmp_path):
 
     (tmp_path / "loop").symlink_to("loop")
     rack.expect_error(EXIT_OTHER, "symbolic links", "export", tmp_path / "loop")
+    (tmp_path / "detour").symlink_to("missing/../detour")
+    assert rack.run_command("export", tmp_path / "detour", check=False).returncode > 0
 
 
 @needs_root

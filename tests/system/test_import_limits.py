@@ -32,6 +32,9 @@ def fill_pool(rack, tenants, value_sizes):
     pytest.param([b"a", b"b"], [8], {"tenant_quota_percent": 25}, id="key-quota"),
     pytest.param([b"a"], [1000], {"index_capacity": 100_000}, id="default-quota"),
     pytest.param([b"a", b"b"], [100, 5000, 30_000], {}, id="full-pool"),
+    pytest.param([b"a", b"b"], [1 << 20, *[60_000] * 15], {}, id="large-and-small"),
+    pytest.param([b"a", b"b"], [1 << 20, 60_000, 60_000, 500_000, 300_000], {}, id="many-sizes",
+                 marks=pytest.mark.xfail(raises=AssertionError, reason="Values can pack worse")),
     pytest.param([b"a", b"b"], [8], {"index_capacity": 100_000}, id="overfull-index",
                  marks=pytest.mark.xfail(raises=AssertionError, reason="A new pool has another "
                                          "hash seed, and the index cannot move a key")),

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csignal>
 #include <iostream>
+#include <set>
 
 #include "core/base/file_descriptor.h"
 #include "core/node/access.h"
@@ -43,10 +44,11 @@ Status write_durably(std::FILE* file, const std::string& name,
 
 // Follows symbolic links, also one whose target does not exist yet.
 fs::path resolve_output_path(const fs::path& path) {
-  const fs::path resolved = fs::weakly_canonical(fs::absolute(path));
-  return fs::is_symlink(resolved)
-             ? resolve_output_path(resolved.parent_path() / fs::read_symlink(resolved))
-             : resolved;
+  // This throws for a cycle of links. A link's target is not normalised, so that the kernel sees
+  // any missing directory in it.
+  if (fs::exists(path)) return fs::canonical(path);
+  if (!fs::is_symlink(path)) return fs::absolute(path);
+  return resolve_output_path(path.parent_path() / fs::read_symlink(path));
 }
 
 // Replaces a regular file only once `write` has succeeded and its bytes are durable.
@@ -134,26 +136,31 @@ class ImportCommand : public BackupCommand {
     const File file(path_ == "-" ? stdin : std::fopen(path_.c_str(), "re"), std::fclose);
     if (!file) return make_system_error("cannot open " + name);
     // A pipe has no position, and can only be verified block by block.
-    if (const off_t position = ::ftello(file.get()); position >= 0) {
-      RACKPOOL_TRY(verify_export(BackupReader(file.get(), name)));
-      ::fseeko(file.get(), position, SEEK_SET);
-    }
-    BackupReader reader(file.get(), name);
-    RACKPOOL_ASSIGN(exported_tenant, reader.read_header());
-    if (options.has_explicit_tenant) {
-      (exported_tenant.empty() ? selected_tenant_ : new_tenant_) = options.tenant;
-    } else if (exported_tenant.empty() && !has_all_tenants_) {
-      return make_error(ErrorCode::invalid_argument,
-                        name + " is an export of all tenants; give --all-tenants or --tenant");
-    }
-    Status status = run_parallel_sessions(node, [&](SessionThread& thread) {
-      return import_section(thread.session, reader, thread.stop_token);
-    });
+    const off_t position = ::ftello(file.get());
+    if (position >= 0) RACKPOOL_TRY(verify_export(BackupReader(file.get(), name)));
+    std::unique_ptr<BackupReader> reader;
+    Status status;
+    do {
+      if (position >= 0) ::fseeko(file.get(), position, SEEK_SET);
+      reader = std::make_unique<BackupReader>(file.get(), name);
+      RACKPOOL_ASSIGN(exported_tenant, reader->read_header());
+      if (options.has_explicit_tenant) {
+        (exported_tenant.empty() ? selected_tenant_ : new_tenant_) = options.tenant;
+      } else if (exported_tenant.empty() && !has_all_tenants_) {
+        return make_error(ErrorCode::invalid_argument,
+                          name + " is an export of all tenants; give --all-tenants or --tenant");
+      }
+      std::optional<std::size_t> pass;
+      if (!pending_passes_.empty()) pass = pending_passes_.extract(pending_passes_.begin()).value();
+      status = run_parallel_sessions(node, [&](SessionThread& thread) {
+        return import_section(thread.session, *reader, pass, thread.stop_token);
+      });
+    } while (status && !pending_passes_.empty());
     const std::uint64_t scanned_count = value_count_;
     if (status) {
-      reader.begin_amendments();
+      reader->begin_amendments();
       status = node.open_session().and_then(
-          [&](Session session) { return import_section(session, reader, {}); });
+          [&](Session session) { return import_section(session, *reader, std::nullopt, {}); });
     }
     if (status && value_count_ == 0) {
       const std::string selection =
@@ -165,24 +172,39 @@ class ImportCommand : public BackupCommand {
     return status;
   }
 
-  static Status verify_export(BackupReader reader) {
-    const auto skip_block = [](std::string_view) { return Status(); };
-    RACKPOOL_TRY(reader.read_header());
-    RACKPOOL_TRY(reader.read_section(skip_block));
-    reader.begin_amendments();
-    return reader.read_section(skip_block);
+  // A file is imported in up to three passes, by falling size, so that small values fill the tails
+  // that large ones leave in segments.
+  static std::size_t get_pass(std::size_t value_size) {
+    return value_size > (512 << 10) ? 0 : value_size > (128 << 10) ? 1 : 2;
   }
 
-  Status import_section(Session& session, BackupReader& reader, const std::stop_token& stop_token) {
+  // Also sets `pending_passes_`.
+  Status verify_export(BackupReader reader) {
+    RACKPOOL_TRY(reader.read_header());
+    RACKPOOL_TRY(reader.read_section([this](std::string_view payload) -> Status {
+      while (!payload.empty()) {
+        RACKPOOL_ASSIGN(record, take_record(payload));
+        pending_passes_.insert(get_pass(record.value ? record.value->size() : 0));
+      }
+      return {};
+    }));
+    reader.begin_amendments();
+    return reader.read_section([](std::string_view) { return Status(); });
+  }
+
+  // Without a `pass`, it imports every record.
+  Status import_section(Session& session, BackupReader& reader, std::optional<std::size_t> pass,
+                        const std::stop_token& stop_token) {
     detail::Access::begin_import(session);
     return reader.read_section(
-        [&](std::string_view payload) { return import_block(session, payload); }, stop_token);
+        [&](std::string_view payload) { return import_block(session, payload, pass); }, stop_token);
   }
 
-  Status import_block(Session& session, std::string_view payload) {
+  Status import_block(Session& session, std::string_view payload, std::optional<std::size_t> pass) {
     std::vector<Write> writes;
     while (!payload.empty()) {
       RACKPOOL_ASSIGN(record, take_record(payload));
+      if (pass && pass != get_pass(record.value ? record.value->size() : 0)) continue;
       if (selected_tenant_ && record.key.tenant != *selected_tenant_) continue;
       if (new_tenant_) record.key.tenant = *new_tenant_;
       if (record.value) {
@@ -220,6 +242,7 @@ class ImportCommand : public BackupCommand {
   }
 
   std::atomic<std::uint64_t> value_count_ = 0;
+  std::set<std::size_t> pending_passes_;
   std::optional<std::string> selected_tenant_;
   std::optional<std::string> new_tenant_;
 };
