@@ -60,6 +60,10 @@ class HostProcessTest : public RackTest {
 TEST_P(HostProcessTest, ClosedStandardStreamsStayUnusableWhileAnotherThreadLogs) {
 #ifdef RACKPOOL_THREAD_SANITIZER
   GTEST_SKIP() << "the thread sanitizer reports the use of a closed descriptor as a race";
+#elif defined(__has_feature)
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "the sanitizer's type check opens a pipe, which takes the descriptors 0 and 1";
+#endif
 #endif
   EXPECT_TRUE(run_in_child([&] {
     for (int round = 0; round < 5; ++round) {
