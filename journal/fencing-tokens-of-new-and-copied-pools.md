@@ -8,8 +8,8 @@ was put back after a reboot repeated the original's tokens.
 **Cause.** Only `restore` and the conversion of format 2 raised the counters to the clock.
 
 **Fix.** `create_pool` writes the clock's nanoseconds into the counters before the header, on a device too. The first writer of a cleanly
-stopped file raises them again (`raise_tokens_if_stopped`): every copy that is accepted on another boot or machine is such a file. It
-raises them before it marks the file as in use, since a kill between the two steps would otherwise skip them.
+stopped file raises them again (`raise_tokens_of_stopped_file`): every copy that is accepted on another boot or machine is such a file. It
+raises them while the use mark is pending, so the next writer repeats that after a kill (see failed-start-tore-a-stopped-file.md).
 
 | Rejected option | Reason |
 |---|---|

@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import os
 import subprocess
 import sys
 
@@ -48,6 +49,9 @@ def serve_requests(library, rack_directory):
         operation, *arguments = json.loads(line)
         if operation == "join":
             code = library.rackpool_join(rack_directory.encode(), ctypes.byref(node))
+        elif operation == "chroot":
+            os.chroot(*arguments)
+            code = 0
         elif operation == "open_session":
             library.rackpool_close_session(session)
             session = ctypes.c_void_p()

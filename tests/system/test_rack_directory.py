@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, Rack, needs_root,
-                         wait_until)
+from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, Rack, is_running,
+                         list_processes, needs_root, wait_until)
 from stored_files import Machine
 
 SMALL_POOL = {"nodes": 2, "pool_size": "16MiB"}
@@ -180,6 +180,46 @@ def test_wrong_address_does_not_redirect_the_other_nodes(make_rack):
     rack.run_command("node", "--detach", node=1, **{**options, "pool_address": alias})
     rack.run_command("leave", node=1)
     rack.run_command("node", "--detach", node=1, **{**options, "pool_address": "127.0.0.1:1"})
+    assert get_pool_options(rack) == options
+
+
+def stop_pool_process(rack):
+    [pid] = list_processes(f"--pool-file\0{rack.directory}/pool\0")
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(pid))
+
+
+@pytest.mark.parametrize("is_unreachable_at_first", [False, True])
+def test_former_host_of_a_pool_publishes_its_new_address(create_rack, tmp_path,
+                                                         is_unreachable_at_first):
+    rack, new_host, pool_file = create_rack(), create_rack(), tmp_path / "pool"
+    rack.run_command("pool", "--detach", listen="127.0.0.1:0", pool_file=pool_file, **SMALL_POOL)
+    options = get_pool_options(rack)
+    rack.run_command("node", "--detach", **options)
+    rack.put_value("key", b"saved")
+    rack.run_command("leave")
+    stop_pool_process(rack)
+    new_host.run_command("pool", "--detach", listen="127.0.0.2:0",
+                         credentials=options["credentials"],
+                         pool_file=pool_file.rename(tmp_path / "moved"))
+    options = get_pool_options(new_host)
+    if is_unreachable_at_first:
+        stop_pool_process(new_host)
+        rack.run_command("node", "--detach", **options)
+        rack.run_command("leave")
+        new_host.run_command("pool", "--detach", listen=options["pool_address"],
+                             credentials=options["credentials"], pool_file=tmp_path / "moved")
+    rack.run_command("node", "--detach", **options)
+    assert rack.run_command("list").stdout == b"key\n"
+
+
+def test_wrong_address_does_not_redirect_a_rack_whose_pool_process_is_stopped(make_rack):
+    rack, other = (make_rack(**SMALL_POOL, transport="tcp") for _ in range(2))
+    options = get_pool_options(rack)
+    rack.run_command("leave", node=1)
+    stop_pool_process(rack)
+    rack.expect_error(EXIT_OTHER, "another pool", "node", "--detach", node=1,
+                      **get_pool_options(other))
     assert get_pool_options(rack) == options
 
 

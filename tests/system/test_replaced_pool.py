@@ -1,6 +1,7 @@
 """Applications and fencing tokens across the restart, deletion and replacement of a pool."""
 
 import signal
+import time
 
 import pytest
 
@@ -95,6 +96,17 @@ def test_application_is_fenced_when_its_pool_file_is_moved(create_rack, start_ap
     (tmp_path / "moved").rename(tmp_path / "pool")
     assert application.call("open_session") == "ok"
     assert application.call("get", "key") == "saved"
+
+
+@needs_root
+@pytest.mark.parametrize("transport", ["file", "native"])
+def test_application_is_not_fenced_after_chroot(create_rack, start_application, tmp_path,
+                                                transport):
+    application = start_application(start_rack(create_rack(), transport))
+    assert application.call("chroot", str(tmp_path)) == "ok"
+    # The node examines its pool's path every 100 ms.
+    time.sleep(0.5)
+    assert application.call("put", "key", "saved") == "ok"
 
 
 def test_application_is_fenced_when_its_machine_moves_to_another_pool(create_rack,

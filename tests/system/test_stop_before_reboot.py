@@ -4,17 +4,20 @@ import fcntl
 import os
 import signal
 import struct
+import subprocess
 import time
 
 import pytest
 
 from rack_driver import EXIT_CORRUPT, Rack, needs_root, wait_until
-from stored_files import Machine, copy_file, take_token
+from stored_files import BOOT_ID_OFFSET, BOOT_ID_PATH, Machine, copy_file, take_token
 
 pytestmark = needs_root
 
 # PoolFile::kMarkLock, for which a joining node waits just before it marks the file as in use.
 MARK_LOCK = 1 << 42
+# UseMark::kPending.
+PENDING_MARK = 5
 
 
 @pytest.fixture
@@ -66,6 +69,44 @@ def test_stop_signal_during_the_join(rack, pool_file, tmp_path):
     log = node.communicate()[1]
     assert node.returncode == 0 and b"joined as incarnation" in log
     expect_value_after_reboot(rack, tmp_path / "machine")
+
+
+def test_refused_join_does_not_mark_a_stopped_file(rack, pool_file, tmp_path):
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    os.chown(pool_file, 1234, -1)
+    assert "belongs to user 1234" in rack.run_command("list", check=False).stderr
+    os.chown(pool_file, os.geteuid(), -1)
+    expect_value_after_reboot(rack, tmp_path / "machine")
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_start_that_cannot_create_its_witness_does_not_change_the_file(create_rack, pool_file,
+                                                                       tmp_path, transport):
+    options = {"pool_file": pool_file, "transport": transport, "cache_mode": None}
+    rack = create_rack().start_nodes(1, "16MiB", **options)
+    token = take_token(rack)
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    machine = Machine(tmp_path / "machine")
+    rebooted_rack = type(rack)(rack.directory, machine.program)
+    shell = ["nsenter", "--mount", "--target", str(machine.process.pid), "sh", "-ec"]
+    try:
+        subprocess.run([*shell, "mount -o remount,size=4k /dev/shm; echo >/dev/shm/filler"],
+                       check=True)
+        assert rebooted_rack.run_command("up", check=False, **options).returncode != 0
+        subprocess.run([*shell, "mount -o remount,size=64m /dev/shm"], check=True)
+        assert take_token(rebooted_rack.start_nodes(**options)) > token
+    finally:
+        rebooted_rack.run_command("down", reap_timeout=0)
+        machine.close()
+
+
+def test_next_writer_raises_the_tokens_after_an_interrupted_start(rack, pool_file):
+    rack.run_command("down", "--keep-pool", reap_timeout=0)
+    with pool_file.open("r+b") as file:
+        file.seek(BOOT_ID_OFFSET)
+        file.write(struct.pack("40sQ", BOOT_ID_PATH.read_bytes().strip(), PENDING_MARK))
+    start_time_ns = time.time_ns()
+    assert take_token(rack.start_nodes(pool_file=pool_file)) > start_time_ns
 
 
 def test_tokens_exceed_the_time_of_the_last_stop_if_the_clock_is_behind(rack, pool_file):

@@ -16,7 +16,7 @@ namespace rackpool {
 Result<std::shared_ptr<Fabric>> open_local_fabric(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, open_migrated_file(path));
   if (file.get_geometry().is_native == 0)
-    return open_mapped_fabric(std::move(file), raise_tokens_if_stopped);
+    return open_mapped_fabric(std::move(file), raise_tokens_of_stopped_file);
   return native::open_system_host(path).and_then(native::NativeFabric::open);
 }
 

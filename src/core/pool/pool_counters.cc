@@ -1,7 +1,5 @@
 #include "core/pool/pool_counters.h"
 
-#include <sys/file.h>
-
 #include "core/base/errors.h"
 #include "core/fabric/pool_file/progress_witness.h"
 #include "core/layout/node_record.h"
@@ -61,27 +59,9 @@ Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
   return {};
 }
 
-// A concurrent caller waits for the lock, and so takes no token before they are raised.
-Status raise_tokens_if_stopped(const PoolFile& file) {
-  const auto check_stopped = [&](int lock_mode) -> Result<bool> {
-    if (TEMP_FAILURE_RETRY(::flock(file.get_descriptor(), lock_mode)) != 0)
-      return make_system_error(concatenate("cannot lock pool file ", file.get_path()));
-    return file.is_marked_synchronised();
-  };
-  const auto raise_under_lock = [&]() -> Status {
-    for (const int lock_mode : {LOCK_SH, LOCK_EX}) {
-      RACKPOOL_ASSIGN(is_stopped, check_stopped(lock_mode));
-      if (!is_stopped) return {};
-    }
-    RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-    // After an interruption in between, the next writer raises them again. If the machine restarts
-    // first, the checksum refuses the file, as the mark would.
-    RACKPOOL_TRY(raise_fencing_tokens(file, layout));
-    return file.mark_in_use();
-  };
-  Status status = raise_under_lock();
-  ::flock(file.get_descriptor(), LOCK_UN);
-  return status;
+Status raise_tokens_of_stopped_file(const PoolFile& file) {
+  RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  return raise_fencing_tokens(file, layout);
 }
 
 Status reset_epochs(const PoolFile& file, const Layout& layout) {

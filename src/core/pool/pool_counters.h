@@ -10,9 +10,8 @@ namespace rackpool {
 [[nodiscard]] WordFill make_initial_tokens(const Layout& layout);
 // Makes the next fencing tokens exceed all that any copy of the pool has issued.
 [[nodiscard]] Status raise_fencing_tokens(const PoolFile& file, const Layout& layout);
-// For a process that is about to write to `file`. If that was stopped, it may be an older copy that
-// nothing can recognise, so this raises its tokens and marks it as in use.
-[[nodiscard]] Status raise_tokens_if_stopped(const PoolFile& file);
+// The FilePreparer of every writer. A stopped file may be an older copy that nothing can recognise.
+[[nodiscard]] Status raise_tokens_of_stopped_file(const PoolFile& file);
 // Gives the epoch a majority again, and sets the safe epoch to 0.
 [[nodiscard]] Status reset_epochs(const PoolFile& file, const Layout& layout);
 

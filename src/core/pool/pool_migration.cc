@@ -302,8 +302,7 @@ Result<PoolFile> open_migrated_file(const fs::path& path) {
   Result<PoolFile> file = PoolFile::open(path);
   if (!file && PoolFile::read_format_version(path) != 0) file = migrate_and_open_file(path);
   RACKPOOL_TRY(file);
-  // Another process's migration makes the file valid shortly before it admits nodes again. The lock
-  // also keeps `raise_tokens_if_stopped` from changing the words under the checksum.
+  // Another process's migration makes the file valid shortly before it admits nodes again.
   RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_SH));
   RACKPOOL_TRY(file->verify_checksum());
   RACKPOOL_TRY(set_migration_lock(path, file->get_descriptor(), LOCK_UN));

@@ -27,6 +27,7 @@ std::optional<PoolWatch::Entry> PoolWatch::read_entry() const {
 
 Result<std::shared_ptr<Fabric>> PoolWatch::open_pool() {
   while (true) {
+    root_directory_ = identify_file("/");
     entry_ = read_entry();
     const fs::path link = location_.rack_directory / "pool";
     std::error_code error;
@@ -47,9 +48,10 @@ bool PoolWatch::is_mapped_file_gone() const {
 }
 
 bool PoolWatch::is_pool_replaced() {
-  if (is_mapped_file_gone()) return true;
+  // The root is compared last, since another thread may change it at any time.
+  if (is_mapped_file_gone()) return has_same_root();
   const std::optional<Entry> entry = read_entry();
-  if (!entry || entry == entry_) return false;
+  if (!entry || entry == entry_ || !has_same_root()) return false;
   const Result<std::shared_ptr<Fabric>> fabric = open_fabric(location_);
   if (!fabric) return false;
   // A copy of a file has the same id.

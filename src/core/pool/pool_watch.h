@@ -20,7 +20,7 @@ class PoolWatch {
   // As open_fabric. The watch then refers to that pool.
   [[nodiscard]] Result<std::shared_ptr<Fabric>> open_pool();
   // Whether the pool's file is gone, or the rack directory names another pool. A directory that
-  // names none, or that cannot be read, is no evidence of either.
+  // names none, or that cannot be read, is no evidence of either, nor is any path after `chroot`.
   [[nodiscard]] bool is_pool_replaced();
 
  private:
@@ -42,6 +42,7 @@ class PoolWatch {
   [[nodiscard]] static std::optional<FileId> identify_file(const std::filesystem::path& path);
   [[nodiscard]] std::optional<Entry> read_entry() const;
   [[nodiscard]] bool is_mapped_file_gone() const;
+  [[nodiscard]] bool has_same_root() const { return identify_file("/") == root_directory_; }
 
   PoolLocation location_;
   std::uint64_t pool_id_ = 0;
@@ -49,6 +50,8 @@ class PoolWatch {
   // The canonical path of a regular file that the node maps, or else empty.
   std::filesystem::path mapped_path_;
   std::optional<FileId> mapped_file_;
+  // The root directory in which the paths were resolved.
+  std::optional<FileId> root_directory_;
 };
 
 }  // namespace rackpool

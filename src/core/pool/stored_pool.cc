@@ -9,6 +9,11 @@ namespace rackpool {
 
 bool has_pool_header(const std::filesystem::path& path) { return PoolFile::has_magic_number(path); }
 
+Result<std::uint64_t> read_pool_id(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(file, PoolFile::open_unverified(path));
+  return file.get_geometry().pool_id;
+}
+
 void write_back_pool(const std::filesystem::path& path) {
   const std::uint64_t version = PoolFile::read_format_version(path);
   if (version == 0) return;

@@ -1,6 +1,7 @@
 // What the commands need from a pool file or device, without access to its memory.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 #include "rackpool/result.h"
@@ -9,6 +10,9 @@ namespace rackpool {
 
 // Whether `path` starts like a pool of any format version.
 [[nodiscard]] bool has_pool_header(const std::filesystem::path& path);
+
+// Fails unless `path` has the header of a pool in the current format.
+[[nodiscard]] Result<std::uint64_t> read_pool_id(const std::filesystem::path& path);
 
 // Writes the dirty pages of a pool file that may be in use, so that its last writer exits quickly.
 // After a failure, `synchronise_unused_pool` fails.

@@ -3,13 +3,14 @@
 #include "core/base/parallel.h"
 #include "core/node/access.h"
 #include "core/page_cache/page_pins.h"
+#include "core/pool/pool_counters.h"
 
 namespace rackpool::hosts {
 
 using native::NativeFabric;
 
 Result<HostPins> HostPins::open(const std::filesystem::path& pool_file) {
-  RACKPOOL_ASSIGN(host, native::open_system_host(pool_file));
+  RACKPOOL_ASSIGN(host, native::open_system_host(pool_file, raise_tokens_of_stopped_file));
   if (host->get_geometry().is_native == 0)
     return make_error(ErrorCode::invalid_argument, concatenate(pool_file, " is no native pool"));
   RACKPOOL_ASSIGN(layout, Layout::parse(host->get_geometry()));

@@ -62,7 +62,6 @@ Status serve_until_signal(const PoolServerOptions& options) {
   populate_code_pages();
   RACKPOOL_TRY(migrate_pool(options.pool_file));
   RACKPOOL_ASSIGN(file, PoolFile::open(options.pool_file));
-  RACKPOOL_TRY(raise_tokens_if_stopped(file));
   if (file.get_geometry().is_native != 0) return serve_mailboxes(options.pool_file, signals);
   RACKPOOL_ASSIGN(server, PoolServer::start(options));
   std::cout << "listening on " << server->get_address() << '\n' << std::flush;
@@ -76,6 +75,7 @@ Status serve_until_signal(const PoolServerOptions& options) {
 
 int main(int argc, char** argv) {
   rackpool::tcp::PoolServerOptions options;
+  options.prepare_file = rackpool::raise_tokens_of_stopped_file;
   CLI::App parser(
       "Serves a RackPool pool file to nodes over TCP, or through its mailboxes if it is native.",
       "rackpool-pool");

@@ -156,7 +156,7 @@ Result<std::unique_ptr<PoolServer>> PoolServer::start(const PoolServerOptions& o
   RACKPOOL_ASSIGN(endpoints, resolve_address(options.listen_address));
   RACKPOOL_ASSIGN(tls_context,
                   create_tls_context(options.credentials_directory, TlsRole::pool_process));
-  RACKPOOL_ASSIGN(service, PoolService::open(options.pool_file));
+  RACKPOOL_ASSIGN(service, PoolService::open(options.pool_file, options.prepare_file));
   auto server = std::make_unique<AsioPoolServer>(std::move(service), std::move(tls_context),
                                                  options.thread_count);
   RACKPOOL_TRY(server->listen(endpoints.front()));

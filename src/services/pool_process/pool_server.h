@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "core/fabric/pool_file/file_preparer.h"
 #include "rackpool/result.h"
 
 namespace rackpool::tcp {
@@ -16,6 +17,7 @@ struct PoolServerOptions {
   std::filesystem::path credentials_directory;
   // Zero selects one thread for each core that the process may use.
   unsigned thread_count = 0;
+  FilePreparer prepare_file = nullptr;
 };
 
 // Each thread has an event loop and a share of the connections. Destroying the server closes them.

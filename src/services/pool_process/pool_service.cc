@@ -21,9 +21,10 @@ PoolService::PoolService(PoolFile file, std::unique_ptr<PoolMapping> mapping)
       port_locks_(file_.get_geometry().port_count),
       holders_(port_locks_.size()) {}
 
-Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::path& path) {
+Result<std::unique_ptr<PoolService>> PoolService::open(const std::filesystem::path& path,
+                                                       FilePreparer prepare_file) {
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
-  RACKPOOL_TRY(file.lock_for_pool_process());
+  RACKPOOL_TRY(file.lock_for_pool_process(prepare_file));
   // A mapping of `file` itself would hold the lock until the kernel releases a killed process's
   // address space, which can be after a supervisor has started its successor.
   RACKPOOL_ASSIGN(unlocked_file, PoolFile::open(path));

@@ -19,7 +19,8 @@ namespace rackpool::tcp {
 class PoolService {
  public:
   // Becomes the file's only writer, and detaches the incarnations of earlier pool processes.
-  [[nodiscard]] static Result<std::unique_ptr<PoolService>> open(const std::filesystem::path& path);
+  [[nodiscard]] static Result<std::unique_ptr<PoolService>> open(
+      const std::filesystem::path& path, FilePreparer prepare_file = nullptr);
 
   [[nodiscard]] const Device& get_device() const { return mapping_->get_device(); }
   [[nodiscard]] const PoolMapping& get_mapping() const { return *mapping_; }

@@ -41,6 +41,13 @@ bool has_running_node(const RackLayout& rack) {
   });
 }
 
+// Whether the rack directory may still name a pool process that has moved away from it.
+bool may_have_stale_address(const RackLayout& rack, const Settings& settings) {
+  const std::optional<std::string> address = read_pool_address(rack);
+  return address && !settings.pool_address.empty() && *address != settings.pool_address + '\n' &&
+         !find_process_id(rack.get_pool_process());
+}
+
 // Whether a process other than the node `own_id` runs, or finds its pool through `rack`.
 bool is_location_shared(const RackLayout& rack, NodeId own_id) {
   return has_pool_process(rack) || std::ranges::any_of(list_local_nodes(rack), [&](NodeId id) {
@@ -172,7 +179,8 @@ Result<std::optional<PoolStatus>> check_node_settings(const RackLayout& rack,
   const Result<Settings> previous =
       daemon::load_settings(rack.get_node(NodeId{settings.node_id}).get_settings_file());
   if (previous && previous->pool_address == settings.pool_address &&
-      previous->credentials_directory == settings.credentials_directory) {
+      previous->credentials_directory == settings.credentials_directory &&
+      !may_have_stale_address(rack, settings)) {
     return std::nullopt;
   }
   Result<PoolStatus> status = daemon::load_pool_status(
@@ -195,7 +203,12 @@ Status select_remote_pool(const RackLayout& rack, const Settings& settings,
       if (current->pool_id == status->pool_id) return {};
       return make_other_pool_error(rack, "the one at " + settings.pool_address);
     }
-    if (has_pool_process(rack) || !read_pool_address(rack)) return {};
+    if (find_process_id(rack.get_pool_process()) || !read_pool_address(rack)) return {};
+    // The running nodes are waiting for this machine's pool process to restart.
+    if (has_pool_process(rack) && has_running_node(rack) &&
+        read_pool_id(rack.directory / "pool").value_or(status->pool_id) != status->pool_id) {
+      return make_other_pool_error(rack, "the one at " + settings.pool_address);
+    }
   }
   return publish_pool_address(rack, settings.pool_address, settings.credentials_directory);
 }

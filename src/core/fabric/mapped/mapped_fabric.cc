@@ -197,8 +197,7 @@ class MappedFabric final : public EmulatedFabric {
     // So an incarnation's lock is held for exactly as long as it could reach the pool.
     RACKPOOL_ASSIGN(file, pool_->reopen_file());
     RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(options.node_id));
-    RACKPOOL_TRY(prepare_file_(file));
-    RACKPOOL_TRY(file.lock_for_mapped_node());
+    RACKPOOL_TRY(file.lock_for_mapped_node(prepare_file_));
     if (!file.try_lock_incarnation(incarnation) ||
         device_.get_next_incarnation(options.node_id).value_or(Incarnation::none) != incarnation ||
         !revoke_previous(options)) {

@@ -11,8 +11,6 @@ namespace rackpool {
 // Returns a port that only reads `file`, whose pool may be of any back end.
 [[nodiscard]] Result<std::unique_ptr<Port>> open_file_inspection_port(const PoolFile& file);
 
-// Each attach calls `prepare_file` before it locks the file and writes to it.
-using FilePreparer = Status (*)(const PoolFile&);
 [[nodiscard]] Result<std::shared_ptr<Fabric>> open_mapped_fabric(PoolFile file,
                                                                  FilePreparer prepare_file);
 

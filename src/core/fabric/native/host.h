@@ -6,6 +6,7 @@
 
 #include "core/base/runtime.h"
 #include "core/fabric/native/messages.h"
+#include "core/fabric/pool_file/file_preparer.h"
 #include "core/fabric/protection_key.h"
 
 namespace rackpool::native {
@@ -63,7 +64,8 @@ class Host {
   [[nodiscard]] virtual Result<std::unique_ptr<Mapping>> map_pool_for_server() = 0;
 };
 
-// `path` names a native pool in a file or a DAX device.
-[[nodiscard]] Result<std::shared_ptr<Host>> open_system_host(const std::filesystem::path& path);
+// `path` names a native pool in a file or a DAX device. `map_pool_for_server` uses `prepare_file`.
+[[nodiscard]] Result<std::shared_ptr<Host>> open_system_host(const std::filesystem::path& path,
+                                                             FilePreparer prepare_file = nullptr);
 
 }  // namespace rackpool::native

@@ -114,8 +114,8 @@ Result<HostId> identify_host(const std::filesystem::path& path, const PoolFile& 
 
 class SystemHost final : public Host {
  public:
-  SystemHost(std::filesystem::path path, PoolFile file, const HostId& id)
-      : path_(std::move(path)), file_(std::move(file)), id_(id) {}
+  SystemHost(std::filesystem::path path, PoolFile file, const HostId& id, FilePreparer prepare_file)
+      : path_(std::move(path)), file_(std::move(file)), id_(id), prepare_file_(prepare_file) {}
 
   [[nodiscard]] const Geometry& get_geometry() const override { return file_.get_geometry(); }
   [[nodiscard]] HostId get_id() const override { return id_; }
@@ -146,7 +146,7 @@ class SystemHost final : public Host {
 
   [[nodiscard]] Result<std::unique_ptr<Mapping>> map_pool_for_server() override {
     RACKPOOL_ASSIGN(locked_file, reopen_file());
-    RACKPOOL_TRY(locked_file.lock_for_pool_process());
+    RACKPOOL_TRY(locked_file.lock_for_pool_process(prepare_file_));
     if (!locked_file.try_lock_incarnation(kServerLock))
       return make_system_error(concatenate("cannot lock pool file ", path_));
     return map_file(std::move(locked_file), PoolMapping::Access::all);
@@ -168,18 +168,20 @@ class SystemHost final : public Host {
   std::filesystem::path path_;
   PoolFile file_;
   HostId id_;
+  FilePreparer prepare_file_;
 };
 
 }  // namespace
 
-Result<std::shared_ptr<Host>> open_system_host(const std::filesystem::path& path) {
+Result<std::shared_ptr<Host>> open_system_host(const std::filesystem::path& path,
+                                               FilePreparer prepare_file) {
   if (!__builtin_cpu_supports("clflushopt")) {
     return make_error(ErrorCode::invalid_argument,
                       "a native pool needs the instruction CLFLUSHOPT, which this processor lacks");
   }
   RACKPOOL_ASSIGN(file, PoolFile::open(path));
   RACKPOOL_ASSIGN(id, identify_host(path, file));
-  return std::make_shared<SystemHost>(path, std::move(file), id);
+  return std::make_shared<SystemHost>(path, std::move(file), id, prepare_file);
 }
 
 }  // namespace rackpool::native

@@ -357,7 +357,7 @@ bool PoolFile::is_incarnation_locked(Incarnation incarnation) const {
   return is_range_locked(static_cast<off_t>(incarnation), 1);
 }
 
-Status PoolFile::lock_for_mapped_node() const {
+Status PoolFile::lock_for_mapped_node(FilePreparer prepare_file) const {
   struct stat file_status = {};
   struct stat namespace_status = {};
   if (fstat(get_descriptor(), &file_status) != 0 ||
@@ -380,7 +380,7 @@ Status PoolFile::lock_for_mapped_node() const {
                       concatenate("pool file ", path_, " has nodes in another pid namespace, ",
                                   "which could not revoke this one"));
   }
-  return mark_in_use();
+  return mark_in_use(prepare_file);
 }
 
 Status PoolFile::check_has_no_writer() const {
@@ -403,8 +403,9 @@ Status PoolFile::set_pool_id(std::uint64_t pool_id) {
   return write_header({.geometry = geometry_});
 }
 
-Status PoolFile::lock_for_pool_process() const {
-  if (try_lock_range(F_WRLCK, kNamespaceLocks, kNamespaceLockCount)) return mark_in_use();
+Status PoolFile::lock_for_pool_process(FilePreparer prepare_file) const {
+  if (try_lock_range(F_WRLCK, kNamespaceLocks, kNamespaceLockCount))
+    return mark_in_use(prepare_file);
   return make_in_use_error(path_);
 }
 

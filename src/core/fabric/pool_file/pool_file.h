@@ -14,6 +14,7 @@
 #include "core/fabric/geometry.h"
 #include "core/fabric/link_faults.h"
 #include "core/fabric/pool_file/dax_device.h"
+#include "core/fabric/pool_file/file_preparer.h"
 #include "rackpool/result.h"
 
 namespace rackpool {
@@ -108,7 +109,7 @@ class PoolFile {
   [[nodiscard]] bool is_incarnation_locked(Incarnation incarnation) const;
   // Admits a node that maps the file. Revocation signals its threads, so all such nodes must share
   // a user and a pid namespace, and no pool process may serve the file.
-  [[nodiscard]] Status lock_for_mapped_node() const;
+  [[nodiscard]] Status lock_for_mapped_node(FilePreparer prepare_file) const;
   // Keeps every node and pool process out, on any back end. Fails with `conflict` if one exists.
   [[nodiscard]] Status lock_exclusively() const;
   // Replaces the header and its copy, durably and after all earlier writes. The file keeps its
@@ -116,7 +117,7 @@ class PoolFile {
   [[nodiscard]] Status write_header(const PoolHeader& header) const;
   [[nodiscard]] Status set_pool_id(std::uint64_t pool_id);
   // Admits a pool process as the file's only writer.
-  [[nodiscard]] Status lock_for_pool_process() const;
+  [[nodiscard]] Status lock_for_pool_process(FilePreparer prepare_file) const;
   // Whether another description belongs to a pool process or to a node that maps the file.
   [[nodiscard]] bool has_writer() const {
     return is_range_locked(kNamespaceLocks, kNamespaceLockCount);
@@ -132,10 +133,6 @@ class PoolFile {
   // Whether `verify_state` fails only because version 0.1.0 did not mark the file when its last
   // node left. The machine may have lost power before it wrote the file, which may thus be torn.
   [[nodiscard]] bool is_stopped_without_mark() const;
-  // Records, before the first write, that the file's contents depend on the kernel's page cache.
-  [[nodiscard]] Status mark_in_use() const;
-  // Whether no process has written to the file since `mark_synchronised`. False for a device.
-  [[nodiscard]] Result<bool> is_marked_synchronised() const;
   // Writes the file to its file system. A failure is recorded as in `record_write_errors`.
   [[nodiscard]] Status synchronise() const;
   // If a write-back has failed since this description was opened, the file cannot be marked as
@@ -162,6 +159,8 @@ class PoolFile {
   [[nodiscard]] bool is_range_locked(off_t start, off_t length) const;
   [[nodiscard]] Status verify_trailer() const;
   [[nodiscard]] Status verify_mark() const;
+  // Records, before the first write, that the file's contents depend on the kernel's page cache.
+  [[nodiscard]] Status mark_in_use(FilePreparer prepare_file) const;
 
   PoolFile(std::filesystem::path path, ProcessLocalDescriptor descriptor,
            const std::optional<DaxDevice>& device, const Geometry& geometry);

@@ -13,6 +13,7 @@
 // A DAX device has no mark, since its memory depends on no host. See journal/pool-rollback.md.
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -32,7 +33,7 @@ struct UseMark {
   static constexpr std::uint64_t kNoChecksum = 0;
   static constexpr std::uint64_t kInUse = 1;
   static constexpr std::uint64_t kChecksumBit = 2;
-  // In use, but the mark may not be durable yet.
+  // In use, but the mark may not be durable yet, or the FilePreparer has not finished.
   static constexpr std::uint64_t kPending = 5;
 
   // The boot during which the file is in use, or zeros.
@@ -114,6 +115,17 @@ Status rewrite_file(const PoolFile& file) {
 Status write_durable_mark(const PoolFile& file, const UseMark& mark) {
   RACKPOOL_TRY(write_mark(file, mark));
   return file.synchronise();
+}
+
+Status replace_mark(const PoolFile& file, const UseMark& in_use_mark, FilePreparer prepare_file) {
+  RACKPOOL_ASSIGN(mark, read_mark(file));
+  if (mark == in_use_mark) return {};
+  RACKPOOL_TRY(ProgressWitness::create_volatile_witness(file));
+  // Another writer, or a retry after a failure, relies on kInUse without synchronising.
+  RACKPOOL_TRY(write_durable_mark(file, {in_use_mark.boot_id, UseMark::kPending}));
+  const bool was_stopped = has_checksum(mark, in_use_mark) || mark.checksum == UseMark::kPending;
+  if (was_stopped && prepare_file != nullptr) RACKPOOL_TRY(prepare_file(file));
+  return write_mark(file, in_use_mark);
 }
 
 // They include the PoolProgress, so every writer changes them before any other word.
@@ -209,13 +221,7 @@ bool PoolFile::is_stopped_without_mark() const {
   return has_revoked_port;
 }
 
-Result<bool> PoolFile::is_marked_synchronised() const {
-  if (device_) return false;
-  RACKPOOL_ASSIGN(mark, read_mark(*this));
-  return (mark.checksum & UseMark::kChecksumBit) != 0 && mark.boot_id == BootId{};
-}
-
-Status PoolFile::mark_in_use() const {
+Status PoolFile::mark_in_use(FilePreparer prepare_file) const {
   if (device_) return {};
   struct flock range = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kMarkLock, .l_len = 1};
   if (TEMP_FAILURE_RETRY(fcntl(get_descriptor(), F_OFD_SETLKW, &range)) != 0)
@@ -226,10 +232,12 @@ Status PoolFile::mark_in_use() const {
   RACKPOOL_ASSIGN(mark, read_mark(*this));
   RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
   if (mark == in_use_mark) return {};
-  RACKPOOL_TRY(ProgressWitness::create_volatile_witness(*this));
-  // Another writer, or a retry after a failure, relies on kInUse without synchronising.
-  RACKPOOL_TRY(write_durable_mark(*this, {in_use_mark.boot_id, UseMark::kPending}));
-  return write_mark(*this, in_use_mark);
+  // No other writer starts before `prepare_file` has finished.
+  if (TEMP_FAILURE_RETRY(flock(get_descriptor(), LOCK_EX)) != 0)
+    return make_system_error(concatenate("cannot lock pool file ", path_));
+  Status status = replace_mark(*this, in_use_mark, prepare_file);
+  flock(get_descriptor(), LOCK_UN);
+  return status;
 }
 
 Status PoolFile::synchronise() const {
