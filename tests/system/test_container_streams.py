@@ -5,6 +5,7 @@ import pty
 import select
 import shlex
 import signal
+import socket
 import subprocess
 import termios
 import uuid
@@ -237,3 +238,33 @@ def test_terminal_has_the_callers_size_and_is_restored(rack, registry):
         session.set_size(40, 120)
         session.read_until(b"40 120\r\ncode 5")
         assert not session.is_raw()
+
+
+def test_output_is_copied_after_the_container_reopens_its_terminal(rack, registry):
+    """/data is larger than the terminal's buffer."""
+    image = push_shell_image(registry, {"data": b"line\n" * 30_000})
+    script = ("exec >/dev/null 2>&1 </dev/null; sleep 0.3; echo first >/dev/console; "
+              "cat /data >/dev/tty; exit 5")
+    result = subprocess.run(
+        rack.build_command("run", "--quiet", "--tty", image, "--", "sh", "-c", script),
+        stdin=subprocess.DEVNULL, capture_output=True, timeout=30)
+    assert result.returncode == 5, result.stderr
+    assert (result.stdout.count(b"first"), result.stdout.count(b"line")) == (1, 30_000)
+
+
+def test_read_error_of_standard_input_is_an_error(build_run_command):
+    sender, receiver = socket.socketpair()
+    with receiver:
+        sender.sendall(b"first half\n")
+        # Closing a socket with unread data resets the connection.
+        receiver.sendall(b"unread")
+        sender.close()
+        result = subprocess.run(build_run_command("cat"), stdin=receiver, capture_output=True,
+                                timeout=60)
+    assert (result.returncode, result.stdout) == (EXIT_OTHER, b"first half\n")
+    assert b"standard input: Connection reset by peer" in result.stderr
+
+
+def test_write_only_standard_input_of_nohup_is_empty(build_run_command):
+    with open(os.devnull, "wb") as file:
+        assert subprocess.check_output(build_run_command("cat"), stdin=file, timeout=60) == b""

@@ -65,6 +65,7 @@ class ContainerMonitor {
         return kSignalExitCodeBase + fatal_signal_->number;
       RACKPOOL_TRY(reap_children());
       if (runc_pid_ == 0) forward_signals();
+      if (exit_code_) streams_.close_terminal_slave();
       streams_.update_terminal();
       if (const std::optional<Status> status = streams_.get_output_status();
           exit_code_ && status && !has_pending_terminal()) {

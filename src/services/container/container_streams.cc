@@ -52,7 +52,8 @@ bool write_fully(int descriptor, std::string_view bytes) {
   return true;
 }
 
-// Copies until `source` ends or fails. Returns false, and sets errno, if a write fails.
+// Copies until `source` ends or fails. Returns false if a write fails. errno is 0 after the end of
+// `source`, and otherwise that of the failure.
 bool copy_stream(int source, int target) {
   std::array<char, kBufferBytes> buffer;
   while (true) {
@@ -62,9 +63,14 @@ bool copy_stream(int source, int target) {
     } else if (count < 0 && errno == EAGAIN) {
       wait_for_event(source, POLLIN);
     } else {
+      if (count == 0) errno = 0;
       return true;
     }
   }
+}
+
+FileDescriptor open_terminal_slave(int master) {
+  return FileDescriptor(::ioctl(master, TIOCGPTPEER, O_NOCTTY | O_CLOEXEC));
 }
 
 Status start_detached_thread(auto body) {
@@ -75,18 +81,17 @@ Status start_detached_thread(auto body) {
 }
 
 // With SIGTTIN blocked, a read from the background fails with EIO and stops no process.
-Status start_input_thread(FileDescriptor input) {
-  return start_detached_thread([target = std::move(input)] {
-    while (true) {
-      errno = 0;
-      if (!copy_stream(STDIN_FILENO, target.get())) return;
-      // After a hangup, the process has no controlling terminal.
-      if (errno != EIO || ::tcgetpgrp(STDIN_FILENO) <= 0) break;
-      std::this_thread::sleep_for(kForegroundPollInterval);
-    }
-    // A terminal cannot be closed in one direction. The first of these ends a partial line.
-    if (::isatty(target.get()) != 0) write_fully(target.get(), "\x04\x04");
-  });
+Status copy_input(int target) {
+  const bool is_terminal = ::isatty(STDIN_FILENO) != 0;
+  while (true) {
+    if (!copy_stream(STDIN_FILENO, target)) return {};
+    // nohup leaves a write-only descriptor, and a service manager may pass a listening socket.
+    if (errno == 0 || errno == EBADF || errno == ENOTCONN) return {};
+    if (!is_terminal) return make_system_error("cannot read the container's standard input");
+    // After a hangup, the process has no controlling terminal.
+    if (errno != EIO || ::tcgetpgrp(STDIN_FILENO) <= 0) return {};
+    std::this_thread::sleep_for(kForegroundPollInterval);
+  }
 }
 
 }  // namespace
@@ -133,6 +138,17 @@ Result<FileDescriptor> ContainerStreams::open_output_pipe(int stream) {
   return std::move(pipe.writer);
 }
 
+// The status is set before the container sees the end of its input.
+Status ContainerStreams::start_input_thread(FileDescriptor target) {
+  std::promise<Status> promise;
+  input_status_ = promise.get_future();
+  return start_detached_thread([writer = std::move(target), result = std::move(promise)]() mutable {
+    result.set_value(copy_input(writer.get()));
+    // A terminal cannot be closed in one direction. The first of these ends a partial line.
+    if (::isatty(writer.get()) != 0) write_fully(writer.get(), "\x04\x04");
+  });
+}
+
 // After a failure, the container's writes fail too: its pipe has no reader, or its terminal is hung
 // up. The end of a pipeline, such as `head`, is no error of this process.
 Status ContainerStreams::start_output_thread(FileDescriptor source, int stream) {
@@ -146,10 +162,8 @@ Status ContainerStreams::start_output_thread(FileDescriptor source, int stream) 
           status = make_system_error(concatenate("cannot write the container's standard ",
                                                  stream == STDOUT_FILENO ? "output" : "error"));
         }
-        if (!is_complete && ::isatty(reader.get()) != 0) {
-          const FileDescriptor slave(::ioctl(reader.get(), TIOCGPTPEER, O_NOCTTY | O_CLOEXEC));
-          ::ioctl(slave.get(), TIOCVHANGUP);
-        }
+        if (!is_complete && ::isatty(reader.get()) != 0)
+          ::ioctl(open_terminal_slave(reader.get()).get(), TIOCVHANGUP);
         reader = {};
         result.set_value(std::move(status));
         ::kill(::getpid(), SIGCHLD);
@@ -176,6 +190,8 @@ Status ContainerStreams::receive_terminal() {
   if (number <= STDERR_FILENO)
     return make_error(ErrorCode::io_error, "cannot receive the container's terminal from runc");
   terminal_master_ = FileDescriptor(number);
+  terminal_slave_ = open_terminal_slave(number);
+  if (!terminal_slave_) return make_system_error("cannot open the container's terminal");
   // This process's terminal adds the carriage returns, so that a file or a pipe gets none.
   termios attributes{};
   ::tcgetattr(number, &attributes);
@@ -216,6 +232,10 @@ std::optional<Status> ContainerStreams::get_output_status() const {
   for (const std::shared_future<Status>& result : output_statuses_) {
     if (result.wait_for(Duration::zero()) != std::future_status::ready) return std::nullopt;
     if (status) status = result.get();
+  }
+  if (status && input_status_.valid() &&
+      input_status_.wait_for(Duration::zero()) == std::future_status::ready) {
+    return input_status_.get();
   }
   return status;
 }

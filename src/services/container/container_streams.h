@@ -43,14 +43,18 @@ class ContainerStreams {
   // No signal announces that a running job has moved there.
   void update_terminal();
   void restore_terminal();
+  // Lets the terminal's output end. Until this call, the container can open its terminal again.
+  void close_terminal_slave() { terminal_slave_ = {}; }
   // Returns nullopt until all output has been copied, and then the first write error other than
-  // EPIPE. This process gets SIGCHLD at the end of each output stream.
+  // EPIPE, or else any read error of standard input. This process gets SIGCHLD at the end of each
+  // output stream.
   [[nodiscard]] std::optional<Status> get_output_status() const;
 
  private:
   // Both return the container's end of a new pipe.
   [[nodiscard]] Result<FileDescriptor> open_input_pipe();
   [[nodiscard]] Result<FileDescriptor> open_output_pipe(int stream);
+  [[nodiscard]] Status start_input_thread(FileDescriptor target);
   [[nodiscard]] Status start_output_thread(FileDescriptor source, int stream);
 
   bool has_terminal_;
@@ -58,9 +62,12 @@ class ContainerStreams {
   FileDescriptor console_;
   bool is_console_connected_ = false;
   FileDescriptor terminal_master_;
+  // A read of the master fails with EIO while no process has the slave open.
+  FileDescriptor terminal_slave_;
   winsize terminal_size_{};
   // Set while standard input is in raw mode.
   std::optional<termios> saved_attributes_;
+  std::shared_future<Status> input_status_;
   std::vector<std::shared_future<Status>> output_statuses_;
 };
 
