@@ -43,8 +43,13 @@ Status LayerSource::try_credentials(
          is_accepted(
              registry::Keychain::load(pull->auth_file, pull->reference.repository.registry))) ||
         is_accepted(pull->keychain)) {
-      break;
+      return status;
     }
+  }
+  // A registry refuses a revoked password even for a public image, such as the sandbox image.
+  if (has_error(status, ErrorCode::access_denied) &&
+      std::ranges::count(denied_keychains, registry::Keychain()) == 0 && attempt({})) {
+    return {};
   }
   return status;
 }

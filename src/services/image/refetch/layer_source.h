@@ -17,7 +17,8 @@ struct LayerSource {
   // Changes when the tenant may have other credentials than before.
   [[nodiscard]] std::size_t hash_credentials() const;
   // Calls `attempt` with each of the tenant's credentials until one is not denied: those that the
-  // authentication file holds now, those of the pull, and then the same of `latest_record`.
+  // authentication file holds now, those of the pull, and then the same of `latest_record`. If
+  // the registry denies them all, it tries without credentials.
   [[nodiscard]] Status try_credentials(
       const std::function<Status(const registry::Keychain&)>& attempt) const;
 };
