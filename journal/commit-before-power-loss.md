@@ -15,3 +15,4 @@ without a flush.
 
 **Cost.** Each commit of a local layer waits for the dirty data of the whole file system, as with containerd's
 `image_pull_with_sync_fs`. `sync -f` took 0.11 s with 170 MB dirty, and 6 ms directly afterwards. Layers from the pool have no commit.
+That wait blocked all pulls, so [a later fix](commit-waited-for-other-writers.md) replaced the `syncfs`.

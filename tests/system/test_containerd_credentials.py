@@ -92,3 +92,51 @@ def test_pool_layers_under_a_local_layer_use_the_pods_tenant(cluster, node):
     image_id = pull_as(containerd, "bob", bob_reference)
     expected = f"{hashlib.sha256(data).hexdigest()}  /data\n"
     assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
+
+
+def test_namespace_takes_over_an_image_of_a_pod_of_the_default_namespace(cluster, node):
+    containerd, pod = node
+    image, expected = build_data_image(1, 12_000_000)
+    pull_as(containerd, "alice", cluster.registry.push_image("private", image), "default")
+    image_id = pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
+    restart_node_and_reconnect(cluster.rack, containerd)
+    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
+
+
+def test_public_image_is_refetched_after_a_pods_password_is_revoked(cluster, node, monkeypatch):
+    containerd, pod = node
+    image, expected = build_data_image(1, 12_000_000)
+    reference = cluster.registry.push_image("app", image)
+    containerd.pull_image(reference)
+    cluster.permissions["bob"].append("app")
+    pull_as(containerd, "bob", reference, "default")
+    monkeypatch.setitem(cluster.registry.users, "bob", "rotated")
+    restart_node_and_reconnect(cluster.rack, containerd)
+    assert list_refetched_repositories(cluster, containerd, pod, reference, expected) == {"app"}
+
+
+@pytest.mark.xfail(reason="a snapshot of a pull without a pod is overridden in memory, for 10 s",
+                   raises=AssertionError, strict=True)
+def test_late_container_of_an_image_pulled_without_a_pod_uses_its_tenant(cluster, node):
+    containerd, pod = node
+    image, expected = build_data_image(1, 12_000_000)
+    containerd.pull_image(cluster.registry.push_image("app", image))
+    image_id = pull_as(containerd, "bob", cluster.registry.push_image("bob", image))
+    restart_node_and_reconnect(cluster.rack, containerd)
+    assert list_refetched_repositories(cluster, containerd, pod, image_id, expected) == {"bob"}
+
+
+@pytest.mark.xfail(reason="the namespace `default` is the tenant `snapshotter.tenant`",
+                   raises=AssertionError, strict=True)
+def test_pod_does_not_replace_the_nodes_credentials_for_a_private_image(cluster, node):
+    containerd, pod = node
+    image, expected = build_data_image(1, 12_000_000)
+    reference = cluster.registry.push_image("private", image)
+    containerd.pull_image(reference, True, username="alice", password=USERS["alice"])
+    cluster.permissions["bob"].append("private")
+    pull_as(containerd, "bob", reference, "default")
+    cluster.permissions["bob"].remove("private")
+    restart_node_and_reconnect(cluster.rack, containerd)
+    container_id = containerd.start_container(pod, reference, SLEEP)
+    fill_pool(cluster.rack)
+    assert containerd.execute_script(container_id, "sha256sum /data") == expected

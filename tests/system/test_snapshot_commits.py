@@ -68,7 +68,12 @@ def test_committed_files_survive_power_loss(make_rack, tmp_path, key):
     mount_command = ["mount", "-o", "loop", disk_path, snapshots.directory]
     subprocess.run(mount_command, check=True)
     try:
-        Path(snapshots.get_mount("Prepare", key).source, "saved").write_text("confirmed")
+        files = Path(snapshots.get_mount("Prepare", key).source)
+        (files / "saved").write_text("confirmed")
+        (files / "directory").mkdir()
+        (files / "directory/file").write_text("nested")
+        (files / "directory/link").symlink_to("file")
+        os.mkfifo(files / "fifo")
         snapshots.commit_snapshot("name", key)
         descriptor = os.open(snapshots.directory, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
@@ -81,6 +86,26 @@ def test_committed_files_survive_power_loss(make_rack, tmp_path, key):
         subprocess.run(mount_command, check=True)
         snapshots.restart_node()
         assert read_committed_file(snapshots, "name") == "confirmed"
+        assert (files / "directory/link").read_text() == "nested"
+        assert (files / "fifo").is_fifo()
     finally:
         snapshots.channel.close()
         subprocess.run(["umount", "--lazy", snapshots.directory], check=True)
+
+
+@pytest.mark.parametrize("depth, syncs_file_system", [(2, False), (25, True)])
+def test_commit_syncs_other_snapshots_only_beyond_path_max(snapshots, tmp_path, depth,
+                                                           syncs_file_system):
+    subprocess.run(["mkdir", "-p", "/".join(["x" * 200] * depth)], check=True,
+                   cwd=snapshots.get_mount("Prepare", "key").source)
+    tracer = subprocess.Popen(["strace", "-f", "-o", tmp_path / "calls", "-e", "trace=syncfs", "-p",
+                               str(snapshots.rack.get_node_status(0)["pid"])],
+                              stderr=subprocess.PIPE)
+    try:
+        assert b"attached" in tracer.stderr.readline()
+        snapshots.commit_snapshot("name", "key")
+    finally:
+        tracer.terminate()
+        tracer.communicate()
+    assert ("syncfs(" in (tmp_path / "calls").read_text()) == syncs_file_system
+    collect_garbage(snapshots, set())

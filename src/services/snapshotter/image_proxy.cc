@@ -157,7 +157,8 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   const std::string& pod_namespace = request.sandbox_config().metadata().pod_namespace();
   const bool is_for_namespace = options_.tenant_from_namespace && !pod_namespace.empty();
   const std::string& tenant = is_for_namespace ? pod_namespace : options_.tenant;
-  std::shared_ptr<const Pull> pull = puller_.pull_image(tenant, reference, credentials, context);
+  std::shared_ptr<const Pull> pull =
+      puller_.pull_image(tenant, is_for_namespace, reference, credentials, context);
   RACKPOOL_TRY(refuse_on_error(pull->image.and_then(check_not_checkpoint)));
 
   // containerd's calls of Prepare find `pull` while this call waits.
@@ -171,7 +172,7 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
   if (!pod_namespace.empty())
     preparation = std::async([this, pull] { puller_.prepare_start(*pull); });
   // containerd reads the lower layers when it unpacks a layer above them.
-  if (!pull->capacity_status) RACKPOOL_TRY(reassign_snapshots(*pull, is_for_namespace));
+  if (!pull->capacity_status) RACKPOOL_TRY(reassign_snapshots(*pull));
   RACKPOOL_ASSIGN(response, forward_pull(context, request));
 
   // containerd's image id is the configuration's digest. Its versions prefer different manifests of
@@ -181,26 +182,25 @@ RpcResult<cri::PullImageResponse> ImageProxy::pull_and_forward(const Context& co
     RACKPOOL_ASSIGN(manifest_digest,
                     refuse_on_error(registry_client_.find_manifest(
                         {reference.repository, "", digest}, image_id, pull->keychain)));
-    pull = puller_.pull_image(tenant, {reference.repository, "", manifest_digest}, credentials,
-                              context);
+    pull = puller_.pull_image(tenant, is_for_namespace, {reference.repository, "", manifest_digest},
+                              credentials, context);
     RACKPOOL_TRY(refuse_on_error(pull->image));
   }
   RACKPOOL_TRY(tagger_.publish_name(context, name, digest, response.image_ref()));
-  RACKPOOL_TRY(reassign_snapshots(*pull, is_for_namespace));
+  RACKPOOL_TRY(reassign_snapshots(*pull));
   return response;
 }
 
 // containerd may reuse another tenant's snapshot, but the pod that follows a pull should depend on
-// its own tenant's credentials and quota. The images of Options::tenant, such as the sandbox image,
+// its own tenant's credentials and quota. Images that no pod pulled, such as the sandbox image,
 // also start without a pull, so no namespace takes their snapshots over.
-RpcResult<void> ImageProxy::reassign_snapshots(const Pull& pull, bool is_for_namespace) {
+RpcResult<void> ImageProxy::reassign_snapshots(const Pull& pull) {
   std::vector<OwnedChain> chains;
   for (const image::ImageLayer& layer : pull.image->layers)
-    chains.push_back({pull.tenant, layer.chain_id, pull.image->manifest_digest});
+    chains.push_back(
+        {pull.tenant, layer.chain_id, pull.image->manifest_digest, pull.is_for_namespace});
   std::ranges::reverse(chains);
-  RACKPOOL_ASSIGN(old_images,
-                  snapshots_.reassign_pool_snapshots(
-                      chains, is_for_namespace ? std::optional(options_.tenant) : std::nullopt));
+  RACKPOOL_ASSIGN(old_images, snapshots_.reassign_pool_snapshots(chains, options_.tenant));
   puller_.release_unused_images(old_images);
   return {};
 }

@@ -56,7 +56,7 @@ class ImageProxy final : public cri::ImageService::Service {
                                                      cri::PullImageRequest request);
   RpcResult<cri::PullImageResponse> forward_pull(const Context& context,
                                                  const cri::PullImageRequest& request);
-  RpcResult<void> reassign_snapshots(const Pull& pull, bool is_for_namespace);
+  RpcResult<void> reassign_snapshots(const Pull& pull);
   // Logs and counts an error.
   template <typename T>
   RpcResult<T> refuse_on_error(Result<T> result);

@@ -35,10 +35,11 @@ std::optional<OwnedChain> Pull::find_chain(const registry::Digest& chain_id) con
   if (!image || std::ranges::count(image->layers, chain_id, &image::ImageLayer::chain_id) == 0) {
     return std::nullopt;
   }
-  return OwnedChain{tenant, chain_id, image->manifest_digest};
+  return OwnedChain{tenant, chain_id, image->manifest_digest, is_for_namespace};
 }
 
 std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
+                                                    bool is_for_namespace,
                                                     const registry::Reference& reference,
                                                     const registry::Credentials& credentials,
                                                     const grpc::ServerContext& context) {
@@ -46,7 +47,7 @@ std::shared_ptr<const Pull> ImagePuller::pull_image(const std::string& tenant,
   const auto entry = running_pulls_.emplace(tenant, RunningPull{context});
   pull_started_.notify_one();
   lock.unlock();
-  const auto pull = std::make_shared<Pull>(Pull{tenant, reference});
+  const auto pull = std::make_shared<Pull>(Pull{tenant, reference, is_for_namespace});
   pull->image = pull_into_store(*pull, credentials, entry->second.stop_source.get_token());
   if (pull->image) pull->capacity_status = check_image_fits(*pull->image, backend_);
   lock.lock();
@@ -93,7 +94,8 @@ std::shared_ptr<const Pull> ImagePuller::obtain_pull(
     const grpc::ServerContext& context) {
   std::shared_ptr<const Pull> pull = find_pull(chain_id, reference);
   const bool is_new = !pull && reference;
-  if (is_new) pull = pull_image(options_.tenant, *reference, {}, context);
+  if (is_new)
+    pull = pull_image(options_.tenant, /*is_for_namespace=*/false, *reference, {}, context);
   const std::lock_guard lock(mutex_);
   if (is_new && !context.IsCancelled()) {
     retained_pulls_.push_back({pull, Clock::now() + kRetentionTime});

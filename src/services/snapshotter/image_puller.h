@@ -21,6 +21,8 @@ namespace rackpool::snapshotter {
 struct Pull {
   std::string tenant;
   registry::Reference reference;
+  // Whether `tenant` is the namespace of a pod.
+  bool is_for_namespace = false;
   // The credentials that the pull could use.
   registry::Keychain keychain;
   Result<image::Image> image;
@@ -39,6 +41,7 @@ class ImagePuller {
 
   // Anonymous `credentials` select those of Options::auth_file. Cancelling `context` ends the pull.
   [[nodiscard]] std::shared_ptr<const Pull> pull_image(const std::string& tenant,
+                                                       bool is_for_namespace,
                                                        const registry::Reference& reference,
                                                        const registry::Credentials& credentials,
                                                        const grpc::ServerContext& context);

@@ -41,11 +41,13 @@ PoolChain encode_chain(const OwnedChain& chain) {
   encoded.set_tenant(chain.tenant);
   encoded.set_chain_id(encode_digest(chain.chain_id));
   encoded.set_manifest_digest(encode_digest(chain.manifest_digest));
+  encoded.set_is_for_namespace(chain.is_for_namespace);
   return encoded;
 }
 
 OwnedChain decode_chain(const PoolChain& chain) {
-  return {chain.tenant(), decode_digest(chain.chain_id()), decode_digest(chain.manifest_digest())};
+  return {chain.tenant(), decode_digest(chain.chain_id()), decode_digest(chain.manifest_digest()),
+          chain.is_for_namespace()};
 }
 
 const PoolChain& get_chain(const Record& record) {
@@ -197,14 +199,12 @@ RpcResult<void> SnapshotStore::create_pool_snapshot(const api::CreateRequest& re
 }
 
 RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(
-    std::span<const OwnedChain> chains, const std::optional<std::string>& retaining_tenant) {
+    std::span<const OwnedChain> chains, const std::string& node_tenant) {
   const std::lock_guard lock(mutex_);
   erase_expired_overrides();
   // The image's upper layers are local if containerd has unpacked them.
   const auto chain = std::ranges::find_if(chains, [this](const OwnedChain& candidate) {
-    return std::ranges::any_of(find_records(candidate.chain_id), [&](const Record* record) {
-      return record->pool_chain().chain_id() == encode_digest(candidate.chain_id);
-    });
+    return has_pool_snapshot(candidate.chain_id);
   });
   if (chain == chains.end()) return {};
   const PoolChain new_chain = encode_chain(*chain);
@@ -213,12 +213,14 @@ RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(
   for (const Record* record : find_records(chain->chain_id)) {
     const PoolChain& old_chain = record->pool_chain();
     if (old_chain.chain_id() != new_chain.chain_id()) continue;
-    if (old_chain.tenant() == retaining_tenant) {
+    if (chain->is_for_namespace && !old_chain.is_for_namespace() &&
+        old_chain.tenant() == node_tenant) {
       is_retained = true;
       continue;
     }
     if (old_chain.tenant() == new_chain.tenant() &&
-        old_chain.manifest_digest() == new_chain.manifest_digest()) {
+        old_chain.manifest_digest() == new_chain.manifest_digest() &&
+        old_chain.is_for_namespace() == new_chain.is_for_namespace()) {
       continue;
     }
     old_images.emplace_back(old_chain.tenant(), decode_digest(old_chain.manifest_digest()));
@@ -243,16 +245,27 @@ PoolChain SnapshotStore::select_chain(const PoolChain& chain) {
   return entry->second.chain;
 }
 
+bool SnapshotStore::has_pool_snapshot(const registry::Digest& chain_id) const {
+  return std::ranges::any_of(find_records(chain_id), [&](const Record* record) {
+    return record->pool_chain().chain_id() == encode_digest(chain_id);
+  });
+}
+
 void SnapshotStore::erase_expired_overrides() {
-  std::erase_if(overrides_, [now = std::chrono::steady_clock::now()](const auto& entry) {
-    return entry.second.start_count == 0 || entry.second.expiry_time < now;
+  std::erase_if(overrides_, [this, now = std::chrono::steady_clock::now()](const auto& entry) {
+    return entry.second.start_count == 0 || entry.second.expiry_time < now ||
+           !has_pool_snapshot(decode_digest(entry.first));
   });
 }
 
 RpcResult<void> SnapshotStore::commit_snapshot(const api::CommitRequest& request) {
   RACKPOOL_TRY(check_lower_layers_were_mounted(request.key()));
-  RACKPOOL_TRY(to_rpc_result(directory_.sync_data()));
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  RACKPOOL_ASSIGN(unsynced, find_record(request.key()));
+  const std::uint64_t id = unsynced->id();
+  lock.unlock();
+  RACKPOOL_TRY(to_rpc_result(directory_.sync_data(id)));
+  lock.lock();
   RACKPOOL_ASSIGN(active, find_record(request.key()));
   if (active->info().kind() != api::ACTIVE) {
     return make_rpc_error(grpc::FAILED_PRECONDITION,

@@ -40,6 +40,8 @@ struct OwnedChain {
   std::string tenant;
   registry::Digest chain_id;
   registry::Digest manifest_digest;
+  // Whether `tenant` is the namespace of a pod that pulled the image.
+  bool is_for_namespace = false;
 };
 
 // The tenant and the manifest digest of such an image.
@@ -59,10 +61,10 @@ class SnapshotStore {
                                                      const OwnedChain& chain);
   // `chains` are those of one image, topmost first. Makes later snapshots above the first one that
   // has a pool snapshot use its tenant and its image, and returns the images that they used before.
-  // A pool snapshot of `retaining_tenant` stays that tenant's: then each call applies only to one
-  // snapshot, if that is created within 10 s.
+  // A namespace does not take over a pool snapshot that `node_tenant` has from a pull without a
+  // pod: then each call applies only to one snapshot, if that is created within 10 s.
   [[nodiscard]] RpcResult<std::vector<OwnedImage>> reassign_pool_snapshots(
-      std::span<const OwnedChain> chains, const std::optional<std::string>& retaining_tenant);
+      std::span<const OwnedChain> chains, const std::string& node_tenant);
   // The files are durable before the new name exists.
   [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
   [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
@@ -115,6 +117,8 @@ class SnapshotStore {
   void erase_record(const std::string& name);
   // Returns the chain for a new snapshot above a pool snapshot of `chain`, and counts that start.
   PoolChain select_chain(const PoolChain& chain);
+  bool has_pool_snapshot(const registry::Digest& chain_id) const;
+  // An override also ends with its pool snapshot, so that it keeps no removed image.
   void erase_expired_overrides();
   LowerLayers find_lower_layers(const Record& record) const;
   RpcResult<void> release_mounts(const Record& record);

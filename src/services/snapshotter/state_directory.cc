@@ -6,11 +6,13 @@
 
 #include <array>
 #include <charconv>
+#include <optional>
 #include <unordered_set>
 
 #include "core/base/errors.h"
 #include "core/base/file_descriptor.h"
 #include "core/base/hash.h"
+#include "core/base/parallel.h"
 #include "services/support/file_replacement.h"
 #include "services/support/files.h"
 #include "services/support/process.h"
@@ -64,6 +66,32 @@ bool parse_record(const std::string& bytes, Record& record) {
       (!has_checksum || bytes == prepend_checksum(bytes.substr(kChecksumFieldBytes)));
   record.clear_checksum();
   return is_valid;
+}
+
+// Lists the directories and regular files at and below `root`. Returns nullopt if the walk fails.
+std::optional<std::vector<std::string>> list_syncable_paths(std::string root) {
+  const std::array<char*, 2> roots{root.data(), nullptr};
+  const TreeWalk walk(::fts_open(roots.data(), FTS_PHYSICAL | FTS_NOCHDIR | FTS_XDEV, nullptr),
+                      fts_close);
+  if (!walk) return std::nullopt;
+  std::vector<std::string> paths;
+  while (const FTSENT* entry = ::fts_read(walk.get())) {
+    if (entry->fts_errno != 0) return std::nullopt;
+    if (entry->fts_info == FTS_F || entry->fts_info == FTS_DP) paths.emplace_back(entry->fts_path);
+  }
+  return errno == 0 ? std::optional(std::move(paths)) : std::nullopt;
+}
+
+// A running container can replace `path` with a device, which the node must not open.
+FileDescriptor open_for_sync(const std::string& path) {
+  const FileDescriptor location(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status{};
+  if (::fstat(location.get(), &status) != 0 ||
+      (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode))) {
+    return {};
+  }
+  return FileDescriptor(::open(concatenate("/proc/self/fd/", location.get()).c_str(),
+                               O_RDONLY | O_NONBLOCK | O_CLOEXEC));
 }
 
 }  // namespace
@@ -128,7 +156,25 @@ Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_file
   return {};
 }
 
-Status StateDirectory::sync_data() const {
+// containerd holds its database's lock during a commit, so a syncfs would make every pull wait for
+// all containers' dirty data. It remains for a tree that changes or has a path beyond PATH_MAX.
+Status StateDirectory::sync_data(std::uint64_t id) const {
+  // Simultaneous calls share a journal commit and a flush of the disk's cache.
+  constexpr std::size_t kSyncThreadCount = 32;
+  if (auto paths = list_syncable_paths(get_files_path(id))) {
+    // With all writes started, the first journal commit covers most files.
+    for (const std::string& path : *paths)
+      ::sync_file_range(open_for_sync(path).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    paths->insert(paths->end(), {get_data_path(id), data_});
+    std::atomic<bool> is_complete = true;
+    RACKPOOL_TRY(run_in_parallel(paths->size(), kSyncThreadCount, [&](std::size_t index) -> Status {
+      const FileDescriptor file = open_for_sync((*paths)[index]);
+      if (!file) is_complete = false;
+      if (!file || ::fsync(file.get()) == 0) return {};
+      return make_system_error("cannot synchronise " + (*paths)[index]);
+    }));
+    if (is_complete) return {};
+  }
   const FileDescriptor directory(::open(data_.c_str(), O_RDONLY | O_CLOEXEC));
   if (directory && ::syncfs(directory.get()) == 0) return {};
   return make_system_error("synchronise the file system of " + data_.string());

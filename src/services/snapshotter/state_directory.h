@@ -32,8 +32,8 @@ class StateDirectory {
   // The root of the new files gets the owner of `parent_files`, unless that path is empty.
   [[nodiscard]] Status create_data(std::uint64_t id,
                                    const std::filesystem::path& parent_files) const;
-  // Makes the files of all snapshots survive a power loss. Thread-safe.
-  [[nodiscard]] Status sync_data() const;
+  // Makes the files of one snapshot survive a power loss. Thread-safe.
+  [[nodiscard]] Status sync_data(std::uint64_t id) const;
   [[nodiscard]] Result<std::vector<std::uint64_t>> list_data_ids() const;
   [[nodiscard]] Status remove_data(std::uint64_t id) const;
   // Counts a hard-linked file once. Tolerates files that a container changes meanwhile.
