@@ -195,3 +195,17 @@ def test_removal_that_bypasses_the_proxy_fails_only_the_current_pull(cluster):
     assert containerd.run_ctr("images", "list", "-q") == ""
     image_id = pull_as(containerd, "bob", reference)
     assert get_id_and_uid(containerd, reference) == (image_id, 1000)
+
+
+@pytest.mark.parametrize("removes_digest_name", [False, True])
+def test_tag_moves_after_other_names_of_its_old_image_were_removed(cluster, removes_digest_name):
+    cluster.start_rack(nodes=1)
+    containerd, old_image = cluster.start_containerd(0), build_named_image("old")
+    reference = cluster.registry.push_image("app:v1", old_image)
+    containerd.run_ctr("images", "remove", containerd.pull_image(reference))
+    if removes_digest_name:
+        containerd.run_ctr("images", "remove",
+                           f"{reference.removesuffix(':v1')}@{compute_digest(old_image.manifest)}")
+    cluster.registry.push_image("app:v1", build_named_image("new", uid=2000))
+    image_id = containerd.pull_image(reference, True, "team")
+    assert get_id_and_uid(containerd, reference) == (image_id, 2000)

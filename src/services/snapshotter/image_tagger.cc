@@ -1,5 +1,6 @@
 #include "services/snapshotter/image_tagger.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "core/base/errors.h"
@@ -115,7 +116,15 @@ RpcResult<void> ImageTagger::set_tag(const Context& context, const std::string& 
     if (old_record && old_record->target().digest() == record.target().digest()) return {};
   } else if (!old_image.id().empty()) {
     // The old image may come from a pull that bypassed the proxy.
-    RACKPOOL_TRY(add_immutable_name(context, old_image, tag_name, old_image.id()));
+    // `ctr images remove` deletes single names, so any of its other records may be absent.
+    std::vector<std::string> source_names{old_image.id()};
+    std::ranges::copy(old_image.repo_digests(), std::back_inserter(source_names));
+    source_names.push_back(tag_name);
+    for (const std::string& source_name : source_names) {
+      RpcResult<void> result = add_immutable_name(context, old_image, tag_name, source_name);
+      if (result) break;
+      if (result.error().error_code() != grpc::NOT_FOUND) return result;
+    }
     if (!has_same_user(old_image, image)) std::this_thread::sleep_until(state.user_lookup_deadline);
   }
   return copy_record(context, tag_name, record);
