@@ -1,10 +1,11 @@
 """containerd gives the snapshotter 1 s for the HTTP/2 handshake, and fails pulls if it is late."""
 
 import os
+import resource
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -59,3 +60,17 @@ def test_only_node_of_a_machine_initialises_grpc_without_a_connection(make_rack)
     pid = make_rack(1).get_node_status(0)["pid"]
     wait_until(lambda: any(path.read_text().startswith("grpc")
                            for path in Path(f"/proc/{pid}/task").glob("*/comm")))
+
+
+def test_only_node_initialises_grpc_lazily_under_a_low_thread_limit(make_rack):
+    """The kernel does not enforce RLIMIT_NPROC for root, so the limit only reaches the node."""
+    limits = resource.getrlimit(resource.RLIMIT_NPROC)
+    resource.setrlimit(resource.RLIMIT_NPROC, (32, limits[1]))
+    try:
+        status = make_rack(1).get_node_status(0)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NPROC, limits)
+    for path in Path(f"/proc/{status['pid']}/task").glob("*/comm"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            assert not path.read_text().startswith("grpc")
+    complete_handshake(status["snapshotter_socket"])

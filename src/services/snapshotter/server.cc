@@ -4,6 +4,7 @@
 #include <grpcpp/server_builder.h>
 #include <grpcpp/server_posix.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -15,10 +16,21 @@
 #include "services/snapshotter/image_proxy.h"
 #include "services/snapshotter/lazy_services.h"
 #include "services/snapshotter/snapshot_service.h"
+#include "services/support/cgroup_limit.h"
 #include "services/support/resource_wait.h"
 
 namespace rackpool::snapshotter {
 namespace {
+
+// Whether gRPC's threads, about one for each core, could leave too few for a node that containerd
+// may never use.
+bool has_low_thread_limit() {
+  constexpr std::uint64_t kReservedThreadCount = 256;
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  ::getrlimit(RLIMIT_NPROC, &limit);
+  return std::min<std::uint64_t>(limit.rlim_cur, read_cgroup_thread_limit()) <
+         ::sysconf(_SC_NPROCESSORS_CONF) + kReservedThreadCount;
+}
 
 struct Services {
   Services(std::unique_ptr<SnapshotStore> snapshot_store, const Options& options,
@@ -74,7 +86,7 @@ class Server::State {
         open_backend_(std::move(open_backend)) {
     const bool has_state = ::access(state_directory_.c_str(), F_OK) == 0;
     // The first connection repeats a failed start, and logs the cause.
-    if (!options_.starts_lazily || has_state)
+    if (has_state || (!options_.starts_lazily && !has_low_thread_limit()))
       std::ignore = catch_exceptions([this] { return start_grpc(); });
     thread_ = std::jthread(std::bind_front(&State::accept_connections, this));
     if (has_state) std::ignore = open_services();

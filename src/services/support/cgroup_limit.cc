@@ -6,23 +6,35 @@
 #include <string>
 
 namespace rackpool {
+namespace {
 
-std::uint64_t read_cgroup_memory_limit() {
-  constexpr std::string_view kUnifiedPrefix = "0::";
+// `controller` names a cgroup v1 hierarchy, or is empty for cgroup v2.
+std::uint64_t read_lowest_limit(const std::string& controller, const char* file_name) {
+  const std::string separator = ":" + controller + ":";
   std::filesystem::path cgroup = "/";
   std::ifstream memberships("/proc/self/cgroup");
   for (std::string line; std::getline(memberships, line);) {
-    if (line.starts_with(kUnifiedPrefix)) cgroup = line.substr(kUnifiedPrefix.size());
+    line.erase(0, line.find(':'));
+    if (line.starts_with(separator)) cgroup = line.substr(separator.size());
   }
-  std::uint64_t lowest_bytes = UINT64_MAX;
-  for (std::filesystem::path directory = "/sys/fs/cgroup"; const auto& component : cgroup) {
+  std::uint64_t lowest_limit = UINT64_MAX;
+  std::filesystem::path directory = "/sys/fs/cgroup/" + controller;
+  for (const auto& component : cgroup) {
     directory /= component.relative_path();
     // Without a limit, the file holds "max".
-    if (std::uint64_t limit_bytes = 0; std::ifstream(directory / "memory.max") >> limit_bytes) {
-      lowest_bytes = std::min(lowest_bytes, limit_bytes);
+    if (std::uint64_t limit = 0; std::ifstream(directory / file_name) >> limit) {
+      lowest_limit = std::min(lowest_limit, limit);
     }
   }
-  return lowest_bytes;
+  return lowest_limit;
+}
+
+}  // namespace
+
+std::uint64_t read_cgroup_memory_limit() { return read_lowest_limit("", "memory.max"); }
+
+std::uint64_t read_cgroup_thread_limit() {
+  return std::min(read_lowest_limit("", "pids.max"), read_lowest_limit("pids", "pids.max"));
 }
 
 }  // namespace rackpool
