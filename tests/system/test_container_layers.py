@@ -62,3 +62,14 @@ def test_volume_stays_readable_after_its_image_is_removed(make_rack, registry, s
         rack.run_command("remove", model)
         assert container.communicate(b"\n")[0] == b"text"
         wait_until(lambda: not root.exists())
+
+
+def test_volume_with_the_hosts_path_stays_readable_after_its_image_is_removed(make_rack, registry):
+    rack = make_rack(nodes=1)
+    model = registry.push_image("model", build_image([{"data": b"text"}]))
+    root = rack.mount_image(model)
+    container = start_shell(rack, push_shell_image(registry), f"read line; cat {root}/data",
+                            volume=f"{root}:{root}:ro")
+    rack.run_command("remove", model)
+    assert container.communicate(b"\n")[0] == b"text"
+    wait_until(lambda: not root.exists())

@@ -18,10 +18,12 @@ from test_snapshot_service import (  # noqa: F401
 
 pytestmark = requires_containers
 
-# Calls chroot with its argument, or without one ends its main thread. Then it creates /ready.
+# Calls chroot with one argument and pivot_root with two, or without any ends its main thread. Then
+# it creates /ready.
 PROGRAM_SOURCE = r"""
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 static int root;
 static pthread_t main_thread;
@@ -32,6 +34,7 @@ static void* wait_for_signal(void* joins_main_thread) {
 }
 int main(int count, char** arguments) {
   root = open("/", O_RDONLY);
+  if (count > 2) return syscall(SYS_pivot_root, arguments[1], arguments[2]) || wait_for_signal(0);
   if (count > 1) return chroot(arguments[1]) || wait_for_signal(0);
   pthread_t thread;
   main_thread = pthread_self();
@@ -41,8 +44,8 @@ int main(int count, char** arguments) {
 """
 
 
-@pytest.mark.parametrize("arguments", [["/jail"], ["/dev"], []],
-                         ids=["chroot", "chroot to a mount", "exited main thread"])
+@pytest.mark.parametrize("arguments", [["/jail"], ["/dev"], [], ["/dev", "/dev/shm"]],
+                         ids=["chroot", "chroot to a mount", "exited main thread", "pivot_root"])
 def test_down_finds_container_that_does_not_list_its_root(cluster, tmp_path, arguments):
     subprocess.run(["gcc", "-static", "-pthread", "-xc", "-", "-o", tmp_path / "program"],
                    input=PROGRAM_SOURCE.encode(), check=True)
@@ -52,7 +55,9 @@ def test_down_finds_container_that_does_not_list_its_root(cluster, tmp_path, arg
         {"Cmd": ["/program", *arguments]}))
     containerd, name = cluster.start_containerd(0), uuid.uuid4().hex
     containerd.pull_image(reference, True)
-    containerd.run_ctr("run", "--detach", "--null-io", "--snapshotter", "rackpool", reference, name)
+    flags = ["--cap-add", "CAP_SYS_ADMIN"] if len(arguments) == 2 else []
+    containerd.run_ctr("run", "--detach", "--null-io", "--snapshotter", "rackpool", *flags,
+                       reference, name)
     try:
         wait_until(lambda: list(rack.directory.glob("nodes/0/snapshots/data/*/fs/ready")))
         rack.expect_error(EXIT_OTHER, "containerd has 1 running container", "down", "--purge")

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -62,6 +63,26 @@ MountEntry read_container_root(const fs::path& process_directory) {
   return {};
 }
 
+// Returns the root that containerd has mounted for each task, by the pid of its first process.
+std::map<fs::path, MountEntry> list_task_roots(const std::vector<MountEntry>& host_mounts) {
+  std::map<fs::path, MountEntry> roots;
+  for (const MountEntry& mount : host_mounts) {
+    if (!mount.mount_point.ends_with("/rootfs") || mount.get_option("upperdir").empty()) continue;
+    const fs::path bundle = fs::path(mount.mount_point).parent_path();
+    if (std::string pid; std::ifstream(bundle / "init.pid") >> pid) roots[pid] = mount;
+  }
+  return roots;
+}
+
+// Whether the process has `root` other than as a copy of the host's mount, as after pivot_root. The
+// pid of a stopped task may belong to another process.
+bool has_moved_root(const fs::path& process_directory, const MountEntry& root) {
+  return std::ranges::any_of(read_process_mounts(process_directory), [&](const MountEntry& mount) {
+    return mount.get_option("upperdir") == root.get_option("upperdir") &&
+           !mount.mount_point.ends_with("/rootfs");
+  });
+}
+
 // Returns the upper directory of each container. Signal 0 only lists them.
 std::set<fs::path> signal_containers(const ContainerSelection& selection, int signal_number,
                                      bool includes_sandboxes = true) {
@@ -74,11 +95,15 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
   if (snapshots_directories.empty()) return {};
 
   const std::vector<MountEntry> host_mounts = read_process_mounts("/proc/self");
+  const auto task_roots = list_task_roots(host_mounts);
   std::set<fs::path> upper_directories;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc", error)) {
     // Opened before the mounts are read, so that it never refers to a later user of the pid.
     const FileDescriptor process(::open(entry.path().c_str(), O_DIRECTORY | O_CLOEXEC));
-    const MountEntry root = read_container_root(entry.path());
+    const auto task = task_roots.find(entry.path().filename());
+    const MountEntry root = task != task_roots.end() && has_moved_root(entry.path(), task->second)
+                                ? task->second
+                                : read_container_root(entry.path());
     // The files of a snapshot on disk are in SNAPSHOTS/data/ID/fs. The pool's layers lie lowest.
     const fs::path upper_directory = root.get_option("upperdir");
     const fs::path ancestor = upper_directory.parent_path().parent_path().parent_path();

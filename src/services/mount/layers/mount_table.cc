@@ -1,5 +1,7 @@
 #include "services/mount/layers/mount_table.h"
 
+#include <algorithm>
+
 #include "core/base/errors.h"
 #include "core/base/units.h"
 #include "services/mount/layers/process_mounts.h"
@@ -59,16 +61,23 @@ std::set<std::uint64_t> list_overlaid_trees(const fs::path& directory) {
 
 bool has_bind_mount_of_root(const TreeLayout& tree) {
   const fs::path marker = fs::path(kLayersName) / tree.get_marker_name();
-  // A namespace can have a copy of all the host's mounts, which is no use of the tree.
+  // A namespace can have a copy of all the host's mounts, which is no use of the tree. A volume
+  // with the same path differs from a copy in the file system that holds its mount point.
   const std::string root_suffix = concatenate('/', kRootsName, '/', tree.name);
+  const auto host_devices = list_parent_devices("/proc/self", root_suffix);
+  const auto is_volume = [&](const fs::path& process_directory, const MountEntry& mount) {
+    return !mount.mount_point.ends_with(root_suffix) ||
+           (mount.mount_point == tree.get_root() && !host_devices.empty() &&
+            !std::ranges::includes(host_devices,
+                                   list_parent_devices(process_directory, root_suffix)));
+  };
   std::set<fs::path> namespace_names;
   std::error_code error;
   for (const fs::directory_entry& process : fs::directory_iterator("/proc", error)) {
     const fs::path namespace_name = fs::read_symlink(process.path() / "ns/mnt", error);
     if (error || namespace_names.contains(namespace_name)) continue;
     for (const MountEntry& mount : read_process_mounts(process.path())) {
-      if (get_bottom_layer(mount) == marker && !mount.mount_point.ends_with(root_suffix))
-        return true;
+      if (get_bottom_layer(mount) == marker && is_volume(process.path(), mount)) return true;
       // A process that has called chroot, or has exited, lists only a part of its namespace.
       if (mount.mount_point == "/") namespace_names.insert(namespace_name);
     }

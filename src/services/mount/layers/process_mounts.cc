@@ -3,8 +3,11 @@
 #include <mntent.h>
 
 #include <climits>
+#include <fstream>
+#include <map>
 #include <memory>
 #include <optional>
+#include <sstream>
 
 namespace rackpool::mount {
 namespace {
@@ -50,6 +53,24 @@ MountEntry read_root_mount(const std::filesystem::path& process_directory) {
     if (mount->mount_point == "/") return std::move(*mount);
   }
   return {};
+}
+
+std::set<std::string> list_parent_devices(const std::filesystem::path& process_directory,
+                                          const std::string& suffix) {
+  std::map<std::string, std::string> devices_by_id;
+  std::vector<std::string> parent_ids;
+  std::ifstream table(process_directory / "mountinfo");
+  for (std::string line, id, parent_id, root, mount_point; std::getline(table, line);) {
+    std::istringstream fields(line);
+    fields >> id >> parent_id;
+    fields >> devices_by_id[id] >> root >> mount_point;
+    if (mount_point.ends_with(suffix)) parent_ids.push_back(parent_id);
+  }
+  std::set<std::string> devices;
+  for (const std::string& id : parent_ids) {
+    if (devices_by_id.contains(id)) devices.insert(devices_by_id[id]);
+  }
+  return devices;
 }
 
 }  // namespace rackpool::mount

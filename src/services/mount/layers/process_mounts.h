@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,12 +16,15 @@ struct MountEntry {
   [[nodiscard]] std::string get_option(const std::string& name) const;
 };
 
-// In both, `process_directory` is /proc/PID. A process that has exited has no mount.
+// In all, `process_directory` is /proc/PID. A process that has exited has no mount.
 
 // Returns the oldest mount first.
 [[nodiscard]] std::vector<MountEntry> read_process_mounts(
     const std::filesystem::path& process_directory);
 // Reads the table only up to the root, which is a container's first mount.
 [[nodiscard]] MountEntry read_root_mount(const std::filesystem::path& process_directory);
+// Returns the device numbers of the parents of the mounts whose mount point ends with `suffix`.
+[[nodiscard]] std::set<std::string> list_parent_devices(
+    const std::filesystem::path& process_directory, const std::string& suffix);
 
 }  // namespace rackpool::mount
