@@ -106,8 +106,12 @@ Result<std::shared_ptr<const void>> Catalog::add_record(ImageRecord record) {
   const bool is_superseded = has_moved && versions[0]->sequence > record.sequence;
   // The later pull's sequence number may be in memory only.
   if (is_superseded) RACKPOOL_TRY(store_record(*versions[0]));
-  if (entries_.contains(name))
-    record.sequence = std::max(record.sequence, entries_[name].record->sequence);
+  if (entries_.contains(name)) {
+    const ImageRecord& previous = *entries_[name].record;
+    record.sequence = std::max(record.sequence, previous.sequence);
+    record.credentials_sequence =
+        std::max(record.credentials_sequence, previous.credentials_sequence);
+  }
   // A repeated pull changes only the order, which is not worth a write on the start path.
   if (entries_.contains(name) && !entries_[name].record->is_removed && !has_moved) {
     set_record(name, std::make_shared<ImageRecord>(std::move(record)));
@@ -124,13 +128,15 @@ Status Catalog::share_credentials(ImageRecord& record) {
   const Digest repository = hash_repository(record);
   const auto latest = search_index(record.tenant, repository, 1);
   if (latest.empty() || has_same_credentials(*latest[0], record)) return {};
-  if (latest[0]->sequence > record.sequence) {
-    record.keychain = latest[0]->keychain;
-    record.auth_file = latest[0]->auth_file;
+  const auto others = search_index(record.tenant, repository);
+  const RecordPointer newest = std::ranges::max(others, {}, &ImageRecord::credentials_sequence);
+  if (newest->credentials_sequence > record.credentials_sequence) {
+    record.keychain = newest->keychain;
+    record.auth_file = newest->auth_file;
+    record.credentials_sequence = newest->credentials_sequence;
     return {};
   }
   // The latest record is updated last, so that the next pull completes an interrupted update.
-  const auto others = search_index(record.tenant, repository);
   for (auto other = others.rbegin(); other != others.rend(); ++other) {
     ImageRecord updated = **other;
     updated.keychain = record.keychain;

@@ -21,11 +21,11 @@ class Catalog {
   // Precedes all other calls. Also deletes the files that a crash has left incomplete.
   [[nodiscard]] Status load_records();
 
-  // Returns the ImageRecord::sequence of a pull that is about to ask the registry.
+  // Returns a new value for ImageRecord::sequence or ImageRecord::credentials_sequence.
   [[nodiscard]] std::uint64_t allocate_sequence();
   // Adds or replaces the record. The tenant's records of its repository all get the credentials of
-  // the one with the greatest sequence number. While the result exists, the record is not deleted,
-  // even if it is obsolete.
+  // the one with the greatest `credentials_sequence`. While the result exists, the record is not
+  // deleted, even if it is obsolete.
   [[nodiscard]] Result<std::shared_ptr<const void>> add_record(ImageRecord record);
   [[nodiscard]] Status mark_removed(const ImageRecord& record);
   // Deletes the obsolete records that no open chain needs, and returns whether there was any. A

@@ -15,8 +15,10 @@ struct ImageRecord {
   registry::Keychain keychain;
   std::filesystem::path auth_file;
   Owner owner = Owner::tag;
-  // Greater for a pull that began later. Unique.
+  // Greater for a pull that resolved its reference later. Unique.
   std::uint64_t sequence = 0;
+  // Greater for credentials whose pull began later. It is not stored.
+  std::uint64_t credentials_sequence = 0;
   // Removed from the list, but kept because a chain may still need it.
   bool is_removed = false;
 

@@ -74,7 +74,7 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
   }
   const CombinedStopSource stop_source(context_.stop_source.get_token(), request.stop_token);
   const std::stop_token stop_token = stop_source.get_token();
-  const std::uint64_t sequence = context_.catalog.allocate_sequence();
+  const std::uint64_t credentials_sequence = context_.catalog.allocate_sequence();
   auto resolved = resolve_image(request, stop_token);
   RACKPOOL_TRY(check_not_stopped(stop_token));
   RACKPOOL_TRY(resolved);
@@ -86,7 +86,8 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
                      .keychain = request.keychain,
                      .auth_file = request.auth_file,
                      .owner = request.owner,
-                     .sequence = sequence};
+                     .sequence = context_.catalog.allocate_sequence(),
+                     .credentials_sequence = credentials_sequence};
   for (const registry::Layer& layer : resolved->layers) {
     record.layers.push_back({.blob = layer.blob, .diff_id = layer.diff_id});
   }
