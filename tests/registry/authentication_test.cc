@@ -15,6 +15,8 @@ class BearerTest : public ClientFixture {
   BearerTest() { keychain_.set_credentials(registry_.get_host(), {"alice", "secret"}); }
 
   MockResponse issue_token(const MockRequest& request) {
+    if (has_moved_realm_ && !request.target.starts_with("/moved")) return {503};
+    if (has_token_outage_) return {503};
     if (request.method == "POST") {
       if (!request.body.ends_with("grant_type=refresh_token&refresh_token=a%26b")) return {400};
     } else if (request.get_header("authorization") != (is_token_anonymous_ ? "" : kBasicHeader)) {
@@ -32,12 +34,15 @@ class BearerTest : public ClientFixture {
     return {401,
             "",
             {"WWW-Authenticate: Bearer realm=\"http://" + token_server_.get_host() +
+             (has_moved_realm_ ? "/moved" : "") +
              R"(/token",service="my registry",scope="repository:other:pull,push")"}};
   }
 
   std::atomic<int> token_number_{0};
   MockResponse expiry_response_{403};
   std::atomic<bool> is_token_anonymous_{false};
+  std::atomic<bool> has_token_outage_{false};
+  std::atomic<bool> has_moved_realm_{false};
   std::string token_suffix_ = "\"";
   MockServer::Handler serve_authorized_ = get_blob_handler();
   MockServer token_server_{[this](const MockRequest& request) { return issue_token(request); }};
@@ -85,6 +90,23 @@ TEST_F(BearerTest, ReplacesTokenAfterItsLifetime) {
   ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
   ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
   EXPECT_EQ(registry_.list_requests().at(2).get_header("authorization"), "Bearer token2");
+}
+
+TEST_F(BearerTest, KeepsTokenWhenPullFailsInOutageOfTokenServer) {
+  ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
+  has_token_outage_ = true;
+  const auto reference = Reference::parse(registry_.get_host() + "/team/app");
+  ASSERT_THAT(reference, IsOk());
+  EXPECT_THAT(get_client().resolve_image(*reference, keychain_),
+              FailsWith(ErrorCode::io_error, "cannot obtain a token"));
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
+}
+
+TEST_F(BearerTest, ReplacesCachedChallengeWhoseRealmFails) {
+  token_suffix_ = R"(","expires_in":1e-9)";
+  ASSERT_THAT(read_blob(registry_.get_host()), IsOk());
+  has_moved_realm_ = true;
+  EXPECT_THAT(read_blob(registry_.get_host()), IsOk());
 }
 
 TEST_F(BearerTest, BoundsAuthenticationsWhenEveryTokenIsRefused) {

@@ -5,7 +5,9 @@ Every address here belongs to the loopback of a network namespace of the test.
 
 import http.server
 import re
+import select
 import shutil
+import socket
 import ssl
 import subprocess
 import threading
@@ -21,6 +23,8 @@ from registry_fixtures import Registry, create_certificate
 IMAGE = build_image([{"file": b"contents"}])
 PUBLIC, OTHER_PUBLIC, PRIVATE, OTHER_PRIVATE = "192.0.2.1", "192.0.2.2", "10.0.0.1", "10.0.0.2"
 ADDRESSES = [PUBLIC, OTHER_PUBLIC, PRIVATE, OTHER_PRIVATE]
+# Only ProxyHandler resolves these names.
+PROXY_NAMES = {"public.test": PUBLIC, "storage.test": OTHER_PUBLIC, "private.test": PRIVATE}
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -44,10 +48,22 @@ class Handler(http.server.BaseHTTPRequestHandler):
         pass
 
 
+class ProxyHandler(http.server.BaseHTTPRequestHandler):
+    def do_CONNECT(self):
+        host, _, port = self.path.rpartition(":")
+        with socket.create_connection((PROXY_NAMES[host], int(port))) as target:
+            self.send_response(200)
+            self.end_headers()
+            peers = {self.connection: target, target: self.connection}
+            while data := (source := select.select(peers, [], [])[0][0]).recv(65536):
+                peers[source].sendall(data)
+
+
 @pytest.fixture(name="start_server")
 def serve_in_network_namespace(tmp_path, monkeypatch):
     names = ",".join(f"IP:{address}" for address in [*ADDRESSES, "127.0.0.1"])
-    certificate, key = create_certificate(tmp_path, "server", names + ",DNS:localhost")
+    names += "".join(f",DNS:{name}" for name in [*PROXY_NAMES, "localhost"])
+    certificate, key = create_certificate(tmp_path, "server", names)
     monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
     monkeypatch.setenv("no_proxy", "*")
 
@@ -71,6 +87,19 @@ def serve_in_network_namespace(tmp_path, monkeypatch):
         for address in ADDRESSES:
             subprocess.run(["ip", "address", "add", f"{address}/32", "dev", "lo"], check=True)
         yield start_server
+
+
+@pytest.fixture(name="start_proxy")
+def serve_proxy(start_server, monkeypatch):
+    def start_proxy(address):
+        server = stack.enter_context(http.server.ThreadingHTTPServer((address, 443), ProxyHandler))
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        stack.callback(server.shutdown)
+        monkeypatch.setenv("https_proxy", f"http://{address}:443")
+        monkeypatch.setenv("no_proxy", "10.0.0.0/8")
+
+    with ExitStack() as stack:
+        yield start_proxy
 
 
 def refer_by_redirect(host):
@@ -102,6 +131,35 @@ def test_registry_refers_to_no_more_internal_address(tmp_path, start_server, mak
             rack.expect_error(1, "internal address", "pull",
                               f"{start_server(source, refer(host)).host}/app")
         assert service.host_headers == []
+
+
+@pytest.mark.parametrize("proxy_address", ["127.0.0.1", OTHER_PRIVATE])
+def test_proxy_on_the_port_of_a_registry_is_not_its_address(start_server, start_proxy, make_rack,
+                                                            proxy_address):
+    start_proxy(proxy_address)
+    service = start_server(PRIVATE)
+    start_server(PUBLIC, refer_by_redirect(service.host), port=443)
+    start_server(OTHER_PUBLIC, port=443)
+    rack = make_rack(nodes=1)
+    rack.expect_error(1, "internal address", "pull", "public.test/app")
+    assert service.host_headers == []
+    registry = start_server(PUBLIC, refer_by_redirect("storage.test"))
+    rack.run_command("pull", f"public.test:{registry.server_port}/app")
+    # no_proxy applies to this registry, so its address is known.
+    rack.run_command("pull", f"{start_server(PRIVATE, refer_by_realm(service.host)).host}/app")
+
+
+def test_name_behind_a_proxy_needs_settings_for_a_private_realm(tmp_path, start_server,
+                                                                start_proxy, make_rack):
+    start_proxy(OTHER_PRIVATE)
+    refer = refer_by_realm(start_server(PRIVATE).host)
+    listed_host, other_host = (f"private.test:{start_server(PRIVATE, refer).server_port}"
+                               for _ in range(2))
+    config = tmp_path / "rackpool.toml"
+    config.write_text(f'[registry.hosts."{listed_host}"]\n')
+    rack = make_rack(nodes=1, config=config)
+    rack.run_command("pull", f"{listed_host}/app")
+    rack.expect_error(1, "internal address", "pull", f"{other_host}/app")
 
 
 @pytest.mark.parametrize("authority", [f"{OTHER_PUBLIC}:443", OTHER_PUBLIC])

@@ -172,4 +172,10 @@ void AuthorizationCache::erase_entry(const Digest& key) {
   entries_.erase(key);
 }
 
+void AuthorizationCache::mark_challenge_stale(const Digest& key) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(key);
+  if (entry != entries_.end()) entry->second.is_challenge_stale = true;
+}
+
 }  // namespace rackpool::registry

@@ -27,6 +27,8 @@ struct Authorization {
   Challenge challenge;
   std::string header;
   std::chrono::steady_clock::time_point expiry_time = std::chrono::steady_clock::time_point::max();
+  // The realm of `challenge` has failed, and may have moved. `header` is still valid.
+  bool is_challenge_stale = false;
 };
 
 // Returns the Bearer challenge among the WWW-Authenticate `headers`, or else the Basic one.
@@ -57,6 +59,7 @@ class AuthorizationCache {
   [[nodiscard]] std::optional<Authorization> find_entry(const Digest& key) const;
   void store_entry(const Digest& key, Authorization authorization);
   void erase_entry(const Digest& key);
+  void mark_challenge_stale(const Digest& key);
 
  private:
   mutable std::mutex mutex_;

@@ -142,15 +142,20 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
   std::optional<Challenge> challenge;
   if (authorization && (authorization->expiry_time <= std::chrono::steady_clock::now() ||
                         (request.needs_new_token && authorization->challenge.scheme == "bearer"))) {
-    challenge = authorization->challenge;
+    if (!authorization->is_challenge_stale) challenge = authorization->challenge;
+    authorization.reset();
   }
   std::optional<Reply> refusal;
   for (int authentication_count = 0;;) {
     if (challenge) {
       auto answer =
           answer_challenge(endpoint, request, *challenge, credentials, authentication_count++ > 0);
-      // Concurrent requests keep using a token that no server has refused.
-      if (refusal || !answer) authorizations_.erase_entry(cache_key);
+      // Other requests keep using the cached token until a server refuses a token or `credentials`.
+      if (authorization || (!answer && answer.error().error.code == ErrorCode::access_denied)) {
+        authorizations_.erase_entry(cache_key);
+      } else if (!answer) {
+        authorizations_.mark_challenge_stale(cache_key);
+      }
       // Storage may refuse an expired URL with a challenge that nobody can answer.
       if (!answer && !is_endpoint && refusal) return std::move(*refusal);
       RACKPOOL_TRY(answer);

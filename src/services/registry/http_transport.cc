@@ -28,6 +28,7 @@ struct Exchange {
   BodyReader& reader;
   const std::stop_token& stop_token;
   Duration stall_timeout;
+  bool uses_proxy;
   Clock::time_point progress_time = Clock::now();
   std::size_t bytes_since_progress = 0;
   std::size_t header_bytes = 0;
@@ -100,26 +101,44 @@ int handle_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_
          Clock::now() - exchange.progress_time > exchange.stall_timeout;
 }
 
-// Returns the scope of the server of `url`, for a connection to `address` and `port`. Another port
-// than the URL's is a proxy's, whose address says nothing about the server.
-AddressScope get_server_scope(const Url& url, const std::string& address, const std::string& port) {
-  const char* default_port = url.is_tls ? "443" : "80";
-  const bool is_direct = port == (url.port.empty() ? default_port : url.port);
-  return std::max(get_address_scope(url.host),
-                  is_direct ? get_address_scope(address) : AddressScope::global);
+std::string get_written_authority(const Url& url) {
+  return url.written_port.empty() ? url.host : url.host + ":" + url.written_port;
+}
+
+// Whether libcurl's proxy variables apply to `url`. libcurl 7.88 has no query for that, so this
+// starts a transfer that may neither resolve a name nor open a socket, and reads where it failed.
+bool is_proxied(const Url& url) {
+  if (url.is_loopback()) return false;
+  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> probe(curl_easy_init(),
+                                                                  curl_easy_cleanup);
+  RACKPOOL_ASSERT(probe != nullptr);
+  const curl_resolver_start_callback refuse_query = [](void*, void*, void*) { return 1; };
+  const curl_opensocket_callback refuse_socket = [](void*, curlsocktype, curl_sockaddr*) {
+    return CURL_SOCKET_BAD;
+  };
+  curl_easy_setopt(probe.get(), CURLOPT_URL, url.get_origin().c_str());
+  curl_easy_setopt(probe.get(), CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(probe.get(), CURLOPT_RESOLVER_START_FUNCTION, refuse_query);
+  curl_easy_setopt(probe.get(), CURLOPT_OPENSOCKETFUNCTION, refuse_socket);
+  return curl_easy_perform(probe.get()) == CURLE_COULDNT_RESOLVE_PROXY;
+}
+
+// Returns the scope of the request's server, for a connection to `address`. A proxy's address says
+// nothing about the server.
+AddressScope get_server_scope(const Exchange& exchange, const std::string& address) {
+  return std::max(get_address_scope(exchange.request.url.host),
+                  exchange.uses_proxy ? AddressScope::global : get_address_scope(address));
 }
 
 // Checks the address that libcurl is about to use, which a second DNS query might not return.
 curl_socket_t open_socket(void* context, curlsocktype, curl_sockaddr* peer) {
   auto& exchange = *static_cast<Exchange*>(context);
   std::array<char, NI_MAXHOST> address{};
-  std::array<char, NI_MAXSERV> port{};
-  if (::getnameinfo(&peer->addr, peer->addrlen, address.data(), address.size(), port.data(),
-                    port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+  if (::getnameinfo(&peer->addr, peer->addrlen, address.data(), address.size(), nullptr, 0,
+                    NI_NUMERICHOST) != 0) {
     return CURL_SOCKET_BAD;
   }
-  if (get_server_scope(exchange.request.url, address.data(), port.data()) >
-      exchange.request.max_scope) {
+  if (get_server_scope(exchange, address.data()) > exchange.request.max_scope) {
     exchange.has_refused_address = true;
     return CURL_SOCKET_BAD;
   }
@@ -128,15 +147,8 @@ curl_socket_t open_socket(void* context, curlsocktype, curl_sockaddr* peer) {
 
 AddressScope get_peer_scope(const Exchange& exchange) {
   char* address = nullptr;
-  long port = 0;
   curl_easy_getinfo(exchange.handle, CURLINFO_PRIMARY_IP, &address);
-  curl_easy_getinfo(exchange.handle, CURLINFO_PRIMARY_PORT, &port);
-  return get_server_scope(exchange.request.url, address != nullptr ? address : "",
-                          std::to_string(port));
-}
-
-std::string get_written_authority(const Url& url) {
-  return url.written_port.empty() ? url.host : url.host + ":" + url.written_port;
+  return get_server_scope(exchange, address != nullptr ? address : "");
 }
 
 HeaderList build_header_list(const HttpRequest& request) {
@@ -239,7 +251,8 @@ HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const Tls
                                            BodyReader& reader, const std::stop_token& stop_token) {
   std::string key = concatenate(request.url.get_origin(), " ", static_cast<int>(request.max_scope));
   Handle handle = acquire_handle(key);
-  Exchange exchange{handle.get(), request, reader, stop_token, options_.stall_timeout};
+  Exchange exchange{handle.get(),           request, reader, stop_token, options_.stall_timeout,
+                    is_proxied(request.url)};
   const HeaderList headers = build_header_list(request);
   std::array<char, CURL_ERROR_SIZE> message{};
   curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
