@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "image/store_fixture.h"
+#include "services/image/storage/pool_access.h"
 
 namespace rackpool::image::testing {
 namespace {
@@ -9,12 +10,31 @@ namespace {
 class MirrorTest : public StoreFixture {
  protected:
   MirrorTest() {
-    client_ = registry::Client({.hosts = {{host_, {.mirrors = {mirror_server_.get_host()}}}},
+    options_.protection_interval = std::chrono::milliseconds(200);
+    set_host_options({.mirrors = {mirror_server_.get_host()}});
+    start_rack(2);
+  }
+
+  // Restarts the stores.
+  void set_host_options(const registry::HostOptions& host_options, unsigned max_attempt_count = 2) {
+    for (auto& store : stores_) store.reset();
+    client_ = registry::Client({.hosts = {{host_, host_options}},
                                 .certificates_directory = {},
                                 .stall_timeout = std::chrono::minutes(5),
-                                .max_attempt_count = 2,
+                                .max_attempt_count = max_attempt_count,
                                 .retry_delay = std::chrono::milliseconds(1)});
-    start_rack(2);
+    for (std::size_t index = 0; index < stores_.size(); ++index) restart_store(index);
+  }
+
+  bool has_page(const std::string& name) {
+    Session session = nodes_[0].open_session().value();
+    return page_cache::read_page(session, make_shared_key(name), 0, {}).has_value();
+  }
+
+  bool has_origin_page() {
+    return has_page(make_name("origin2", {reference_.repository.to_string() +
+                                              client_.describe_endpoints(host_).name_suffix,
+                                          layer_.digest.to_hex()}));
   }
 
   // Returns a keychain for the mirror.
@@ -95,6 +115,64 @@ TEST_F(MirrorTest, PullRetriesTheMirrorAndReportsItsOutage) {
   EXPECT_THAT(get_store().pull({"a", reference_}), FailsWith(ErrorCode::io_error, "HTTP 503"));
   failure_count_ = 1;
   EXPECT_THAT(get_store().pull({"a", reference_}), IsOk());
+}
+
+TEST_F(MirrorTest, RunningImageRestoresAnOriginThatAnotherNodeDownloaded) {
+  mirror_.push_image("app", {layer_});
+  ASSERT_THAT(get_store().pull({"a", reference_}), IsOk());
+  const Chain chain = mount_image(1, reference_).value();
+  ASSERT_TRUE(wait_until([&] { return count_files(1, "tables") >= count_files(0, "tables"); }));
+  evict_all_pages();
+  EXPECT_TRUE(wait_until([&] { return has_origin_page(); }));
+}
+
+TEST_F(MirrorTest, LayerOfARemovedMirrorDoesNotCountAsTheRegistrys) {
+  set_host_options({.mirrors = {mirror_server_.get_host()}, .fall_back_to_registry = false});
+  mirror_.push_image("app", {layer_});
+  registry_.push_image("app", {layer_}, /*has_blobs=*/false);
+  ASSERT_THAT(get_store().pull({"a", reference_, set_mirror_password()}), IsOk());
+  set_host_options({});
+  const Chain chain = get_store().open_chain("a", layer_.diff_id).value();
+  const std::string grant_name =
+      make_name("grant2", {"a", reference_.repository.to_string(), layer_.digest.to_hex()});
+  ASSERT_TRUE(wait_until([&] { return has_origin_page() || has_page(grant_name); }));
+  EXPECT_THAT(get_store(1).pull({"b", reference_}), FailsWith(ErrorCode::access_denied));
+}
+
+TEST_F(MirrorTest, RefusalByTheMirrorsStorageIsRetried) {
+  mirror_.push_image("app", {layer_});
+  std::atomic<int> refusal_count{1};
+  registry::testing::MockServer storage([&](const MockRequest& request) {
+    return refusal_count-- > 0 ? MockResponse{403} : mirror_.handle_request(request);
+  });
+  registry::testing::MockServer redirector([&](const MockRequest& request) {
+    const std::string path = request.target.substr(0, request.target.find('?'));
+    return MockResponse{307, "", {"Location: http://" + storage.get_host() + path}};
+  });
+  set_host_options({.mirrors = {redirector.get_host()}});
+  const auto chain = mount_image(0, reference_);
+  ASSERT_THAT(chain, IsOk());
+  evict_all_pages();
+  refusal_count = 3;
+  EXPECT_THAT(verify_refetched_files(*chain, layer_), IsOk());
+}
+
+TEST_F(MirrorTest, RefetchTriesOtherCredentialsBeforeItRetriesAMirror) {
+  // So many attempts outlast the timeout of a read.
+  set_host_options({.mirrors = {mirror_server_.get_host()}}, /*max_attempt_count=*/100);
+  registry_.push_image("app", {layer_});
+  const auto auth_file = directory_ / "config.json";
+  std::ofstream(auth_file) << "{}";
+  const auto image = get_store()
+                         .pull({.tenant = "a",
+                                .reference = reference_,
+                                .keychain = registry_.set_password("app", "password"),
+                                .auth_file = auth_file})
+                         .value();
+  const Chain chain = get_store().open_chain("a", image.chain_id).value();
+  evict_all_pages();
+  failure_count_ = 1'000'000;
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
 }  // namespace

@@ -160,7 +160,8 @@ Status Protector::restore_metadata(const OpenedLayer& opened) {
       context_.pool, *opened.record,
       context_.client.describe_endpoints(opened.record->reference.repository.registry));
   RACKPOOL_ASSIGN(proven_layers, proofs.find_proofs({opened.layer, 1}));
-  if (proven_layers[0]) return {};
+  const std::optional<ImageLayer>& proven_layer = proven_layers[0];
+  if (proven_layer && (proven_layer->has_origin || !proofs.has_origin(*opened.layer))) return {};
   RACKPOOL_ASSIGN(table, find_layer_table(context_, *opened.layer));
   if (!table) return {};
   RACKPOOL_ASSIGN(verified_layer, verify_layer(*opened.layer, table->table));

@@ -96,17 +96,17 @@ struct Client::State {
       } else {
         last_error = add_context(context, error);
       }
-      if (!has_retries && is_outage(result.error()) && !request.is_probe)
+      if (!has_retries && result.error().scope == Scope::attempt && !request.is_probe)
         failed_mirrors.emplace_back(&endpoint, result.error());
     }
     for (auto& [mirror, failure] : failed_mirrors) {
-      if (options.max_attempt_count > 1) {
+      if (request.retries_mirrors && options.max_attempt_count > 1) {
         auto result = fetch_with_retries(*mirror, request, options.max_attempt_count - 1);
         if (result) return {};
         failure = std::move(result.error());
       }
       if (failure.scope == Scope::call) return tl::unexpected(failure.error);
-      if (is_outage(failure)) last_error.code = ErrorCode::io_error;
+      if (is_outage(failure) || !request.retries_mirrors) last_error.code = ErrorCode::io_error;
       last_error.message += "; " + failure.error.describe();
     }
     return tl::unexpected(std::move(last_error));
@@ -166,10 +166,10 @@ struct Client::State {
 
   Status fetch_blob(const Repository& repository, const Keychain& keychain, const Descriptor& blob,
                     BlobDownload& download, const std::stop_token& stop_token,
-                    bool is_probe = false) {
+                    bool is_probe = false, bool retries_mirrors = true) {
     const std::string digest = blob.digest.to_string();
     return fetch_from_endpoints({repository, keychain, "blobs/" + digest, download, stop_token,
-                                 blob.urls, /*needs_new_token=*/false, is_probe},
+                                 blob.urls, /*needs_new_token=*/false, is_probe, retries_mirrors},
                                 "blob " + repository.to_string() + "@" + digest);
   }
 
@@ -277,13 +277,14 @@ Result<ContentDigest> Client::find_manifest(const Reference& index,
 
 Status Client::stream_blob(const Repository& repository, const Keychain& keychain,
                            const Descriptor& blob, const BlobSink& sink,
-                           const std::stop_token& stop_token) {
-  return stream_blob_range(repository, keychain, blob, {0, blob.size}, sink, stop_token);
+                           const std::stop_token& stop_token, bool retries_mirrors) {
+  return stream_blob_range(repository, keychain, blob, {0, blob.size}, sink, stop_token,
+                           retries_mirrors);
 }
 
 Status Client::stream_blob_range(const Repository& repository, const Keychain& keychain,
                                  const Descriptor& blob, ByteRange range, const BlobSink& sink,
-                                 const std::stop_token& stop_token) {
+                                 const std::stop_token& stop_token, bool retries_mirrors) {
   if (range.offset > blob.size || range.length > blob.size - range.offset) {
     return make_error(
         ErrorCode::invalid_argument,
@@ -293,7 +294,8 @@ Status Client::stream_blob_range(const Repository& repository, const Keychain& k
   if (range.length == 0 && blob.size != 0) return {};
   if (blob.data) return sink(to_bytes(*blob.data).subspan(range.offset, range.length));
   BlobDownload download(blob.size, range, sink, state_->blob_bytes);
-  return state_->fetch_blob(repository, keychain, blob, download, stop_token);
+  return state_->fetch_blob(repository, keychain, blob, download, stop_token, /*is_probe=*/false,
+                            retries_mirrors);
 }
 
 Status Client::check_blob_access(const Repository& repository, const Keychain& keychain,

@@ -79,17 +79,20 @@ class Client {
                                                     const Keychain& keychain);
 
   // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can
-  // hash on another thread.
+  // hash on another thread. Without `retries_mirrors`, a mirror's transient failure is an
+  // `io_error` after one attempt, for a caller that retries or has other credentials to try.
   [[nodiscard]] Status stream_blob(const Repository& repository, const Keychain& keychain,
                                    const Descriptor& blob, const BlobSink& sink,
-                                   const std::stop_token& stop_token = {});
+                                   const std::stop_token& stop_token = {},
+                                   bool retries_mirrors = true);
 
   // Delivers exactly the bytes of `range`, which lies inside the blob, or fails. Also correct with
   // a registry that ignores ranges.
   [[nodiscard]] Status stream_blob_range(const Repository& repository, const Keychain& keychain,
                                          const Descriptor& blob, ByteRange range,
                                          const BlobSink& sink,
-                                         const std::stop_token& stop_token = {});
+                                         const std::stop_token& stop_token = {},
+                                         bool retries_mirrors = true);
 
   // Succeeds only if the registry serves `blob` from `repository` to these credentials now. Costs
   // one request for one byte. The result is never cached, and `urls` and `data` are not used.

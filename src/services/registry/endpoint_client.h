@@ -30,6 +30,8 @@ struct RepositoryRequest {
   bool needs_new_token = false;
   // The last endpoint's answer is final, although a failed mirror might have the resource.
   bool is_probe = false;
+  // As in Client::stream_blob.
+  bool retries_mirrors = true;
 };
 
 // Thread-safe.

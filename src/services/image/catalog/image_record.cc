@@ -62,7 +62,8 @@ std::string encode_record(const ImageRecord& record) {
                       {"diff_id", layer.diff_id.to_string()},
                       {"size_bytes", layer.size_bytes},
                       {"page_count", layer.page_count},
-                      {"has_origin", layer.has_origin}});
+                      {"has_origin", layer.has_origin},
+                      {"origin_endpoints", layer.origin_endpoints}});
   }
   json document{{"tenant", record.tenant},
                 {"reference", record.reference.to_string()},
@@ -114,7 +115,9 @@ std::optional<ImageRecord> decode_record(std::string_view bytes) try {
     added.diff_id = get_digest(layer.at("diff_id"));
     added.size_bytes = layer.value("size_bytes", added.size_bytes);
     added.page_count = layer.value("page_count", added.page_count);
-    added.has_origin = layer.value("has_origin", added.has_origin);
+    // Without `origin_endpoints`, a mirror may have supplied the blob.
+    added.has_origin = layer.value("has_origin", false) && layer.contains("origin_endpoints");
+    added.origin_endpoints = layer.value("origin_endpoints", "");
   }
   compute_chain_ids(record.layers);
   return record;

@@ -99,6 +99,8 @@ struct ImageLayer {
   std::uint64_t page_count = 0;
   // Whether the rack has downloaded the blob from this image's own repository.
   bool has_origin = false;
+  // EndpointSet::name_suffix of the servers to which `has_origin` applies.
+  std::string origin_endpoints;
 };
 
 struct Image {

@@ -23,7 +23,7 @@ MutableBytes get_object_bytes(T& object) {
   return std::as_writable_bytes(std::span(&object, 1));
 }
 
-Result<ImageLayer> apply_proof(ImageLayer layer, const Proof& proof, bool has_origin) {
+Result<ImageLayer> apply_proof(ImageLayer layer, const Proof& proof) {
   if (proof.blob_bytes != layer.blob.size) {
     return make_error(
         ErrorCode::corrupt,
@@ -38,7 +38,6 @@ Result<ImageLayer> apply_proof(ImageLayer layer, const Proof& proof, bool has_or
   }
   layer.size_bytes = proof.size_bytes;
   layer.page_count = proof.page_count;
-  layer.has_origin = has_origin;
   return layer;
 }
 
@@ -47,13 +46,22 @@ Result<ImageLayer> apply_proof(ImageLayer layer, const Proof& proof, bool has_or
 Result<ImageLayer> verify_layer(const ImageLayer& layer, const LayerTable& table) {
   Proof proof{table.summary.diff_id, table.summary.blob_bytes, 0, table.shared.pages.size()};
   for (const PageRecord& page : table.shared.pages) proof.size_bytes += page.size;
-  return apply_proof(layer, proof, layer.has_origin);
+  return apply_proof(layer, proof);
 }
 
 std::string LayerProofs::make_origin_name(const registry::Repository& repository,
                                           const ImageLayer& layer) const {
   return make_name("origin2",
                    {repository.to_string() + endpoints_.name_suffix, layer.blob.digest.to_hex()});
+}
+
+bool LayerProofs::has_origin(const ImageLayer& layer) const {
+  return layer.has_origin && layer.origin_endpoints == endpoints_.name_suffix;
+}
+
+void LayerProofs::set_origin(ImageLayer& layer, bool is_from_endpoints) const {
+  layer.has_origin = is_from_endpoints;
+  layer.origin_endpoints = endpoints_.name_suffix;
 }
 
 std::string LayerProofs::make_grant_name(const ImageLayer& layer) const {
@@ -84,7 +92,8 @@ Result<std::vector<std::optional<ImageLayer>>> LayerProofs::find_proofs(
     const bool is_origin = index % 2 == 0;
     if (is_origin && endpoints_.has_several) continue;
     if (!is_page_hit(lookups[index]) || proven_layers[index / 2]) continue;
-    RACKPOOL_ASSIGN(layer, apply_proof(layers[index / 2], proofs[index], is_origin));
+    RACKPOOL_ASSIGN(layer, apply_proof(layers[index / 2], proofs[index]));
+    set_origin(layer, is_page_hit(lookups[index - index % 2]));
     proven_layers[index / 2] = layer;
   }
   return proven_layers;
@@ -102,8 +111,9 @@ Status LayerProofs::publish_proof(const ImageLayer& layer) const {
   const auto write_page = [&](const std::string& name) {
     return pool_.replace_page(make_shared_key(name), get_object_bytes(proof));
   };
-  if (!layer.has_origin || endpoints_.has_several) RACKPOOL_TRY(write_page(make_grant_name(layer)));
-  if (!layer.has_origin) return {};
+  if (!has_origin(layer) || endpoints_.has_several)
+    RACKPOOL_TRY(write_page(make_grant_name(layer)));
+  if (!has_origin(layer)) return {};
   RACKPOOL_TRY(write_page(make_origin_name(record_.reference.repository, layer)));
   return offer_source(layer);
 }
@@ -114,7 +124,8 @@ Result<std::optional<ImageLayer>> LayerProofs::grant_from_source(const registry:
   RACKPOOL_ASSIGN(is_present, pool_.probe_page(make_shared_key(make_origin_name(source, layer)), 0,
                                                get_object_bytes(proof)));
   if (!is_present) return std::nullopt;
-  RACKPOOL_ASSIGN(verified, apply_proof(layer, proof, /*has_origin=*/false));
+  RACKPOOL_ASSIGN(verified, apply_proof(layer, proof));
+  set_origin(verified, source == record_.reference.repository);
   RACKPOOL_TRY(publish_proof(verified));
   return verified;
 }

@@ -31,6 +31,10 @@ class LayerProofs {
   [[nodiscard]] std::string make_origin_name(const registry::Repository& repository,
                                              const ImageLayer& layer) const;
 
+  // Whether `layer` has an origin at the current endpoints, which a change of settings replaces.
+  [[nodiscard]] bool has_origin(const ImageLayer& layer) const;
+  void set_origin(ImageLayer& layer, bool is_from_endpoints) const;
+
   // Returns each layer as verify_layer does, or nullopt if no origin or grant proves it.
   [[nodiscard]] Result<std::vector<std::optional<ImageLayer>>> find_proofs(
       std::span<const ImageLayer> layers) const;

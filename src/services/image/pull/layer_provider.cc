@@ -56,10 +56,12 @@ Result<std::optional<OpenLayer>> find_layer_table(Context& context, const ImageL
 }
 
 LayerProvider::LayerProvider(Context& context, const ImageRecord& record,
-                             const std::stop_token& stop_token, bool is_for_start)
+                             const std::stop_token& stop_token, bool is_for_start,
+                             bool retries_mirrors)
     : context_(context),
       record_(record),
       is_for_start_(is_for_start),
+      retries_mirrors_(retries_mirrors),
       stop_source_(context.stop_source.get_token(), stop_token),
       workers_(context.pool.get_properties().has_network_latency
                    ? kRemotePoolWorkerCount
@@ -335,9 +337,10 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
   RACKPOOL_TRY(file);
   RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
   RACKPOOL_ASSIGN(verified_layer, verify_layer(layer, table));
-  verified_layer.has_origin = !layer.blob.has_other_location() &&
-                              !context_.client.has_used_redirect_credentials(
-                                  record_.reference.repository.registry, record_.keychain);
+  proofs_.set_origin(verified_layer,
+                     !layer.blob.has_other_location() &&
+                         !context_.client.has_used_redirect_credentials(
+                             record_.reference.repository.registry, record_.keychain));
   RACKPOOL_TRY(context_.tables.publish_table(make_layer_table_name(layer), *file));
   RACKPOOL_TRY(proofs_.publish_proof(verified_layer));
   ++context_.layer_load_count;
@@ -351,7 +354,7 @@ Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobS
   const registry::Repository& repository = record_.reference.repository;
   const CombinedStopSource stop_source(stop_token, stop_source_.get_token());
   Status status = context_.client.stream_blob(repository, record_.keychain, layer.blob, sink,
-                                              stop_source.get_token());
+                                              stop_source.get_token(), retries_mirrors_);
   if (!has_error(status, ErrorCode::not_found)) return status;
   // The same answer whether or not the pool holds the layer for another tenant.
   return make_error(ErrorCode::access_denied,

@@ -33,9 +33,9 @@ class LayerProvider {
  public:
   using ProgressCallback = std::function<void(std::span<const LayerProgress>)>;
 
-  // `is_for_start` is as in PullRequest.
+  // `is_for_start` is as in PullRequest, and `retries_mirrors` as in Client::stream_blob.
   LayerProvider(Context& context, const ImageRecord& record, const std::stop_token& stop_token,
-                bool is_for_start = false);
+                bool is_for_start = false, bool retries_mirrors = true);
 
   // Ensures that each layer has been loaded, by any node, and has the diffID that the image claims.
   [[nodiscard]] Result<ProvidedLayers> provide_layers(const ProgressCallback& on_progress);
@@ -88,6 +88,7 @@ class LayerProvider {
   Context& context_;
   const ImageRecord& record_;
   const bool is_for_start_;
+  const bool retries_mirrors_;
   const LayerProofs proofs_{
       context_.pool, record_,
       context_.client.describe_endpoints(record_.reference.repository.registry)};

@@ -222,8 +222,8 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
     };
     return origin.try_credentials([&](const registry::Keychain& keychain) {
       return context_.client.stream_blob_range(origin.record->reference.repository, keychain,
-                                               origin.layer->blob, range, forward_bytes,
-                                               stop_token);
+                                               origin.layer->blob, range, forward_bytes, stop_token,
+                                               /*retries_mirrors=*/false);
     });
   };
   // During an outage, nodes take the load lock in turn, which must not count as progress.
@@ -253,7 +253,7 @@ Status Refetcher::load_table(const LayerSource& origin, Fetch& fetch) {
   return origin.try_credentials([&](const registry::Keychain& keychain) {
     ImageRecord record = *origin.record;
     record.keychain = keychain;
-    return LayerProvider(context_, record, {})
+    return LayerProvider(context_, record, {}, /*is_for_start=*/false, /*retries_mirrors=*/false)
         .open_layer(*origin.layer, [&] { fetch.record_bytes(); })
         .map([&](const OpenLayer& table) { std::ignore = add_fetcher(*origin.layer, table); });
   });
