@@ -187,3 +187,35 @@ def test_background_process_dies_only_if_a_signal_ends_the_command(
         assert_released(pid)
     else:
         assert not is_running(pid)
+
+
+@pytest.fixture
+def unkillable_command(make_rack, read_pid):
+    """Returns a rack, a client that has lost its lock, and the pid of a command of another uid."""
+    if os.geteuid() != 0:
+        pytest.skip("a change of uid needs root")
+    rack = make_rack(nodes=2)
+    command = rack.build_command("lock", "--no-trace", "name", "--", "setpriv", "--reuid=60002",
+                                 "sh", "-c", "echo $$; exec sleep 300 >/dev/null 2>&1")
+    with subprocess.Popen(["setpriv", "--bounding-set=-kill", "--inh-caps=-kill", *command],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as holder:
+        try:
+            pid = read_pid(holder.stdout)
+            os.kill(rack.get_node_status(0)["pid"], signal.SIGKILL)
+            yield rack, holder, pid
+        finally:
+            holder.kill()
+
+
+def test_lost_lock_reports_a_command_that_it_cannot_kill(unkillable_command):
+    _, holder, pid = unkillable_command
+    _, errors = holder.communicate(timeout=30)
+    assert holder.returncode == EXIT_UNAVAILABLE
+    assert f"no permission to kill process {pid}," in errors.decode()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="With --no-trace, a command can take a uid that `lock` cannot signal.")
+def test_command_of_another_uid_dies_before_the_next_holder(unkillable_command):
+    rack, _, pid = unkillable_command
+    assert_dead_before_next_holder(rack, pid)

@@ -48,13 +48,22 @@ bool has_children() {
 }
 
 // A subreaper inherits the children of each process that it kills.
-void kill_descendants_except(const std::set<pid_t>& spared_pids) {
+std::set<pid_t> kill_descendants_except(const std::set<pid_t>& spared_pids) {
+  std::set<pid_t> surviving_pids;
   while (true) {
     std::set<pid_t> pids = list_children();
     for (const pid_t pid : spared_pids) pids.erase(pid);
-    if (pids.empty()) return;
-    for (const pid_t pid : pids) ::kill(pid, SIGKILL);
-    for (const pid_t pid : pids) ::waitpid(pid, nullptr, __WALL);
+    for (const pid_t pid : surviving_pids) pids.erase(pid);
+    if (pids.empty()) return surviving_pids;
+    std::vector<pid_t> killed_pids;
+    for (const pid_t pid : pids) {
+      if (::kill(pid, SIGKILL) == 0) {
+        killed_pids.push_back(pid);
+      } else if (::waitpid(pid, nullptr, __WALL | WNOHANG) != pid) {
+        surviving_pids.insert(pid);
+      }
+    }
+    for (const pid_t pid : killed_pids) ::waitpid(pid, nullptr, __WALL);
   }
 }
 

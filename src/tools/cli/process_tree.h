@@ -22,8 +22,9 @@ inline constexpr int kSignalExitCodeBase = 128;
 [[nodiscard]] std::set<pid_t> list_children();
 // Also counts traced processes and zombies.
 [[nodiscard]] bool has_children();
-// Kills and reaps the children of a subreaper and their descendants, except `spared_pids`.
-void kill_descendants_except(const std::set<pid_t>& spared_pids);
+// Kills and reaps the children of a subreaper and their descendants, except `spared_pids`. Returns
+// the children that this process has no permission to kill, and does not wait for those.
+[[nodiscard]] std::set<pid_t> kill_descendants_except(const std::set<pid_t>& spared_pids);
 
 // The process must have one thread and no other children.
 class ProcessTree {

@@ -183,9 +183,12 @@ Result<int> supervise_command(const std::vector<std::string>& arguments, LockLea
     const ScopedPriorityBoost boost;
     exit_pipe.writer = {};
     exit_with_supervisor(supervisor_pid, client_signals.get(), exit_pipe.reader.get());
-    if (!is_traced) kill_descendants_except(unrelated_pids);
-    return make_error(ErrorCode::fenced,
-                      "its supervising process was killed, or stopped for too long");
+    std::string message = "its supervising process was killed, or stopped for too long";
+    if (!is_traced) {
+      for (const pid_t pid : kill_descendants_except(unrelated_pids))
+        message += concatenate("; no permission to kill process ", pid, ", which still runs");
+    }
+    return make_error(ErrorCode::fenced, std::move(message));
   }
   RACKPOOL_ASSIGN(signals, receive_signals_except({}));
   ::prctl(PR_SET_PDEATHSIG, SIGCHLD);
