@@ -8,10 +8,8 @@ the origin page under the new settings.
 
 **Fix.** Each layer of a record has `origin_endpoints`, and has an origin only while those equal the node's. The
 member is optional, so the format has no new version. A record without it has no origin.
-
-**Not fixed.** An origin page that 0.2.0 wrote names no mirror. Until its eviction, it stands for the registry on
-a node without mirrors.
+Origin pages have a new name, because those of 0.2.0 do not say whether a mirror supplied the blob.
 
 **Test.** `MirrorTest.LayerOfARemovedMirrorDoesNotCountAsTheRegistrys`.
 
-**Cost.** A record of 0.2.0 restores only its own tenant's proof, so another tenant may download a layer again.
+**Cost.** After an upgrade from 0.2.0, the next pull of a pooled layer can download it once more.

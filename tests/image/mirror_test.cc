@@ -32,7 +32,7 @@ class MirrorTest : public StoreFixture {
   }
 
   bool has_origin_page() {
-    return has_page(make_name("origin2", {reference_.repository.to_string() +
+    return has_page(make_name("origin3", {reference_.repository.to_string() +
                                               client_.describe_endpoints(host_).name_suffix,
                                           layer_.digest.to_hex()}));
   }

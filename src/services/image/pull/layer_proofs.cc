@@ -51,7 +51,7 @@ Result<ImageLayer> verify_layer(const ImageLayer& layer, const LayerTable& table
 
 std::string LayerProofs::make_origin_name(const registry::Repository& repository,
                                           const ImageLayer& layer) const {
-  return make_name("origin2",
+  return make_name("origin3",
                    {repository.to_string() + endpoints_.name_suffix, layer.blob.digest.to_hex()});
 }
 
