@@ -32,8 +32,11 @@ class DaxHost(Host):
         return self.guest.run_command("sh", "-ec", script, timeout_s=TIMEOUT_S)
 
     def format_device(self):
+        # A running node can store a heartbeat behind the first dd before it notices the loss. The
+        # second is what the manual prescribes for such a device.
         self.server.run_script(
             "dd if=/dev/zero of=/dev/pmem1 bs=1M count=80 oflag=direct status=none; "
+            "dd if=/dev/zero of=/dev/pmem1 bs=1M count=2 oflag=direct status=none; "
             f"rm -rf /run/rackpool; {RACKPOOL} pool --detach --transport native "
             f"--pool-file /dev/dax0.0 --nodes 2 --pool-size 64MiB {TIMING_OPTIONS}")
 

@@ -108,6 +108,10 @@ Status NodeCore::join() {
   if (pool_id_ && *pool_id_ != layout.geometry.pool_id) {
     const std::string reason = "the pool was replaced by another, so its values are lost";
     if (!settings_.options.accept_new_pool) return make_error(ErrorCode::corrupt, reason);
+    // An earlier attempt may have found the old pool lost, which `wait_for_member` reports at once.
+    std::unique_lock lock(mutex_);
+    join_error_.reset();
+    lock.unlock();
     if (settings_.options.on_event) {
       settings_.options.on_event({NodeEvent::Kind::pool_replaced, get_id(), predecessor_, reason});
     }
