@@ -5,9 +5,12 @@ import json
 import os
 import subprocess
 import sys
+import threading
+import time
 
 CODE_NAMES = ["ok", "invalid_argument", "not_found", "conflict", "fenced", "outcome_unknown",
               "unavailable", "timeout", "full", "corrupt", "access_denied", "io_error"]
+SYS_EXIT = 60
 
 
 class Key(ctypes.Structure):
@@ -43,12 +46,28 @@ class Application:
         self.process.communicate()
 
 
+def serve_after_main_thread(library, rack_directory):
+    while os.path.exists("/proc/self/fd/0"):
+        time.sleep(0.01)
+    print("ok", flush=True)
+    serve_requests(library, rack_directory)
+
+
 def serve_requests(library, rack_directory):
     node, session = ctypes.c_void_p(), ctypes.c_void_p()
     for line in sys.stdin:
         operation, *arguments = json.loads(line)
         if operation == "join":
             code = library.rackpool_join(rack_directory.encode(), ctypes.byref(node))
+        elif operation == "close_session":
+            library.rackpool_close_session(session)
+            session, code = ctypes.c_void_p(), 0
+        elif operation == "leave":
+            library.rackpool_leave(node)
+            node, code = ctypes.c_void_p(), 0
+        elif operation == "exit_main_thread":
+            threading.Thread(target=serve_after_main_thread, args=(library, rack_directory)).start()
+            ctypes.CDLL(None).syscall(SYS_EXIT, 0)
         elif operation == "chroot":
             os.chroot(*arguments)
             code = 0

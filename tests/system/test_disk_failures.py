@@ -10,7 +10,7 @@ import subprocess
 import pytest
 
 from rack_driver import EXIT_CORRUPT, EXIT_OTHER, is_running, needs_root, wait_until
-from stored_files import Machine
+from stored_files import Machine, zero_page
 
 pytestmark = needs_root
 
@@ -140,6 +140,23 @@ def test_down_reports_lost_writes_and_restore_repeats_them(disk, create_rack, tm
     rack.start_nodes(**options)
     assert [key for key, value in VALUES.items() if rack.get_value(key) != value] == []
     rack.run_command("down")
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_file_is_refused_once_its_unwritten_pages_are_lost(disk, create_rack, transport):
+    pool_file = disk.mount_point / "pool"
+    options = {"pool_file": pool_file, "transport": transport}
+    rack = create_rack().start_nodes(nodes=1, pool_size="32MiB", cache_mode=None, **options)
+    with lock_cached_pages(pool_file):
+        with disk.fail_writes():
+            rack.put_value("key", VALUES["key-0"])
+        assert "failed writes" in rack.run_command("down", check=False).stderr
+        # What a remount or an eviction does to a page that was not written.
+        zero_page(pool_file, pool_file.read_bytes().index(VALUES["key-0"][:64]))
+
+        rack.expect_error(EXIT_CORRUPT, "has lost the writes", "up", **options)
+        rack.run_command("restore", pool_file)
+    rack.start_nodes(**options).run_command("down")
 
 
 def test_export_to_a_device_that_fails_writes_fails(disk, make_rack):

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, Rack, is_running,
+from rack_driver import (EXIT_CORRUPT, EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, Rack,
                          list_processes, needs_root, wait_until)
 from stored_files import Machine
 
@@ -185,8 +186,10 @@ def test_wrong_address_does_not_redirect_the_other_nodes(make_rack):
 
 def stop_pool_process(rack):
     [pid] = list_processes(f"--pool-file\0{rack.directory}/pool\0")
-    os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: not is_running(pid))
+    # A pidfd becomes readable only after the process has released its locks.
+    with open(os.pidfd_open(pid)) as process:
+        os.kill(pid, signal.SIGTERM)
+        assert select.select([process], [], [], 60)[0]
 
 
 @pytest.mark.parametrize("is_unreachable_at_first", [False, True])

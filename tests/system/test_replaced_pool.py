@@ -109,6 +109,35 @@ def test_application_is_not_fenced_after_chroot(create_rack, start_application, 
     assert application.call("put", "key", "saved") == "ok"
 
 
+@needs_root
+@pytest.mark.parametrize("is_moved, is_killed", [
+    (False, False), (True, False), pytest.param(False, True, marks=pytest.mark.xfail(
+        reason="no process remains to mark the file", raises=AssertionError, strict=True))],
+    ids=["down", "moved", "killed"])
+def test_file_opens_after_a_reboot_if_its_fenced_application_has_left(
+        create_rack, start_application, tmp_path, is_moved, is_killed):
+    pool_file = tmp_path / "pool"
+    rack = start_rack(create_rack(), "file", pool_file=pool_file)
+    application = start_application(rack)
+    assert application.call("put", "key", "saved") == "ok"
+    rack.run_command("down", *["--keep-pool"] * is_moved, reap_timeout=0)
+    if is_moved:
+        pool_file = pool_file.rename(tmp_path / "moved")
+    wait_until(lambda: application.call("get", "key") == "fenced", timeout_s=10)
+    if is_killed:
+        application.process.kill()
+        application.process.wait()
+    else:
+        assert application.call("close_session") == application.call("leave") == "ok"
+    machine = Machine(tmp_path / "machine")
+    rebooted_rack = type(rack)(tmp_path / "rack", machine.program)
+    try:
+        assert start_rack(rebooted_rack, "file", pool_file=pool_file).get_value("key") == b"saved"
+    finally:
+        rebooted_rack.run_command("down", reap_timeout=0)
+        machine.close()
+
+
 def test_application_is_fenced_when_its_machine_moves_to_another_pool(create_rack,
                                                                       start_application):
     def join_pool(pool):

@@ -91,7 +91,8 @@ Status AttachedNodes::fence_remaining_applications() const {
     return {};
   }
   RACKPOOL_TRY(detach_incarnations(file, incarnations));
-  // A fenced application unmaps the file once its sessions are closed, but does not mark it.
+  // A fenced application unmaps the file once its sessions are closed, and marks it if that is
+  // later.
   wait_for_writers(file);
   return file.mark_synchronised_if_unused();
 }

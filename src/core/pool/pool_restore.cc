@@ -6,6 +6,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
+#include "core/fabric/pool_file/progress_witness.h"
 #include "core/heap/segment_state.h"
 #include "core/membership/control_damage.h"
 #include "core/membership/lease_timing.h"
@@ -95,6 +96,7 @@ Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_TRY(raise_fencing_tokens(file, layout));
   // The command of a lock that was extended may still be running.
   get_system_runtime().sleep_for(LeaseTiming(layout.parameters, {}).lock_extension);
+  RACKPOOL_TRY(ProgressWitness::retire_witnessed_id(file));
   return file.mark_synchronised();
 }
 

@@ -1,6 +1,9 @@
 #include "core/fabric/mapped/mapped_fabric.h"
 
+#include <sys/stat.h>
+
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/runtime.h"
 #include "core/fabric/cache/emulated_port.h"
 #include "core/fabric/mapped/revocation.h"
@@ -19,6 +22,15 @@ struct SharedPool {
     RACKPOOL_ASSIGN(reopened, PoolFile::open(file.get_path()));
     if (reopened.is_same_file(file) && mapping->is_intact()) return std::move(reopened);
     return make_pool_file_error(file.get_path(), "was replaced or lost its memory");
+  }
+
+  // Whether the file still has a name, but the path no longer leads to it.
+  [[nodiscard]] bool is_file_moved() const {
+    struct stat own_status = {};
+    struct stat path_status = {};
+    if (fstat(file.get_descriptor(), &own_status) != 0 || own_status.st_nlink == 0) return false;
+    if (stat(file.get_path().c_str(), &path_status) != 0) return errno == ENOENT;
+    return path_status.st_dev != own_status.st_dev || path_status.st_ino != own_status.st_ino;
   }
 };
 
@@ -47,6 +59,8 @@ class MappedLink final : public Link {
     mapping_->record_progress();
     MappedLink::detach();
     pool_->file.record_write_errors();
+    if (pool_->is_file_moved())
+      std::ignore = catch_exceptions([this] { return mark_moved_file(); });
   }
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
@@ -120,6 +134,14 @@ class MappedLink final : public Link {
     mapping_->release_file();
     // After a failure the file stays marked as in use, which is safe.
     if (file) std::ignore = file->mark_synchronised_if_unused();
+  }
+
+  // No rejoin and no later `down` finds the file, so its last writer must mark it.
+  Status mark_moved_file() {
+    mapping_->release_file();
+    RACKPOOL_TRY(pool_->mapping->check_intact());
+    RACKPOOL_TRY(pool_->file.verify_state());
+    return pool_->file.mark_synchronised_if_unused();
   }
 
   // Waits out injected faults and the latency profile. Returns early once the link is detached.

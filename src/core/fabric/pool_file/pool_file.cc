@@ -148,7 +148,7 @@ Status format_storage(const Storage& storage, const Geometry& geometry,
 // Gives a file of O_TMPFILE its name, after its contents are durable.
 Status link_file(int descriptor, const std::filesystem::path& path) {
   if (fdatasync(descriptor) == 0 &&
-      linkat(AT_FDCWD, ("/proc/self/fd/" + std::to_string(descriptor)).c_str(), AT_FDCWD,
+      linkat(AT_FDCWD, ("/proc/thread-self/fd/" + std::to_string(descriptor)).c_str(), AT_FDCWD,
              path.c_str(), AT_SYMLINK_FOLLOW) == 0) {
     return {};
   }

@@ -129,6 +129,7 @@ class PoolFile {
   [[nodiscard]] Status verify_state() const;
   // Fails with `corrupt` if the words before the segments differ from those that
   // `mark_synchronised` saw. It reads them only after a restart of the machine, a copy or a move.
+  // After a write error, it compares the whole pool with its state at the last stop.
   [[nodiscard]] Status verify_checksum() const;
   // Whether `verify_state` fails only because version 0.1.0 did not mark the file when its last
   // node left. The machine may have lost power before it wrote the file, which may thus be torn.

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <fstream>
@@ -17,10 +18,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The start of a witness. In shared memory, the path of the pool file follows.
+// The start of a witness. In shared memory, the path of the pool file, a zero byte and a
+// FileIdentity follow. On a disk, the last record of each retired pool id follows.
 struct WitnessRecord {
   std::uint64_t change_count = 0;
   std::uint64_t name = 0;
+};
+
+// A file system reuses inode numbers, so the time of creation is included where it is known.
+struct FileIdentity {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t birth_time_ns = 0;
+  std::uint64_t is_on_disk = 0;
+
+  friend bool operator==(const FileIdentity&, const FileIdentity&) = default;
 };
 
 // Returns what a current witness of `file` holds. The name is 0 if the pool has never been used.
@@ -32,12 +44,14 @@ WitnessRecord read_progress(const PoolFile& file) {
   return {change_count, lineage ^ file.get_geometry().pool_id};
 }
 
+// A witness that exists must not be skipped for lack of descriptors or memory.
+bool is_resource_exhausted() { return errno == EMFILE || errno == ENFILE || errno == ENOMEM; }
+
 // Returns nullopt unless `path` is a witness with `name`.
 Result<std::optional<std::uint64_t>> read_witnessed_count(const fs::path& path,
                                                           std::uint64_t name) {
   const auto witness = ProcessLocalDescriptor::open(path, O_RDONLY | O_NONBLOCK);
-  // A witness that exists must not be skipped for lack of descriptors or memory.
-  if (!witness && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
+  if (!witness && is_resource_exhausted())
     return make_system_error(concatenate("cannot open ", path));
   WitnessRecord record;
   if (read(witness.get(), &record, sizeof record) != sizeof record || record.name != name)
@@ -51,9 +65,25 @@ fs::path get_volatile_path(std::uint64_t name) {
   return get_volatile_directory() / std::to_string(name);
 }
 
+// Empty if /proc does not list this thread. /proc/self has no descriptors after the main thread's
+// exit.
 fs::path get_real_path(const PoolFile& file) {
   std::error_code error;
-  return fs::read_symlink(concatenate("/proc/self/fd/", file.get_descriptor()), error);
+  return fs::read_symlink(concatenate("/proc/thread-self/fd/", file.get_descriptor()), error);
+}
+
+bool is_in_memory(const PoolFile& file) {
+  struct statfs file_system = {};
+  return fstatfs(file.get_descriptor(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+FileIdentity identify_file(const PoolFile& file) {
+  struct statx status = {};
+  if (statx(file.get_descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
+    return {};
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
+          std::uint64_t{1'000'000'000} * status.stx_btime.tv_sec + status.stx_btime.tv_nsec,
+          is_in_memory(file) ? 0U : 1U};
 }
 
 fs::path get_durable_path(const PoolFile& file) { return get_real_path(file) += ".progress"; }
@@ -85,10 +115,48 @@ Status create_volatile_directory() {
                     concatenate(directory, " belongs to user ", status.st_uid));
 }
 
-fs::path read_pool_path(const fs::path& volatile_witness) {
+struct WitnessedFile {
+  fs::path path;
+  // Zeros in a witness of version 0.2.0 or older.
+  FileIdentity identity;
+
+  friend bool operator==(const WitnessedFile&, const WitnessedFile&) = default;
+};
+
+WitnessedFile read_witnessed_file(const fs::path& volatile_witness) {
+  std::ifstream stream(volatile_witness);
   std::string pool_path;
-  std::getline(std::ifstream(volatile_witness).seekg(sizeof(WitnessRecord)), pool_path, '\0');
-  return pool_path;
+  FileIdentity identity;
+  std::getline(stream.seekg(sizeof(WitnessRecord)), pool_path, '\0');
+  stream.read(reinterpret_cast<char*>(&identity), sizeof identity);
+  return {pool_path, identity};
+}
+
+// A path is also missing while its disk is not mounted. Its nearest ancestor is then on another
+// one.
+bool is_deleted(const WitnessedFile& file) {
+  if (std::error_code error; fs::exists(file.path, error)) return false;
+  if (file.identity.is_on_disk == 0) return true;
+  for (fs::path path = file.path; path.has_relative_path();) {
+    path = path.parent_path();
+    if (struct stat status = {}; stat(path.c_str(), &status) == 0)
+      return status.st_dev == file.identity.device;
+  }
+  return false;
+}
+
+Result<bool> is_retired_name(const fs::path& durable_witness, std::uint64_t name) {
+  const auto witness = ProcessLocalDescriptor::open(durable_witness, O_RDONLY | O_NONBLOCK);
+  if (!witness && is_resource_exhausted())
+    return make_system_error(concatenate("cannot open ", durable_witness));
+  WitnessRecord record;
+  for (off_t offset = sizeof record;
+       pread(witness.get(), &record, sizeof record, offset) == sizeof record;
+       offset += sizeof record) {
+    if (record.name == name) return true;
+    if (record.name == 0) break;
+  }
+  return false;
 }
 
 // Removes the witnesses that are unused and whose pool file has been deleted. The delay covers a
@@ -99,7 +167,7 @@ void remove_obsolete_witnesses(const fs::path& directory) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
     if (entry.last_write_time(error) > fs::file_time_type::clock::now() - kMinAge) continue;
     const auto witness = ProcessLocalDescriptor::open(entry, O_RDONLY);
-    if (!fs::exists(read_pool_path(entry), error) && flock(witness.get(), LOCK_EX | LOCK_NB) == 0)
+    if (is_deleted(read_witnessed_file(entry)) && flock(witness.get(), LOCK_EX | LOCK_NB) == 0)
       fs::remove(entry, error);
   }
 }
@@ -108,8 +176,11 @@ void remove_obsolete_witnesses(const fs::path& directory) {
 Result<ProcessLocalDescriptor> open_volatile_witness(const PoolFile& file, std::uint64_t name) {
   RACKPOOL_TRY(create_volatile_directory());
   const fs::path path = get_volatile_path(name);
-  const std::string contents = std::string(reinterpret_cast<const char*>(&name), sizeof name) +
-                               get_real_path(file).native() + '\0';
+  const FileIdentity identity = identify_file(file);
+  const std::string contents =
+      std::string(reinterpret_cast<const char*>(&name), sizeof name) +
+      get_real_path(file).native() + '\0' +
+      std::string(reinterpret_cast<const char*>(&identity), sizeof identity);
   auto witness = ProcessLocalDescriptor::open(path, O_RDWR | O_CREAT);
   if (witness && flock(witness.get(), LOCK_SH) == 0 &&
       pwrite(witness.get(), contents.data(), contents.size(), offsetof(WitnessRecord, name)) ==
@@ -124,6 +195,10 @@ Result<ProcessLocalDescriptor> open_volatile_witness(const PoolFile& file, std::
 Status ProgressWitness::verify_progress(const PoolFile& file) {
   const std::uint64_t name = read_progress(file).name;
   if (name == 0) return {};
+  if (get_real_path(file).empty()) {
+    return make_error(ErrorCode::io_error, concatenate("cannot resolve pool file ", file.get_path(),
+                                                       " through /proc/thread-self/fd"));
+  }
   RACKPOOL_TRY(create_volatile_directory());
   const auto compare_counts = [&](const fs::path& path) -> Status {
     RACKPOOL_ASSIGN(count, read_witnessed_count(path, name));
@@ -139,7 +214,9 @@ Status ProgressWitness::verify_progress(const PoolFile& file) {
     // A single read of a counter that is rising may be torn.
     if (!compare_counts(path)) RACKPOOL_TRY(compare_counts(path));
   }
-  return {};
+  RACKPOOL_ASSIGN(is_retired, is_retired_name(get_durable_path(file), name));
+  if (!is_retired) return {};
+  return make_restorable_error(get_real_path(file), "is stale: it is a copy from before a restore");
 }
 
 Result<bool> ProgressWitness::is_volatile_witness_lost(const PoolFile& file) {
@@ -149,8 +226,9 @@ Result<bool> ProgressWitness::is_volatile_witness_lost(const PoolFile& file) {
 }
 
 bool ProgressWitness::is_witnessed_path(const PoolFile& file) {
-  return read_pool_path(get_volatile_path(read_progress(file).name)) == get_real_path(file) ||
-         read_pool_path(get_volatile_path(file.get_geometry().pool_id)) == get_real_path(file);
+  const WitnessedFile expected{get_real_path(file), identify_file(file)};
+  return read_witnessed_file(get_volatile_path(read_progress(file).name)) == expected ||
+         read_witnessed_file(get_volatile_path(file.get_geometry().pool_id)) == expected;
 }
 
 // The pool id alone is the name of no volatile witness, since a lineage is not 0.
@@ -168,6 +246,23 @@ std::uint64_t ProgressWitness::read_persist_time_ns(const PoolFile& file) {
   struct stat status = {};
   if (stat(get_durable_path(file).c_str(), &status) != 0 || status.st_mtim.tv_sec < 0) return 0;
   return std::uint64_t{1'000'000'000} * status.st_mtim.tv_sec + status.st_mtim.tv_nsec;
+}
+
+Status ProgressWitness::retire_witnessed_id(const PoolFile& file) {
+  const fs::path path = get_durable_path(file);
+  const auto witness = ProcessLocalDescriptor::open(path, O_RDWR | O_NOFOLLOW | O_SYNC);
+  if (!witness && errno == ENOENT) return {};
+  WitnessRecord record;
+  if (witness && (read(witness.get(), &record, sizeof record) != sizeof record || record.name == 0))
+    return {};
+  // An interrupted append may have left a part of a record.
+  constexpr off_t kRecordBytes = sizeof record;
+  if (witness &&
+      pwrite(witness.get(), &record, sizeof record,
+             lseek(witness.get(), 0, SEEK_END) / kRecordBytes * kRecordBytes) == kRecordBytes) {
+    return {};
+  }
+  return make_system_error(concatenate("cannot write ", path));
 }
 
 void ProgressWitness::remove_durable_witness(const PoolFile& file) {
@@ -188,6 +283,15 @@ Status ProgressWitness::record_write_error(const PoolFile& file) {
 bool ProgressWitness::has_write_error(const PoolFile& file) {
   return access(get_volatile_path(get_write_error_name(file)).c_str(), F_OK) == 0 ||
          errno != ENOENT;
+}
+
+Status ProgressWitness::record_hash(const PoolFile& file, std::uint64_t hash) {
+  RACKPOOL_TRY(open_volatile_witness(file, hash));
+  return {};
+}
+
+bool ProgressWitness::has_hash(std::uint64_t hash) {
+  return access(get_volatile_path(hash).c_str(), F_OK) == 0;
 }
 
 Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& file,
@@ -212,9 +316,7 @@ Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& f
 }
 
 Status ProgressWitness::persist_progress(const PoolFile& file) {
-  struct statfs file_system = {};
-  if (fstatfs(file.get_descriptor(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC)
-    return {};
+  if (is_in_memory(file)) return {};
   const WitnessRecord record = read_progress(file);
   const fs::path path = get_durable_path(file);
   const auto witness = ProcessLocalDescriptor::open(path, O_WRONLY | O_CREAT | O_NOFOLLOW | O_SYNC);

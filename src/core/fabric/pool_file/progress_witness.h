@@ -28,11 +28,12 @@ struct PoolProgress {
 // Thread-safe.
 class ProgressWitness {
  public:
-  // Fails with `corrupt` if the counter of `file` is behind a witness.
+  // Fails with `corrupt` if the counter of `file` is behind a witness, or its id is retired.
   [[nodiscard]] static Status verify_progress(const PoolFile& file);
   // Whether `file` has been used, but not with this /dev/shm.
   [[nodiscard]] static Result<bool> is_volatile_witness_lost(const PoolFile& file);
-  // Whether the latest writer or verification with this /dev/shm used the path of `file`.
+  // Whether the latest writer or verification with this /dev/shm used the path and the inode of
+  // `file`.
   [[nodiscard]] static bool is_witnessed_path(const PoolFile& file);
   // Makes `is_witnessed_path` true if possible, but does not replace a lost volatile witness.
   static void record_verified_path(const PoolFile& file);
@@ -40,6 +41,8 @@ class ProgressWitness {
   [[nodiscard]] static bool is_unchanged_since_persisted(const PoolFile& file);
   // When the durable witness was last written, in nanoseconds since 1970, or 0 if there is none.
   [[nodiscard]] static std::uint64_t read_persist_time_ns(const PoolFile& file);
+  // For a file that has got a new pool id. Copies with the id of its durable witness become stale.
+  [[nodiscard]] static Status retire_witnessed_id(const PoolFile& file);
   // For a file that is about to be deleted.
   static void remove_durable_witness(const PoolFile& file);
   // Makes `is_volatile_witness_lost` false.
@@ -48,6 +51,9 @@ class ProgressWitness {
   [[nodiscard]] static Status record_write_error(const PoolFile& file);
   // Also true if the record cannot be looked up.
   [[nodiscard]] static bool has_write_error(const PoolFile& file);
+  // Records, until this machine restarts, a hash of parts of `file`.
+  [[nodiscard]] static Status record_hash(const PoolFile& file, std::uint64_t hash);
+  [[nodiscard]] static bool has_hash(std::uint64_t hash);
   // For a process that changes the pool. `progress` lies in a mapping of `file`.
   [[nodiscard]] static Result<std::unique_ptr<ProgressWitness>> open(const PoolFile& file,
                                                                      PoolProgress& progress);

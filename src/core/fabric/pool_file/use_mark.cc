@@ -9,6 +9,8 @@
 // 4. Linux reports a failed write-back only to the descriptions that were open, or else to the
 //    first that asks, and never writes those pages again. So whoever learns of one records it
 //    outside the file, and only a restore, which rewrites the file, gives it the mark again.
+// 5. A stop after such a failure records a hash of the cached contents. The file opens only while
+//    it matches, which a remount or the eviction of an unwritten page ends.
 //
 // A DAX device has no mark, since its memory depends on no host. See journal/pool-rollback.md.
 
@@ -85,13 +87,6 @@ Status check_no_write_errors(const PoolFile& file) {
                   "disk and run 'rackpool restore'"));
 }
 
-// Fails unless every write to the file, by any process, is on its disk.
-Status complete_writes(const PoolFile& file) {
-  Status status = file.synchronise();
-  RACKPOOL_TRY(check_no_write_errors(file));
-  return status;
-}
-
 // Makes every page that has data dirty again.
 Status rewrite_file(const PoolFile& file) {
   constexpr off_t kPartBytes = 1 << 20;
@@ -135,13 +130,12 @@ Result<std::vector<std::uint64_t>> read_port_lines(const PoolFile& file) {
   return words;
 }
 
-// Covers all words before the segments, whose objects have checksums of their own. Parts that are
-// zero do not count, so holes need not be read.
-Result<std::uint64_t> compute_control_checksum(const PoolFile& file) {
+// Covers the address space up to `end_offset`. Parts that are zero do not count, so holes need not
+// be read.
+Result<std::uint64_t> compute_checksum(const PoolFile& file, PoolOffset end_offset) {
   constexpr std::uint64_t kPartBytes = 256 << 10;
   const PoolFileLayout layout(file.get_geometry());
-  const std::uint64_t end =
-      layout.get_position(file.get_geometry().get_segment_offset(SegmentId{0}));
+  const std::uint64_t end = layout.get_position(end_offset);
   std::vector<std::uint64_t> words;
   std::uint64_t checksum = 0;
   for (std::uint64_t position = layout.address_space; position < end; position += kPartBytes) {
@@ -154,6 +148,48 @@ Result<std::uint64_t> compute_control_checksum(const PoolFile& file) {
       checksum += XXH3_64bits_withSeed(words.data(), words.size() * kWordBytes, position);
   }
   return checksum | UseMark::kChecksumBit;
+}
+
+// Covers all words before the segments, whose objects have checksums of their own.
+Result<std::uint64_t> compute_control_checksum(const PoolFile& file) {
+  return compute_checksum(file, file.get_geometry().get_segment_offset(SegmentId{0}));
+}
+
+// Identifies one stop of one pool, since the next writer changes the port lines.
+Result<std::uint64_t> compute_stop_hash(const PoolFile& file) {
+  RACKPOOL_ASSIGN(words, read_port_lines(file));
+  return XXH3_64bits_withSeed(words.data(), words.size() * kWordBytes, file.get_geometry().pool_id);
+}
+
+// Only the first call after a stop records them, since pages may be lost before a later one.
+Status record_cached_contents(const PoolFile& file) {
+  RACKPOOL_ASSIGN(stop_hash, compute_stop_hash(file));
+  if (ProgressWitness::has_hash(stop_hash)) return {};
+  RACKPOOL_ASSIGN(checksum, compute_checksum(file, file.get_geometry().get_end_offset()));
+  RACKPOOL_TRY(ProgressWitness::record_hash(file, stop_hash ^ checksum));
+  return ProgressWitness::record_hash(file, stop_hash);
+}
+
+Status verify_cached_contents(const PoolFile& file) {
+  if (!ProgressWitness::has_write_error(file)) return {};
+  RACKPOOL_ASSIGN(stop_hash, compute_stop_hash(file));
+  if (!ProgressWitness::has_hash(stop_hash)) return {};
+  RACKPOOL_ASSIGN(checksum, compute_checksum(file, file.get_geometry().get_end_offset()));
+  // A writer may have started meanwhile, after a verification of its own.
+  if (ProgressWitness::has_hash(stop_hash ^ checksum) || file.has_writer() ||
+      compute_stop_hash(file) != stop_hash) {
+    return {};
+  }
+  return make_restorable_error(file.get_path(), "has lost the writes that its disk failed");
+}
+
+// Fails unless every write to the file, by any process, is on its disk.
+Status complete_writes(const PoolFile& file) {
+  Status status = file.synchronise();
+  Status write_errors = check_no_write_errors(file);
+  if (write_errors) return status;
+  std::ignore = record_cached_contents(file);
+  return write_errors;
 }
 
 }  // namespace
@@ -188,7 +224,7 @@ Status PoolFile::verify_checksum() const {
   if (device_) return {};
   RACKPOOL_ASSIGN(mark, read_mark(*this));
   RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
-  if (!has_checksum(mark, in_use_mark)) return {};
+  if (!has_checksum(mark, in_use_mark)) return verify_cached_contents(*this);
   RACKPOOL_ASSIGN(trailer_mark, read_mark(*this, PoolFileLayout(geometry_).trailer));
   // The original file cannot be torn, and the nodes repair a stray store into it. An interrupted
   // copy onto it leaves two different marks.
