@@ -99,8 +99,8 @@ INSTANTIATE_TEST_SUITE_P(BlockSizes, ByteQuotaTest, testing::Values(1024, 64 << 
 
 using AtomicQuotaTest = RackFixture;
 
-// Returns whether `value_count` values of 500 kB were saved.
-bool publish_values(Session& session, const std::string& prefix, std::size_t value_count) {
+// Each value has 500 kB.
+Status publish_values(Session& session, const std::string& prefix, std::size_t value_count) {
   const std::string value(500'000, 'v');
   std::vector<std::string> names(value_count);
   std::vector<Write> writes;
@@ -108,15 +108,15 @@ bool publish_values(Session& session, const std::string& prefix, std::size_t val
     name = prefix + std::to_string(writes.size());
     writes.push_back({{"tenant", name}, to_bytes(value)});
   }
-  return session.put_atomic(writes).has_value();
+  return session.put_atomic(writes);
 }
 
 TEST_F(AtomicQuotaTest, AllValuesOfAnAtomicPublishAreCharged) {
   create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 10});
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
-  EXPECT_FALSE(publish_values(session, "", kMaxAtomicWriteCount));
-  EXPECT_TRUE(publish_values(session, "", 16));
+  EXPECT_THAT(publish_values(session, "", kMaxAtomicWriteCount), FailsWith(ErrorCode::full));
+  EXPECT_THAT(publish_values(session, "", 16), IsOk());
 }
 
 TEST_F(AtomicQuotaTest, ANewNodeIsLimitedInItsFirstReadSection) {

@@ -32,8 +32,8 @@ class DaxHost(Host):
         return self.guest.run_command("sh", "-ec", script, timeout_s=TIMEOUT_S)
 
     def format_device(self):
-        # A running node can store a heartbeat behind the first dd before it notices the loss. The
-        # second is what the manual prescribes for such a device.
+        # A running node keeps storing until it notices the loss, which the README lists as a known
+        # issue. The second dd is what the error of such a device advises.
         self.server.run_script(
             "dd if=/dev/zero of=/dev/pmem1 bs=1M count=80 oflag=direct status=none; "
             "dd if=/dev/zero of=/dev/pmem1 bs=1M count=2 oflag=direct status=none; "
