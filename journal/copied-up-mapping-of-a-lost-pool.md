@@ -16,3 +16,9 @@ Letting the keeper kill `run`'s containers by name would have missed containerd'
 
 **Cost.** The scan after a loss reads one page table range for each file mapping on the host. If a host has a second DAX
 file system under an overlay, a process with a copied-up mapping of that one is killed too.
+
+## A regression
+
+`test_pipe_delays_neither_recovery_from_a_lost_pool_nor_down` then failed in a whole run: a container that started 5 s after the loss got `EIO`. Reading every mapping's pages took
+about 6 s in the guest, and the mounts were replaced only afterwards, so the container got a revoked layer. That search now comes last, after the quick one and the replacement.
+A start between the revocation and the replacement can still get `EIO`, as in 0.2.0.

@@ -23,6 +23,7 @@ Those files and the guests' have the marker `deadline`, and `scripts/test.sh` ru
 a CI machine has cores. No test can show this fix; `pytest --collect-only -m deadline` lists its tests.
 
 `test_torture.py` already runs alone. A healthy node that it reports as fenced is a defect of the product, and the README lists that.
+On an idle machine, its case of 1,000 nodes passed 3 of 3 runs. Beside a compilation it reported 3 false fences, in the one run of that kind.
 
 ## Cost
 

@@ -83,7 +83,8 @@ bool maps_device_memory(const fs::path& mapping) {
 
 // After a copy-up, overlayfs shows the upper file, while the process still maps the lower one.
 // Nothing names that file's device, so every such mapping of device memory counts as revoked.
-bool is_revoked_mapping(const fs::path& mapping) {
+// Finding those takes a read of every mapping's pages, and so only happens if `includes_copies`.
+bool is_revoked_mapping(const fs::path& mapping, bool includes_copies) {
   struct statx status{};
   if (::statx(AT_FDCWD, mapping.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0 ||
       !S_ISREG(status.stx_mode)) {
@@ -93,16 +94,19 @@ bool is_revoked_mapping(const fs::path& mapping) {
   if ((status.stx_attributes & STATX_ATTR_DAX) != 0) return is_revoked_file(mapping);
   // The pages come first, because statfs can block on a network or FUSE file system.
   struct statfs file_system{};
-  return maps_device_memory(mapping) && ::statfs(mapping.c_str(), &file_system) == 0 &&
+  return includes_copies && maps_device_memory(mapping) &&
+         ::statfs(mapping.c_str(), &file_system) == 0 &&
          file_system.f_type == OVERLAYFS_SUPER_MAGIC;
 }
 
 // A main thread that has exited lists no mappings, so this uses the first thread that lists any.
-bool maps_revoked_file(const fs::path& process_directory) {
+bool maps_revoked_file(const fs::path& process_directory, bool includes_copies) {
   bool has_revoked_file = false;
   has_entry(process_directory / "task", [&](const fs::path& thread_directory) {
     const fs::path mappings = "/proc" / thread_directory.filename() / "map_files";
-    has_revoked_file = has_entry(mappings, is_revoked_mapping);
+    has_revoked_file = has_entry(mappings, [&](const fs::path& mapping) {
+      return is_revoked_mapping(mapping, includes_copies);
+    });
     return has_revoked_file || has_entry(mappings, [](const fs::path&) { return true; });
   });
   return has_revoked_file;
@@ -110,11 +114,11 @@ bool maps_revoked_file(const fs::path& process_directory) {
 
 // Only the end of a process removes its page table entries. One may fork during a pass, so the
 // passes repeat until one finds no further process.
-std::size_t kill_mapping_processes() {
+std::size_t kill_mapping_processes(bool includes_copies) {
   std::set<fs::path> killed_processes;
   const auto kill_if_mapping = [&](const fs::path& directory) {
     const FileDescriptor process(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC));
-    if (maps_revoked_file(directory)) {
+    if (maps_revoked_file(directory, includes_copies)) {
       ::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
       killed_processes.insert(directory);
     }
@@ -202,7 +206,7 @@ Status PoolLossMonitor::revoke_lost_devices(const fs::path& pool_device) {
     if (Status result = revoke_if_lost(name); !result) status = std::move(result);
   }
   if (revoked_count != 0) {
-    const std::size_t killed_count = kill_mapping_processes();
+    const std::size_t killed_count = kill_mapping_processes(/*includes_copies=*/false);
     options_.log_error(concatenate("the device has lost its pool: revoked ", revoked_count,
                                    " DAX layers and killed ", killed_count, " processes"));
   }
@@ -215,6 +219,8 @@ Status PoolLossMonitor::revoke_lost_devices(const fs::path& pool_device) {
     ::mkdir(options_.mount_directory.c_str(), 0700);
     const std::ofstream file(marker);
   }
+  // Last, because new containers get the revoked layers until the mounts are replaced.
+  if (revoked_count != 0) kill_mapping_processes(/*includes_copies=*/true);
   if (status) checked_pool_ids_.at(pool_device) = pool_id;
   return status;
 }
