@@ -42,6 +42,12 @@ Status FaultSchedule::run(Duration duration) {
     RACKPOOL_TRY(inject_wave(wave_count++));
     next_wave = std::max(next_wave, get_timestamp() - (wave_interval_ns / 2)) + wave_interval_ns;
   }
+  // It also has each single fault, although a small rack may have had no victim at the drawn times.
+  const Timestamp deadline = get_timestamp() + kMaxCallDuration.count();
+  while (round_count_ <= (pending_kinds_.empty() ? 0 : 1) && get_timestamp() < deadline) {
+    RACKPOOL_TRY(wait_until(get_timestamp() + Duration(100ms).count()));
+    RACKPOOL_TRY(inject_single_fault());
+  }
   return wait_for_fault_ends();
 }
 
