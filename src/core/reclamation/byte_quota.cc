@@ -144,7 +144,9 @@ void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {
   const TenantBytes default_usage{has_tenants_ ? 0 : max_value_bytes};
   std::unordered_map<std::uint64_t, TenantBytes> usages;
   if (has_tenants_) usages = estimate_usage(port_, layout_, quota_bytes, is_in_section);
-  limit_tail_bytes(usages, estimate.estimate_tail_bytes());
+  // Each sealing changes the measured tails. Without the margin, two nodes could disagree about a
+  // tenant's last value.
+  limit_tail_bytes(usages, estimate.estimate_tail_bytes() + layout_.geometry.get_segment_bytes());
 
   lock.lock();
   for (const auto& [hash, bytes] : unsampled_bytes_)
