@@ -103,7 +103,7 @@ double SpaceEstimate::estimate_max_value_bytes() const {
 double SpaceEstimate::estimate_tail_bytes() const {
   double bytes = 0;
   for (const SegmentState& state : sample_) {
-    if (holds_values(state))
+    if (holds_values(state) && state.is_closed())
       bytes += segment_bytes_ - std::min(state.permission.sealed_bytes, segment_bytes_);
   }
   return static_cast<double>(scale_count(bytes));

@@ -73,7 +73,7 @@ class SpaceEstimate {
   [[nodiscard]] double estimate_quota_bytes() const;
   // An upper bound on the bytes of all values, with the unused tails of their segments.
   [[nodiscard]] double estimate_max_value_bytes() const;
-  // The bytes of value segments past their sealed prefixes.
+  // The unused bytes of closed value segments. An open one has values past its sealed prefix.
   [[nodiscard]] double estimate_tail_bytes() const;
   // Whether the tails of value segments that are shorter than `block_bytes` together exceed the
   // segments that hold no values.
