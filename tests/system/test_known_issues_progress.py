@@ -21,14 +21,6 @@ def test_stalled_put_does_not_fill_the_pool(make_rack, start_client):
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A batch pauses atomic publishes for less time than one pass takes.")
-def test_large_get_batch_returns_beside_atomic_publishes(make_rack, start_client):
-    client = start_client(make_rack(1, "256MiB", "fast"), "get_batch_beside_atomic_publishes")
-    assert client.read_line() == "ready"
-    assert client.read_line(timeout_s=4) == "ok"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
                    reason="A write that loses a race is repeated without a deadline.")
 def test_erase_of_busy_key_returns_on_slow_node(make_rack, start_client):
     rack = make_rack(1, "64MiB", "fast", transport="tcp")

@@ -79,6 +79,8 @@ class IndexWriter {
   // Transaction::claim_descriptor for `is_urgent`.
   [[nodiscard]] Commit::Outcome try_commit_transaction(std::span<Commit* const> commits,
                                                        bool may_abort, Epoch epoch, bool is_urgent);
+  // As Transaction::take_pause.
+  [[nodiscard]] bool take_pause() { return transaction_.take_pause(); }
 
  private:
   // What an attempt has loaded for one commit.

@@ -274,21 +274,24 @@ void TransactionTable::count_overwrites(std::span<const std::uint64_t> key_hashe
 }
 
 // The complement keeps the word of a new pool, zero, from pausing the first epochs.
-void TransactionTable::pause_transactions(Epoch epoch) const {
+bool TransactionTable::pause_transactions(Epoch last_epoch) const {
   RACKPOOL_EVENT(transactions_paused);
   const PoolOffset offset = get_control_offset(layout_, 0);
-  std::ignore = port_.compare_exchange(offset, port_.load_word(offset), ~to_integer(epoch));
+  const std::uint64_t word = port_.load_word(offset);
+  if (word != 0 && ~word >= to_integer(last_epoch) && is_paused(word, last_epoch)) return false;
+  return port_.compare_exchange(offset, word, ~to_integer(last_epoch)) == word;
 }
 
-void TransactionTable::resume_transactions(Epoch epoch) const {
-  std::ignore = port_.compare_exchange(get_control_offset(layout_, 0), ~to_integer(epoch), 0);
+void TransactionTable::resume_transactions(Epoch last_epoch) const {
+  std::ignore = port_.compare_exchange(get_control_offset(layout_, 0), ~to_integer(last_epoch), 0);
 }
 
-bool Transaction::is_paused(std::uint64_t pause_word, Epoch epoch) const {
+// A word that is further ahead than any pause, even for a node whose epoch lags, is damage.
+bool TransactionTable::is_paused(std::uint64_t pause_word, Epoch epoch) const {
   if (pause_word == 0) return false;
   const std::uint64_t skew =
       LeaseTiming(layout_.parameters, port_.has_network_latency()).get_max_epoch_skew();
-  return to_integer(epoch) + skew - ~pause_word <= 2 * skew;
+  return ~pause_word + skew - to_integer(epoch) <= 2 * skew + get_max_pause_tick_count() * 5 / 4;
 }
 
 bool Transaction::awaits_follower(const LineWords& control_line, bool is_urgent) const {
@@ -340,6 +343,7 @@ bool Transaction::try_claim() {
 // The followers are loaded after the status. One that registers later has no need of that commit.
 bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent) {
   constexpr int kMaxAttemptCount = 4;
+  const TransactionTable table(port_, layout_);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     if (attempt != 0 || descriptor_index_ == 0) {
       descriptor_index_ = 1 + runtime_.get_random() % (get_descriptor_count(layout_) - 1);
@@ -347,11 +351,11 @@ bool Transaction::claim_descriptor(Epoch epoch, bool is_urgent) {
     }
     LineWords control_line;
     port_.load_word_lines({{get_control_offset(layout_, 0)}}, control_line);
-    if (is_paused(control_line[0], epoch)) return false;
+    was_paused_ = table.is_paused(control_line[0], epoch);
+    if (was_paused_) return false;
     if (!awaits_follower(control_line, is_urgent) && try_claim()) return true;
   }
   // No rollback follows damage to a status word, so a crowded table is repaired here.
-  const TransactionTable table(port_, layout_);
   table.recover_descriptors(descriptor_index_, descriptor_index_ + 1);
   table.remove_revoked_followers();
   descriptor_index_ = 0;

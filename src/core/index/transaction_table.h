@@ -72,11 +72,15 @@ class TransactionTable {
   [[nodiscard]] OverwriteStripes load_overwrite_stripes() const;
   // Call it before a put or an erase replaces the atomic versions of the keys with `key_hashes`.
   void count_overwrites(std::span<const std::uint64_t> key_hashes) const;
-  // Keeps new transactions from starting while their epoch is near `epoch`, or until the
-  // resumption. It affects only progress.
-  void pause_transactions(Epoch epoch) const;
-  // Does nothing if another batch has since paused them for another epoch.
-  void resume_transactions(Epoch epoch) const;
+  // Keeps new transactions from starting until their epoch has passed `last_epoch`, or until the
+  // resumption. Returns false if a pause that lasts at least as long exists. See TransactionPause.
+  bool pause_transactions(Epoch last_epoch) const;  // NOLINT(modernize-use-nodiscard)
+  // Does nothing if another batch has since paused them until another epoch.
+  void resume_transactions(Epoch last_epoch) const;
+  // By how much `last_epoch` may exceed the node's epoch: the longest read section.
+  [[nodiscard]] std::uint64_t get_max_pause_tick_count() const {
+    return layout_.parameters.renew_deadline / layout_.parameters.tick_interval;
+  }
 
  private:
   friend class Transaction;
@@ -89,6 +93,7 @@ class TransactionTable {
 
   [[nodiscard]] Entry load_entry(PoolOffset offset, Slot marker) const;
   [[nodiscard]] Slot replace_marker(PoolOffset offset, Slot marker, const Entry& entry) const;
+  [[nodiscard]] bool is_paused(std::uint64_t pause_word, Epoch epoch) const;
   // Both take a range of descriptor indexes.
   [[nodiscard]] ArenaVector<Orphan> find_orphans(std::uint64_t begin, std::uint64_t end) const;
   void recover_descriptors(std::uint64_t begin, std::uint64_t end) const;
@@ -118,9 +123,10 @@ class Transaction {
   [[nodiscard]] Outcome finish(std::span<const WordOperation> changes, bool should_commit);
 
   [[nodiscard]] bool is_own_marker(Slot slot) const;
+  // Returns whether a claim has failed because of a pause since the last call.
+  [[nodiscard]] bool take_pause() { return std::exchange(was_paused_, false); }
 
  private:
-  [[nodiscard]] bool is_paused(std::uint64_t pause_word, Epoch epoch) const;
   // Whether one of the followers in `control_line` has yet to read the descriptor.
   [[nodiscard]] bool awaits_follower(const transaction_format::LineWords& control_line,
                                      bool is_urgent) const;
@@ -137,6 +143,7 @@ class Transaction {
   std::uint64_t descriptor_index_ = 0;
   std::uint64_t status_ = 0;
   bool has_markers_ = false;
+  bool was_paused_ = false;
   std::vector<WordOperation> operations_;
 };
 

@@ -91,7 +91,8 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
 }
 
 [[gnu::cold]] bool SessionState::finish_deferred_lookups(ObjectKind kind, std::span<Lookup> lookups,
-                                                         std::span<FoundObject> found) {
+                                                         std::span<FoundObject> found,
+                                                         TransactionPause* pause) {
   RACKPOOL_EVENT(lookup_deferred);
   if (!found.empty() && lookups.size() > 1) sections_.retain_references();
   const SectionStack::PacedCall call(sections_, /*max_pause=*/{});
@@ -100,6 +101,7 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
     for (bool is_deferred = has_error(lookups[index].result, ErrorCode::timeout); is_deferred;
          is_deferred = reader_.take_deferral()) {
       if (!limit.allows_retry()) return false;
+      if (pause != nullptr) pause->renew_pause();
       const SectionGuard section(sections_);
       reader_.look_up(kind, lookups.subspan(index, 1), sections_.get_epoch(),
                       found.empty() ? found : found.subspan(index));
@@ -108,16 +110,18 @@ Status SessionState::look_up(ObjectKind kind, std::span<Lookup> lookups,
   return true;
 }
 
-[[gnu::always_inline]] inline bool SessionState::read_pass(std::span<Lookup> lookups) {
+[[gnu::always_inline]] inline bool SessionState::read_pass(std::span<Lookup> lookups,
+                                                           TransactionPause* pause) {
   reader_.begin_trace();
   for (std::span<Lookup> remaining = lookups; !remaining.empty();) {
     const std::size_t count = count_section_lookups(remaining);
+    if (pause != nullptr) pause->renew_pause();
     const SectionGuard section(sections_);
     reader_.look_up_and_trace(remaining.first(count), sections_.get_epoch());
     remaining = remaining.subspan(count);
   }
   const bool is_complete =
-      !reader_.take_deferral() || finish_deferred_lookups(ObjectKind::value, lookups, {});
+      !reader_.take_deferral() || finish_deferred_lookups(ObjectKind::value, lookups, {}, pause);
   reader_.end_trace();
   reader_.report_failures();
   return is_complete;
@@ -157,6 +161,9 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
   const TransactionTable transactions(member_->port, member_->layout);
   RetryLimit limit(*member_, sections_);
   BatchValidator validator(member_->port, member_->layout, lookups, reader_.get_trace());
+  const SectionTable& section_table = member_->membership.get_sections();
+  TransactionPause pause(member_->port, member_->layout, section_table);
+  Epoch pass_epoch = sections_.get_epoch();
   for (int pass_count = 1;; ++pass_count) {
     RACKPOOL_EVENT(batch_repeated);
     // The next pass may find a shorter value or none, and no byte of this one may remain.
@@ -167,10 +174,13 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
                   std::byte{0});
     }
     const bool is_paused = pass_count >= first_paused_pass;
-    const Epoch pause_epoch = member_->membership.get_sections().get_node_epoch();
     const TransactionTrace& pass = reader_.get_trace();
-    if (is_paused) transactions.pause_transactions(pause_epoch);
-    const bool is_complete = (!is_paused || limit.allows_retry()) && read_pass(lookups);
+    if (is_paused) pause.begin_pass(pass_epoch);
+    pass_epoch = section_table.get_node_epoch();
+    // Commits between the previous pass and the pause must not cost another paused pass.
+    const ChangeCounts earlier_counts = is_paused ? transactions.load_counts() : ChangeCounts{};
+    const bool is_complete =
+        (!is_paused || limit.allows_retry()) && read_pass(lookups, is_paused ? &pause : nullptr);
     // A pause does not end the transaction of a dead writer.
     if (is_complete && is_paused && pass.pending_slot) {
       std::optional<SectionGuard> section(std::in_place, sections_);
@@ -179,9 +189,10 @@ bool SessionState::repeat_batch(std::span<Lookup> lookups) {
                                Slot(member_->port.load_word(*pass.pending_slot)));
     }
     known_counts_ = pass.counts;
-    if (is_complete && !validator.validate_pass(pass) && member_->port.confirm_round_trips())
+    if (is_complete && !(is_paused && is_pass_valid(pass, earlier_counts)) &&
+        !validator.validate_pass(pass) && member_->port.confirm_round_trips())
       continue;
-    if (is_paused) transactions.resume_transactions(pause_epoch);
+    pause.end_pause();
     return is_complete;
   }
 }

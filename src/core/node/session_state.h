@@ -6,6 +6,7 @@
 
 #include "core/base/process_local.h"
 #include "core/index/index_reader.h"
+#include "core/index/transaction_pause.h"
 #include "core/node/member.h"
 #include "core/node/session_writer.h"
 
@@ -34,14 +35,14 @@ class SessionState : public ProcessLocalState<SessionState> {
   [[nodiscard]] Status load(const FoundObject& object, std::size_t offset, MutableBytes output);
 
  private:
-  // These three return false if a RetryLimit has ended them.
+  // These three return false if a RetryLimit has ended them. They renew `pause`, if set.
   // Performs each of `lookups` once, and traces them.
-  bool read_pass(std::span<Lookup> lookups);
+  bool read_pass(std::span<Lookup> lookups, TransactionPause* pause = nullptr);
   // Repeats `lookups` until they show all or none of each transaction.
   bool repeat_batch(std::span<Lookup> lookups);
   // Repeats those of `lookups` that the reader has deferred, each in sections of its own.
   bool finish_deferred_lookups(ObjectKind kind, std::span<Lookup> lookups,
-                               std::span<FoundObject> found);
+                               std::span<FoundObject> found, TransactionPause* pause = nullptr);
   void begin_lookups(std::size_t lookup_count);
   // Fails `lookups` if the port was detached during them, or unless `is_complete`.
   Status end_lookups(std::span<Lookup> lookups, bool is_complete);

@@ -22,6 +22,7 @@ constexpr std::size_t kMaxGroupSize = 256;
 constexpr std::uint64_t kMaxGroupBytes = std::uint64_t{256} << 10;
 // Objects share an allocation up to this fraction of a segment, which bounds what its end wastes.
 constexpr std::uint64_t kRunsPerSegment = 32;
+constexpr int kMaxPauseLeaseCount = 4;
 
 [[gnu::always_inline]] inline bool is_valid_write(const Layout& layout, ObjectKind kind,
                                                   const Key& key, std::size_t value_size) {
@@ -344,14 +345,22 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
     if (status) appended_count += count;
     time = member_.runtime.get_time();
   }
+  // The time that a long batch of lookups pauses transactions does not count, up to this limit.
+  const TimePoint max_time = sections_.is_open() ? time : time + kMaxPauseLeaseCount * timeout;
+  TimePoint deadline = time + timeout;
   const auto attempt = [&](bool may_abort) {
     // An export that would make this call time out fails instead.
     const bool is_urgent =
         may_abort && member_.runtime.get_time() > time + parameters.lease_duration * 3 / 4;
-    return index_.try_commit_transaction(commits_, may_abort, sections_.get_epoch(), is_urgent);
+    const Outcome outcome =
+        index_.try_commit_transaction(commits_, may_abort, sections_.get_epoch(), is_urgent);
+    if (index_.take_pause()) {
+      time = std::min(member_.runtime.get_time(), max_time);
+      deadline = time + timeout;
+    }
+    return outcome;
   };
-  const Outcome outcome =
-      status ? retry_commits(commits_, attempt, time + timeout) : Outcome::retry;
+  const Outcome outcome = status ? retry_commits(commits_, attempt, deadline) : Outcome::retry;
   if (outcome != Outcome::committed) {
     for (const Publish& publish : publishes.first(appended_count))
       discard_block(publish.commit.object);
@@ -372,7 +381,7 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
 template <typename Attempt>
 [[gnu::always_inline]] inline Outcome SessionWriter::retry_commits(std::span<Commit* const> commits,
                                                                    Attempt attempt,
-                                                                   TimePoint deadline) {
+                                                                   const TimePoint& deadline) {
   constexpr int kImmediateRetryCount = 2;
   // A pending transaction needs at most three round trips, so one that outlasts this many attempts
   // has a slow, paused or dead owner.

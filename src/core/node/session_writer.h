@@ -53,10 +53,11 @@ class SessionWriter {
   Status commit_atomic(std::span<Publish> publishes);
 
   // Repeats `attempt(may_abort)` on `commits`, each time in a section of its own, until it returns
-  // another outcome than `retry`, the port is detached, or `deadline` has passed.
+  // another outcome than `retry`, the port is detached, or `deadline` has passed. An attempt may
+  // postpone `deadline`.
   template <typename Attempt>
   Commit::Outcome retry_commits(std::span<Commit* const> commits, Attempt attempt,
-                                TimePoint deadline = TimePoint::max());
+                                const TimePoint& deadline = TimePoint::max());
   void commit_one(Commit& commit);
   Status get_commit_status(Commit::Outcome outcome);
   // Adds the block of `slot`, if it has one, to `discarded_`.

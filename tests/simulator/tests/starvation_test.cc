@@ -1,0 +1,102 @@
+// A call on a slow link succeeds beside a fast node that keeps writing, and so do that node's
+// calls.
+#include <gtest/gtest.h>
+
+#include "core/index/index_reader.h"
+#include "simulator/campaign.h"
+#include "simulator/rack/rack.h"
+#include "simulator/run.h"
+
+namespace rackpool::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kSeedCount = 2;
+constexpr Duration kSlowRoundTrip = 30ms;
+constexpr Duration kWriteInterval = 5ms;
+constexpr Key kFirstKey{"tenant", "first"};
+constexpr Key kSecondKey{"tenant", "second"};
+
+// Returns whether it has succeeded.
+using Call = std::function<bool(Session&)>;
+
+// Node 0 repeats `fast_call` until node 1, which is slow, has finished `slow_call` or `timeout` has
+// passed.
+void run_scenario(World& world, const Call& fast_call, const Call& slow_call, Duration timeout) {
+  const auto require_condition = [&](bool holds, const char* message) {
+    if (!holds) world.recorder.report_violation("scenario", message);
+  };
+  Rack rack(world, [](Rack&, NodeProcess&) {});
+  for (const NodeId id : {NodeId{0}, NodeId{1}}) {
+    rack.start_node(id);
+    world.scheduler.sleep_for(200ms);
+  }
+  RACKPOOL_ASSERT(world.pool.inject_fault(NodeId{1}, LinkFault::delay, kSlowRoundTrip));
+  bool is_slow_call_finished = false;
+  const Duration deadline = world.scheduler.get_time() + timeout;
+  const Task& task =
+      rack.start_application_task(rack.get_process(NodeId{0}), "writer", [&](Node& node) {
+        Session session = node.open_session().value();
+        while (!is_slow_call_finished && world.scheduler.get_time() < deadline) {
+          require_condition(fast_call(session), "a call of the fast node failed");
+          world.scheduler.sleep_for(kWriteInterval);
+        }
+      });
+  world.scheduler.sleep_for(100ms);
+  rack.run_on_node(NodeId{1}, [&](Node& node) {
+    Session session = node.open_session().value();
+    require_condition(slow_call(session), "the call of the slow node failed");
+    require_condition(world.scheduler.get_time() < deadline, "the slow node's call starved");
+    is_slow_call_finished = true;
+  });
+  while (!task.is_finished) world.scheduler.sleep_for(kWriteInterval);
+}
+
+void expect_progress(const Call& fast_call, const Call& slow_call, Duration timeout = 3s) {
+  const auto run_seed = [&](std::uint64_t seed) {
+    const Configuration configuration{.seed = seed,
+                                      .pool = {.pool_bytes = 64 * 16384,
+                                               .node_count = 2,
+                                               .index_capacity = 256,
+                                               .segment_bytes = 16384,
+                                               .renew_deadline = 1s,
+                                               .tick_interval = 20ms},
+                                      .cache_bytes = 16384,
+                                      .links = {.is_remote = true},
+                                      .schedule = {.round_trip = 100us}};
+    return run_script(configuration, nullptr,
+                      [&](World& world) { run_scenario(world, fast_call, slow_call, timeout); })
+        .violation;
+  };
+  for (const FailedCase& failure : run_campaign({kSeedCount}, run_seed).failures)
+    ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
+}
+
+bool publish_both_keys(Session& session) {
+  std::array<Write, 2> writes{{{kFirstKey}, {kSecondKey}}};
+  return session.put_atomic(writes).has_value();
+}
+
+// Reads one key at the start of a batch of `lookup_count` and the other at its end.
+Call make_batch_call(std::size_t lookup_count) {
+  return [lookup_count](Session& session) {
+    std::vector<Lookup> lookups(lookup_count, Lookup{{"tenant", "absent"}});
+    lookups.front().key = kFirstKey;
+    lookups.back().key = kSecondKey;
+    return session.get_batch(lookups) &&
+           lookups.front().result->version.sequence + 1 == lookups.back().result->version.sequence;
+  };
+}
+
+TEST(Starvation, BatchReturnsBesideAtomicPublishes) {
+  expect_progress(publish_both_keys, make_batch_call(2));
+}
+
+// One pass takes longer than the longest pause, and than the timeout of an atomic publish.
+TEST(Starvation, LongBatchReturnsAndNoAtomicPublishTimesOut) {
+  expect_progress(publish_both_keys, make_batch_call(80 * IndexReader::kMaxBatchSize), 30s);
+}
+
+}  // namespace
+}  // namespace rackpool::simulation
