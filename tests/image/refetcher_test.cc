@@ -202,7 +202,8 @@ TEST_F(RefetcherTest, StalledLayerOfManyTenantsGetsBoundedFetchesAndBlocksNoOthe
   evict_all_pages();
   stall_repository("production");
   std::vector<std::byte> image(chain.get_tree().layers[0].get_image_bytes());
-  EXPECT_THAT(chain.read({.output = image}, Clock::now(), tenants), FailsWith(ErrorCode::io_error));
+  EXPECT_THAT(chain.read({.output = image}, Clock::now(), [&] { return tenants; }),
+              FailsWith(ErrorCode::io_error));
   const std::filesystem::directory_iterator threads("/proc/self/task");
   EXPECT_LT(std::distance(begin(threads), end(threads)), tenants.size() / 2);
   EXPECT_THAT(verify_refetched_files(healthy_chain, healthy_layer), IsOk());

@@ -74,8 +74,7 @@ def get_processor_time_s(pid):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A read lists the tenants of its layer only once, when it begins.")
+@pytest.mark.deadline
 def test_failed_registry_blocks_no_other_tenant_of_a_shared_layer(
         make_rack, registry, tmp_path, start_process):
     rack = make_rack(2, "32MiB")

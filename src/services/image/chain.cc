@@ -47,7 +47,7 @@ std::vector<Digest> Chain::list_diff_ids() const {
 const FileTree& Chain::get_tree() const { return state_->get_tree(); }
 
 Status Chain::read(const ImageRange& range, TimePoint arrival_time,
-                   std::span<const std::string> tenants) const {
+                   const TenantLister& list_tenants) const {
   Context& context = state_->get_context();
   RACKPOOL_TRY(load_tables());
   RACKPOOL_ASSIGN(plan, plan_read(get_tree(), range));
@@ -56,7 +56,7 @@ Status Chain::read(const ImageRange& range, TimePoint arrival_time,
     if (is_page_hit(plan.lookups[index])) continue;
     const PageSlice& slice = plan.slices[index];
     RACKPOOL_TRY(state_->get_refetcher().read_page(
-        {.tenants = tenants.empty() ? std::span(&state_->get_tenant(), 1) : tenants,
+        {.list_tenants = [&] { return list_tenants ? list_tenants() : std::vector{get_tenant()}; },
          .diff_id = state_->get_layers()[slice.layer_index].diff_id,
          .page_index = slice.page_index,
          .expected = *get_tree().find_page(slice.layer_index, slice.page_index),

@@ -15,6 +15,7 @@ constexpr std::size_t kPrefetchThreadCount = 8;
 Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
                       std::span<const PageRecord> pages, std::uint32_t index,
                       std::uint32_t end_index, const std::stop_token& stop_token) {
+  const auto list_tenants = [&] { return std::vector{chain.get_tenant()}; };
   std::vector<std::byte> page;
   while (index < end_index) {
     RACKPOOL_TRY(check_not_stopped(stop_token));
@@ -28,7 +29,7 @@ Status prefetch_pages(detail::ChainState& chain, const ImageLayer& layer,
     if (resident_count == count) continue;
     page.resize(pages[index].size);
     // This also fetches the following pages of the same span.
-    RACKPOOL_TRY(chain.get_refetcher().read_page({.tenants = {&chain.get_tenant(), 1},
+    RACKPOOL_TRY(chain.get_refetcher().read_page({.list_tenants = list_tenants,
                                                   .diff_id = layer.diff_id,
                                                   .page_index = index,
                                                   .expected = pages[index],

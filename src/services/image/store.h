@@ -20,6 +20,8 @@ class ChainState;
 struct StoreState;
 }  // namespace detail
 
+using TenantLister = std::function<std::vector<std::string>()>;
+
 // A tenant's open chain of layers. While it or a copy exists, its pages are protected from eviction
 // and its tables stay on disk. Copies are cheap, and must not outlive the store. Thread-safe.
 class Chain {
@@ -33,11 +35,12 @@ class Chain {
   // Opens the tables as a pull does. `read` calls it too. Earlier results of `get_tree` stay valid.
   [[nodiscard]] Status load_tables() const;
 
-  // Fetches missing pages from the registries of `tenants`, in this order; by default, from those
-  // of the chain's tenant. The retry timeout counts from `arrival_time`.
+  // Fetches missing pages from the registries of the tenants that `list_tenants` returns, in that
+  // order; by default, from those of the chain's tenant. A waiting read calls it repeatedly. The
+  // retry timeout counts from `arrival_time`.
   [[nodiscard]] Status read(const ImageRange& range,
                             TimePoint arrival_time = std::chrono::steady_clock::now(),
-                            std::span<const std::string> tenants = {}) const;
+                            const TenantLister& list_tenants = {}) const;
   // As `read`, but returns false instead of waiting for the registry or for a rejoin, and for any
   // error.
   [[nodiscard]] bool read_cached(const ImageRange& range) const;

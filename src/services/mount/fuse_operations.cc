@@ -144,13 +144,16 @@ std::vector<std::string> list_tenants(const ServedLayer& layer, const std::strin
 }
 
 // Another tenant's container that needs the same page waits for this request, and sends none of
-// its own. So the registry of any tenant that uses the layer may answer it.
+// its own. So the registry of any tenant that uses the layer may answer it, also of one that mounts
+// the layer during the wait.
 void read_blocking(FileSystem& file_system, const LayerRead& read, const LayerUser& user) {
-  const auto current_layer = file_system.layers.find_layer(read.layer->number);
+  const auto list_current_tenants = [&] {
+    const auto layer = file_system.layers.find_layer(read.layer->number);
+    return layer ? list_tenants(*layer, user.tree->tenant) : std::vector<std::string>();
+  };
   const MutableBytes buffer = read.get_buffer();
-  if (current_layer &&
-      user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time,
-                            list_tenants(*current_layer, user.tree->tenant))) {
+  if (user.tree->chain.read({user.layer_index, read.offset, buffer}, read.arrival_time,
+                            list_current_tenants)) {
     return read.reply_with_data(buffer);
   }
   ++file_system.failed_read_count;

@@ -78,7 +78,7 @@ Result<bool> Refetcher::advance_read(const Request& request) {
   // As many further sources are asked as have been late, so that thousands take only seconds.
   std::size_t late_count = 0;
   std::size_t on_time_count = 0;
-  for (const std::string& tenant : request.tenants) {
+  for (const std::string& tenant : request.list_tenants()) {
     for (const LayerSource& origin :
          list_layer_sources(context_.catalog, tenant, request.diff_id)) {
       const Result<Candidate> prepared = prepare_candidate(request, origin);

@@ -23,8 +23,8 @@ class Refetcher {
   ~Refetcher();
 
   struct Request {
-    // Tenants that have the layer open. Their sources are tried in this order.
-    std::span<const std::string> tenants;
+    // Returns the tenants that have the layer open now. Their sources are tried in this order.
+    std::function<std::vector<std::string>()> list_tenants;
     Digest diff_id;
     // In the layer.
     std::uint32_t page_index = 0;
