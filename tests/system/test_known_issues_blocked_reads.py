@@ -92,8 +92,7 @@ def test_failed_registry_blocks_no_other_tenant_of_a_shared_layer(
     assert wait_for_exit(start_process(["cat", second_root / "library"])) == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The node that serves a span ignores that the pool refuses its pages.")
+@pytest.mark.deadline
 def test_second_node_reads_a_large_zstd_layer_with_a_full_index(make_rack, registry, start_process):
     rack = make_rack(2, "128MiB", None, index_capacity=128, retry_timeout="2s")
     layer = build_layer({"data": generate_bytes(40 * MIB)}, "zstd")

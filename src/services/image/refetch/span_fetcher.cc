@@ -25,6 +25,8 @@ constexpr std::uint64_t kPoolShareDivisor = 4;
 constexpr std::uint32_t kAnswerPageCount = 8;
 constexpr Duration kMinRequestPollInterval = 200us;
 constexpr Duration kMaxRequestPollInterval = 10ms;
+// A waiter downloads the span itself once its requests have been lost for this long.
+constexpr Duration kLostRequestTimeout = 500ms;
 
 // Tables and the containers' writable layers need the rest of the file system more. A tmpfs is
 // memory, so there the node's spill files take only a quarter of the space that other files leave.
@@ -72,12 +74,28 @@ Status SpanFetcher::fetch_page(const Request& request) {
     request.on_page(record.digest, page);
     return true;
   };
+  // A request is lost if it is gone although the page is absent. While the holder reports progress,
+  // its download has not reached the page. Otherwise the pool drops the request or the answer.
+  const std::string request_name = make_request_name(name, request.page_index);
+  bool has_requested = false;
+  bool has_timed_out = false;
+  TimePoint first_loss_time;
   const auto request_page = [&](Duration stall_duration) -> Status {
-    request.on_wait(stall_duration);
-    if (!is_large) return {};
-    RACKPOOL_TRY(
-        context_.pool.insert_page(make_shared_key(make_request_name(name, request.page_index)),
-                                  std::as_bytes(std::span(&request.page_index, 1))));
+    if (!is_large) {
+      request.on_wait(stall_duration);
+      return {};
+    }
+    RACKPOOL_ASSIGN(is_pending, context_.pool.probe_page(make_shared_key(request_name), 0, {}));
+    const bool is_lost = std::exchange(has_requested, true) && !is_pending;
+    request.on_wait(is_lost ? Duration::zero() : stall_duration);
+    if (is_lost) {
+      const TimePoint now = Clock::now();
+      if (first_loss_time < now - stall_duration) first_loss_time = now;
+      has_timed_out = now - first_loss_time >= kLostRequestTimeout;
+      if (has_timed_out) return make_error(ErrorCode::timeout);
+    }
+    RACKPOOL_TRY(context_.pool.insert_page(make_shared_key(request_name),
+                                           std::as_bytes(std::span(&request.page_index, 1))));
     return {};
   };
   const auto load_span = [&](const std::function<void()>& report_progress) -> Status {
@@ -93,15 +111,20 @@ Status SpanFetcher::fetch_page(const Request& request) {
                     download_span(request, span_index, should_insert, report_and_answer));
     if (!is_large || !is_spilled) return {};
     request.on_serve();
-    return serve_span(name, request.stop_token, report_progress);
+    return serve_span(name, request.stop_token);
   };
-  return context_.pool.run_single_flight({.name = name,
-                                          .is_loaded = read_page,
-                                          .load = load_span,
-                                          .stall_timeout = context_.options.stall_timeout,
-                                          .stop_token = request.stop_token,
-                                          .on_wait = request_page,
-                                          .has_partial_results = true});
+  Status status = context_.pool.run_single_flight({.name = name,
+                                                   .is_loaded = read_page,
+                                                   .load = load_span,
+                                                   .stall_timeout = context_.options.stall_timeout,
+                                                   .stop_token = request.stop_token,
+                                                   .on_wait = request_page,
+                                                   .has_partial_results = true});
+  if (!has_timed_out) return status;
+  RACKPOOL_ASSIGN(is_loaded, read_page());
+  if (is_loaded) return {};
+  return download_span(request, span_index, should_insert, [] { return Status{}; }).map([](bool) {
+  });
 }
 
 Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span_index,
@@ -169,14 +192,12 @@ Result<bool> SpanFetcher::answer_requests(const std::string& span_name) {
   return has_answered;
 }
 
-Status SpanFetcher::serve_span(const std::string& span_name, const std::stop_token& stop_token,
-                               const std::function<void()>& report_progress) {
+Status SpanFetcher::serve_span(const std::string& span_name, const std::stop_token& stop_token) {
   TimePoint answer_time = Clock::now();
   // Only the end of this call lets any node download a lost page again.
   const std::uint64_t lost_page_count = lost_page_count_;
   while (!stop_token.stop_requested() && lost_page_count_ == lost_page_count &&
          Clock::now() - answer_time < kSpillTimeout) {
-    report_progress();
     RACKPOOL_ASSIGN(has_answered, answer_requests(span_name));
     if (has_answered) answer_time = Clock::now();
     sleep_unless_stopped(std::clamp<Duration>((Clock::now() - answer_time) / 8,

@@ -7,7 +7,8 @@
 //
 // The node that has spilled a large span keeps its load lock, and serves it to the rack. A waiter
 // stores the index of the page that it needs in a request page, and the holder copies that page
-// from the spill file into the pool.
+// from the spill file into the pool. Serving reports no progress, so a waiter can tell it from a
+// download. If the pool is too full for requests or answers, the waiter downloads the span itself.
 #pragma once
 
 #include <chrono>
@@ -62,8 +63,7 @@ class SpanFetcher {
                                            const std::function<Status()>& on_progress);
   // Returns whether it has answered a request.
   [[nodiscard]] Result<bool> answer_requests(const std::string& span_name);
-  [[nodiscard]] Status serve_span(const std::string& span_name, const std::stop_token& stop_token,
-                                  const std::function<void()>& report_progress);
+  [[nodiscard]] Status serve_span(const std::string& span_name, const std::stop_token& stop_token);
   // Returns whether the spill file holds the page.
   [[nodiscard]] bool spill_page(std::uint32_t page_index, Bytes page);
   // Returns no bytes unless the spill file holds the page.
