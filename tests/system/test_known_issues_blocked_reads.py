@@ -106,9 +106,7 @@ def test_second_node_reads_a_large_zstd_layer_with_a_full_index(make_rack, regis
     assert wait_for_exit(start_process(["cat", second_root / "data"])) == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A merge is not charged for the length of link targets, ignores its "
-                          "cancellation, and holds one of 4 permits that all tenants share.")
+@pytest.mark.deadline
 def test_image_with_long_links_blocks_no_other_tenant(make_rack, registry, start_process):
     rack = make_rack(1, "128MiB", None)
     links = [make_symlink(f"link{index}", "/" * 4000 + f"link{index + 1}") for index in range(39)]
@@ -131,23 +129,58 @@ def test_image_with_long_links_blocks_no_other_tenant(make_rack, registry, start
         rack.inject_fault("kill", 0)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The limit on a layer's metadata omits its page records.")
-def test_sparse_file_beyond_the_metadata_limit_is_refused(make_rack, registry):
-    header = tarfile.TarInfo("sparse")
+@pytest.mark.deadline
+def test_long_merges_block_no_other_tenant_and_end_with_their_clients(make_rack, registry,
+                                                                      start_process):
+    rack = make_rack(1, "128MiB", None)
+    # Each entry takes 62,000 lookups, so a merge runs until the limit of 400,000,000.
+    links = [make_symlink(f"link{index}", "x/../" * 800 + f"link{index + 1}")
+             for index in range(39)]
+    link_layer = build_layer(
+        build_tar([make_directory("link39"), *links] + [make_directory("link0/d")] * 7000), "zstd")
+    images = [registry.push_image(f"links:{index}",
+                                  build_image([{"version": bytes([index])}, link_layer]))
+              for index in range(12)]
+    plain_image = registry.push_image("plain", build_image([{"file": b"text"}]))
+    pulls = [start_process(rack.build_command("pull", "-q", image, tenant="first"))
+             for image in images]
+    pid = rack.get_node_status(0)["pid"]
+    wait_until(lambda: get_processor_time_s(pid) > 3)
+    rack.mount_image(plain_image, tenant="second")
+    assert [pull.poll() for pull in pulls] == [None] * len(pulls)
+    for pull in pulls:
+        pull.kill()
+    wait_until(lambda: rack.read_log(0).count("was cancelled") == len(pulls))
+
+
+def build_sparse_layer(name, size):
+    header = tarfile.TarInfo(name)
     header.size = 1
-    # At 60 bytes per page, 50 GiB exceed the 32 MiB that a layer of this size may have.
     header.pax_headers = {"GNU.sparse.major": "0", "GNU.sparse.minor": "1", "GNU.sparse.map": "0,1",
-                          "GNU.sparse.numblocks": "1", "GNU.sparse.size": str(50 << 30)}
-    layer = build_layer(header.tobuf(tarfile.PAX_FORMAT) + b"x".ljust(3 * 512, b"\0"))
-    image = registry.push_image("sparse", build_image([layer]))
-    result = make_rack(1, cache_mode=None).run_command("pull", image, check=False)
-    assert result.returncode == EXIT_USAGE
+                          "GNU.sparse.numblocks": "1", "GNU.sparse.size": str(size)}
+    return build_layer(header.tobuf(tarfile.PAX_FORMAT) + b"x".ljust(3 * 512, b"\0"))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The compressed size counts each repetition of a blob, so a tiny image "
-                          "can have a tree that takes gigabytes of memory to merge.")
+def test_sparse_file_beyond_the_metadata_limit_is_refused(make_rack, registry):
+    rack = make_rack(1, cache_mode=None)
+    # At 36 bytes per page of a hole, a tiny image's 32 MiB hold the records of 56 GiB.
+    first, second, third = (build_sparse_layer(name, 30 << 30) for name in "abc")
+
+    def pull_layers(layers):
+        image = registry.push_image("sparse", build_image(layers))
+        return rack.run_command("pull", "-q", image, check=False)
+
+    assert pull_layers([first]).returncode == 0
+    for layers in ([second, third], [first, second], [first, first]):
+        result = pull_layers(layers)
+        assert result.returncode == EXIT_USAGE
+        assert "the size of the image's tables" in result.stderr
+    # Another layer raises the limit, also if the pool has it already.
+    padding_layer = build_layer({"padding": generate_bytes(MIB)})
+    assert pull_layers([padding_layer]).returncode == 0
+    assert pull_layers([padding_layer, build_sparse_layer("d", 60 << 30)]).returncode == 0
+
+
 def test_repeated_layer_does_not_raise_the_metadata_limit(make_rack, registry):
     rack = make_rack(1, cache_mode=None)
     tree_layer = build_layer({f"{index}/" + "d/" * 2000 + "f": b"" for index in range(350)}, "zstd")

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <semaphore>
 #include <stop_token>
 
 #include "services/image/catalog/catalog.h"
@@ -12,8 +11,6 @@
 #include "services/image/storage/table_store.h"
 
 namespace rackpool::image {
-
-inline constexpr std::ptrdiff_t kMaxConcurrentMergeCount = 4;
 
 // Every member is immutable or thread-safe.
 struct Context {
@@ -35,10 +32,12 @@ struct Context {
   PoolAccess pool;
   TableStore tables;
   Catalog catalog;
-  LoadLimiter load_limiter{options.limits.max_load_memory_bytes};
-  MemoryBudget refetch_memory_budget{options.limits.max_refetch_memory_bytes};
-  // A merge holds its tree in memory. It waits for no registry, so tenants share the permits.
-  std::counting_semaphore<> merge_permits{kMaxConcurrentMergeCount};
+  LoadLimiter load_limiter{options.limits.max_load_memory_bytes,
+                           options.limits.memory_headroom_bytes};
+  MemoryBudget refetch_memory_budget{options.limits.max_refetch_memory_bytes,
+                                     options.limits.memory_headroom_bytes};
+  LoadLimiter merge_limiter{options.limits.max_merge_memory_bytes,
+                            options.limits.memory_headroom_bytes};
 
   std::atomic<std::uint64_t> layer_hit_count{0};
   std::atomic<std::uint64_t> layer_load_count{0};

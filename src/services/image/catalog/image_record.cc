@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "core/base/hash.h"
 
@@ -43,6 +44,15 @@ std::optional<std::span<const ImageLayer>> ImageRecord::find_chain(const Digest&
 std::uint64_t ImageRecord::sum_compressed_bytes() const {
   std::uint64_t size = 0;
   for (const ImageLayer& layer : layers) size += layer.blob.size;
+  return size;
+}
+
+std::uint64_t ImageRecord::sum_distinct_blob_bytes() const {
+  std::set<registry::ContentDigest> digests;
+  std::uint64_t size = 0;
+  for (const ImageLayer& layer : layers) {
+    if (digests.insert(layer.blob.digest).second) size += layer.blob.size;
+  }
   return size;
 }
 

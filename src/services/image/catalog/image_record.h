@@ -25,6 +25,8 @@ struct ImageRecord {
   // Returns the layers of the chain `chain_id`, or nullopt if it is not one of this image's.
   [[nodiscard]] std::optional<std::span<const ImageLayer>> find_chain(const Digest& chain_id) const;
   [[nodiscard]] std::uint64_t sum_compressed_bytes() const;
+  // Counts a repeated blob once, since listing it again costs its author nothing.
+  [[nodiscard]] std::uint64_t sum_distinct_blob_bytes() const;
   // Returns `owner` as the record's file and its name have it.
   [[nodiscard]] std::string encode_owner() const;
 };

@@ -7,7 +7,7 @@ LoadLimiter::Permit::~Permit() {
   if (is_shared()) {
     --limiter_.shared_count_;
   } else {
-    limiter_.reserving_tenants_.erase(tenant_);
+    limiter_.reserving_tenants_.erase(get_tenant());
   }
   for (Waiter& waiter : limiter_.waiters_) {
     if (waiter.permit) continue;
@@ -38,13 +38,13 @@ std::unique_ptr<LoadLimiter::Permit> LoadLimiter::wait_for_permit(
 std::unique_ptr<LoadLimiter::Permit> LoadLimiter::take_permit(const std::string& tenant) {
   if (shared_count_ < kSharedPermitCount) {
     ++shared_count_;
-    return std::unique_ptr<Permit>(new Permit(*this, {}));
+    return std::unique_ptr<Permit>(new Permit(*this, tenant, /*is_shared=*/true));
   }
   if (reserving_tenants_.size() == kReservedPermitCount ||
       !reserving_tenants_.insert(tenant).second) {
     return nullptr;
   }
-  return std::unique_ptr<Permit>(new Permit(*this, tenant));
+  return std::unique_ptr<Permit>(new Permit(*this, tenant, /*is_shared=*/false));
 }
 
 }  // namespace rackpool::image

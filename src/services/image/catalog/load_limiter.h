@@ -1,7 +1,7 @@
-// Bounds the layer loads of one node, and with them its memory.
+// Bounds the layer loads or the merges of one node, and with them its memory.
 //
-// All tenants compete for the shared permits, which a slow registry can hold for long. So a tenant
-// can also get one reserved permit, for a load with smaller buffers.
+// All tenants compete for the shared permits, which a slow registry or a long merge can hold for
+// long. So a tenant can also get one reserved permit, for a load with smaller buffers.
 #pragma once
 
 #include <condition_variable>
@@ -21,24 +21,26 @@ class LoadLimiter {
   static constexpr std::size_t kSharedPermitCount = 8;
   static constexpr std::size_t kReservedPermitCount = 56;
 
-  explicit LoadLimiter(std::uint64_t memory_budget_bytes = 0)
-      : memory_budget_(memory_budget_bytes) {}
+  explicit LoadLimiter(std::uint64_t memory_budget_bytes = 0,
+                       std::uint64_t memory_headroom_bytes = 0)
+      : memory_budget_(memory_budget_bytes, memory_headroom_bytes) {}
 
   class Permit : public MemoryBudget::Charge {
    public:
     Permit(const Permit&) = delete;
     ~Permit();
 
-    [[nodiscard]] bool is_shared() const { return tenant_.empty(); }
+    [[nodiscard]] bool is_shared() const { return is_shared_; }
 
    private:
     friend class LoadLimiter;
-    Permit(LoadLimiter& limiter, std::string tenant)
-        : Charge(limiter.memory_budget_), limiter_(limiter), tenant_(std::move(tenant)) {}
+    Permit(LoadLimiter& limiter, std::string tenant, bool is_shared)
+        : Charge(limiter.memory_budget_, std::move(tenant)),
+          limiter_(limiter),
+          is_shared_(is_shared) {}
 
     LoadLimiter& limiter_;
-    // Whose reserved permit this is, or empty.
-    std::string tenant_;
+    const bool is_shared_;
   };
 
   // Returns null if no permit is free for `tenant`, which is not empty.

@@ -24,6 +24,10 @@ constexpr std::uint64_t kXattrOverheadBytes = 64;
 // The cost of an entry apart from its path, in lookups.
 constexpr std::uint64_t kLookupsPerEntry = 8;
 constexpr std::uint64_t kPathBytesPerLookup = 8;
+constexpr std::size_t kMaxShortTargetBytes = 32;
+// The intervals between calls of `on_progress_`.
+constexpr std::uint64_t kProgressLookupCount = 4096;
+constexpr std::uint64_t kProgressMetadataBytes = 1 << 20;
 
 StackInode* find_child(const StackInode* directory, std::string_view name) {
   if (directory == nullptr) return nullptr;
@@ -239,13 +243,24 @@ Result<LayerStack::ResolvedPath> LayerStack::resolve_links(
       return make_error(ErrorCode::corrupt, "the path has too many symbolic links");
     } else {
       if (child->link_target.starts_with('/')) path.names.clear();
-      const auto target_names = split_path(child->link_target);
+      const auto target_names = split_link_target(*child);
       pending.insert(pending.end(), target_names.rbegin(), target_names.rend());
     }
     ancestors.resize(path.names.size() + 1);
   }
   path.inode = ancestors.back();
   return path;
+}
+
+LayerStack::Names LayerStack::split_link_target(const StackInode& link) {
+  if (link.link_target.size() <= kMaxShortTargetBytes) return split_path(link.link_target);
+  const auto [entry, is_new] = compact_targets_.try_emplace(&link);
+  if (is_new) {
+    for (const std::string_view name : split_path(link.link_target)) {
+      entry->second.append(name).push_back('/');
+    }
+  }
+  return split_path(entry->second);
 }
 
 Result<StackInode*> LayerStack::create_parents(const Names& names) {
@@ -315,6 +330,7 @@ Status LayerStack::link_inode(StackInode& parent, std::string_view name, StackIn
 
 Status LayerStack::charge_lookups(std::uint64_t count) {
   lookup_count_ += count;
+  if (lookup_count_ % kProgressLookupCount < count) RACKPOOL_TRY(on_progress_());
   if (lookup_count_ <= limits_.max_lookup_count) return {};
   return make_error(ErrorCode::invalid_argument,
                     concatenate("resolving the image's paths exceeds the limit of ",
@@ -323,6 +339,7 @@ Status LayerStack::charge_lookups(std::uint64_t count) {
 
 Status LayerStack::charge_metadata(std::uint64_t size) {
   metadata_bytes_ += size;
+  if (metadata_bytes_ % kProgressMetadataBytes < size) RACKPOOL_TRY(on_progress_());
   return check_limit("the size of the image's names and attributes", metadata_bytes_,
                      limits_.max_metadata_bytes);
 }

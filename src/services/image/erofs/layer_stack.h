@@ -5,11 +5,13 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory_resource>
 #include <optional>
 #include <set>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "services/image/format/layer_table.h"
@@ -47,7 +49,9 @@ struct MergedInode {
 // The tables must outlive the stack. Not thread-safe.
 class LayerStack {
  public:
-  explicit LayerStack(const ImageLimits& limits) : limits_(limits) {}
+  // `on_progress` is called at short intervals during `add_layer`, which its error ends.
+  LayerStack(const ImageLimits& limits, std::function<Status()> on_progress)
+      : limits_(limits), on_progress_(std::move(on_progress)) {}
 
   // Applies `layer` on top. Its first page is page `first_page_index` of the chain.
   [[nodiscard]] Status add_layer(const LayerTable& layer, std::uint32_t first_page_index);
@@ -55,6 +59,9 @@ class LayerStack {
   [[nodiscard]] std::vector<StackInode*> get_roots() const {
     return {roots_.rbegin(), roots_.rend()};
   }
+  // Of all layers, with their implied directories.
+  [[nodiscard]] std::uint64_t get_entry_count() const { return entry_count_; }
+  [[nodiscard]] std::uint64_t get_metadata_bytes() const { return metadata_bytes_; }
 
  private:
   using Names = std::vector<std::string_view>;
@@ -70,6 +77,8 @@ class LayerStack {
   // exist are kept.
   [[nodiscard]] Result<ResolvedPath> resolve_links(StackInode& root,
                                                    std::span<const std::string_view> names);
+  // As split_path, in a time that does not depend on the target's repeated slashes and dots.
+  [[nodiscard]] Names split_link_target(const StackInode& link);
 
   [[nodiscard]] Status apply_entry(const LayerTable& layer, const EntryRecord& entry,
                                    std::uint32_t first_page_index);
@@ -95,10 +104,13 @@ class LayerStack {
   [[nodiscard]] Status charge_metadata(std::uint64_t size);
 
   const ImageLimits& limits_;
+  const std::function<Status()> on_progress_;
   std::pmr::monotonic_buffer_resource memory_;
   std::deque<StackInode> inodes_;
   // The values of the inodes' ACL attributes.
   std::set<std::string> acls_;
+  // The long targets of links that have been followed, without empty and "." components.
+  std::unordered_map<const StackInode*, std::string> compact_targets_;
   // Bottom layer first.
   std::vector<StackInode*> roots_;
   std::uint64_t entry_count_ = 0;

@@ -10,6 +10,10 @@
 namespace rackpool::image {
 namespace {
 
+// The memory of one entry in a tree, and in the writer of an EROFS image.
+constexpr std::uint64_t kTreeBytesPerEntry = 256;
+constexpr std::uint64_t kWriterBytesPerEntry = 224;
+
 // Encodes the tree that overlayfs would show for `roots`, which has the top layer first.
 Result<ErofsImage> write_merged_image(std::span<StackInode* const> roots) {
   std::deque<StackInode> directories;
@@ -39,19 +43,37 @@ Result<ErofsImage> write_merged_image(std::span<StackInode* const> roots) {
 
 }  // namespace
 
+bool TreeBuilder::is_merged_layer(std::size_t layer_index) {
+  return layer_index > 0 && layer_index % kMaxMountedLayerCount == 0;
+}
+
 Status TreeBuilder::add_layer(const LayerTable& layer) {
   const std::uint64_t first_page = page_offsets_.back();
   layers_.push_back(layer);
   page_offsets_.push_back(first_page + layer.shared.pages.size());
   RACKPOOL_TRY(check_limit("the image's page count", page_offsets_.back(), limits_.max_page_count));
-  return stack_.add_layer(layer, first_page);
+  RACKPOOL_TRY(stack_.add_layer(layer, first_page));
+  table_bytes_ += layer.get_content_bytes();
+  if (is_merged_layer(layers_.size() - 1)) {
+    table_bytes_ += stack_.get_entry_count() * sizeof(EntryRecord) + stack_.get_metadata_bytes();
+  }
+  RACKPOOL_TRY(check_table_bytes(table_bytes_, limits_));
+  return report_memory();
+}
+
+Status TreeBuilder::report_memory() const {
+  if (!check_memory_) return {};
+  const std::uint64_t tree_count = layers_.size() > kMaxMountedLayerCount ? 2 : 1;
+  return check_memory_(stack_.get_entry_count() *
+                           (tree_count * kTreeBytesPerEntry + kWriterBytesPerEntry) +
+                       2 * stack_.get_metadata_bytes());
 }
 
 Status TreeBuilder::write_table(std::size_t layer_index, int descriptor) const {
   const std::vector<StackInode*> all_roots = stack_.get_roots();
   const auto roots = std::span(all_roots).last(layer_index + 1);
-  const bool is_merged = layer_index > 0 && layer_index % kMaxMountedLayerCount == 0;
-  RACKPOOL_ASSIGN(image, is_merged ? write_merged_image(roots) : write_erofs_image(*roots.front()));
+  RACKPOOL_ASSIGN(image, is_merged_layer(layer_index) ? write_merged_image(roots)
+                                                      : write_erofs_image(*roots.front()));
   for (FileRecord& file : image.files) {
     file.layer_index =
         std::ranges::upper_bound(page_offsets_, file.first_page) - page_offsets_.begin() - 1;

@@ -12,6 +12,12 @@ struct LayerTable {
   // Checks every reference inside `table`.
   [[nodiscard]] static Result<LayerTable> parse(Bytes table);
 
+  // Returns the bytes that count towards ImageLimits::max_table_bytes.
+  [[nodiscard]] std::uint64_t get_content_bytes() const {
+    return entries.size_bytes() + shared.xattrs.size_bytes() + shared.strings.size() +
+           shared.pages.size_bytes() + extents.size_bytes();
+  }
+
   LayerSummary summary;
   std::span<const EntryRecord> entries;
   SharedSections shared;

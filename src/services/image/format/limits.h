@@ -37,12 +37,16 @@ struct ImageLimits {
   std::uint64_t max_trailing_bytes = 64 << 20;
   // Of the entries, names, attributes and page records of all layers of an image.
   std::uint64_t max_table_bytes = std::uint64_t{2} << 30;
-  // For the tables and zstd windows of all loads of a node together. It holds one layer at the
+  // For the tables and zstd windows of one tenant's loads on a node. It holds one layer at the
   // limits.
   std::uint64_t max_load_memory_bytes = std::uint64_t{1280} << 20;
-  // For the zstd windows of all refetches of a node together. It is separate, so that no pull can
+  // For the zstd windows of one tenant's refetches on a node. It is separate, so that no pull can
   // fail the read of a running container.
   std::uint64_t max_refetch_memory_bytes = std::uint64_t{1280} << 20;
+  // For one tenant's merges on a node. A merge that needs more runs as the tenant's only large one.
+  std::uint64_t max_merge_memory_bytes = std::uint64_t{1024} << 20;
+  // All tenants together may exceed each of these three by this much.
+  std::uint64_t memory_headroom_bytes = 256 << 20;
 
   // Returns the limits for an image whose blobs have `compressed_bytes`. A few kilobytes can encode
   // gigabytes of names or holes, which would cost the node far more than they cost the tenant.
@@ -67,6 +71,12 @@ struct ImageLimits {
   if (value <= limit) return {};
   return make_error(ErrorCode::invalid_argument,
                     concatenate(quantity, " (", value, ") exceeds the limit of ", limit));
+}
+
+[[nodiscard]] inline Status check_table_bytes(std::uint64_t table_bytes,
+                                              const ImageLimits& limits) {
+  return check_limit("the size of the image's tables, for its compressed size", table_bytes,
+                     limits.max_table_bytes);
 }
 
 }  // namespace rackpool::image

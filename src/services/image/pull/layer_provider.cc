@@ -310,27 +310,34 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
     permits.report_progress();
     return store_page(digest, page);
   };
-  // The limit follows the bytes that have arrived, because a manifest can claim any sizes.
-  std::uint64_t counted_bytes = 0;
-  const auto check_memory = [&](std::uint64_t table_bytes, std::uint64_t window_bytes) -> Status {
+  // The limit on listings follows the bytes that have arrived, because a manifest can claim any
+  // sizes. That on page records cannot: a tiny layer with a large hole may load before the others.
+  const ImageLimits limits =
+      context_.options.limits.scale_to_image(record_.sum_distinct_blob_bytes());
+  LoadMemory counted;
+  const auto check_memory = [&](const LoadMemory& memory) -> Status {
+    const LoadMemory previous = std::exchange(counted, memory);
+    const std::uint64_t listing_bytes = listing_bytes_ +=
+        memory.listing_bytes - previous.listing_bytes;
+    const std::uint64_t page_record_bytes = page_record_bytes_ +=
+        memory.page_record_bytes - previous.page_record_bytes;
     RACKPOOL_TRY(
-        check_limit("the size of the image's tables, for its compressed size",
-                    table_bytes_ += table_bytes - std::exchange(counted_bytes, table_bytes),
-                    context_.options.limits.scale_to_image(fetched_bytes_).max_table_bytes));
-    return permits.node_permit.charge_memory(table_bytes + window_bytes);
+        check_table_bytes(listing_bytes, context_.options.limits.scale_to_image(fetched_bytes_)));
+    RACKPOOL_TRY(check_table_bytes(listing_bytes + page_record_bytes, limits));
+    return permits.node_permit.charge_memory(memory.listing_bytes + memory.page_record_bytes +
+                                             memory.decoder_window_bytes);
   };
   const auto write_table = [&](int descriptor) {
-    return load_layer(
-        {.blob = layer.blob,
-         .stream_blob = stream_and_report,
-         .store_page = store_and_report,
-         .table_descriptor = descriptor,
-         .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
-         .inflate_in_parallel =
-             context_.options.inflate_in_parallel && permits.node_permit.is_shared(),
-         .limits = context_.options.limits.scale_to_image(record_.sum_compressed_bytes()),
-         .check_memory = check_memory},
-        workers_);
+    return load_layer({.blob = layer.blob,
+                       .stream_blob = stream_and_report,
+                       .store_page = store_and_report,
+                       .table_descriptor = descriptor,
+                       .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
+                       .inflate_in_parallel =
+                           context_.options.inflate_in_parallel && permits.node_permit.is_shared(),
+                       .limits = limits,
+                       .check_memory = check_memory},
+                      workers_);
   };
   auto file = context_.tables.create_table(make_layer_table_name(layer), write_table);
   if (!file) RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));

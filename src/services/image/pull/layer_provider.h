@@ -98,7 +98,8 @@ class LayerProvider {
   std::map<registry::ContentDigest, Job*> jobs_by_blob_;
   std::atomic<std::uint64_t> uncached_page_count_{0};
   // Of the layers that this object has loaded or is loading.
-  std::atomic<std::uint64_t> table_bytes_{0};
+  std::atomic<std::uint64_t> listing_bytes_{0};
+  std::atomic<std::uint64_t> page_record_bytes_{0};
   std::atomic<std::uint64_t> fetched_bytes_{0};
   std::mutex sample_mutex_;
   // Of a load for a start: enough of the stored pages to reach nearly all of their segments.

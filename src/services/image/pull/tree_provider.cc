@@ -1,8 +1,11 @@
 #include "services/image/pull/tree_provider.h"
 
+#include <malloc.h>
+
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
+#include "core/base/waiting.h"
 #include "services/image/erofs/tree_builder.h"
 #include "services/image/pull/layer_provider.h"
 
@@ -11,18 +14,8 @@ namespace {
 
 // A first start waits for the copies of its tables.
 constexpr std::size_t kTableThreadCount = 8;
-
-class MergePermit {
- public:
-  explicit MergePermit(std::counting_semaphore<>& permits) : permits_(permits) {
-    permits.acquire();
-  }
-  MergePermit(const MergePermit&) = delete;
-  ~MergePermit() { permits_.release(); }
-
- private:
-  std::counting_semaphore<>& permits_;
-};
+constexpr std::uint64_t kMinTrimmedBytes = 64 << 20;
+constexpr Duration kMemoryPollInterval = std::chrono::milliseconds(50);
 
 struct TreeOpener {
   // Returns whether every table has been found.
@@ -38,8 +31,11 @@ struct TreeOpener {
     if (missing_indexes.empty()) return {};
     LayerProvider provider(context, record, stop_token);
     std::vector<OpenLayer> opened_layers;
+    std::uint64_t table_bytes = 0;
     for (const ImageLayer& layer : layers.first(missing_indexes.back() + 1)) {
       RACKPOOL_ASSIGN(opened, provider.open_layer(layer));
+      // Opening copies a table to the disk, so this cannot wait for the builder's check.
+      RACKPOOL_TRY(check_table_bytes(table_bytes += opened.table.get_content_bytes(), limits));
       opened_layers.push_back(opened);
     }
     RACKPOOL_TRY(write_tables(opened_layers));
@@ -50,16 +46,53 @@ struct TreeOpener {
     return {};
   }
 
+  // A merge that the memory budget refuses frees its tree, waits, and starts again with twice the
+  // charge. No merge waits while it holds memory, so one of them always ends.
   Status write_tables(std::span<const OpenLayer> opened_layers) {
-    const MergePermit permit(context.merge_permits);
-    const ImageLimits limits = context.options.limits.scale_to_image(record.sum_compressed_bytes());
-    TreeBuilder builder(limits);
+    std::unique_ptr<LoadLimiter::Permit> permit;
+    while (!permit) {
+      RACKPOOL_TRY(check_not_stopped(stop_token));
+      permit = context.merge_limiter.wait_for_permit(record.tenant, stop_token);
+    }
+    std::uint64_t charged_bytes = 0;
+    bool is_refused = false;
+    const auto charge_memory = [&](std::uint64_t memory_bytes) -> Status {
+      RACKPOOL_TRY(check_not_stopped(stop_token));
+      charged_bytes = std::clamp(memory_bytes, charged_bytes, limits.max_merge_memory_bytes);
+      Status status = permit->set_charge(charged_bytes);
+      is_refused = !status;
+      return status;
+    };
+    while (true) {
+      Status status = merge_layers(opened_layers, charge_memory);
+      // Otherwise the arena of each thread that has merged keeps the pages of its tree.
+      if (charged_bytes > kMinTrimmedBytes) ::malloc_trim(0);
+      if (!is_refused) return status;
+      for (const std::uint64_t next_bytes = 2 * charged_bytes; is_refused;) {
+        sleep_unless_stopped(kMemoryPollInterval, stop_token);
+        RACKPOOL_TRY(check_not_stopped(stop_token));
+        std::ignore = charge_memory(next_bytes);
+      }
+    }
+  }
+
+  Status merge_layers(std::span<const OpenLayer> opened_layers,
+                      const TreeBuilder::MemoryCheck& check_memory) {
+    TreeBuilder builder(limits, check_memory);
     for (const OpenLayer& layer : opened_layers) RACKPOOL_TRY(builder.add_layer(layer.table));
-    return run_for_missing_tables([&](std::size_t index, const std::string& name) {
+    const auto write_table = [&](std::size_t index, const std::string& name) -> Status {
+      RACKPOOL_TRY(check_not_stopped(stop_token));
       return context.tables
           .create_table(name, std::bind_front(&TreeBuilder::write_table, &builder, index))
           .map([&](const MappedTable& table) { tables[index] = table; });
-    });
+    };
+    RACKPOOL_TRY(run_for_missing_tables([&](std::size_t index, const std::string& name) {
+      return TreeBuilder::is_merged_layer(index) ? Status{} : write_table(index, name);
+    }));
+    for (const std::size_t index : list_missing_indexes()) {
+      RACKPOOL_TRY(write_table(index, make_tree_table_name(layers[index])));
+    }
+    return {};
   }
 
   std::vector<std::size_t> list_missing_indexes() const {
@@ -84,6 +117,8 @@ struct TreeOpener {
   std::span<const ImageLayer> layers;
   const std::stop_token& stop_token;
   std::vector<std::optional<MappedTable>> tables{layers.size()};
+  const ImageLimits limits =
+      context.options.limits.scale_to_image(record.sum_distinct_blob_bytes());
 };
 
 bool has_origins(const FileTree& tree, std::span<const ImageLayer> layers) {

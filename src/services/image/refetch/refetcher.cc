@@ -239,6 +239,7 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
   const Status status = catch_exceptions([&] {
     return candidate.fetcher->fetch_page(
         {.source_name = origin.get_name(),
+         .tenant = origin.record->tenant,
          .fetch_range = fetch_range,
          .page_index = page_index,
          .on_page = std::bind_front(&Refetcher::deliver_page, this),

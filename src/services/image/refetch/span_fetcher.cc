@@ -156,7 +156,7 @@ Result<bool> SpanFetcher::download_span(const Request& request, std::size_t span
     return {};
   };
   ++context_.refetch_count;
-  MemoryBudget::Charge window(context_.refetch_memory_budget);
+  MemoryBudget::Charge window(context_.refetch_memory_budget, request.tenant);
   RACKPOOL_TRY(reader_.read_span(span_index, fetch_range, store_page,
                                  [&](std::uint64_t size) { return window.charge_memory(size); }));
   RACKPOOL_ASSIGN(uncached_count, inserter.finish());

@@ -35,6 +35,8 @@ class SpanFetcher {
   struct Request {
     // Names the blob in its repository. Only fetches with the same name wait for each other.
     std::string source_name;
+    // Is charged for the memory of a download.
+    std::string tenant;
     RangeSource fetch_range;
     std::uint32_t page_index = 0;
     // Receives that page, and each other page that this call downloads.

@@ -86,7 +86,7 @@ class LayerLoader {
       : request_(request),
         workers_(workers),
         writer_(request.table_descriptor),
-        cutter_(workers, request.store_page) {}
+        cutter_(workers, request.store_page, [this] { return check_memory(); }) {}
 
   Status load() {
     RACKPOOL_TRY(blob_hash_.start());
@@ -208,15 +208,17 @@ class LayerLoader {
     Status status = read_archive(read_block, cutter_, request_.limits, listing_);
     RACKPOOL_TRY(memory_status);
     RACKPOOL_TRY(status);
+    RACKPOOL_TRY(check_memory());
     return cutter_.finish();
   }
 
   Status check_memory() const {
     if (!request_.check_memory) return {};
-    return request_.check_memory(std::span(listing_.entries).size_bytes() +
-                                     std::span(listing_.xattrs).size_bytes() +
-                                     listing_.strings.bytes.size(),
-                                 window_bytes_);
+    return request_.check_memory({.listing_bytes = std::span(listing_.entries).size_bytes() +
+                                                   std::span(listing_.xattrs).size_bytes() +
+                                                   listing_.strings.bytes.size(),
+                                  .page_record_bytes = cutter_.get_table_bytes(),
+                                  .decoder_window_bytes = window_bytes_});
   }
 
   Status write_table() {

@@ -15,6 +15,15 @@
 
 namespace rackpool::image {
 
+// The memory that depends on a layer's contents.
+struct LoadMemory {
+  // The table's entries, names and attributes.
+  std::uint64_t listing_bytes = 0;
+  // The table's page and extent records.
+  std::uint64_t page_record_bytes = 0;
+  std::uint64_t decoder_window_bytes = 0;
+};
+
 struct LayerLoadRequest {
   // The digest and size that the blob must have.
   registry::Descriptor blob;
@@ -27,9 +36,8 @@ struct LayerLoadRequest {
   // Whether workers inflate a gzip stream ahead. It takes up to twice the processor time.
   bool inflate_in_parallel = false;
   ImageLimits limits;
-  // Receives the memory that depends on the layer's contents, whenever it may have grown: that of
-  // the table so far, and that of the decoder. An error ends the load. Optional.
-  std::function<Status(std::uint64_t table_bytes, std::uint64_t window_bytes)> check_memory;
+  // Called whenever the memory may have grown. An error ends the load. Optional.
+  std::function<Status(const LoadMemory&)> check_memory;
 };
 
 // Completes the table only if the blob matches its digest. The table records the computed diffID.

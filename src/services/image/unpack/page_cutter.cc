@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kBatchBytes = 1 << 20;
 // Raised in proportion when there are more than 16 workers.
 constexpr std::size_t kMaxPendingBatchCount = 12;
+// Page records are checked against the limits, and written, in chunks of this many.
+constexpr std::size_t kRecordChunkCount = 4096;
 
 // A pack ends after one file in kPackBoundaryPeriod, chosen by its contents, so that two layers
 // with a common run of small files soon produce the same packs.
@@ -27,9 +29,10 @@ const Digest& get_zero_page_digest() {
 
 }  // namespace
 
-PageCutter::PageCutter(WorkerPool& workers, PageSink sink)
+PageCutter::PageCutter(WorkerPool& workers, PageSink sink, std::function<Status()> check_memory)
     : workers_(workers),
       sink_(std::move(sink)),
+      check_memory_(std::move(check_memory)),
       buffers_(kBatchBytes),
       pack_bytes_(kPageBytes),
       batch_(buffers_.allocate_block()) {}
@@ -88,6 +91,7 @@ Status PageCutter::append_bytes(const std::byte* data, std::uint64_t size,
     // A hole costs one record for each page, since the page of zeros is stored only once.
     if (data == nullptr && length == kPageBytes && std::exchange(has_zero_page_, true)) {
       pages_.back() = {get_zero_page_digest(), kPageBytes};
+      if (pages_.size() % kRecordChunkCount == 0) RACKPOOL_TRY(check_memory_());
       offset += length;
       continue;
     }
@@ -169,8 +173,11 @@ Status PageCutter::finish() {
 }
 
 Status PageCutter::write_sections(TableWriter& writer) const {
-  RACKPOOL_TRY(
-      writer.append_records(LayerSection::pages, std::vector(pages_.begin(), pages_.end())));
+  for (auto start = pages_.begin(); start != pages_.end();) {
+    const auto end = std::ranges::next(start, kRecordChunkCount, pages_.end());
+    RACKPOOL_TRY(writer.append_records(LayerSection::pages, std::vector(start, end)));
+    start = end;
+  }
   return writer.append_records(LayerSection::extents, extents_);
 }
 

@@ -17,7 +17,9 @@ using PageSink = std::function<Status(const Digest& digest, Bytes page)>;
 // The pages and their order depend only on the uncompressed stream. Not thread-safe.
 class PageCutter {
  public:
-  PageCutter(WorkerPool& workers, PageSink sink);
+  // A hole adds page records but consumes no input, so it calls `check_memory`, whose error ends
+  // it.
+  PageCutter(WorkerPool& workers, PageSink sink, std::function<Status()> check_memory);
   ~PageCutter();
 
   // Starts a file of `inode.size` bytes, at least 1, whose data starts at `stream_offset`. Sets
@@ -58,6 +60,7 @@ class PageCutter {
 
   WorkerPool& workers_;
   const PageSink sink_;
+  const std::function<Status()> check_memory_;
   BufferPool buffers_;
   // Workers write the digests through pointers, which a deque keeps valid.
   std::deque<PageRecord> pages_;
