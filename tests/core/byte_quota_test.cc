@@ -1,4 +1,5 @@
 // The quota on bytes, for tenants whose values share segments.
+#include <latch>
 #include <map>
 #include <random>
 #include <thread>
@@ -146,6 +147,31 @@ TEST_F(AtomicQuotaTest, ConcurrentPublishesOfANodeShareTheQuota) {
   threads.clear();
   // Each takes 20 MiB of the quota of 32 MiB.
   EXPECT_EQ(saved_count, 1);
+}
+
+// Returns how many of four nodes' simultaneous publishes of 20 MiB were saved.
+int count_saved_publishes(std::vector<Node>& nodes) {
+  std::atomic<int> saved_count = 0;
+  std::latch start(std::ssize(nodes));
+  std::vector<std::jthread> threads;
+  threads.reserve(nodes.size());
+  for (Node& node : nodes) {
+    threads.emplace_back([&, prefix = std::to_string(threads.size()) + "/"] {
+      Session session = get_or_throw(node.open_session());
+      start.arrive_and_wait();
+      saved_count += publish_values(session, prefix, 40) ? 1 : 0;
+    });
+  }
+  threads.clear();
+  return saved_count;
+}
+
+TEST_F(AtomicQuotaTest, ConcurrentPublishesOfSeveralNodesShareTheQuota) {
+  create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 25});
+  std::vector<Node> nodes;
+  nodes.reserve(4);
+  for (std::uint32_t id = 0; id < 4; ++id) nodes.push_back(join_node(id));
+  EXPECT_EQ(count_saved_publishes(nodes), 1);
 }
 
 using TailQuotaTest = RackFixture;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/backoff.h"
 #include "core/index/tenant_hashes.h"
 #include "core/reclamation/space_estimate.h"
 
@@ -29,6 +30,14 @@ std::uint64_t get_tenant_bit(std::uint64_t tenant_hash) {
 }
 
 double get_total_bytes(const TenantBytes& usage) { return usage.block_bytes + usage.tail_bytes; }
+
+// Returns what the tenant may add in blocks with `packing_ratio`. Tails count, so that a tenant
+// whose values pack badly cannot take every segment. They do not count against smaller values,
+// which can fill them.
+double get_headroom_bytes(const TenantBytes& usage, double quota_bytes, double packing_ratio) {
+  return quota_bytes - usage.block_bytes -
+         std::min(usage.tail_bytes, quota_bytes * (1 - packing_ratio));
+}
 
 std::unordered_map<std::uint64_t, TenantBytes> estimate_usage(Port& port, const Layout& layout,
                                                               double quota_bytes,
@@ -75,12 +84,31 @@ std::uint64_t ByteQuota::reserve_bytes(std::uint64_t min_bytes) {
 }
 
 bool ByteQuota::admit_tracked_write(const Charge& charge, PendingWrites& pending) {
-  const std::uint64_t sample_count = sample_count_.load();
-  if (!needs_sample() &&
+  if (!needs_sample() && !is_large(charge) &&
       (tracked_mask_.load() & get_tenant_bit(hash_tenant(layout_, charge.tenant))) == 0) {
     return true;
   }
-  if (!needs_sample() && add_charge(charge, pending)) return true;
+  const PoolParameters& parameters = layout_.parameters;
+  Backoff backoff(runtime_, parameters.tick_interval / 2, parameters.lease_duration / 8);
+  for (Duration wait_duration{};;) {
+    const Decision decision = decide_charge(charge, pending);
+    if (decision == Decision::admitted && (!is_large(charge) || confirm_charge(charge, pending)))
+      return true;
+    if (decision == Decision::refused || charge.is_in_section || !charge.confirms_refusal ||
+        wait_duration >= parameters.lease_duration) {
+      return false;
+    }
+    const Duration delay = backoff.get_next_delay();
+    const TimePoint sleep_time = runtime_.get_time();
+    runtime_.sleep_for(delay);
+    wait_duration += std::max(delay, runtime_.get_time() - sleep_time);
+  }
+}
+
+ByteQuota::Decision ByteQuota::decide_charge(const Charge& charge, PendingWrites& pending) {
+  const std::uint64_t sample_count = sample_count_.load();
+  if (!needs_sample() && add_charge(charge, pending) == Decision::admitted)
+    return Decision::admitted;
   std::unique_lock lock(sample_mutex_, std::defer_lock);
   if (!charge.is_in_section) {
     lock.lock();
@@ -88,23 +116,25 @@ bool ByteQuota::admit_tracked_write(const Charge& charge, PendingWrites& pending
     return add_charge(charge, pending);
   }
   if (needs_sample()) update_sample(charge.is_in_section, false);
-  if (add_charge(charge, pending)) return true;
-  if (has_tenants_ && (!charge.confirms_refusal || sample_count_.load() != sample_count))
-    return false;
+  const Decision decision = add_charge(charge, pending);
+  if (decision == Decision::admitted ||
+      (has_tenants_ && (!charge.confirms_refusal || sample_count_.load() != sample_count))) {
+    return decision;
+  }
   update_sample(charge.is_in_section, true);
   return add_charge(charge, pending);
 }
 
-bool ByteQuota::add_charge(const Charge& charge, PendingWrites& pending) {
+ByteQuota::Decision ByteQuota::add_charge(const Charge& charge, PendingWrites& pending) {
   const std::uint64_t tenant_hash = hash_tenant(layout_, charge.tenant);
   const auto bytes = static_cast<double>(charge.bytes);
   const double packing_ratio = get_packing_ratio(layout_, charge.max_block_bytes);
   const std::lock_guard lock(mutex_);
   Account& account = accounts_.try_emplace(tenant_hash, default_account_).first->second;
-  // Tails count, so that a tenant whose values pack badly cannot take every segment. They do not
-  // count against smaller values, which can fill them.
-  const double tail_bytes = std::min(account.usage.tail_bytes, quota_bytes_ * (1 - packing_ratio));
-  if (account.usage.block_bytes + tail_bytes + bytes > quota_bytes_) return false;
+  const double headroom_bytes = get_headroom_bytes(account.usage, quota_bytes_, packing_ratio);
+  if (bytes > headroom_bytes) return Decision::refused;
+  if (bytes + account.unsampled_bytes + peer_declarations_.sum_bytes(tenant_hash) > headroom_bytes)
+    return Decision::contended;
   account.usage.block_bytes += bytes;
   account.usage.tail_bytes += bytes / packing_ratio - bytes;
   account.budget_bytes -= bytes;
@@ -112,7 +142,31 @@ bool ByteQuota::add_charge(const Charge& charge, PendingWrites& pending) {
   pending_bytes_[tenant_hash] += charge.bytes;
   unsampled_bytes_[tenant_hash] += charge.bytes;
   if (account.budget_bytes < 0) needs_sample_.store(true);
-  return true;
+  return Decision::admitted;
+}
+
+// It takes a sample of its own, because one that another thread has begun may precede the
+// declaration.
+bool ByteQuota::confirm_charge(const Charge& charge, PendingWrites& pending) {
+  const std::uint64_t tenant_hash = pending.back().first;
+  std::unique_lock lock(mutex_);
+  own_declaration_.declare_writes(pending_bytes_);
+  const std::uint64_t own_bytes = pending_bytes_[tenant_hash];
+  lock.unlock();
+  for (const bool needs_tenants : {false, true}) {
+    Sample sample = load_sample(charge.is_in_section, needs_tenants);
+    const double headroom_bytes = get_headroom_bytes(
+        sample.usages.try_emplace(tenant_hash, sample.default_usage).first->second,
+        sample.quota_bytes, get_packing_ratio(layout_, charge.max_block_bytes));
+    const std::uint64_t bytes = own_bytes + sample.declarations.sum_bytes(tenant_hash);
+    if (static_cast<double>(bytes) <= headroom_bytes) return true;
+    if (sample.has_tenants) break;
+  }
+  PendingWrites withdrawn{pending.back()};
+  pending.pop_back();
+  release_pending(withdrawn);
+  needs_sample_.store(true);
+  return false;
 }
 
 void ByteQuota::release_pending(PendingWrites& pending) {
@@ -122,6 +176,7 @@ void ByteQuota::release_pending(PendingWrites& pending) {
     if (pending_bytes_[hash] == 0) pending_bytes_.erase(hash);
   }
   pending.clear();
+  own_declaration_.withdraw_writes(pending_bytes_);
 }
 
 // Every other node may spend as much at the same time.
@@ -131,34 +186,49 @@ double ByteQuota::get_budget_bytes(const TenantBytes& usage) const {
                     max_budget_bytes_);
 }
 
+ByteQuota::Sample ByteQuota::load_sample(bool is_in_section, bool needs_tenants) {
+  Sample sample{.declarations = PeerDeclarations(port_, layout_, idle_declaration_count_)};
+  const SpaceEstimate estimate(layout_, table_, runtime_.get_random());
+  sample.quota_bytes = estimate.estimate_quota_bytes();
+  const double max_value_bytes = estimate.estimate_max_value_bytes();
+  sample.has_tenants = needs_tenants || max_value_bytes + max_budget_bytes_ > sample.quota_bytes;
+  if (!sample.has_tenants) {
+    sample.default_usage = {max_value_bytes};
+    return sample;
+  }
+  sample.usages = estimate_usage(port_, layout_, sample.quota_bytes, is_in_section);
+  // Each sealing changes the measured tails. Without the margin, two nodes could disagree about a
+  // tenant's last value.
+  limit_tail_bytes(sample.usages,
+                   estimate.estimate_tail_bytes() + layout_.geometry.get_segment_bytes());
+  return sample;
+}
+
 void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {
   ++sample_count_;
   std::unique_lock lock(mutex_);
   unsampled_bytes_ = pending_bytes_;
+  own_declaration_.declare_writes(pending_bytes_);
   lock.unlock();
-
-  const SpaceEstimate estimate(layout_, table_, runtime_.get_random());
-  const double quota_bytes = estimate.estimate_quota_bytes();
-  const double max_value_bytes = estimate.estimate_max_value_bytes();
-  has_tenants_ = needs_tenants || max_value_bytes + max_budget_bytes_ > quota_bytes;
-  const TenantBytes default_usage{has_tenants_ ? 0 : max_value_bytes};
-  std::unordered_map<std::uint64_t, TenantBytes> usages;
-  if (has_tenants_) usages = estimate_usage(port_, layout_, quota_bytes, is_in_section);
-  // Each sealing changes the measured tails. Without the margin, two nodes could disagree about a
-  // tenant's last value.
-  limit_tail_bytes(usages, estimate.estimate_tail_bytes() + layout_.geometry.get_segment_bytes());
+  Sample sample = load_sample(is_in_section, needs_tenants);
+  has_tenants_ = sample.has_tenants;
 
   lock.lock();
-  for (const auto& [hash, bytes] : unsampled_bytes_)
-    usages.try_emplace(hash, default_usage).first->second.block_bytes += bytes;
-  quota_bytes_ = quota_bytes;
-  default_account_ = {default_usage, get_budget_bytes(default_usage)};
+  quota_bytes_ = sample.quota_bytes;
+  peer_declarations_ = std::move(sample.declarations);
+  default_account_ = {sample.default_usage, get_budget_bytes(sample.default_usage)};
   accounts_.clear();
-  std::uint64_t tracked_mask = 0;
-  for (const auto& [hash, usage] : usages) {
-    const Account account{usage, get_budget_bytes(usage)};
-    accounts_.emplace(hash, account);
-    if (quota_bytes - get_total_bytes(usage) <
+  for (const auto& [hash, usage] : sample.usages) accounts_.emplace(hash, Account{usage});
+  for (const auto& [hash, bytes] : unsampled_bytes_) {
+    accounts_.try_emplace(hash, default_account_).first->second.unsampled_bytes =
+        static_cast<double>(bytes);
+  }
+  std::uint64_t tracked_mask = peer_declarations_.is_empty() ? 0 : kAllOnes;
+  for (auto& [hash, account] : accounts_) {
+    const TenantBytes usage{account.usage.block_bytes + account.unsampled_bytes,
+                            account.usage.tail_bytes};
+    account.budget_bytes = get_budget_bytes(usage);
+    if (quota_bytes_ - get_total_bytes(usage) <
         default_account_.budget_bytes * layout_.parameters.node_count) {
       tracked_mask |= get_tenant_bit(hash);
     }

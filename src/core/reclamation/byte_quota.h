@@ -2,7 +2,8 @@
 // it, so it is right after any crash. See journal/byte-quota.md.
 //
 // Between two samples a node admits at most a segment plus its share of 0.5% of the pool, and less
-// to a tenant that is near its quota.
+// to a tenant that is near its quota. A charge of over a segment is declared to the other nodes,
+// and then confirmed by a sample of its own.
 #pragma once
 
 #include <atomic>
@@ -11,6 +12,7 @@
 
 #include "core/heap/segment_table.h"
 #include "core/reclamation/tenant_usage.h"
+#include "core/reclamation/write_declarations.h"
 
 namespace rackpool {
 
@@ -28,7 +30,7 @@ class ByteQuota {
     // Such a call waits for no other thread's sample, and bounds the round trips of its own.
     bool is_in_section;
     // Whether a refusal must rest on a sample from the same call, so that an erase takes effect at
-    // once.
+    // once. Outside a section, the call then also waits up to a lease for pending writes to end.
     bool confirms_refusal = true;
   };
 
@@ -45,7 +47,7 @@ class ByteQuota {
       if (!quota_.is_enabled_.load(std::memory_order_relaxed)) return true;
       if (reserved_bytes_ < charge.bytes) reserved_bytes_ += quota_.reserve_bytes(charge.bytes);
       reserved_bytes_ -= charge.bytes;
-      return (!quota_.needs_sample() &&
+      return (!quota_.needs_sample() && !quota_.is_large(charge) &&
               quota_.tracked_mask_.load(std::memory_order_relaxed) == 0) ||
              quota_.admit_tracked_write(charge, pending_);
     }
@@ -68,21 +70,50 @@ class ByteQuota {
   void disable() { is_enabled_.store(false); }
 
  private:
+  enum class Decision {
+    admitted,
+    // The charge fits only if some pending writes fail, or are counted twice.
+    contended,
+    refused,
+  };
+
+  struct Sample {
+    double quota_bytes = 0;
+    // Whether it has read the index. Otherwise `default_usage` bounds the usage of every tenant.
+    bool has_tenants = false;
+    TenantBytes default_usage;
+    std::unordered_map<std::uint64_t, TenantBytes> usages;
+    PeerDeclarations declarations;
+  };
+
   struct Account {
+    // With what this node has admitted since the sample.
     TenantBytes usage;
     // What this node may write for the tenant before the next sample.
     double budget_bytes;
+    // Of this node's writes that were pending during the sample.
+    double unsampled_bytes = 0;
   };
 
   // Returns at least `min_bytes`.
   std::uint64_t reserve_bytes(std::uint64_t min_bytes);
   [[nodiscard]] bool needs_sample() const { return needs_sample_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_large(const Charge& charge) const {
+    return charge.bytes > layout_.geometry.get_segment_bytes();
+  }
   bool admit_tracked_write(const Charge& charge, PendingWrites& pending);
+  // As `add_charge`, but takes a new sample where that is needed.
+  Decision decide_charge(const Charge& charge, PendingWrites& pending);
   // Decides on the latest sample, and on what this node has admitted since.
-  bool add_charge(const Charge& charge, PendingWrites& pending);
+  Decision add_charge(const Charge& charge, PendingWrites& pending);
+  // Declares `charge`, which is the last of `pending`. Removes it again and returns false unless it
+  // fits beside the declarations of other nodes.
+  bool confirm_charge(const Charge& charge, PendingWrites& pending);
   void release_pending(PendingWrites& pending);
-  // Needs `sample_mutex_`. Unless `needs_tenants`, it reads the index only if the values of all
-  // tenants together may have reached the quota of one.
+  // Unless `needs_tenants`, it reads the index only if the values of all tenants together may have
+  // reached the quota of one.
+  [[nodiscard]] Sample load_sample(bool is_in_section, bool needs_tenants);
+  // Needs `sample_mutex_`.
   void update_sample(bool is_in_section, bool needs_tenants);
   // Needs `mutex_`.
   [[nodiscard]] double get_budget_bytes(const TenantBytes& usage) const;
@@ -102,6 +133,8 @@ class ByteQuota {
   alignas(kLineBytes) std::atomic<std::int64_t> unreserved_bytes_{0};
   // The number of samples that have begun.
   std::atomic<std::uint64_t> sample_count_{0};
+  // See PeerDeclarations.
+  std::atomic<std::uint64_t> idle_declaration_count_{0};
   Mutex sample_mutex_;
   // Whether the latest sample has read the index. Guarded by `sample_mutex_`.
   bool has_tenants_ = false;
@@ -112,8 +145,11 @@ class ByteQuota {
   std::unordered_map<std::uint64_t, Account> accounts_;
   // By tenant: the bytes of pending writes, and of those that were pending at any time since the
   // latest sample began.
-  std::unordered_map<std::uint64_t, std::uint64_t> pending_bytes_;
-  std::unordered_map<std::uint64_t, std::uint64_t> unsampled_bytes_;
+  BytesByTenant pending_bytes_;
+  BytesByTenant unsampled_bytes_;
+  OwnDeclaration own_declaration_{port_, layout_};
+  // Of the latest sample.
+  PeerDeclarations peer_declarations_;
   // For a tenant that has none in `accounts_`.
   Account default_account_{};
 };

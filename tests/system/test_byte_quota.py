@@ -1,4 +1,4 @@
-"""Open bugs of the quotas."""
+"""The quota on bytes holds for writes that several nodes make at the same time."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +15,6 @@ APPLICATION_COUNT = 6
 VALUE = bytes(500_000)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="A sample misses other nodes' uncommitted blocks")
 def test_atomic_publishes_of_several_nodes_share_the_quota(make_rack):
     rack = make_rack(nodes=1, pool_size="256MiB", segment_size="2MiB", tenant_quota_percent=25)
     barrier = threading.Barrier(APPLICATION_COUNT)
@@ -31,4 +30,4 @@ def test_atomic_publishes_of_several_nodes_share_the_quota(make_rack):
     with ThreadPoolExecutor(APPLICATION_COUNT) as executor:
         codes = list(executor.map(publish_values, range(APPLICATION_COUNT)))
     # Each takes 32 MiB of the quota of 64 MiB.
-    assert codes.count(0) <= 2
+    assert 1 <= codes.count(0) <= 2
