@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <tuple>
 
 #include "core/base/errors.h"
@@ -25,24 +26,50 @@ bool has_real_time_priority() {
 }
 
 void PriorityInheritingMutex::lock_contended() {
+  if (try_lock_spinning()) return;
+  while (!try_lock_sleeping(nullptr)) {
+  }
+}
+
+bool PriorityInheritingMutex::try_lock_for(std::chrono::nanoseconds timeout) {
+  using namespace std::chrono;
+  if (try_lock_spinning()) return true;
+  const auto end_time = steady_clock::now() + timeout;
+  const nanoseconds system_time = system_clock::now().time_since_epoch() + timeout;
+  const timespec deadline{.tv_sec = system_time / 1s, .tv_nsec = (system_time % 1s).count()};
+  while (!try_lock_sleeping(&deadline)) {
+    if (steady_clock::now() < end_time) continue;
+    // This thread may have consumed the wake-up that another sleeper needs.
+    may_have_sleepers_.store(1);
+    return try_lock();
+  }
+  return true;
+}
+
+bool PriorityInheritingMutex::try_lock_spinning() {
   for (int attempt = 0; attempt < kSpinCount; ++attempt) {
-    if (owner_.load(std::memory_order_relaxed) == 0 && try_lock()) return;
+    if (owner_.load(std::memory_order_relaxed) == 0 && try_lock()) return true;
 #ifdef __x86_64__
     __builtin_ia32_pause();
 #endif
   }
-  while (true) {
-    // A woken thread sets it again, so that its `unlock` wakes the next sleeper.
-    may_have_sleepers_.store(1);
-    if (try_lock()) return;
-    if (has_real_time_priority() &&
-        syscall(SYS_futex, &owner_, FUTEX_LOCK_PI_PRIVATE, 0, nullptr) == 0) {
+  return false;
+}
+
+bool PriorityInheritingMutex::try_lock_sleeping(const timespec* deadline) {
+  // A woken thread sets it again, so that its `unlock` wakes the next sleeper.
+  may_have_sleepers_.store(1);
+  if (try_lock()) return true;
+  if (has_real_time_priority()) {
+    if (syscall(SYS_futex, &owner_, FUTEX_LOCK_PI_PRIVATE, 0, deadline) == 0) {
       // Acquires the previous holder's stores.
       std::ignore = owner_.load();
-      return;
+      return true;
     }
-    syscall(SYS_futex, &may_have_sleepers_, FUTEX_WAIT_PRIVATE, 1, &kSleepTimeout);
+    if (errno == ETIMEDOUT) return false;
   }
+  syscall(SYS_futex, &may_have_sleepers_, FUTEX_WAIT_PRIVATE, 1, &kSleepTimeout);
+  return false;
 }
 
 void PriorityInheritingMutex::transfer_to_real_time_waiter() {

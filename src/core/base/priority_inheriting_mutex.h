@@ -8,6 +8,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 
 #include "core/base/priority_boost.h"
@@ -25,6 +26,8 @@ class PriorityInheritingMutex {
       lock_contended();
     }
   }
+  // May fail up to 20 ms after `timeout`.
+  [[nodiscard]] bool try_lock_for(std::chrono::nanoseconds timeout);
   [[nodiscard]] bool try_lock() {
     pid_t expected = 0;
     return owner_.compare_exchange_strong(expected, get_current_thread_id());
@@ -42,6 +45,10 @@ class PriorityInheritingMutex {
 
  private:
   void lock_contended();
+  // Spins briefly, and returns whether it has acquired the mutex.
+  bool try_lock_spinning();
+  // Sleeps once, as a real-time thread until `deadline` of CLOCK_REALTIME unless that is null.
+  bool try_lock_sleeping(const timespec* deadline);
   void transfer_to_real_time_waiter();
   void wake_sleeper();
 

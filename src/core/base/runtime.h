@@ -108,6 +108,11 @@ class Mutex {
     while (!try_lock()) simulation::wait_for_unlock(is_locked_);
   }
   [[nodiscard]] bool try_lock() { return !is_locked_ && (is_locked_ = true); }
+  // Every simulated preemption ends, so this needs no timeout.
+  [[nodiscard]] bool try_lock_for(Duration /*timeout*/) {
+    lock();
+    return true;
+  }
   void unlock() { is_locked_ = false; }
 
  private:

@@ -45,6 +45,7 @@ Appender::~Appender() {
 
 std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t bytes,
                                                   std::uint64_t aligned_position) {
+  progress_.increment_count();
   PoolRange block;
   const bool is_value = kind == ObjectKind::value;
   const std::uint64_t chunk_bytes = std::min(recent_bytes_ / kChunkDivisor, kMaxChunkBytes);
@@ -84,6 +85,7 @@ std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t
 
 void Appender::begin_commit() {
   const std::lock_guard lock(mutex_);
+  progress_.increment_count();
   if (!is_committing_.exchange(true, std::memory_order_relaxed)) report_.uncommitted.clear();
 }
 

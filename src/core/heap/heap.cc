@@ -29,6 +29,7 @@ bool Heap::has_capacity(ObjectKind kind, std::uint64_t bytes) {
 PoolRange Heap::reserve_range(ObjectKind kind, std::uint64_t min_bytes, std::uint64_t max_bytes,
                               std::uint64_t aligned_position) {
   const std::lock_guard lock(segments_mutex_);
+  segments_progress_.increment_count();
   OpenSegment* const segment = find_current_segment(kind, min_bytes);
   if (segment == nullptr) return {};
   if (aligned_position != 0) {
@@ -77,12 +78,13 @@ void Heap::record_activity() {
 Heap::SealResult Heap::seal(bool closes_all, TimePoint now, Duration idle_timeout) {
   needs_sealing_.store(false);
   const std::vector<OpenSegment> segments = fix_prefixes(closes_all, now, idle_timeout);
-  collect_reports();
+  if (!collect_reports()) return {};
   write_fillers();
   SealResult result{.discarded_count = std::exchange(report_.discarded_count, 0)};
   change_permissions(segments, result.due);
   std::ranges::copy(table_.add_garbage(sum_garbage()), std::back_inserter(result.due));
-  const std::lock_guard lock(segments_mutex_);
+  const std::unique_lock lock = lock_under_lease(segments_mutex_, segments_progress_);
+  if (!lock) return {};
   for (const OpenSegment& segment : segments_) {
     if (segment.is_retained(now - idle_timeout)) {
       result.append_time = segment.append_time;
@@ -93,9 +95,26 @@ Heap::SealResult Heap::seal(bool closes_all, TimePoint now, Duration idle_timeou
   return result;
 }
 
+// The section also stalls the grace period, so that allocations in the whole rack wait for the
+// fence and are not refused.
+std::unique_lock<Mutex> Heap::lock_under_lease(Mutex& mutex, const ProgressCounter& progress) {
+  const Duration interval = get_sealing_interval(layout_);
+  std::unique_lock lock(mutex, interval);
+  if (lock) return lock;
+  const SectionStack::PacedCall call(sections_, Duration::zero());
+  const SectionGuard section(sections_);
+  for (std::uint64_t count = progress.get_count();
+       !lock.try_lock_for(interval) && port_.is_attached();) {
+    const std::uint64_t previous_count = std::exchange(count, progress.get_count());
+    if (count != previous_count) sections_.try_renew();
+  }
+  return lock;
+}
+
 std::vector<Heap::OpenSegment> Heap::fix_prefixes(bool closes_all, TimePoint now,
                                                   Duration idle_timeout) {
-  const std::lock_guard lock(segments_mutex_);
+  const std::unique_lock lock = lock_under_lease(segments_mutex_, segments_progress_);
+  if (!lock) return {};
   for (OpenSegment& segment : segments_) {
     const bool is_idle = segment.cursor == segment.permission.sealed_bytes;
     segment.idle_count = is_idle ? segment.idle_count + 1 : 0;
@@ -115,26 +134,25 @@ std::vector<Heap::OpenSegment> Heap::fix_prefixes(bool closes_all, TimePoint now
 
 // Waiting for one appender after another would add up their round trips, so each wait is followed
 // by an attempt on all that remain.
-void Heap::collect_reports() {
+bool Heap::collect_reports() {
   const std::lock_guard list_lock(appenders_mutex_);
   report_.uncommitted.clear();
   orphaned_report_.move_to(report_);
   if (RACKPOOL_MUTANT(seal_during_store)) {
     for (Appender* appender : appenders_) appender->move_report_to(report_);
-    return;
+    return true;
   }
   std::vector<Appender*> remaining = appenders_;
   while (!remaining.empty()) {
-    std::erase_if(remaining, [&, first = remaining.front()](Appender* appender) {
+    const auto count = std::erase_if(remaining, [&, first = remaining.front()](Appender* appender) {
       std::unique_lock lock(appender->mutex_, std::try_to_lock);
-      if (!lock) {
-        if (appender != first) return false;
-        lock.lock();
-      }
-      appender->move_report_to(report_);
-      return true;
+      if (!lock && appender == first) lock = lock_under_lease(first->mutex_, first->progress_);
+      if (lock) appender->move_report_to(report_);
+      return lock.owns_lock();
     });
+    if (count == 0) return false;
   }
+  return true;
 }
 
 void Heap::write_fillers() {
@@ -192,7 +210,8 @@ void Heap::change_permissions(std::span<const OpenSegment> segments, std::vector
     const bool is_marked = !is_closing && segment.get_kind() == ObjectKind::page &&
                            table_.load_state(segment.id).is_marked();
     {
-      const std::lock_guard lock(segments_mutex_);
+      const std::unique_lock lock = lock_under_lease(segments_mutex_, segments_progress_);
+      if (!lock) return;
       const auto open = std::ranges::find(segments_, segment.id, &OpenSegment::id);
       open->permission = segment.permission;
       if (!RACKPOOL_MUTANT(ignore_eviction_mark)) open->is_current &= !is_marked;
@@ -210,7 +229,8 @@ void Heap::run_exclusively(const std::function<void(bool is_settled)>& action) {
   std::vector<std::unique_lock<Mutex>> locks;
   bool is_committing = false;
   for (Appender* appender : appenders_) {
-    locks.emplace_back(appender->mutex_);
+    if (!locks.emplace_back(lock_under_lease(appender->mutex_, appender->progress_)))
+      return action(false);
     is_committing |= appender->is_committing_.load();
   }
   action(!is_committing && !needs_sealing());

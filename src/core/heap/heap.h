@@ -5,6 +5,9 @@
 // 1. A block is reserved, stored and flushed under its appender's mutex. `seal` takes every such
 //    mutex after it has fixed the new prefixes, so no store is outstanding below them.
 // 2. A segment stays open while an appender lists a block of it as uncommitted.
+// 3. A session that stalls with one of these mutexes gets its node fenced, as if it had stalled in
+// a
+//    read section. Nothing could be sealed or reclaimed otherwise.
 //
 // Lock order: the list of appenders, an appender, the segments.
 #pragma once
@@ -13,7 +16,9 @@
 #include <optional>
 #include <vector>
 
+#include "core/heap/progress_counter.h"
 #include "core/heap/segment_table.h"
+#include "core/membership/section_table.h"
 
 namespace rackpool {
 
@@ -65,6 +70,8 @@ class Appender {
     if (offset) write(*offset);
     return offset;
   }
+  // A `write` that takes many round trips must increment it between them.
+  [[nodiscard]] ProgressCounter& get_progress() { return progress_; }
   // Announces a commit that appends nothing, so that the node does not leave before its garbage is
   // counted.
   void begin_commit();
@@ -84,6 +91,7 @@ class Appender {
   Heap& heap_;
   // Guards all below. The sealing thread is the only other that takes it.
   Mutex mutex_;
+  ProgressCounter progress_;
   // Reserved for small values, so that a busy session seldom takes the heap's mutex.
   PoolRange chunk_;
   // The bytes of values that were appended lately. Each sealing halves it.
@@ -105,8 +113,13 @@ class Heap {
   };
 
   // `on_activity` is called when `needs_sealing` becomes true, and must not block.
-  Heap(Port& port, const Layout& layout, SegmentTable& table, std::function<void()> on_activity)
-      : port_(port), layout_(layout), table_(table), on_activity_(std::move(on_activity)) {}
+  Heap(Port& port, const Layout& layout, SegmentTable& table, SectionTable& sections,
+       std::function<void()> on_activity)
+      : port_(port),
+        layout_(layout),
+        table_(table),
+        on_activity_(std::move(on_activity)),
+        sections_(sections, sections.claim_slot()) {}
 
   [[nodiscard]] bool has_capacity(ObjectKind kind, std::uint64_t bytes);
   // Appends objects of its kind to `segment` from now on.
@@ -118,7 +131,8 @@ class Heap {
   // needs no sealing meanwhile. One thread calls it at a time.
   [[nodiscard]] SealResult seal(bool closes_all, TimePoint now, Duration idle_timeout);
   // Calls `action(is_settled)` while no session can append or begin a commit. The heap is settled
-  // if it has no open segment, no unreported garbage and no commit in progress.
+  // if it has no open segment, no unreported garbage and no commit in progress. If the port is
+  // detached, `action(false)` may run beside a stalled session. It must not overlap `seal`.
   void run_exclusively(const std::function<void(bool is_settled)>& action);
 
  private:
@@ -150,9 +164,13 @@ class Heap {
   // Returns the position of the first block of `segment` that `report_` lists as uncommitted.
   [[nodiscard]] std::optional<std::uint64_t> find_uncommitted(SegmentId segment) const;
   void record_activity();
+  // Locks `mutex`, whose holders increment `progress`. The result owns no mutex if the port was
+  // detached during the wait. Sealing thread only.
+  std::unique_lock<Mutex> lock_under_lease(Mutex& mutex, const ProgressCounter& progress);
   // Rounds each cursor up to the next sealed prefix, and returns copies of the segments.
   std::vector<OpenSegment> fix_prefixes(bool closes_all, TimePoint now, Duration idle_timeout);
-  void collect_reports();
+  // Returns false if the port was detached before it had every report.
+  [[nodiscard]] bool collect_reports();
   void write_fillers();
   // Returns the garbage of `report_`, with one entry per segment and kind.
   std::vector<Garbage> sum_garbage();
@@ -165,6 +183,7 @@ class Heap {
   std::atomic<bool> needs_sealing_{false};
 
   alignas(kLineBytes) Mutex segments_mutex_;
+  ProgressCounter segments_progress_;
   std::vector<OpenSegment> segments_;
 
   alignas(kLineBytes) Mutex appenders_mutex_;
@@ -173,6 +192,7 @@ class Heap {
   AppendReport orphaned_report_;
 
   // Sealing thread only.
+  SectionStack sections_;
   AppendReport report_;
 };
 

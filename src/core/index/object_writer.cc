@@ -48,6 +48,7 @@ void ObjectWriter::add_object(Slot slot, const Probe& probe, const ObjectHeader&
 void ObjectWriter::store_chunks(PoolOffset offset, const ObjectHeader& header,
                                 std::uint64_t identity, Bytes value, std::byte* checksums) {
   for (std::size_t index = 0; index * kChunkBytes < value.size(); ++index) {
+    progress_.increment_count();
     const std::size_t position = index * kChunkBytes;
     const Bytes chunk = value.subspan(position, std::min(kChunkBytes, value.size() - position));
     const std::uint64_t checksum = ObjectHeader::compute_checksum(identity, index, chunk);

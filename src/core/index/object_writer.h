@@ -1,6 +1,7 @@
 // Encodes objects, and stores and flushes adjacent ones together.
 #pragma once
 
+#include "core/heap/progress_counter.h"
 #include "core/index/object_format.h"
 #include "core/index/scratch.h"
 
@@ -9,7 +10,8 @@ namespace rackpool {
 // One thread uses it at a time.
 class ObjectWriter {
  public:
-  explicit ObjectWriter(Port& port) : port_(port) {}
+  // It increments `progress` for each chunk of a large value.
+  ObjectWriter(Port& port, ProgressCounter& progress) : port_(port), progress_(progress) {}
 
   // Adds the object for the block of `slot`, with the checks of `header` filled in. That block
   // directly follows the one that was added before, unless `flush_objects` was called in between.
@@ -23,6 +25,7 @@ class ObjectWriter {
   void store_staged_bytes();
 
   Port& port_;
+  ProgressCounter& progress_;
   // The first `staged_.size` bytes of `buffer_` are not stored yet.
   PoolRange staged_;
   LineAlignedVector<std::byte> buffer_;

@@ -34,7 +34,7 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
       membership(register_thread(port), layout, runtime, attachment.time),
       signals(port, layout, membership.get_sections()),
       segments(port, layout, runtime),
-      heap(port, layout, segments, [this] { sealing.wake(); }),
+      heap(port, layout, segments, membership.get_sections(), [this] { sealing.wake(); }),
       page_usage(port, layout, membership.get_sections()),
       stamps(settings.options.cache_bytes / (2 * kLineBytes), layout.parameters.incoherence_bound),
       locks(port, layout, layout.locks),

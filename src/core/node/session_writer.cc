@@ -43,6 +43,17 @@ constexpr int kMaxPauseLeaseCount = 4;
                                 layout.geometry.get_segment_bytes(), " bytes"));
 }
 
+// A page fault on a mapped file can take seconds, which inside an append would get the node fenced.
+void prefault_value(Bytes value) {
+  constexpr std::size_t kMinPageBytes = 4096;
+  const volatile std::byte* const bytes = value.data();
+  for (std::size_t position = 0; position < value.size();
+       position +=
+       kMinPageBytes - std::bit_cast<std::uintptr_t>(bytes + position) % kMinPageBytes) {
+    [[maybe_unused]] const std::byte loaded = bytes[position];
+  }
+}
+
 bool is_same_key(const Probe& first, const Probe& second) {
   return first.hash == second.hash && first.key.tenant == second.key.tenant &&
          first.key.name == second.key.name;
@@ -55,8 +66,8 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
       sections_(sections),
       index_(member.port, member.layout, member.runtime, member.tuning.supersedes_writes,
              member.damage, member.index_quota),
-      objects_(member.port),
       appender_(member.heap),
+      objects_(member.port, appender_.get_progress()),
       quota_writer_(member.byte_quota),
       lease_tick_count_(member.layout.parameters.lease_duration /
                         member.layout.parameters.tick_interval) {}
@@ -80,6 +91,7 @@ Result<AllocationRequest> SessionWriter::make_request(ObjectKind kind, const Key
   header.set_fields(key, value.size(), member_.port.get_incarnation(), !expected);
   header.sequence = take_sequence_number();
   RACKPOOL_EVENT(publish_prepared, header.sequence);
+  prefault_value(value);
   publish.value = value;
   commit.object = Slot(commit.probe.tag, {}, get_size_class(header.get_object_bytes()));
   commit.expected = expected;

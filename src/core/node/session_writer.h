@@ -69,8 +69,8 @@ class SessionWriter {
   Member& member_;
   SectionStack& sections_;
   IndexWriter index_;
-  ObjectWriter objects_;
   Appender appender_;
+  ObjectWriter objects_;
   ByteQuota::Writer quota_writer_;
   const std::uint64_t lease_tick_count_;
   std::uint64_t next_sequence_ = 0;

@@ -405,7 +405,8 @@ TEST(Allocation, KeepsItsTimeoutWhenAnotherSessionTakesEachSegment) {
     bool is_refused = false;
     const Task& allocation = scenario.start_client(0, [&](Client&, Member& member) {
       // This heap never gets a segment, so its appender loses each race.
-      Heap empty_heap(member.port, member.layout, member.segments, [] {});
+      Heap empty_heap(member.port, member.layout, member.segments, member.membership.get_sections(),
+                      [] {});
       Appender appender(empty_heap);
       const AllocationRequest request{ObjectKind::value, kSegmentBytes, "tenant", true};
       is_refused =
