@@ -53,7 +53,8 @@ No format changes. Far from any quota, a node reads the sample of 512 segments o
 3.4 MB of headers, and 1 MiB of index, or more if the index has over one entry per 4 KiB of pool, and so does each refused call. By calculation, the index part reaches 64 MB in a large pool that is full of values of 1 MiB.
 Far from the quota, three alternating runs of 8 nodes gave 14.0M single puts/s (13.6 to 14.7) against 13.6M (12.9 to 14.2) for 0.2.0, and 33.9M in batches against 32.5M. They
 compare 7b9a7f0, with its other fixes and before the three above.
-**Near a quota, puts are much slower.** With 32 node ids in 1 GiB and two tenants at 21% of a quota of 25%, overwrites of 500 kB took 3,352 us of processor time against 121, and those of 20 kB
-125 against 11. A refusal took 8 to 20 ms against under 0.1. Those are single runs on a loaded machine. A node's budget is its share of the headroom, and overwrites spend it too.
-Crediting the unlinked block should remove most of that; it was not tried.
+Near a quota, puts were at first much slower. With 32 node ids in 1 GiB and two tenants at 21% of a quota of 25%, overwrites of 500 kB took 3,352 us of processor time against 121.
+A node's budget is its share of the headroom, and overwrites spent it too. A put now gets back the smaller of its block and the one that it unlinks, so the budget still bounds the growth between
+two samples. The same overwrites then took 85 us, against 94 without a quota; `OverwriteQuotaTest` counts the samples. Inserts near a quota still sample often, and a refusal takes 8 to 20 ms
+against under 0.1. Those are single runs on a loaded machine.
 Nodes of 0.2.0 undercount what new nodes write, until they are upgraded.

@@ -4,6 +4,8 @@
 #include <random>
 #include <thread>
 
+#include "core/node/access.h"
+#include "core/node/member.h"
 #include "core/rack_fixture.h"
 
 namespace rackpool::test {
@@ -96,6 +98,16 @@ TEST_P(ByteQuotaTest, WritesInsideReadSectionsAreLimitedToo) {
   EXPECT_NEAR(get_block_bytes("tenant"), kQuotaBytes, kToleranceBytes);
 }
 
+TEST_P(ByteQuotaTest, OverwritesEarnNoRoom) {
+  for (bool is_saved = true; is_saved;) {
+    is_saved = put_next_value("tenant");
+    // It grows and shrinks in turn.
+    for (const Bytes value : {to_bytes(value_), to_bytes("1")})
+      std::ignore = get_session().put({"tenant", "overwritten"}, value);
+  }
+  EXPECT_NEAR(get_block_bytes("tenant"), kQuotaBytes, kToleranceBytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(BlockSizes, ByteQuotaTest, testing::Values(1024, 64 << 10, 512 << 10));
 
 using AtomicQuotaTest = RackFixture;
@@ -172,6 +184,25 @@ TEST_F(AtomicQuotaTest, ConcurrentPublishesOfSeveralNodesShareTheQuota) {
   nodes.reserve(4);
   for (std::uint32_t id = 0; id < 4; ++id) nodes.push_back(join_node(id));
   EXPECT_EQ(count_saved_publishes(nodes), 1);
+}
+
+using OverwriteQuotaTest = RackFixture;
+
+TEST_F(OverwriteQuotaTest, OverwritesNearTheQuotaTakeNoSamples) {
+  create_rack({.pool_bytes = 128 * kMebibyte, .tenant_quota_percent = 25});
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  const std::string value(500'000, 'v');
+  const auto put_values = [&] {
+    for (int index = 0; index < 56; ++index)
+      get_or_throw(session.put({"tenant", std::to_string(index)}, to_bytes(value)));
+  };
+  const ByteQuota& quota = detail::Access::get_member(node)->byte_quota;
+  put_values();
+  const std::uint64_t first_count = quota.get_sample_count();
+  put_values();
+  // The last insert may have left one due.
+  EXPECT_LE(quota.get_sample_count() - first_count, 1);
 }
 
 using TailQuotaTest = RackFixture;

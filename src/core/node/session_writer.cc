@@ -262,7 +262,7 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
     index_.try_commit_batch(commits_, false);
   }
   index_.report_damage();
-  for (const Commit* commit : commits_) discard_block(commit->unlinked);
+  for (const Commit* commit : commits_) discard_unlinked(*commit);
 
   for (Publish& publish : publishes) {
     Commit& commit = publish.commit;
@@ -412,7 +412,7 @@ template <typename Attempt>
       outcome = attempt(retry_count >= kAbortRetryCount);
     }
     index_.report_damage();
-    for (const Commit* commit : commits) discard_block(commit->unlinked);
+    for (const Commit* commit : commits) discard_unlinked(*commit);
     if (outcome == Outcome::over_quota && !std::exchange(has_sampled_index_, true)) [[unlikely]] {
       member_.index_quota.update_sample();
       continue;
@@ -441,6 +441,16 @@ void SessionWriter::commit_one(Commit& commit) {
   if (!slot.is_in_bounds(member_.layout)) return;
   RACKPOOL_EVENT(block_discarded, to_integer(slot.get_offset()), slot.get_block_bytes());
   discarded_.emplace_back(slot.get_offset(), slot.get_block_bytes(), slot.get_kind());
+}
+
+[[gnu::always_inline]] inline void SessionWriter::discard_unlinked(const Commit& commit) {
+  if (!commit.unlinked.is_in_bounds(member_.layout)) return;
+  discard_block(commit.unlinked);
+  // An insert can unlink a page, and an erase has no object.
+  if (commit.unlinked.get_kind() == ObjectKind::value && !commit.object.is_empty()) {
+    quota_writer_.credit_overwrite(commit.probe.key.tenant, commit.object.get_block_bytes(),
+                                   commit.unlinked.get_block_bytes());
+  }
 }
 
 void SessionWriter::finish_commits() {

@@ -62,6 +62,8 @@ class SessionWriter {
   Status get_commit_status(Commit::Outcome outcome);
   // Adds the block of `slot`, if it has one, to `discarded_`.
   void discard_block(Slot slot);
+  // The same for the block that `commit` has unlinked, which it also credits to the quota.
+  void discard_unlinked(const Commit& commit);
   // Counts the blocks in `discarded_` as garbage, and ends the appender's commits.
   void finish_commits();
   std::uint64_t take_sequence_number();

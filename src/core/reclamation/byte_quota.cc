@@ -70,6 +70,7 @@ ByteQuota::ByteQuota(Port& port, const Layout& layout, Runtime& runtime, Segment
       layout_(layout),
       runtime_(runtime),
       table_(table),
+      reservation_bytes_(layout.geometry.get_segment_bytes() / kReservationsPerSegment),
       min_budget_bytes_(static_cast<double>(layout.geometry.get_segment_bytes()) / 8),
       max_budget_bytes_(layout.geometry.get_segment_bytes() +
                         get_pool_bytes(layout) / (kOvershootDivisor * layout.geometry.port_count)),
@@ -77,10 +78,18 @@ ByteQuota::ByteQuota(Port& port, const Layout& layout, Runtime& runtime, Segment
       quota_bytes_(get_pool_bytes(layout)) {}
 
 std::uint64_t ByteQuota::reserve_bytes(std::uint64_t min_bytes) {
-  const auto bytes = static_cast<std::int64_t>(
-      std::max(min_bytes, layout_.geometry.get_segment_bytes() / kReservationsPerSegment));
+  const auto bytes = static_cast<std::int64_t>(std::max(min_bytes, reservation_bytes_));
   if (unreserved_bytes_.fetch_sub(bytes) < bytes) needs_sample_.store(true);
   return bytes;
+}
+
+// The bytes may have been reserved before the latest sample, hence the limit.
+void ByteQuota::return_bytes(std::uint64_t bytes) {
+  std::int64_t current = unreserved_bytes_.load();
+  while (!unreserved_bytes_.compare_exchange_weak(
+      current,
+      std::min(current + static_cast<std::int64_t>(bytes), max_unreserved_bytes_.load()))) {
+  }
 }
 
 bool ByteQuota::admit_tracked_write(const Charge& charge, PendingWrites& pending) {
@@ -138,17 +147,16 @@ ByteQuota::Decision ByteQuota::add_charge(const Charge& charge, PendingWrites& p
   account.usage.block_bytes += bytes;
   account.usage.tail_bytes += bytes / packing_ratio - bytes;
   account.budget_bytes -= bytes;
-  pending.emplace_back(tenant_hash, charge.bytes);
+  pending.push_back({tenant_hash, charge.bytes});
   pending_bytes_[tenant_hash] += charge.bytes;
   unsampled_bytes_[tenant_hash] += charge.bytes;
-  if (account.budget_bytes < 0) needs_sample_.store(true);
   return Decision::admitted;
 }
 
 // It takes a sample of its own, because one that another thread has begun may precede the
 // declaration.
 bool ByteQuota::confirm_charge(const Charge& charge, PendingWrites& pending) {
-  const std::uint64_t tenant_hash = pending.back().first;
+  const std::uint64_t tenant_hash = pending.back().tenant_hash;
   std::unique_lock lock(mutex_);
   own_declaration_.declare_writes(pending_bytes_);
   const std::uint64_t own_bytes = pending_bytes_[tenant_hash];
@@ -169,9 +177,28 @@ bool ByteQuota::confirm_charge(const Charge& charge, PendingWrites& pending) {
   return false;
 }
 
+void ByteQuota::credit_pending(std::string_view tenant, std::uint64_t bytes,
+                               PendingWrites& pending) const {
+  const std::uint64_t tenant_hash = hash_tenant(layout_, tenant);
+  const auto block_bytes = static_cast<double>(bytes);
+  const auto write = std::ranges::find_if(pending, [&](const PendingWrite& other) {
+    return other.tenant_hash == tenant_hash &&
+           other.credit.block_bytes + block_bytes <= static_cast<double>(other.bytes);
+  });
+  if (write == pending.end()) return;
+  write->credit.block_bytes += block_bytes;
+  write->credit.tail_bytes += block_bytes / get_packing_ratio(layout_, bytes) - block_bytes;
+}
+
 void ByteQuota::release_pending(PendingWrites& pending) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [hash, bytes] : pending) {
+  for (const auto& [hash, bytes, credit] : pending) {
+    Account& account = accounts_.try_emplace(hash, default_account_).first->second;
+    account.usage.block_bytes -= credit.block_bytes;
+    account.usage.tail_bytes = std::max(account.usage.tail_bytes - credit.tail_bytes, 0.0);
+    account.budget_bytes += credit.block_bytes;
+    if (account.budget_bytes < 0) needs_sample_.store(true);
+    unsampled_bytes_[hash] -= static_cast<std::uint64_t>(credit.block_bytes);
     pending_bytes_[hash] -= bytes;
     if (pending_bytes_[hash] == 0) pending_bytes_.erase(hash);
   }
@@ -234,7 +261,8 @@ void ByteQuota::update_sample(bool is_in_section, bool needs_tenants) {
     }
   }
   tracked_mask_.store(tracked_mask);
-  unreserved_bytes_.store(static_cast<std::int64_t>(default_account_.budget_bytes));
+  max_unreserved_bytes_.store(static_cast<std::int64_t>(default_account_.budget_bytes));
+  unreserved_bytes_.store(max_unreserved_bytes_.load());
   needs_sample_.store(false);
 }
 

@@ -1,8 +1,8 @@
 // Bounds the bytes of each tenant's values. It rests on samples of the pool and on no counter in
 // it, so it is right after any crash. See journal/byte-quota.md.
 //
-// Between two samples a node admits at most a segment plus its share of 0.5% of the pool, and less
-// to a tenant that is near its quota. A charge of over a segment is declared to the other nodes,
+// Between two samples a node adds at most a segment plus its share of 0.5% of the pool, and less
+// for a tenant that is near its quota. A charge of over a segment is declared to the other nodes,
 // and then confirmed by a sample of its own.
 #pragma once
 
@@ -18,8 +18,14 @@ namespace rackpool {
 
 // Thread-safe. Lock order: `sample_mutex_`, `mutex_`.
 class ByteQuota {
-  // The tenant's hash and the bytes of each admitted write that a sample of the index would miss.
-  using PendingWrites = std::vector<std::pair<std::uint64_t, std::uint64_t>>;
+  // An admitted charge that a sample of the index would miss.
+  struct PendingWrite {
+    std::uint64_t tenant_hash;
+    std::uint64_t bytes;
+    // The part of the charge that has only replaced other blocks.
+    TenantBytes credit{};
+  };
+  using PendingWrites = std::vector<PendingWrite>;
 
  public:
   struct Charge {
@@ -51,8 +57,19 @@ class ByteQuota {
               quota_.tracked_mask_.load(std::memory_order_relaxed) == 0) ||
              quota_.admit_tracked_write(charge, pending_);
     }
+    // Declares that an admitted block of `bytes` has replaced one of `replaced_bytes`. Only the
+    // growth then brings the next sample closer. A shrinkage earns nothing, because other nodes may
+    // use that room too.
+    void credit_overwrite(std::string_view tenant, std::uint64_t bytes,
+                          std::uint64_t replaced_bytes) {
+      const std::uint64_t credit_bytes = std::min(bytes, replaced_bytes);
+      reserved_bytes_ += credit_bytes;
+      if (!pending_.empty()) quota_.credit_pending(tenant, credit_bytes, pending_);
+    }
     // Declares that each admitted block is in the index, or never will be.
     void end_writes() {
+      if (reserved_bytes_ > 2 * quota_.reservation_bytes_)
+        quota_.return_bytes(std::exchange(reserved_bytes_, 0));
       if (!pending_.empty()) quota_.release_pending(pending_);
     }
 
@@ -68,6 +85,7 @@ class ByteQuota {
 
   // Admits every write from now on.
   void disable() { is_enabled_.store(false); }
+  [[nodiscard]] std::uint64_t get_sample_count() const { return sample_count_.load(); }
 
  private:
   enum class Decision {
@@ -97,6 +115,7 @@ class ByteQuota {
 
   // Returns at least `min_bytes`.
   std::uint64_t reserve_bytes(std::uint64_t min_bytes);
+  void return_bytes(std::uint64_t bytes);
   [[nodiscard]] bool needs_sample() const { return needs_sample_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_large(const Charge& charge) const {
     return charge.bytes > layout_.geometry.get_segment_bytes();
@@ -109,6 +128,7 @@ class ByteQuota {
   // Declares `charge`, which is the last of `pending`. Removes it again and returns false unless it
   // fits beside the declarations of other nodes.
   bool confirm_charge(const Charge& charge, PendingWrites& pending);
+  void credit_pending(std::string_view tenant, std::uint64_t bytes, PendingWrites& pending) const;
   void release_pending(PendingWrites& pending);
   // Unless `needs_tenants`, it reads the index only if the values of all tenants together may have
   // reached the quota of one.
@@ -122,15 +142,19 @@ class ByteQuota {
   const Layout& layout_;
   Runtime& runtime_;
   SegmentTable& table_;
+  // The least that a session reserves at a time.
+  const std::uint64_t reservation_bytes_;
   const double min_budget_bytes_;
   const double max_budget_bytes_;
   std::atomic<bool> is_enabled_;
-  std::atomic<bool> needs_sample_{false};
+  std::atomic<bool> needs_sample_{true};
   // Has the bit of each tenant whose writes must be added to its account.
   std::atomic<std::uint64_t> tracked_mask_{0};
 
   // What sessions may reserve before the next sample.
   alignas(kLineBytes) std::atomic<std::int64_t> unreserved_bytes_{0};
+  // Its value after the latest sample.
+  std::atomic<std::int64_t> max_unreserved_bytes_{0};
   // The number of samples that have begun.
   std::atomic<std::uint64_t> sample_count_{0};
   // See PeerDeclarations.
