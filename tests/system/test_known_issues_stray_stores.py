@@ -157,17 +157,3 @@ def test_destroyed_headers_leave_absent_keys_absent(start_small_rack, start_clie
     assert corrupt_count.isdigit()
     # The collision rate in docs/promises.md gives 0.24.
     assert int(corrupt_count) <= 10
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The audit of a free segment can outlast an atomic publish's wait.")
-def test_atomic_publish_finds_space_after_damage_to_free_segments(
-        start_small_rack, start_client, store_word):
-    rack = start_small_rack(index_capacity=1 << 20)
-    pool, client = PoolFile(rack), start_client(rack, "put_two_keys_atomically")
-    assert client.read_line() == "ready"
-    summaries = [pool.segment_words + 32 * index + 24 for index in range(pool.segment_count)]
-    store_word(rack, POINTER_VALUE, *summaries)
-    rack.run_command("fault", "delay", "--all", by="20ms")
-    client.close_input()
-    assert client.read_line() == "ok"

@@ -57,11 +57,12 @@ class Allocator {
     return refuse_charge(charge);
   }
 
-  // As Appender::try_append, but fails only with `full` or `fenced`.
+  // As Appender::try_append, but fails only with `full` or `fenced`. `wait_duration` sums the waits
+  // of all appends that share one timeout.
   template <typename Write>
   [[nodiscard]] Result<PoolOffset> append(Appender& appender, const AllocationRequest& request,
-                                          const Write& write) {
-    for (Duration wait_duration{};;) {
+                                          const Write& write, Duration& wait_duration) {
+    while (true) {
       if (const auto offset = appender.try_append(request.kind, request.bytes,
                                                   request.aligned_position, write)) [[likely]] {
         return *offset;

@@ -15,12 +15,13 @@ constexpr int kSealingWaitCount = 4;
 }  // namespace
 
 AuditJob::AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
-                   SectionTable& sections, const DamageReporter& damage)
+                   SectionTable& sections, const SignalBoard& signals, const DamageReporter& damage)
     : port_(port),
       layout_(layout),
       runtime_(runtime),
       table_(table),
       sections_(sections),
+      signals_(signals),
       damage_(damage),
       worker_(runtime) {}
 
@@ -126,12 +127,18 @@ Duration AuditJob::continue_audit() {
   const Duration sealing_interval = get_sealing_interval(layout_);
   if (!audit_) {
     if (!needs_audit_.exchange(false) && !table_.has_unscanned()) return Worker::kUntilWoken;
+    holds_segments_ = table_.has_unscanned();
     audit_.emplace(port_, layout_, table_, sections_, damage_);
     sealing_deadline_ = runtime_.get_time() + kSealingWaitCount * sealing_interval;
   }
   const TimePoint start = runtime_.get_time();
   // Unscanned segments would pile up behind the last wait, and allocations would evict pages.
   if (is_scan_complete_ && table_.has_unscanned()) next_audit_time_ = start;
+  // A pause between two parts would use up the timeout of values that wait for those segments.
+  if (!is_scan_complete_ && (holds_segments_ || table_.has_unscanned()) &&
+      signals_.is_active(Signal::value_priority)) {
+    next_audit_time_ = start;
+  }
   if (start < next_audit_time_) return next_audit_time_ - start;
   if (sealing_deadline_ && !audit_->poll_open_segments() && start < *sealing_deadline_)
     return sealing_interval;

@@ -1,8 +1,9 @@
 // The thread that returns the segments of revoked incarnations, and damaged ones, to normal use.
-// Nothing waits for it, and it starts only once a node has failed or something is damaged.
+// Only allocations may wait for it. It starts only once a node has failed or something is damaged.
 #pragma once
 
 #include "core/base/worker.h"
+#include "core/membership/signal_board.h"
 #include "core/recovery/index_audit.h"
 #include "core/recovery/rollback.h"
 
@@ -19,7 +20,7 @@ class AuditJob {
   };
 
   AuditJob(Port& port, const Layout& layout, Runtime& runtime, SegmentTable& table,
-           SectionTable& sections, const DamageReporter& damage);
+           SectionTable& sections, const SignalBoard& signals, const DamageReporter& damage);
 
   // Must precede the first request.
   void connect(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
@@ -46,6 +47,7 @@ class AuditJob {
   Runtime& runtime_;
   SegmentTable& table_;
   SectionTable& sections_;
+  const SignalBoard& signals_;
   const DamageReporter& damage_;
   Callbacks callbacks_;
   Mutex start_mutex_;
@@ -61,6 +63,8 @@ class AuditJob {
   // Until when the audit waits for other nodes to seal, while it still does.
   std::optional<TimePoint> sealing_deadline_;
   bool is_scan_complete_ = false;
+  // Whether `audit_` holds unscanned segments.
+  bool holds_segments_ = false;
   TimePoint next_audit_time_{};
   Worker worker_;
 };

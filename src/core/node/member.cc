@@ -44,7 +44,7 @@ Member::Member(Attachment attachment, const Layout& pool_layout, Runtime& runtim
                 *counters),
       cleaning(port, layout, runtime, membership, segments, page_usage, damage, *counters),
       sealing(port, layout, runtime, signals, heap, *counters),
-      audit(port, layout, runtime, segments, membership.get_sections(), damage),
+      audit(port, layout, runtime, segments, membership.get_sections(), signals, damage),
       recovery(port, layout, runtime, segments, membership.get_sections()),
       logs_fences_(settings.options.logs_fences),
       fence_log_(port, layout) {

@@ -99,7 +99,7 @@ Result<AllocationRequest> SessionWriter::make_request(ObjectKind kind, const Key
 }
 
 std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may_wait,
-                                          Status& status, bool is_charged) {
+                                          Status& status, Duration* atomic_wait_duration) {
   const Commit& first = publishes[0].commit;
   if (member_.index_quota.needs_sample() && first.probe.get_kind() == ObjectKind::value)
       [[unlikely]] {
@@ -120,7 +120,7 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
     request.bytes += next.object.get_block_bytes();
     max_block_bytes = std::max<std::uint64_t>(max_block_bytes, next.object.get_block_bytes());
   }
-  if (request.kind == ObjectKind::value && !is_charged) {
+  if (request.kind == ObjectKind::value && atomic_wait_duration == nullptr) {
     status = member_.allocator.charge_quota(
         {request.tenant, request.bytes, max_block_bytes, sections_.is_open(), may_wait},
         quota_writer_);
@@ -143,7 +143,10 @@ std::size_t SessionWriter::append_objects(std::span<Publish> publishes, bool may
     }
     objects_.flush_objects();
   };
-  Result<PoolOffset> offset = member_.allocator.append(appender_, request, write_objects);
+  Duration wait_duration{};
+  Result<PoolOffset> offset = member_.allocator.append(
+      appender_, request, write_objects,
+      atomic_wait_duration != nullptr ? *atomic_wait_duration : wait_duration);
   if (!offset) status = tl::unexpected(std::move(offset.error()));
   return count;
 }
@@ -346,17 +349,15 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
   const PoolParameters& parameters = member_.layout.parameters;
   const Duration timeout =
       sections_.is_open() ? RetryLimit::get_timeout(member_.layout) : parameters.lease_duration;
-  const TimePoint start_time = member_.runtime.get_time();
-  TimePoint time = start_time;
+  Duration wait_duration{};
   Status status;
   std::size_t appended_count = 0;
   while (status && appended_count < publishes.size()) {
     const std::size_t count =
-        append_objects(publishes.subspan(appended_count), time < start_time + timeout, status,
-                       /*is_charged=*/true);
+        append_objects(publishes.subspan(appended_count), true, status, &wait_duration);
     if (status) appended_count += count;
-    time = member_.runtime.get_time();
   }
+  TimePoint time = member_.runtime.get_time();
   // The time that a long batch of lookups pauses transactions does not count, up to this limit.
   const TimePoint max_time = sections_.is_open() ? time : time + kMaxPauseLeaseCount * timeout;
   TimePoint deadline = time + timeout;

@@ -40,10 +40,11 @@ class SessionWriter {
   void prepare_publish(Publish& publish, ObjectKind kind, const Key& key, KeyHasher& hasher,
                        Bytes value, const std::optional<Version>& expected);
   // Allocates one range for as many of the first `publishes` as may share it, and writes their
-  // objects. Returns their count, also if the allocation has failed with `status`. Unless
-  // `is_charged`, it first charges values to their tenant's quota.
+  // objects. Returns their count, also if the allocation has failed with `status`. It first
+  // charges values to their tenant's quota, unless they are part of an atomic publish. That passes
+  // `atomic_wait_duration`, the sum of its waits for space.
   std::size_t append_objects(std::span<Publish> publishes, bool may_wait, Status& status,
-                             bool is_charged = false);
+                             Duration* atomic_wait_duration = nullptr);
   // Performs a non-empty prefix of `writes`, and returns its size. A refusal clears `may_wait`, so
   // that a batch does not wait in vain for each write.
   std::size_t put_group(std::span<Write> writes, bool& may_wait);

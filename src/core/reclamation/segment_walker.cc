@@ -41,8 +41,10 @@ void SegmentWalker::search_ranges(std::span<const SegmentRange> ranges, const Vi
   walks.reserve(ranges.size());
   for (const SegmentRange& range : ranges)
     walks.push_back({range.offset, range.offset + range.size, range.kind, false});
-  buffer_.resize(
-      std::clamp(4 * port_.get_round_trip_bytes(), kCachedWindowBytes, 8 * kMaxWindowBytes));
+  // Allocations may wait for the search, and any link but a direct one can be slow.
+  buffer_.resize(port_.is_direct() ? kCachedWindowBytes
+                                   : std::clamp(4 * port_.get_round_trip_bytes(), kMaxWindowBytes,
+                                                8 * kMaxWindowBytes));
   while (true) {
     std::erase_if(walks, [](const Walk& walk) { return walk.position == walk.end; });
     if (walks.empty()) return;

@@ -301,13 +301,6 @@ class HealthyPhase {
     RACKPOOL_COUNT_CASE("leak.full_pool");
   }
 
-  [[nodiscard]] std::uint64_t count_used_segments() const {
-    std::uint64_t count = 0;
-    for (std::uint32_t index = 0; index < geometry_.segment_count; ++index)
-      count += load_word(geometry_.get_permission_offset(SegmentId{index})) != 0 ? 1 : 0;
-    return count;
-  }
-
   // For an index with fewer slots than the pool has segments. An atomic publish holds the blocks
   // of all its writes before it finds that their conditions fail.
   void append_without_slots(Session& session, std::uint64_t saved_count) {
@@ -319,17 +312,7 @@ class HealthyPhase {
       tenant = std::to_string(saved_count + writes.size());
       writes.push_back({{tenant, "k"}, value, Version{1, 1}});
     }
-    Status status = session.put_atomic(writes);
-    // A free segment with damaged words is audited at its first claim. Its reclamation can outlast
-    // the timeout of an atomic publish. A leaked segment still fails the wait.
-    if (has_error(status, ErrorCode::full) && world_.configuration.has_damage()) {
-      world_.wait_until([&] { return count_used_segments() <= saved_count; }, "leak",
-                        [&] {
-                          return concatenate(saved_count, " values keep ", count_used_segments(),
-                                             " segments in use");
-                        });
-      status = session.put_atomic(writes);
-    }
+    const Status status = session.put_atomic(writes);
     if (has_error(status, ErrorCode::conflict)) return;
     world_.recorder.report_violation(
         "leak", "a pool with ", saved_count, " values did not hold ", writes.size(),

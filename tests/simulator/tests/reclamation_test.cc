@@ -409,8 +409,10 @@ TEST(Allocation, KeepsItsTimeoutWhenAnotherSessionTakesEachSegment) {
                       [] {});
       Appender appender(empty_heap);
       const AllocationRequest request{ObjectKind::value, kSegmentBytes, "tenant", true};
-      is_refused =
-          has_error(member.allocator.append(appender, request, [](PoolOffset) {}), ErrorCode::full);
+      Duration wait_duration{};
+      is_refused = has_error(member.allocator.append(
+                                 appender, request, [](PoolOffset) {}, wait_duration),
+                             ErrorCode::full);
     });
     // Long grace periods make the allocation wait for most of the time.
     const Task& reader = scenario.start_client(1, [&](Client& client, Member&) {
