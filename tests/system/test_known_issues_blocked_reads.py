@@ -207,10 +207,12 @@ def test_node_serves_values_while_the_registry_of_a_mount_stalls(make_rack, regi
         exit_code = wait_for_exit(start_process(rack.build_command("put", "key", node=0)))
     wait_for_exit(restart, timeout_s=60)
     assert exit_code == 0
+    registry.start_server()
+    wait_until((root / "file").exists)
+    assert (root / "file").read_bytes() == b"contents"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="One tenant can use all 16,384 background requests of the FUSE mount.")
+@pytest.mark.deadline
 def test_waiting_reads_of_many_threads_block_no_other_tenant(make_rack, registry, tmp_path,
                                                              start_process):
     thread_count = MAX_BACKGROUND_REQUEST_COUNT // 2 + 400

@@ -61,6 +61,7 @@ void handle_init(void* /*user_data*/, fuse_conn_info* connection) {
   connection->max_write = kMaxReadBytes;
   // The kernel holds back all reads above this count, and deferred requests are part of it.
   connection->max_background = kMaxDeferredRequestCount / 2;
+  static_assert(ReadExecutor::kMaxReadCount < kMaxDeferredRequestCount / 2);
   connection->congestion_threshold = connection->max_background;
 }
 

@@ -28,8 +28,14 @@ void ReadExecutor::submit_read(const QueueKey& key, DeferredRead read) {
   queue.reads.push_back(std::move(read));
   std::vector<DeferredRead> dropped_reads;
   if (++queued_count_ > base_count_ + kMaxReadAheadCount) dropped_reads = remove_read_ahead();
-  const bool needs_thread = queue.thread_count < kMaxThreadsPerQueue;
-  if (needs_thread) ++queue.thread_count;
+  if (queued_count_ > 0 && queued_count_ + thread_count_ > kMaxReadCount) {
+    dropped_reads.push_back(remove_read_of_largest_tenant());
+  }
+  const bool needs_thread =
+      queue.thread_count == 0 ||
+      (queue.thread_count < kMaxThreadsPerQueue && count_threads(key.first) < kMaxThreadsPerTenant);
+  queue.thread_count += needs_thread ? 1 : 0;
+  thread_count_ += needs_thread ? 1 : 0;
   lock.unlock();
   for (const DeferredRead& dropped : dropped_reads) dropped.reply(/*is_dropped=*/true);
   if (!needs_thread) return;
@@ -64,6 +70,33 @@ std::vector<DeferredRead> ReadExecutor::remove_read_ahead() {
   return removed;
 }
 
+DeferredRead ReadExecutor::remove_read_of_largest_tenant() {
+  std::map<std::string_view, std::size_t> read_counts;
+  for (const auto& [key, queue] : queues_) {
+    read_counts[key.first] += queue.reads.size() + queue.thread_count;
+  }
+  const auto get_rank = [&](const QueueMap::value_type& entry) {
+    const std::size_t length = entry.second.reads.size();
+    return std::pair(length == 0 ? 0 : read_counts[entry.first.first], length);
+  };
+  std::deque<DeferredRead>& reads = std::ranges::max_element(queues_, {}, get_rank)->second.reads;
+  DeferredRead read = std::move(reads.back());
+  reads.pop_back();
+  --queued_count_;
+  // The new read still counts as growth, so that read-ahead is dropped at the limit too.
+  if (base_count_ > 0) --base_count_;
+  return read;
+}
+
+std::size_t ReadExecutor::count_threads(const std::string& tenant) const {
+  std::size_t count = 0;
+  for (auto entry = queues_.lower_bound({tenant, 0});
+       entry != queues_.end() && entry->first.first == tenant; ++entry) {
+    count += entry->second.thread_count;
+  }
+  return count;
+}
+
 void ReadExecutor::drain_queue(QueueMap::iterator entry) {
   Queue& queue = entry->second;
   std::unique_lock lock(mutex_);
@@ -75,6 +108,7 @@ void ReadExecutor::drain_queue(QueueMap::iterator entry) {
     std::exchange(reply, nullptr)(/*is_dropped=*/false);
     lock.lock();
   }
+  --thread_count_;
   if (--queue.thread_count == 0) {
     queues_.erase(entry);
     queue_removed_.notify_all();
