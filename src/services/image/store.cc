@@ -53,13 +53,19 @@ Status remove_records(StoreState& state, std::span<const RecordPointer> records,
 
 Result<std::shared_ptr<const FileTree>> select_tree(StoreState& state, const ImageRecord& record,
                                                     std::span<const ImageLayer> layers,
-                                                    const TreePredicate& is_mounted) {
+                                                    const TreePredicate& is_mounted,
+                                                    const std::stop_token& stop_token) {
   if (is_mounted) {
     auto outdated_tree = open_outdated_tree(state.context, layers);
     if (outdated_tree && is_mounted(**outdated_tree)) return outdated_tree;
   }
-  auto tree = state.puller.share_tree(record, layers, state.context.stop_source.get_token(),
-                                      /*needs_tables=*/false);
+  // A cancellation must not choose the outdated tree while the registry works.
+  const bool is_cancellable =
+      stop_token.stop_possible() && !open_outdated_tree(state.context, layers);
+  const CombinedStopSource stop_source(state.context.stop_source.get_token(),
+                                       is_cancellable ? stop_token : std::stop_token());
+  auto tree =
+      state.puller.share_tree(record, layers, stop_source.get_token(), /*needs_tables=*/false);
   if (tree) return tree;
   auto outdated_tree = open_outdated_tree(state.context, layers);
   if (!outdated_tree) return tree;
@@ -123,14 +129,15 @@ Result<Image> Store::pull(const PullRequest& request) {
 Status Store::check_registries() { return state_->registry_probe.check_registries(); }
 
 Result<Chain> Store::open_chain(std::string_view tenant, const Digest& chain_id,
-                                const TreePredicate& is_mounted) {
+                                const TreePredicate& is_mounted,
+                                const std::stop_token& stop_token) {
   if (auto chain = state_->chains.find_chain(tenant, chain_id); chain && !is_mounted) {
     return Chain(std::move(chain));
   }
   Context& context = state_->context;
   if (const RecordPointer record = context.catalog.find_record(tenant, chain_id)) {
     const auto layers = get_checked(record->find_chain(chain_id));
-    RACKPOOL_ASSIGN(tree, select_tree(*state_, *record, layers, is_mounted));
+    RACKPOOL_ASSIGN(tree, select_tree(*state_, *record, layers, is_mounted, stop_token));
     Chain chain(state_->chains.add_chain(std::make_shared<detail::ChainState>(
         context, state_->puller, state_->refetcher, record, layers, tree)));
     // Until the chain was open, nothing kept its last record from being deleted.

@@ -85,9 +85,11 @@ class Store {
   // restart too, and otherwise fails with `not_found`. A chain that was open before needs neither
   // the registry nor the pool. Cheap if the chain is open already. After a restart, `is_mounted`
   // tells whether the kernel has a tree mounted, which the chain must then keep. No call without it
-  // gets such an outdated tree if the current one can be loaded.
+  // gets such an outdated tree if the current one can be loaded. `stop_token` cancels only the
+  // rebuilding of tables that both the disk and the pool have lost.
   [[nodiscard]] Result<Chain> open_chain(std::string_view tenant, const Digest& chain_id,
-                                         const TreePredicate& is_mounted = {});
+                                         const TreePredicate& is_mounted = {},
+                                         const std::stop_token& stop_token = {});
 
   // Lists the images of `tenant`, or all if it is nullopt. Those of another node are as it last
   // published them, which it does within a second of a change. `omitted_node_ids`, unless null,

@@ -72,8 +72,9 @@ bool is_mount_of_layer(const std::filesystem::path& path, const image::LayerTree
 }  // namespace
 
 Result<image::Chain> open_checked_chain(image::Store& store, const TreeKey& key,
-                                        const image::TreePredicate& is_mounted) {
-  RACKPOOL_ASSIGN(chain, store.open_chain(key.tenant, key.chain_id, is_mounted));
+                                        const image::TreePredicate& is_mounted,
+                                        const std::stop_token& stop_token) {
+  RACKPOOL_ASSIGN(chain, store.open_chain(key.tenant, key.chain_id, is_mounted, stop_token));
   RACKPOOL_TRY(check_diff_ids(chain, key));
   const std::vector<Digest> diff_ids = chain.list_diff_ids();
   for (std::size_t index = 0; index < diff_ids.size(); ++index) {

@@ -30,6 +30,8 @@ constexpr auto kMaintenanceInterval = std::chrono::seconds(1);
 constexpr auto kContainerStartTimeout = std::chrono::seconds(5);
 // How long a release waits for the unmount of its layers.
 constexpr auto kUnmountTimeout = std::chrono::seconds(2);
+// The delay between attempts to restore a tree doubles up to this.
+constexpr Duration kMaxRestoreDelay = std::chrono::seconds(30);
 
 // Starts the names of the owner's id-mapped mounts in the layers directory.
 std::string get_mapped_prefix(std::uint64_t owner_id) { return concatenate('m', owner_id, '-'); }
@@ -59,6 +61,12 @@ class MountServer::State {
     for (auto& [key, attachment] : attachments_) {
       attachment.expiry_time = Clock::now() + kContainerStartTimeout;
       attachment.was_layer_cold.emplace(attachment.tree->layer_numbers.size(), false);
+    }
+    pending_numbers_ = std::move(restored.pending_numbers);
+    for (const auto& [key, number] : pending_numbers_) {
+      // At the thread limit, the tree waits for `attach` or the next server.
+      std::ignore = start_thread(restore_threads_.emplace_back(),
+                                 std::bind_front(&State::run_restore, this, key));
     }
     return {};
   }
@@ -122,6 +130,9 @@ class MountServer::State {
   Status release(const TreeKey& key, Owner owner) {
     std::unique_lock lock(mutex_);
     if (owner == Owner::snapshotter) retained_keys_.erase(key);
+    if (owner == Owner::snapshotter && pending_numbers_.contains(key)) {
+      RACKPOOL_TRY(get_record(pending_numbers_.at(key)).set_has_snapshot(false));
+    }
     std::vector<FileDescriptor> unmounts;
     for (const Entry entry : list_entries(key)) {
       if (owner == Owner::snapshotter) {
@@ -210,6 +221,10 @@ class MountServer::State {
     return {options_.directory, std::to_string(tree_number)};
   }
 
+  TreeRecord get_record(std::uint64_t tree_number) const {
+    return TreeRecord(get_layout(tree_number).get_record());
+  }
+
   const FileDescriptor& get_layer_namespace() const { return mount_.get_namespaces().layers; }
 
   Status start_serving() {
@@ -236,18 +251,51 @@ class MountServer::State {
   }
 
   // Releases `lock` meanwhile, because opening a chain and pinning its pages can take long.
-  Status add_tree(const TreeKey& key, std::unique_lock<std::mutex>& lock) {
+  Status add_tree(const TreeKey& key, std::unique_lock<std::mutex>& lock,
+                  const std::stop_token& stop_token = {}) {
     lock.unlock();
-    RACKPOOL_ASSIGN(chain, open_checked_chain(store_, key));
+    RACKPOOL_ASSIGN(chain, open_checked_chain(store_, key, {}, stop_token));
     const auto dax_devices = provide_dax_devices(chain);
     lock.lock();
     if (attachments_.contains(key)) return {};
     RACKPOOL_TRY(start_serving());
-    Tree tree{allocate_number() << kRandomBitCount | std::random_device()(), key.tenant,
-              std::move(chain)};
-    RACKPOOL_TRY(TreeRecord(get_layout(tree.number).get_record()).write_key(key));
+    const bool is_pending = pending_numbers_.contains(key);
+    Tree tree{is_pending ? pending_numbers_.at(key)
+                         : allocate_number() << kRandomBitCount | std::random_device()(),
+              key.tenant, std::move(chain)};
+    const TreeRecord record = get_record(tree.number);
+    RACKPOOL_TRY(is_pending ? record.set_is_current(true) : record.write_key(key));
     RACKPOOL_TRY(assign_layer_numbers(tree));
+    pending_numbers_.erase(key);
     return mount_dax_devices(insert_tree(std::move(tree))->second, dax_devices);
+  }
+
+  // Returns whether another attempt is needed.
+  bool restore_pending_tree(const TreeKey& key, const std::stop_token& stop_token) {
+    std::unique_lock lock(mutex_);
+    if (!pending_numbers_.contains(key)) return false;
+    const TreeRecord record = get_record(pending_numbers_.at(key));
+    if (record.has_snapshot() || store_.has_owner(key.tenant, key.chain_id, Owner::mount_command)) {
+      const Status status = add_tree(key, lock, stop_token);
+      if (!lock) lock.lock();
+      if (const auto entry = attachments_.find(key); entry != attachments_.end())
+        restore_root(entry);
+      if (!pending_numbers_.contains(key)) return false;
+      if (!is_record_unusable(status)) return true;
+    }
+    record.remove();
+    pending_numbers_.erase(key);
+    return false;
+  }
+
+  // Each pending tree has a thread, so that no registry delays the trees of another.
+  void run_restore(const TreeKey& key, const std::stop_token& stop_token) {
+    const auto attempt = [&]() -> Result<bool> { return restore_pending_tree(key, stop_token); };
+    for (Duration delay = kMaintenanceInterval;
+         !stop_token.stop_requested() && catch_exceptions(attempt).value_or(true);
+         delay = std::min(2 * delay, kMaxRestoreDelay)) {
+      sleep_unless_stopped(delay, stop_token);
+    }
   }
 
   std::map<std::uint32_t, OpenDevice> provide_dax_devices(const image::Chain& chain) const {
@@ -341,7 +389,7 @@ class MountServer::State {
       tree.layer_numbers[index] = number != 0 ? number : allocate_number();
       entries.push_back({tree.layer_numbers[index], identity.to_hex()});
     }
-    return TreeRecord(get_layout(tree.number).get_record()).write_layers(entries);
+    return get_record(tree.number).write_layers(entries);
   }
 
   Entry insert_tree(Tree new_tree) {
@@ -477,11 +525,14 @@ class MountServer::State {
   MountHelper helper_{options_, get_layer_namespace()};
   HostLayers host_layers_{options_.directory / kLayersName};
   std::map<TreeKey, Attachment> attachments_;
+  // The recorded trees that are not attached yet. They keep their numbers, and so their paths.
+  std::map<TreeKey, std::uint64_t> pending_numbers_;
   // From `retain_host_layers`.
   std::set<TreeKey> retained_keys_;
   // Above the sequence number of every tree and layer that this server has had.
   std::uint64_t end_number_ = FUSE_ROOT_ID + 1;
   std::jthread maintenance_thread_;
+  std::vector<std::jthread> restore_threads_;
 };
 
 Result<std::unique_ptr<MountServer>> MountServer::open(image::Store& store, MountOptions options) {

@@ -6,15 +6,21 @@
 #include <set>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/units.h"
+#include "core/base/waiting.h"
 #include "services/mount/fuse/keeper.h"
 #include "services/mount/manifest_check.h"
 
 namespace rackpool::mount {
 namespace {
 
+// For the tables of all trees together. The node serves no request meanwhile.
+constexpr Duration kRebuildTimeout = std::chrono::seconds(3);
+
 Status restore_tree(image::Store& store, const std::filesystem::path& record_path, bool has_keeper,
-                    std::set<TreeKey>& restored_keys, RestoredTrees& restored) {
+                    const std::stop_token& stop_token, std::set<TreeKey>& restored_keys,
+                    RestoredTrees& restored) {
   RACKPOOL_ASSIGN(number, parse_integer<std::uint64_t>(record_path.filename().native()));
   const TreeRecord record(record_path);
   // The numbers of version 0.1.0 have no random bits.
@@ -37,9 +43,16 @@ Status restore_tree(image::Store& store, const std::filesystem::path& record_pat
     return std::ranges::equal(files.list_mounted_layers(), entries, {}, get_identity,
                               &LayerEntry::identity);
   };
-  RACKPOOL_ASSIGN(chain,
-                  open_checked_chain(store, key, has_keeper ? is_mounted : image::TreePredicate()));
-  Tree tree{number, key.tenant, std::move(chain)};
+  auto chain = has_keeper ? open_checked_chain(store, key, is_mounted)
+                          : open_checked_chain(store, key, {}, stop_token);
+  if (!chain) {
+    const Status status = tl::unexpected(chain.error());
+    if (!is_record_unusable(status) && !has_later_tree && (!has_keeper || record.is_current())) {
+      restored.pending_numbers.emplace(key, number);
+    }
+    return status;
+  }
+  Tree tree{number, key.tenant, std::move(*chain)};
   const image::FileTree& files = tree.chain.get_tree();
   // Without a keeper, every layer is mounted again, as this release mounts it.
   tree.is_retired = has_later_tree || (has_keeper && (!record.is_current() || files.is_outdated));
@@ -76,6 +89,11 @@ void discard_ambiguous_numbers(RestoredTrees& restored) {
 
 }  // namespace
 
+bool is_record_unusable(const Status& status) {
+  return has_error(status, ErrorCode::not_found) || has_error(status, ErrorCode::corrupt) ||
+         has_error(status, ErrorCode::invalid_argument);
+}
+
 RestoredTrees restore_trees(image::Store& store,
                             const std::filesystem::directory_iterator& records) {
   std::vector<std::filesystem::path> paths(records, {});
@@ -87,15 +105,20 @@ RestoredTrees restore_trees(image::Store& store,
   // Without a keeper, the kernel has lost every recorded mount.
   const auto kept_mount = connect_to_keeper(paths[0].parent_path().parent_path());
   const bool has_keeper = !kept_mount || kept_mount->has_value();
+  std::stop_source timeout;
+  std::jthread timer;
+  // At the thread limit, nothing can be downloaded either.
+  std::ignore = start_thread(timer, [&](const std::stop_token& stop_token) {
+    sleep_unless_stopped(kRebuildTimeout, stop_token);
+    timeout.request_stop();
+  });
   RestoredTrees restored;
   for (std::set<TreeKey> restored_keys; const std::filesystem::path& path : paths) {
-    const Status status = restore_tree(store, path, has_keeper, restored_keys, restored);
+    const Status status =
+        restore_tree(store, path, has_keeper, timeout.get_token(), restored_keys, restored);
     if (status) continue;
     spdlog::warn("cannot restore tree {}: {}", path.string(), status.error().describe());
-    if (has_error(status, ErrorCode::not_found) || has_error(status, ErrorCode::corrupt) ||
-        has_error(status, ErrorCode::invalid_argument)) {
-      TreeRecord(path).remove();
-    }
+    if (is_record_unusable(status)) TreeRecord(path).remove();
   }
   discard_ambiguous_numbers(restored);
   return restored;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "services/mount/layers/served_layers.h"
+#include "services/mount/tree_record.h"
 
 namespace rackpool::mount {
 
@@ -10,12 +11,18 @@ struct RestoredTrees {
   std::vector<Tree> numbered_trees;
   // Their records do not list the layers that their chains have now, so they need new numbers.
   std::vector<Tree> unnumbered_trees;
+  // The numbers of the trees whose chains could not be opened yet.
+  std::map<TreeKey, std::uint64_t> pending_numbers;
   // Above the sequence number of every recorded tree and layer.
   std::uint64_t end_number = 0;
 };
 
-// Removes each record that is damaged, has no image, or does not match its manifest. After any
-// other error, the record stays for the next server.
+// Whether `status` says that a tree's record is damaged, has no image, or does not match its
+// manifest.
+[[nodiscard]] bool is_record_unusable(const Status& status);
+
+// Removes each unusable record. After any other error, the record stays. Unless running containers
+// may need them, it waits only briefly for tables that must be rebuilt.
 [[nodiscard]] RestoredTrees restore_trees(image::Store& store,
                                           const std::filesystem::directory_iterator& records);
 

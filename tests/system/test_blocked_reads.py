@@ -1,4 +1,4 @@
-"""Known issues: one tenant or one fault blocks other reads, pulls or a node's start."""
+"""One tenant or one fault blocks no other reads or pulls, nor a node's start."""
 
 import os
 import socket
@@ -191,12 +191,11 @@ def test_repeated_layer_does_not_raise_the_metadata_limit(make_rack, registry):
         assert result.returncode == EXIT_USAGE, padding_count
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A node downloads the lost tables of its mounts before it listens.")
+@pytest.mark.deadline
 def test_node_serves_values_while_the_registry_of_a_mount_stalls(make_rack, registry,
                                                                  start_process):
     rack = make_rack(2, "32MiB")
-    rack.mount_image(registry.push_image("app", build_image([{"file": b"contents"}])))
+    root = rack.mount_image(registry.push_image("app", build_image([{"file": b"contents"}])))
     # A power loss has the same effects.
     kill_node_and_keeper(rack)
     delete_tables(rack)
