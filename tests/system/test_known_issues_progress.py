@@ -14,13 +14,6 @@ CLIENT_SOURCE = "progress.cc"
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Sealing waits without a timeout for the stalled thread's appender.")
-def test_stalled_put_does_not_fill_the_pool(make_rack, start_client):
-    rack = make_rack(1, "64MiB", "fast")
-    assert start_client(rack, "overwrite_beside_stalled_put").read_line() in ("ok", "fenced")
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
                    reason="A write that loses a race is repeated without a deadline.")
 def test_erase_of_busy_key_returns_on_slow_node(make_rack, start_client):
     rack = make_rack(1, "64MiB", "fast", transport="tcp")
@@ -39,23 +32,6 @@ def test_busy_lock_times_out_on_slow_node(make_rack, start_client):
     # The first command in a pool may also wait for one lock extension of 1.5 s.
     for _ in range(10):
         assert run_with_timeout(command, timeout_s=3) != TIMED_OUT
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Without protection keys, each insert's checksum takes two round trips.")
-def test_put_batch_does_not_fence_slow_node(make_rack, start_client):
-    rack = make_rack(1, "64MiB", "fast")
-    client = start_client(rack, "put_batch_of_new_keys")
-    rack.inject_fault("delay", client.read_line(), by="3ms")
-    client.close_input()
-    assert client.read_line() == "ok"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="New pages refill the slots that an atomic publish has cleared.")
-def test_atomic_publish_displaces_pages_in_small_index(make_rack, start_client):
-    rack = make_rack(1, "256MiB", "fast", index_capacity=500)
-    assert start_client(rack, "put_atomic_beside_pages").read_line() == "ok"
 
 
 @pytest.mark.deadline

@@ -12,3 +12,37 @@ def test_large_get_batch_returns_beside_atomic_publishes(make_rack, start_client
     client = start_client(make_rack(1, "256MiB", "fast"), "get_batch_beside_atomic_publishes")
     assert client.read_line() == "ready"
     assert client.read_line(timeout_s=4) == "ok"
+
+
+@pytest.mark.deadline
+def test_put_batch_does_not_fence_slow_node(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast")
+    client = start_client(rack, "put_batch_of_new_keys")
+    rack.inject_fault("delay", client.read_line(), by="3ms")
+    client.close_input()
+    assert client.read_line() == "ok"
+
+
+@pytest.mark.deadline
+@pytest.mark.parametrize("scenario", ["get_absent_keys", "scan_all_keys",
+                                      "insert_new_keys_atomically"])
+def test_buckets_without_checksums_do_not_fence_slow_node(make_rack, start_client, scenario):
+    rack = make_rack(1, "64MiB", "fast", index_capacity=1024)
+    client = start_client(rack, scenario)
+    rack.inject_fault("delay", client.read_line(), by="2ms")
+    client.close_input()
+    assert client.read_line() == "ok"
+
+
+def test_atomic_publish_displaces_pages_in_small_index(make_rack, start_client):
+    rack = make_rack(1, "256MiB", "fast", index_capacity=500)
+    assert start_client(rack, "put_atomic_beside_pages").read_line() == "ok"
+
+
+@pytest.mark.deadline
+def test_atomic_publish_displaces_all_pages_in_one_attempt(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast", transport="tcp", index_capacity=1024)
+    client = start_client(rack, "insert_new_keys_atomically")
+    rack.inject_fault("delay", client.read_line(), by="30ms")
+    client.close_input()
+    assert client.read_line() == "ok"

@@ -1,6 +1,7 @@
 #include "core/index/bucket_check.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "core/heap/segment_state.h"
 #include "core/index/object_reader.h"
@@ -55,10 +56,72 @@ bool is_duplicate_slot(Port& port, const Layout& layout, const Probe& probe, Poo
   return false;
 }
 
+// Returns those of `positions` in `bucket`, all committed and in bounds, for which
+// `has_invalid_reference` would return false after two loads. It takes two round trips for all.
+std::uint32_t confirm_references(Port& port, const Layout& layout, PoolOffset bucket,
+                                 BucketWords words, std::uint32_t positions) {
+  if (positions == 0) return 0;
+  std::array<PrefixBuffer, kWordsPerLine> buffers;
+  boost::container::static_vector<CachedLoad, kWordsPerLine> loads;
+  for (std::uint32_t remaining = positions; remaining != 0; remaining &= remaining - 1) {
+    const Slot slot(words[std::countr_zero(remaining)]);
+    RACKPOOL_EVENT(block_referenced, to_integer(slot.get_offset()), slot.get_block_bytes());
+    const std::size_t size = std::min<std::size_t>(kMaxPrefixBytes, slot.get_block_bytes());
+    loads.push_back({slot.get_offset(), {buffers[loads.size()].data(), size}, true});
+  }
+  port.load_batch({loads.data(), loads.size()});
+
+  boost::container::static_vector<PoolOffset, kPairSlotCount> lines;
+  std::uint32_t confirmed = 0;
+  for (const CachedLoad& load : loads) {
+    const int position = std::countr_zero(std::exchange(positions, positions & (positions - 1)));
+    const auto object = identify_object(layout, Slot(words[position]), load.output);
+    if (!object || !object->probe.buckets.contains(bucket)) continue;
+    confirmed |= 1U << position;
+    const auto [first, second] = object->probe.buckets.lines;
+    lines.insert(lines.end(), {bucket, first == bucket ? second : first});
+  }
+  if (confirmed == 0) return 0;
+  std::array<std::uint64_t, kPairSlotCount * kWordsPerLine> pairs;
+  port.load_word_lines({lines.data(), lines.size()}, {pairs.data(), lines.size() * kWordsPerLine});
+  const std::uint64_t* pair_words = pairs.data();
+  for (std::uint32_t remaining = confirmed; remaining != 0; remaining &= remaining - 1) {
+    const int position = std::countr_zero(remaining);
+    const Slot slot(words[position]);
+    const PairWords pair(std::exchange(pair_words, pair_words + kPairSlotCount), kPairSlotCount);
+    if ((match_tag(pair, slot.get_tag()) & ~(1U << position)) != 0 ||
+        std::ranges::count(pair, make_lost_page_word(slot)) != 0)
+      confirmed &= ~(1U << position);
+  }
+  return confirmed;
+}
+
+// Gives `update` the word that it has found, and keeps its difference.
+void rebase_update(WordOperation& update) {
+  update.kind = WordOperation::Kind::compare_exchange;
+  update.operand ^= update.expected ^ update.result;
+  update.expected = update.result;
+}
+
+// Leaves one of `updates` for each word, because only one compare-exchange on it can succeed.
+void merge_updates(std::vector<WordOperation>& updates) {
+  std::ranges::sort(updates, {}, &WordOperation::offset);
+  std::size_t count = 0;
+  for (const WordOperation update : updates) {
+    if (count != 0 && updates[count - 1].offset == update.offset) {
+      updates[count - 1].operand ^= update.operand ^ update.expected;
+    } else {
+      updates[count++] = update;
+    }
+  }
+  updates.resize(count);
+}
+
 }  // namespace
 
 bool is_bucket_damaged(Port& port, const Layout& layout, PoolOffset bucket, BucketWords words,
                        std::uint32_t suspect_positions) {
+  std::uint32_t committed_positions = 0;
   for (std::uint32_t positions = has_valid_checksum(layout, bucket, words) ? suspect_positions
                                                                            : 0xff;
        positions != 0; positions &= positions - 1) {
@@ -71,25 +134,47 @@ bool is_bucket_damaged(Port& port, const Layout& layout, PoolOffset bucket, Buck
     }
     if (!is_well_formed_slot(layout, offset, slot.get_word())) return true;
     if (slot.is_empty() || slot.is_destroyed() || !port.exposes_control_words()) continue;
-    if (has_invalid_reference(port, layout, offset, slot)) return true;
+    if (!slot.is_tentative()) {
+      committed_positions |= 1U << position;
+    } else if (has_invalid_reference(port, layout, offset, slot)) {
+      return true;
+    }
+  }
+  for (std::uint32_t positions =
+           committed_positions &
+           ~confirm_references(port, layout, bucket, words, committed_positions);
+       positions != 0; positions &= positions - 1) {
+    const int position = std::countr_zero(positions);
+    if (has_invalid_reference(port, layout, bucket + position * kWordBytes, Slot(words[position])))
+      return true;
   }
   return false;
 }
 
-// The update applies a difference. Concurrent updates therefore commute, and none of them makes the
-// checksum agree with a damaged bucket.
-void update_bucket_checksum(Port& port, const Layout& layout, PoolOffset offset, Slot slot) {
+void ChecksumUpdater::add_change(PoolOffset offset, Slot slot) {
   const std::size_t position = to_integer(offset) % kLineBytes / kWordBytes;
-  const std::uint64_t term = std::uint64_t{slot.get_fingerprint()} << 1;
-  if (!port.exposes_control_words() || slot.get_kind() != ObjectKind::value ||
+  if (!port_.exposes_control_words() || slot.get_kind() != ObjectKind::value ||
       position == kChecksumPosition)
     return;
-  const PoolOffset last_slot = offset + (kChecksumPosition - position) * kWordBytes;
-  for (std::uint64_t word = port.load_word(last_slot); is_free_slot(layout, last_slot, word);) {
-    const std::uint64_t seen = port.compare_exchange(last_slot, word, word ^ term);
-    if (seen == word) return;
-    word = seen;
+  updates_.push_back({.offset = offset + (kChecksumPosition - position) * kWordBytes,
+                      .operand = std::uint64_t{slot.get_fingerprint()} << 1});
+}
+
+// An update applies a difference. Concurrent updates therefore commute, and none of them makes the
+// checksum agree with a damaged bucket.
+void ChecksumUpdater::execute_updates() {
+  constexpr int kMaxRoundTripCount = 8;
+  for (int count = 0; !updates_.empty() && (count < kMaxRoundTripCount || port_.is_direct());
+       ++count) {
+    port_.execute_unordered(updates_);
+    std::erase_if(updates_, [this](const WordOperation& update) {
+      return (update.is_atomic() && update.result == update.expected) ||
+             !is_free_slot(layout_, update.offset, update.result);
+    });
+    std::ranges::for_each(updates_, rebase_update);
+    if (count != 0) merge_updates(updates_);
   }
+  updates_.clear();
 }
 
 bool has_invalid_reference(Port& port, const Layout& layout, PoolOffset offset, Slot slot) {

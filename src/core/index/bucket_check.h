@@ -8,6 +8,8 @@
 // have replaced another key's slot. See journal/lost-index-memory.md.
 #pragma once
 
+#include <vector>
+
 #include "core/fabric/port.h"
 #include "core/index/slot.h"
 #include "rackpool/result.h"
@@ -60,8 +62,27 @@ inline constexpr Slot kLostSlot{std::uint64_t{1} << 40};
          layout.get_empty_word(bucket + kChecksumPosition * kWordBytes);
 }
 
-// Call it after inserting or erasing the committed `slot` at `offset`.
-void update_bucket_checksum(Port& port, const Layout& layout, PoolOffset offset, Slot slot);
+// Collects the changes of checksums, and applies them in the round trips of one.
+class ChecksumUpdater {
+ public:
+  ChecksumUpdater(Port& port, const Layout& layout) : port_(port), layout_(layout) {}
+
+  void reserve_scratch(std::size_t change_count) { updates_.reserve(change_count); }
+  // Call it after inserting or erasing the committed `slot` at `offset`.
+  void add_change(PoolOffset offset, Slot slot);
+  // Unless the port is direct, it abandons an update that keeps losing to other writers.
+  void apply_changes() {
+    if (!updates_.empty()) execute_updates();
+  }
+
+ private:
+  void execute_updates();
+
+  Port& port_;
+  const Layout& layout_;
+  // Each applies the difference between its `expected` and its `operand`.
+  std::vector<WordOperation> updates_;
+};
 
 // Whether the well-formed, non-empty `slot` at `offset` references no object that belongs there,
 // or one of the same key as another slot.

@@ -34,14 +34,15 @@ Status check_key(ObjectKind kind, Key key) {
                                 is_name_valid ? kMaxTenantBytes : kMaxKeyBytes));
 }
 
-IndexReader::IndexReader(Port& port, const Layout& layout, StampTable& stamps, bool trusts_stamps,
-                         const DamageReporter& damage)
+IndexReader::IndexReader(Port& port, const Layout& layout, Runtime& runtime, StampTable& stamps,
+                         bool trusts_stamps, const DamageReporter& damage)
     : port_(port),
       layout_(layout),
       stamps_(stamps),
       trusts_stamps_(trusts_stamps),
       damage_(damage),
-      ranges_(port) {}
+      ranges_(port),
+      budget_(port, layout, runtime) {}
 
 // Reserved memory costs nothing until it is used.
 void IndexReader::grow_scratch(std::size_t lookup_count) {
@@ -165,6 +166,18 @@ void IndexReader::read_range(const Batch& batch, std::size_t lookup_index,
   }
 }
 
+void IndexReader::defer_lookup(Lookup& lookup) {
+  lookup.result = make_error(ErrorCode::timeout);
+  has_deferral_ = true;
+}
+
+bool IndexReader::defer_if_over_budget(const Batch& batch, std::size_t lookup_index) {
+  if (batch.lookups.size() == 1) return false;
+  const bool is_exhausted = budget_.is_exhausted();
+  is_exhausted ? defer_lookup(batch.lookups[lookup_index]) : budget_.start_timer();
+  return is_exhausted;
+}
+
 void IndexReader::search_buckets(const Batch& batch, PairWords words, const Candidate& loaded,
                                  Bytes loaded_object) {
   Lookup& lookup = batch.lookups[loaded.lookup_index];
@@ -182,10 +195,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
     if (RACKPOOL_MUTANT(read_tentative_slots) && slot.is_tentative() && !slot.is_marker())
       slot = Slot(probe.tag, slot.get_offset(), get_size_class(kLineBytes));
     while (slot.is_marker()) {
-      if (++marker_count_ > TransactionTable::kMaxSectionMarkerCount) {
-        lookup.result = make_error(ErrorCode::timeout);
-        return;
-      }
+      if (++marker_count_ > TransactionTable::kMaxSectionMarkerCount) return defer_lookup(lookup);
       const PoolOffset offset = probe.buckets.get_slot_offset(position);
       bool is_pending = false;
       slot = TransactionTable(port_, layout_).resolve_marker(offset, slot, &is_pending);
@@ -220,6 +230,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 
 [[gnu::cold]] void IndexReader::search_other_slots(const Batch& batch, const Candidate& candidate,
                                                    Bytes object) {
+  if (defer_if_over_budget(batch, candidate.lookup_index)) return;
   std::array<std::uint64_t, kPairSlotCount> words;
   port_.load_word_lines(BucketPair::select(layout_.index, hashes_[candidate.lookup_index]).lines,
                         words);
@@ -241,6 +252,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
       lookup.result = make_error(ErrorCode::not_found);
     return;
   }
+  if (defer_if_over_budget(batch, lookup_index)) return;
   search_buckets(batch, words, {Slot(), lookup_index}, {});
 }
 
@@ -326,6 +338,7 @@ void IndexReader::search_buckets(const Batch& batch, PairWords words, const Cand
 }
 
 [[gnu::always_inline]] inline void IndexReader::look_up_groups(Batch batch) {
+  budget_.reset_timer();
   for (std::span<Lookup> remaining = batch.lookups; !remaining.empty();) {
     std::size_t count = remaining.size();
     if (count > kDirectGroupSize) count = std::min({count, reserved_count_, get_group_size()});

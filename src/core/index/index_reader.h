@@ -7,6 +7,7 @@
 #include "core/index/damage_reporter.h"
 #include "core/index/object_reader.h"
 #include "core/index/scratch.h"
+#include "core/index/section_budget.h"
 #include "core/index/stamp_table.h"
 #include "core/index/transaction_table.h"
 #include "rackpool/session.h"
@@ -49,8 +50,8 @@ class IndexReader {
   static constexpr std::size_t kDirectGroupSize = 64;
 
   // Unless `trusts_stamps`, every read invalidates.
-  IndexReader(Port& port, const Layout& layout, StampTable& stamps, bool trusts_stamps,
-              const DamageReporter& damage);
+  IndexReader(Port& port, const Layout& layout, Runtime& runtime, StampTable& stamps,
+              bool trusts_stamps, const DamageReporter& damage);
 
   [[nodiscard]] std::size_t get_group_size() const {
     return port_.is_direct() ? kDirectGroupSize : kMaxBatchSize;
@@ -75,10 +76,11 @@ class IndexReader {
   void end_trace();
   [[nodiscard]] const TransactionTrace& get_trace() const { return trace_; }
 
-  // Returns whether lookups have failed with `timeout` since the last call, because they had too
-  // many markers to resolve. The caller repeats those in other read sections.
+  // Returns whether lookups have failed with `timeout` since the last call, because they needed
+  // too many round trips of their own. The caller repeats those singly, in other read sections.
   [[nodiscard]] bool take_deferral() {
-    return std::exchange(marker_count_, 0) > TransactionTable::kMaxSectionMarkerCount;
+    marker_count_ = 0;
+    return std::exchange(has_deferral_, false);
   }
 
   // Fills `output` from `offset` of the object's value. The range lies inside the value.
@@ -129,6 +131,9 @@ class IndexReader {
   [[nodiscard]] bool plan_invalidation(const Candidate& candidate) const;
   // Sets the lookup's result from the loaded `object`. Returns whether it is the lookup's key.
   bool deliver_object(const Batch& batch, const Candidate& candidate, Bytes object);
+  void defer_lookup(Lookup& lookup);
+  // Call it before a lookup's own round trips. Returns whether it has deferred that lookup.
+  bool defer_if_over_budget(const Batch& batch, std::size_t lookup_index);
   // Completes a lookup whose buckets, `words`, have no candidate.
   void report_miss(const Batch& batch, std::size_t lookup_index, PairWords words);
   // Completes a lookup whose first `candidate`, of which `object` was loaded, is not its key.
@@ -147,10 +152,12 @@ class IndexReader {
   bool trusts_stamps_;
   const DamageReporter& damage_;
   RangeReader ranges_;
+  SectionBudget budget_;
 
   // Scratch for one batch. The vectors only grow.
   std::size_t reserved_count_ = 0;
   std::size_t marker_count_ = 0;
+  bool has_deferral_ = false;
   TransactionTrace trace_;
   // Whether no slot has been loaded after `trace_.counts`.
   bool are_counts_current_ = false;

@@ -1,6 +1,5 @@
 #include "core/index/index_writer.h"
 
-#include "core/index/bucket_check.h"
 #include "core/index/tentative_insert.h"
 
 namespace rackpool {
@@ -28,7 +27,9 @@ struct BucketOccupancy {
     }
     for (const WordOperation& reserved : reserved_slots) {
       const std::uint64_t index = (reserved.offset - buckets.lines[bucket]) / kWordBytes;
-      if (index < kWordsPerLine) empty &= ~(1U << (bucket * kWordsPerLine + index));
+      if (index >= kWordsPerLine) continue;
+      empty &= ~(1U << (bucket * kWordsPerLine + index));
+      pages &= ~(1U << (bucket * kWordsPerLine + index));
     }
   }
 
@@ -49,12 +50,14 @@ void IndexWriter::grow_scratch(std::size_t commit_count) {
   const std::size_t count = std::bit_ceil(commit_count);
   attempts_.reserve(count);
   changes_.reserve(count);
+  evictions_.reserve(std::min(count, kMaxAtomicWriteCount));
   overwritten_hashes_.reserve(count);
   lines_.resize(2 * count);
   words_.resize(kPairSlotCount * count);
   loads_.resize(count);
   prefixes_.reserve(kMaxPrefixBytes * count);
   transaction_.reserve_scratch(count);
+  checksums_.reserve_scratch(count);
   reserved_count_ = count;
 }
 
@@ -106,6 +109,7 @@ void IndexWriter::reload_buckets() {
 
 std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& probe,
                                                                PoolOffset offset, Slot slot) {
+  budget_.start_timer();
   bool is_slot_damaged = !slot.is_destroyed();
   if (slot.is_in_bounds(layout_)) {
     const Bytes prefix = load_prefix(port_, slot, prefix_);
@@ -149,6 +153,19 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   }
 }
 
+// A transaction plans all its keys in one attempt, so it spreads their verification over several.
+std::optional<Outcome> IndexWriter::verify_buckets(const Attempt& attempt, bool is_atomic) {
+  Commit& commit = *attempt.commit;
+  const std::uint64_t digest =
+      is_atomic ? hash_bytes(std::as_bytes(attempt.get_words())) ^ commit.object.get_word() : 0;
+  if (is_atomic && commit.verified_digest == digest) return std::nullopt;
+  if (is_atomic && budget_.is_exhausted()) return Outcome::retry;
+  budget_.start_timer();
+  if (may_be_lost(port_, layout_, commit.probe, attempt.get_words())) return Outcome::lost;
+  commit.verified_digest = digest;
+  return std::nullopt;
+}
+
 [[gnu::always_inline]] inline Outcome IndexWriter::plan_change(Attempt& attempt, bool may_abort,
                                                                bool is_atomic) {
   Commit& commit = *attempt.commit;
@@ -170,7 +187,7 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
 
   const bool is_erase = commit.object.is_empty();
   if (attempt.is_insert() && (is_erase || commit.expected)) {
-    if (may_be_lost(port_, layout_, probe, words)) return Outcome::lost;
+    if (const auto outcome = verify_buckets(attempt, is_atomic)) return *outcome;
     if (is_erase) return Outcome::not_found;
   }
   if (commit.expected && commit.expected != attempt.version) {
@@ -190,13 +207,15 @@ std::optional<IndexWriter::Occupant> IndexWriter::examine_slot(const Probe& prob
   changes_.clear();
   overwritten_hashes_.clear();
   insert_conflict_count_ = 0;
+  budget_.reset_timer();
   std::size_t conflict_count = 0;
   for (Attempt& attempt : attempts_) {
     Commit& commit = *attempt.commit;
     commit.unlinked = {};
-    commit.outcome = conflict_count < kMaxPlanningConflictCount
-                         ? plan_change(attempt, may_abort, is_atomic)
-                         : Outcome::retry;
+    commit.outcome =
+        conflict_count < kMaxPlanningConflictCount && (is_atomic || !budget_.is_exhausted())
+            ? plan_change(attempt, may_abort, is_atomic)
+            : Outcome::retry;
     if (commit.outcome == Outcome::retry) ++conflict_count;
     if (commit.outcome != Outcome::planned) continue;
     commit.outcome = Outcome::retry;
@@ -233,21 +252,23 @@ void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_ab
     } else if (change.result == change.expected) {
       commit.outcome = Outcome::committed;
       commit.unlinked = Slot(change.expected);
-      if (commit.object.is_empty())
-        update_bucket_checksum(port_, layout_, change.offset, commit.unlinked);
+      if (commit.object.is_empty()) checksums_.add_change(change.offset, commit.unlinked);
     } else {
       commit.outcome = get_lost_race_outcome(attempt, Slot(change.result));
     }
   }
-  if (insert_count == 0) return;
-  attempts_.resize(insert_count);
-  finish_inserts();
+  if (insert_count != 0) {
+    attempts_.resize(insert_count);
+    finish_inserts();
+  }
+  checksums_.apply_changes();
 }
 
 // The markers of inserts take the place of their tentative slots.
 Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bool may_abort,
                                             Epoch epoch, bool is_urgent) {
   load_keys(commits);
+  evictions_.clear();
   plan_changes(may_abort, true);
   for (const Commit* commit : commits) {
     if (commit->outcome != Outcome::retry) return commit->outcome;
@@ -255,7 +276,12 @@ Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bo
   if (changes_.size() != commits.size() || !transaction_.claim_descriptor(epoch, is_urgent))
     return Outcome::retry;
 
-  bool should_commit = transaction_.place_markers(changes_);
+  bool should_commit = transaction_.place_markers(changes_, evictions_);
+  for (const WordOperation& eviction : evictions_) {
+    const auto change = std::ranges::find(changes_, eviction.offset, &WordOperation::offset);
+    if (eviction.result == eviction.expected)
+      commits[change - changes_.begin()]->unlinked = Slot(eviction.expected);
+  }
   std::erase_if(attempts_, [](const Attempt& attempt) { return !attempt.is_insert(); });
   if (RACKPOOL_MUTANT(skip_transaction_reread)) attempts_.clear();
   if (should_commit && !attempts_.empty()) {
@@ -269,10 +295,13 @@ Outcome IndexWriter::try_commit_transaction(std::span<Commit* const> commits, bo
   }
   for (std::size_t index = 0; index < commits.size(); ++index) {
     Commit& commit = *commits[index];
-    commit.unlinked = Slot(changes_[index].expected);
-    if (commit.unlinked.is_empty())
-      update_bucket_checksum(port_, layout_, changes_[index].offset, commit.object);
+    if (const Slot previous(changes_[index].expected); previous.is_empty()) {
+      checksums_.add_change(changes_[index].offset, commit.object);
+    } else {
+      commit.unlinked = previous;
+    }
   }
+  checksums_.apply_changes();
   return Outcome::committed;
 }
 
@@ -283,7 +312,7 @@ Outcome IndexWriter::get_lost_race_outcome(const Attempt& attempt, Slot winner) 
   if (winner.get_word() == kAllOnes) return Outcome::unknown;
   const Commit& commit = *attempt.commit;
   if (!supersedes_writes_ || commit.expected || commit.object.is_empty() ||
-      winner.get_tag() != commit.probe.tag || !attempt.version) {
+      winner.get_tag() != commit.probe.tag || !attempt.version || budget_.is_exhausted()) {
     return Outcome::retry;
   }
   std::optional<Occupant> occupant =
@@ -330,11 +359,13 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
 
   const bool is_admitted = !is_value || quota_.admit_insert(probe, attempt.commit->object);
   if (!is_admitted || bucket.count_usable() == 0) {
-    if (may_be_lost(port_, layout_, probe, words)) return Outcome::lost;
+    if (const auto outcome = verify_buckets(attempt, is_atomic)) return *outcome;
     return is_admitted ? Outcome::index_full : Outcome::over_quota;
   }
-  if (bucket.empty == 0)
-    return displace_page(attempt, bucket.pages) ? Outcome::retry : plan_insert(attempt, is_atomic);
+  if (bucket.empty == 0) {
+    const std::optional<Outcome> outcome = displace_page(attempt, bucket.pages, is_atomic);
+    return outcome ? *outcome : plan_insert(attempt, is_atomic);
+  }
   attempt.position = std::countr_zero(bucket.empty);
   return Outcome::planned;
 }
@@ -359,7 +390,7 @@ void IndexWriter::finish_inserts() {
     if (change.result == kAllOnes) commit.outcome = Outcome::unknown;
     if (change.result != change.expected) continue;
     commit.outcome = Outcome::committed;
-    update_bucket_checksum(port_, layout_, change.offset, commit.object);
+    checksums_.add_change(change.offset, commit.object);
   }
 }
 
@@ -388,7 +419,15 @@ bool IndexWriter::has_conflicting_insert(const Attempt& attempt) {
                               is_conflicting_insert, is_same_key, clear_insert);
 }
 
-bool IndexWriter::displace_page(const Attempt& attempt, std::uint32_t page_positions) {
+// Inserts of pages would refill the slots that a transaction emptied in earlier attempts.
+std::optional<Outcome> IndexWriter::displace_page(Attempt& attempt, std::uint32_t page_positions,
+                                                  bool is_atomic) {
+  bool is_verified = false;
+  if (is_atomic) {
+    const std::optional<Outcome> outcome = verify_buckets(attempt, is_atomic);
+    if (outcome == Outcome::retry) return outcome;
+    is_verified = !outcome;
+  }
   for (auto skipped = runtime_.get_random() % std::popcount(page_positions); skipped > 0;
        --skipped) {
     page_positions &= page_positions - 1;
@@ -397,16 +436,22 @@ bool IndexWriter::displace_page(const Attempt& attempt, std::uint32_t page_posit
   const std::uint64_t page = attempt.pair_words[position];
   const PoolOffset slot = attempt.get_slot_offset(position);
   // A stray store may have given a value's slot the form of a page's.
-  if (may_hide_value(port_, layout_, slot, Slot(page)) &&
+  if (!is_verified && may_hide_value(port_, layout_, slot, Slot(page)) &&
       has_invalid_reference(port_, layout_, slot, Slot(page))) {
     attempt.pair_words[position] = kLostSlot.get_word();
-    return false;
-  }
-  if (port_.compare_exchange(slot, page, layout_.index.get_cleared_word(slot)) == page) {
-    attempt.commit->unlinked = Slot(page);
+    return std::nullopt;
   }
   RACKPOOL_EVENT(page_displaced);
-  return true;
+  const std::uint64_t cleared_word = layout_.index.get_cleared_word(slot);
+  if (is_atomic) {
+    evictions_.push_back({WordOperation::Kind::compare_exchange, slot, cleared_word, page});
+    attempt.position = position;
+    attempt.pair_words[position] = cleared_word;
+    return Outcome::planned;
+  }
+  if (port_.compare_exchange(slot, page, cleared_word) == page)
+    attempt.commit->unlinked = Slot(page);
+  return Outcome::retry;
 }
 
 }  // namespace rackpool

@@ -6,10 +6,12 @@
 #include <optional>
 
 #include "core/base/runtime.h"
+#include "core/index/bucket_check.h"
 #include "core/index/damage_reporter.h"
 #include "core/index/index_quota.h"
 #include "core/index/object_reader.h"
 #include "core/index/scratch.h"
+#include "core/index/section_budget.h"
 #include "core/index/transaction_table.h"
 
 namespace rackpool {
@@ -45,6 +47,9 @@ struct Commit {
   // whatever its outcome, or empty.
   Outcome outcome = Outcome::retry;
   Slot unlinked;
+  // For a transaction: a hash of `object` and of the key's buckets, as an earlier attempt has found
+  // them undamaged.
+  std::uint64_t verified_digest = 0;
 };
 
 // Call it inside a read section. Any outcome but `committed` is valid only if `is_attached`
@@ -59,7 +64,9 @@ class IndexWriter {
         supersedes_writes_(supersedes_writes),
         damage_(damage),
         quota_(quota),
-        transaction_(port, layout, runtime) {}
+        transaction_(port, layout, runtime),
+        checksums_(port, layout),
+        budget_(port, layout, runtime) {}
 
   // Both are called outside the read section: the first before attempts at `commit_count` commits,
   // and the second after them.
@@ -120,12 +127,17 @@ class IndexWriter {
   // With the outcome `planned`, both set `attempt.position`.
   Commit::Outcome plan_change(Attempt& attempt, bool may_abort, bool is_atomic);
   Commit::Outcome plan_insert(Attempt& attempt, bool is_atomic);
+  // For a key that its buckets lack. Returns `lost` if they are damaged, `retry` if the section has
+  // no time left to verify them, and otherwise nothing.
+  std::optional<Commit::Outcome> verify_buckets(const Attempt& attempt, bool is_atomic);
   void find_occupant(Attempt& attempt);
   std::optional<Occupant> examine_slot(const Probe& probe, PoolOffset offset, Slot slot);
   // Replaces the stray tentative slots of the key's fingerprint with kLostSlot in the loaded words.
   void mask_stray_slots(const Attempt& attempt);
-  // Returns false, and masks the slot, if the one that it chose holds no valid page.
-  bool displace_page(const Attempt& attempt, std::uint32_t page_positions);
+  // Empties one of the slots in `page_positions`, or leaves that to the transaction if `is_atomic`.
+  // Returns nothing, and masks the slot, if the one that it chose holds no valid page.
+  std::optional<Commit::Outcome> displace_page(Attempt& attempt, std::uint32_t page_positions,
+                                               bool is_atomic);
 
   Commit::Outcome get_lost_race_outcome(const Attempt& attempt, Slot winner);
   // Completes the inserts in `attempts_`, whose tentative slots are written.
@@ -143,6 +155,8 @@ class IndexWriter {
   const DamageReporter& damage_;
   IndexQuota& quota_;
   Transaction transaction_;
+  ChecksumUpdater checksums_;
+  SectionBudget budget_;
 
   // Scratch for one call.
   std::size_t reserved_count_ = 0;
@@ -151,6 +165,8 @@ class IndexWriter {
   std::vector<std::uint64_t> overwritten_hashes_;
   std::vector<Attempt> attempts_;
   std::vector<WordOperation> changes_;
+  // Each empties the page's slot that one of a transaction's `changes_` takes.
+  std::vector<WordOperation> evictions_;
   std::vector<PoolOffset> lines_;
   LineAlignedVector<std::uint64_t> words_;
   std::vector<CachedLoad> loads_;

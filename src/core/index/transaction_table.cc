@@ -373,7 +373,8 @@ bool Transaction::is_own_marker(Slot slot) const {
 }
 
 // Control words accept only atomics, so each entry word is set by adding a difference.
-bool Transaction::place_markers(std::span<const WordOperation> changes) {
+bool Transaction::place_markers(std::span<const WordOperation> changes,
+                                std::span<WordOperation> evictions) {
   RACKPOOL_ASSERT(changes.size() <= kMaxAtomicWriteCount);
   const PoolOffset entries = get_status_offset(layout_, descriptor_index_) + kLineBytes;
   std::array<std::uint64_t, kMaxAtomicWriteCount * kEntryWordCount> previous_words;
@@ -392,15 +393,26 @@ bool Transaction::place_markers(std::span<const WordOperation> changes) {
   }
   if (end_index < word_count && previous_words[end_index] != 0) set_next_word(0);
   has_markers_ = true;
+  const std::size_t first_slot_index = operations_.size();
+  auto eviction = evictions.begin();
   for (std::size_t index = 0; index < changes.size(); ++index) {
+    if (eviction != evictions.end() && eviction->offset == changes[index].offset)
+      operations_.push_back(*eviction++);
     operations_.push_back({Kind::compare_exchange, changes[index].offset,
                            make_marker(changes[index], index).get_word(), changes[index].expected});
   }
   port_.execute(operations_);
+  bool has_all_markers = true;
+  eviction = evictions.begin();
+  for (const WordOperation& operation : std::span(operations_).subspan(first_slot_index)) {
+    if (Slot(operation.operand).is_marker()) {
+      has_all_markers &= operation.result == operation.expected;
+    } else {
+      *eviction++ = operation;
+    }
+  }
   if (RACKPOOL_MUTANT(ignore_missing_marker)) return true;
-  return std::ranges::all_of(
-      std::span(operations_).last(changes.size()),
-      [](const WordOperation& operation) { return operation.result == operation.expected; });
+  return has_all_markers;
 }
 
 Transaction::Outcome Transaction::finish(std::span<const WordOperation> changes,

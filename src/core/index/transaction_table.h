@@ -111,13 +111,15 @@ class Transaction {
   Transaction(Port& port, const Layout& layout, Runtime& runtime)
       : port_(port), layout_(layout), runtime_(runtime) {}
 
-  void reserve_scratch(std::size_t change_count) { operations_.reserve(4 * change_count + 1); }
+  void reserve_scratch(std::size_t change_count) { operations_.reserve(5 * change_count + 1); }
   // Fails if transactions are paused at `epoch`, or the descriptors that it tried are in use. If
   // `is_urgent`, it removes the followers that it would wait for.
   [[nodiscard]] bool claim_descriptor(Epoch epoch, bool is_urgent = false);
   // `changes` are compare-exchanges that link values in distinct slots. Returns whether each slot
-  // still had its expected word.
-  [[nodiscard]] bool place_markers(std::span<const WordOperation> changes);
+  // still had its expected word. `evictions` empty some of those slots, in the same order. Each is
+  // executed just before its slot's marker, whatever the outcome.
+  [[nodiscard]] bool place_markers(std::span<const WordOperation> changes,
+                                   std::span<WordOperation> evictions = {});
   // Commits if `should_commit` and no other node has aborted the transaction. In every case,
   // removes the markers and frees the descriptor.
   [[nodiscard]] Outcome finish(std::span<const WordOperation> changes, bool should_commit);

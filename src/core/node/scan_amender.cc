@@ -21,7 +21,8 @@ ScanAmender::ScanAmender(Session& session, std::string_view tenant, Visitor visi
       member_(state_.get_member()),
       tenant_(tenant),
       visit_(std::move(visit)),
-      follower_(std::make_unique<TransactionFollower>(member_.port, member_.layout)) {}
+      follower_(std::make_unique<TransactionFollower>(member_.port, member_.layout)),
+      lookup_limit_(kBatchSize) {}
 
 ScanAmender::~ScanAmender() = default;
 
@@ -108,11 +109,18 @@ Status ScanAmender::amend_keys() {
   std::vector<Lookup> lookups;
   std::size_t total_bytes = 0;
   for (const auto& [key, block_bytes] : changed_keys_) {
-    if (lookups.size() == kBatchSize || total_bytes + block_bytes > max_bytes) break;
+    if (lookups.size() == lookup_limit_ || total_bytes + block_bytes > max_bytes) break;
     lookups.push_back({{key.first, key.second}, {&buffer_[total_bytes], block_bytes}});
     total_bytes += block_bytes;
   }
-  RACKPOOL_TRY(state_.look_up(ObjectKind::value, lookups));
+  const Status status = state_.look_up(ObjectKind::value, lookups);
+  // The lookups have outlasted the section, which only `collect_keys` can advance.
+  if (has_error(status, ErrorCode::timeout)) {
+    lookup_limit_ = (lookups.size() + 1) / 2;
+    return {};
+  }
+  RACKPOOL_TRY(status);
+  lookup_limit_ = std::min(lookup_limit_ + lookup_limit_ / 8 + 1, kBatchSize);
   for (const Lookup& lookup : lookups) RACKPOOL_TRY(amend_key(lookup));
   changed_keys_.erase(changed_keys_.begin(), std::next(changed_keys_.begin(), std::ssize(lookups)));
   changed_bytes_ -= total_bytes;

@@ -44,7 +44,7 @@ class ScanAmender {
   // Adds the keys of new commits to `changed_keys_`, and returns whether there were any commits.
   Result<bool> collect_keys();
   void add_keys(std::span<const Slot> objects);
-  // Reads, visits and removes one batch of `changed_keys_`.
+  // Reads, visits and removes one batch of `changed_keys_`, unless its lookups time out.
   Status amend_keys();
   Status amend_key(const Lookup& lookup);
 
@@ -55,6 +55,8 @@ class ScanAmender {
   Visitor visit_;
   std::unique_ptr<SectionGuard> section_;
   std::unique_ptr<TransactionFollower> follower_;
+  // How many keys `amend_keys` reads at once.
+  std::size_t lookup_limit_;
   // The block size of each tenant and name that is to be read again, and their sum.
   std::map<std::pair<std::string, std::string>, std::size_t> changed_keys_;
   std::size_t changed_bytes_ = 0;

@@ -27,8 +27,8 @@ std::size_t count_section_lookups(std::span<const Lookup> lookups) {
 SessionState::SessionState(std::shared_ptr<Member> member, SectionTable::Slot& slot)
     : member_(std::move(member)),
       sections_(member_->membership.get_sections(), slot),
-      reader_(member_->port, member_->layout, member_->stamps, member_->tuning.uses_stamps,
-              member_->damage),
+      reader_(member_->port, member_->layout, member_->runtime, member_->stamps,
+              member_->tuning.uses_stamps, member_->damage),
       writer_(*member_, sections_) {}
 
 SessionState::~SessionState() { RACKPOOL_ASSERT(!sections_.is_open()); }

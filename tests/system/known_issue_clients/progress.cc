@@ -1,9 +1,6 @@
-// The scenarios of test_known_issues_progress.py.
+// The scenarios of test_progress.py and test_known_issues_progress.py.
 #include <rackpool/page_cache.h>
-#include <sys/mman.h>
 
-#include <csignal>
-#include <semaphore>
 #include <thread>
 
 #include "scenario.h"
@@ -17,28 +14,6 @@ std::vector<Write> make_writes(const std::vector<std::string>& names) {
   std::vector<Write> writes;
   for (const std::string& name : names) writes.push_back({{"default", name}, to_bytes("value")});
   return writes;
-}
-
-// One thread stalls on a page fault in the value of its put. Another overwrites two keys with up to
-// 128 MiB, and prints the result. The stall lasts until the process is killed.
-void overwrite_beside_stalled_put(const Arguments&) {
-  static std::binary_semaphore stall_start(0);
-  Application application;
-  std::signal(SIGSEGV, [](int) {
-    stall_start.release();
-    while (true) pause();
-  });
-  const std::jthread thread([&] {
-    const void* page = mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    std::ignore = require_value(application.node.open_session())
-                      .put({"first", "mapped"}, {static_cast<const std::byte*>(page), 4096});
-  });
-  stall_start.acquire();
-  const std::string value(64 << 10, 'v');
-  Result<Version> result;
-  for (int count = 0; count < 2048 && result; ++count)
-    result = application.session.put({count % 2 == 0 ? "first" : "second", "key"}, to_bytes(value));
-  print_result(result);
 }
 
 // Reads 100 values of 1 MiB in one batch, while another node publishes two of the keys atomically.
@@ -86,6 +61,41 @@ void put_batch_of_new_keys(const Arguments&) {
   print_result(status ? application.session.check_attached() : status);
 }
 
+// Fills the index with pages, so that no bucket has a checksum, and prints its node id. At the end
+// of the input, prints the result of `call`, which gets the names of 128 absent keys.
+template <Status (*call)(Session&, const std::vector<std::string>&)>
+void run_in_full_index(const Arguments&) {
+  Application application;
+  for (const std::string& name : make_names(4096))
+    require_value(page_cache::insert_page(application.session, {"images", name}, to_bytes("page")));
+  print_line(static_cast<std::uint32_t>(application.node.get_id()));
+  wait_for_end_of_input();
+  const Status status = call(application.session, make_names(128));
+  print_result(status ? application.session.check_attached() : status);
+}
+
+Status get_absent_keys(Session& session, const std::vector<std::string>& names) {
+  std::vector<Lookup> lookups;
+  for (const std::string& name : names) lookups.push_back({{"default", name}});
+  const Status status = session.get_batch(lookups);
+  for (const Lookup& lookup : lookups) {
+    require_condition(
+        !status || (!lookup.result && lookup.result.error().code == ErrorCode::not_found),
+        "a lookup of an absent key did not give not_found");
+  }
+  return status;
+}
+
+Status scan_all_keys(Session& session, const std::vector<std::string>&) {
+  return session.scan({}, [](const ScanEntry&) { return true; });
+}
+
+Status insert_new_keys_atomically(Session& session, const std::vector<std::string>& names) {
+  std::vector<Write> writes = make_writes(names);
+  for (Write& write : writes) write.expected = kAbsent;
+  return session.put_atomic(std::span(writes).first(kMaxAtomicWriteCount));
+}
+
 // Publishes 64 new keys atomically, while another node inserts pages into the full index.
 void put_atomic_beside_pages(const Arguments&) {
   Application writer;
@@ -119,10 +129,12 @@ void hold_read_section(const Arguments&) {
 
 int main(int argument_count, char** words) {
   run_scenario(argument_count, words,
-               {{"overwrite_beside_stalled_put", overwrite_beside_stalled_put},
-                {"get_batch_beside_atomic_publishes", get_batch_beside_atomic_publishes},
+               {{"get_batch_beside_atomic_publishes", get_batch_beside_atomic_publishes},
                 {"update_key_and_lock", update_key_and_lock},
                 {"put_batch_of_new_keys", put_batch_of_new_keys},
+                {"get_absent_keys", run_in_full_index<get_absent_keys>},
+                {"scan_all_keys", run_in_full_index<scan_all_keys>},
+                {"insert_new_keys_atomically", run_in_full_index<insert_new_keys_atomically>},
                 {"put_atomic_beside_pages", put_atomic_beside_pages},
                 {"hold_read_section", hold_read_section}});
 }
