@@ -24,24 +24,6 @@ def test_node_rejoins_under_address_space_limit(make_rack, start_client, tmp_pat
     assert start_client(rack, "rejoin_with_address_space_limit", 1 << 30).read_line() == "ok"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A failure to start a read-ahead thread throws std::system_error.")
-def test_page_reader_works_at_thread_limit(rack, start_client):
-    assert start_client(rack, "read_pages_at_thread_limit").read_line() == "ok"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="std::filesystem::absolute throws, which aborts a C call.")
-def test_join_returns_error_in_deleted_working_directory(rack, start_client):
-    assert start_client(rack, "join_in_deleted_directory").read_line() == "error"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="An assertion checks the number of lookups.")
-def test_oversized_page_batch_is_invalid_argument(rack, start_client):
-    assert start_client(rack, "look_up_too_many_pages").read_line() == "invalid_argument"
-
-
 @pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="The library's handler ignores the previous action's SA_NODEFER.")
 def test_sigbus_handler_with_nodefer_receives_second_fault(rack, start_client):

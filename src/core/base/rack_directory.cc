@@ -7,9 +7,14 @@
 namespace rackpool {
 
 std::filesystem::path resolve_rack_directory(const std::filesystem::path& directory) {
-  if (!directory.empty()) return std::filesystem::absolute(directory);
+  const auto make_absolute = [](const std::filesystem::path& path) {
+    std::error_code error;
+    std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
+    return error ? path : absolute_path;
+  };
+  if (!directory.empty()) return make_absolute(directory);
   if (const char* rack = std::getenv("RACKPOOL_RACK"); rack != nullptr && *rack != '\0') {
-    return std::filesystem::absolute(rack);
+    return make_absolute(rack);
   }
   const char* home = std::getenv("HOME");
   if (::geteuid() == 0 || home == nullptr) return "/run/rackpool";

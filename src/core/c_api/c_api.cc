@@ -32,6 +32,8 @@ rackpool_code run_operation(const Operation& operation) noexcept {
     status = operation();
   } catch (const std::bad_alloc&) {
     status = make_error(ErrorCode::io_error, "out of memory");
+  } catch (const std::exception& exception) {
+    status = make_error(ErrorCode::io_error, exception.what());
   }
   if (status) return RACKPOOL_OK;
   latest_error = std::move(status.error());

@@ -45,8 +45,11 @@ NodeCore::NodeCore(FabricFactory open_pool, Runtime& runtime, MemberSettings set
 
 Status NodeCore::start() {
   RACKPOOL_TRY(join_and_notify());
-  supervisor_.start("pool-supervisor", ThreadPriority::normal, [this] { return run_supervisor(); });
-  return {};
+  return catch_exceptions([this] {
+    supervisor_.start("pool-supervisor", ThreadPriority::normal,
+                      [this] { return run_supervisor(); });
+    return Status();
+  });
 }
 
 void NodeCore::leave() {

@@ -13,7 +13,13 @@ namespace rackpool::page_cache {
 using detail::Access;
 
 Status look_up_pages(Session& session, std::span<Lookup> lookups, PageAccess access) {
-  RACKPOOL_ASSERT(lookups.size() <= kMaxPageBatchSize);
+  if (lookups.size() > kMaxPageBatchSize) {
+    const auto error = make_error(ErrorCode::invalid_argument,
+                                  concatenate("the batch has ", lookups.size(),
+                                              " lookups, but the limit is ", kMaxPageBatchSize));
+    for (Lookup& lookup : lookups) lookup.result = error;
+    return error;
+  }
   detail::SessionState& state = Access::get_state(session);
   if (state.is_inherited()) return detail::fail_inherited_requests(lookups);
   Member& member = state.get_member();

@@ -7,6 +7,7 @@
 //    has one thread for each extent in flight, however many nodes read the same bytes.
 // 3. A read-ahead that fails is forgotten: the read that needs its bytes calls the loader itself.
 #include <algorithm>
+#include <system_error>
 
 #include "core/base/checked_optional.h"
 #include "core/base/errors.h"
@@ -216,17 +217,23 @@ class SourceReader : public ProcessLocalState<SourceReader> {
     slot.is_loading.store(true);
     // A std::function must be copyable, and a lock is not.
     const auto shared_lock = std::make_shared<std::optional<LoadLock>>(std::move(lock));
-    slot.thread = member->runtime.start_thread(
-        "pool-read-ahead", ThreadPriority::normal,
-        [this, &slot, buffer, shared_lock, member, &section_slot] {
-          Session session =
-              Access::make_session(std::make_unique<detail::SessionState>(member, section_slot));
-          slot.range = SourcePages(session, source_)
-                           .load_extent(session, slot.extent_index, buffer, 0, 0)
-                           .value_or(LoadedRange{});
-          shared_lock->reset();
-          slot.is_loading.store(false);
-        });
+    try {
+      slot.thread = member->runtime.start_thread(
+          "pool-read-ahead", ThreadPriority::normal,
+          [this, &slot, buffer, shared_lock, member, &section_slot] {
+            Session session =
+                Access::make_session(std::make_unique<detail::SessionState>(member, section_slot));
+            slot.range = SourcePages(session, source_)
+                             .load_extent(session, slot.extent_index, buffer, 0, 0)
+                             .value_or(LoadedRange{});
+            shared_lock->reset();
+            slot.is_loading.store(false);
+          });
+    } catch (const std::system_error&) {
+      // The process is at a thread limit; see invariant 3.
+      member->membership.get_sections().release_slot(section_slot);
+      slot.is_loading.store(false);
+    }
   }
 
   const PageSource& source_;

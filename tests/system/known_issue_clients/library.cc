@@ -1,4 +1,4 @@
-// The scenarios of test_known_issues_library.py.
+// The scenarios of test_library_limits.py and test_known_issues_library.py.
 #include <rackpool/page_cache.h>
 #include <rackpool/rackpool.h>
 #include <sys/mman.h>
