@@ -3,6 +3,7 @@
 import os
 import signal
 import struct
+import time
 
 import pytest
 
@@ -32,8 +33,9 @@ def find_lock_ranges(pool_file, includes_extensions):
     control = port_count * (64 + 256) + round_up(segment_count * 8, 64)
     end = round_up(control + control_bytes, 1 << shift) + (segment_count << shift)
     grants = len(contents) - 4096 - end + control + REPLICATED_BYTES
+    # The canaries of a new pool name no holder.
     [position] = [position for position in range(grants, grants + TABLE_BYTES, 8)
-                  if any(contents[position:position + 8])]
+                  if any(contents[position:position + 4])]
     word_position = contents.index(contents[position:position + 8], grants + 2 * TABLE_BYTES)
     return [(grants, (1 + includes_extensions) * TABLE_BYTES), (word_position, 8)]
 
@@ -74,8 +76,6 @@ def test_down_waits_for_the_extensions_of_the_pool_that_it_deletes(make_rack):
     holder.communicate(timeout=30)
 
 
-@pytest.mark.xfail(reason="a free lock word and a free grant are zero", raises=AssertionError,
-                   strict=True)
 @pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
 def test_lost_lock_memory_gives_no_second_application_the_lock(create_rack, tmp_path):
     rack = start_rack(create_rack(), tmp_path / "pool")
@@ -91,3 +91,17 @@ def test_lost_lock_memory_gives_no_second_application_the_lock(create_rack, tmp_
     finally:
         for application in applications:
             application.close()
+
+
+@pytest.mark.deadline
+def test_new_node_acquires_lock_of_long_dead_holder_at_once(make_rack):
+    rack = make_rack(2, "64MiB", "fast")
+    with rack.spawn_command("lock", "job", "--", "sh", "-c", "echo; exec cat", node=1) as holder:
+        holder.stdout.readline()
+        rack.inject_fault("kill", 1)
+    # The lease and the extension both end within 2 s.
+    time.sleep(3)
+    rack.inject_fault("restart", 1)
+    start_time = time.monotonic()
+    rack.run_command("lock", "job", "--", "true", node=1, timeout="100ms")
+    assert time.monotonic() - start_time < 0.8

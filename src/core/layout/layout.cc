@@ -148,7 +148,10 @@ Layout compute_layout(const Geometry& geometry, const PoolParameters& parameters
   // move.
   const std::uint64_t needed_bytes =
       next - geometry.get_control_offset() + count_buckets(parameters.index_capacity) * kLineBytes;
-  reserve_bytes(geometry.control_bytes - std::min(needed_bytes, geometry.control_bytes));
+  const std::uint64_t padding_bytes =
+      geometry.control_bytes - std::min(needed_bytes, geometry.control_bytes);
+  if (padding_bytes >= layout.locks.bucket_count * kLineBytes) layout.lock_names = next;
+  reserve_bytes(padding_bytes);
   layout.index = reserve_buckets(parameters.index_capacity);
   layout.index.empty_word = parameters.empty_slot_word;
   layout.data_begin = geometry.get_segment_offset(SegmentId{0});
@@ -191,6 +194,8 @@ Result<Geometry> plan_pool(const PoolOptions& options, std::uint64_t pool_id,
   };
   RACKPOOL_TRY(check_parameters(geometry, parameters));
   geometry.control_bytes = compute_control_bytes(compute_layout(geometry, parameters));
+  if (tuning.has_lock_names)
+    geometry.control_bytes += count_buckets(parameters.lock_capacity) * kLineBytes;
   std::memcpy(geometry.parameters.data(), &parameters, sizeof parameters);
   return geometry;
 }

@@ -52,15 +52,18 @@ enum class Signal : std::uint64_t {
   reclamation,
   // The log of core/membership/fence_log.h has new entries.
   fence,
+  // Lock words may be lost; see core/locks/lock_recovery.h.
+  lock_loss,
   count,
 };
 
-// Format settings that only tests change.
+// Format settings that only tests and the conversion of format 2 change.
 struct FormatTuning {
   std::uint64_t fingerprint_bits = 16;
   std::uint64_t empty_slot_word = kEmptySlotWord;
   // A native pool always has pins.
   bool has_pins = false;
+  bool has_lock_names = true;
 };
 
 // Resolves the defaults of `options` and validates them.
@@ -145,6 +148,9 @@ struct Layout {
   BucketArray locks;
   // Two words for each word of `locks`.
   PoolOffset lock_grants;
+  // One word for each word of `locks`, or offset 0 if the pool's control region lacks the space, as
+  // in one that release 0.2.0 created. That release takes these words for padding.
+  PoolOffset lock_names;
   BucketArray load_locks;
   // One progress counter for each word of `load_locks`.
   PoolOffset load_progress;

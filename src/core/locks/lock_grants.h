@@ -5,8 +5,9 @@
 // and then reads all grants of its buckets, so a damaged lock word cannot give a lock twice. The
 // extension is zero, or one more than the epoch at which the holder last extended the lock.
 //
-// Lost memory is zero too, and so is a pool that replaces another. The last extension of each line
-// is therefore a canary: `has_orphaned_extension` sets it, and no release clears it.
+// grant_canary.h detects lost grants. A pool that replaces another has no record of that one's
+// extensions, so the last extension of each line is a canary too: `has_orphaned_extension` sets it,
+// and no release clears it.
 #pragma once
 
 #include "core/locks/lock_table.h"
@@ -23,6 +24,10 @@ class LockGrant {
     held,
     // A revoked holder's extension has not ended.
     extended,
+    // Another lock's grant must stay in this slot, so the acquirer needs another slot.
+    occupied,
+    // One of the buckets has no valid canary.
+    canary_missing,
     detached,
   };
 
@@ -36,22 +41,29 @@ class LockGrant {
   // Keeps every other acquirer out until LeaseTiming::lock_extension after the start of this call,
   // even if this node is revoked. Returns false if the port is detached.
   [[nodiscard]] bool extend();
-  // Erases the extension, the grant and the lock word. Returns whether the lock was still held.
+  // Erases the extension, the name, the grant and the lock word. Returns whether the lock was still
+  // held.
   bool release();
 
  private:
+  // Completes `store`, the first attempt to write the name.
+  void store_name(const WordOperation& store);
   // Erases a conflicting grant if its holder is gone. Returns nullopt in that case.
   [[nodiscard]] std::optional<Outcome> resolve_conflict(const LockEntry& other);
   // Returns whether either operation found this lock. If only one did, it overwrites the other's
   // word.
   [[nodiscard]] bool repair_words(const WordOperation& grant, const WordOperation& word,
-                                  std::uint64_t replacement);
+                                  bool is_release);
 
   Port& port_;
   const Layout& layout_;
   Membership& membership_;
   LockEntry entry_;
   std::uint64_t extension_ = 0;
+  // What the grant replaces.
+  std::uint64_t free_grant_ = 0;
+  // The word in Layout::lock_names, or zero if the pool has none.
+  std::uint64_t name_ = 0;
 };
 
 // For the holder of the lock with `name_hash`, before its first extension. Returns whether an

@@ -74,9 +74,12 @@ class Membership {
   // detached.
   [[nodiscard]] Epoch load_epoch();
   [[nodiscard]] const LeaseTiming& get_timing() const { return timing_; }
-  // Whether `lock_extension` has passed since the end of `epoch`.
+  // Whether `lock_extension` has passed since the end of `epoch`. A node that has just joined can
+  // only count epochs. The agent iterations that start them are at least `tick_interval` apart.
   [[nodiscard]] bool has_lock_extension_ended(Epoch epoch) const {
-    return epoch < extension_deadline_epoch_.load();
+    const std::uint64_t tick_count = timing_.lock_extension / layout_.parameters.tick_interval;
+    return epoch < extension_deadline_epoch_.load() ||
+           count_lag(epoch, sections_.get_node_epoch()) > tick_count + 2;
   }
   // Logs and counts a damaged control word, and records it for `check`.
   void report_damage(ControlWord word, PoolOffset offset);

@@ -51,6 +51,10 @@ class SignalBoard {
   [[nodiscard]] std::uint64_t load_value(Signal signal) {
     return port_.load_word(layout_.get_signal_offset(signal));
   }
+  // As of the last poll.
+  [[nodiscard]] std::uint64_t get_value(Signal signal) const {
+    return values_[to_integer(signal)].load();
+  }
   // By how much the signal rose between the last two polls.
   [[nodiscard]] std::uint64_t get_increase(Signal signal) const {
     return increases_[to_integer(signal)].load();

@@ -20,6 +20,7 @@ struct detail::LockState : ProcessLocalState<LockState> {
   // Returns whether the lock was still held.
   bool release() {
     member->port.register_thread();
+    member->lock_recovery.remove_lock(name_hash);
     const bool was_held = get_checked(grant).release();
     grant.reset();
     member->lock_queue.notify_release(name_hash);
@@ -148,19 +149,35 @@ class Acquisition {
  private:
   Outcome try_acquire() {
     is_extended_ = false;
-    const LockTable::Attempt attempt = member_.locks.try_acquire(state_.name_hash);
-    if (attempt.outcome != Outcome::acquired) return attempt.outcome;
-    LockGrant grant(member_.port, member_.layout, member_.membership, attempt.entry);
-    ReplicatedCounter::Operations token_loads = tokens_.make_loads();
-    const LockGrant::Outcome outcome = grant.try_grant(state_.name_hash, token_loads);
-    if (outcome != LockGrant::Outcome::granted) {
+    const std::optional<std::uint64_t> loss_signal =
+        member_.lock_recovery.begin_attempt(state_.name_hash);
+    if (!loss_signal) return member_.port.is_attached() ? Outcome::held : Outcome::detached;
+    // Each repetition excludes another slot of the two buckets.
+    for (std::vector<PoolOffset> occupied_slots;;) {
+      const LockTable::Attempt attempt =
+          member_.locks.try_acquire(state_.name_hash, occupied_slots);
+      if (attempt.outcome == Outcome::table_full && !occupied_slots.empty()) return Outcome::held;
+      if (attempt.outcome != Outcome::acquired) return attempt.outcome;
+      LockGrant grant(member_.port, member_.layout, member_.membership, attempt.entry);
+      ReplicatedCounter::Operations token_loads = tokens_.make_loads();
+      const LockGrant::Outcome outcome = grant.try_grant(state_.name_hash, token_loads);
+      if (outcome == LockGrant::Outcome::granted) {
+        state_.grant.emplace(grant);
+        loaded_tokens_ = ReplicatedCounter::decode(token_loads);
+        if (member_.lock_recovery.add_lock(state_.name_hash, attempt.entry, *loss_signal))
+          return Outcome::acquired;
+        state_.release();
+        return Outcome::contended;
+      }
       member_.locks.erase(attempt.entry);
-      is_extended_ = outcome == LockGrant::Outcome::extended;
+      if (outcome == LockGrant::Outcome::occupied) {
+        occupied_slots.push_back(attempt.entry.slot);
+        continue;
+      }
+      if (outcome == LockGrant::Outcome::canary_missing) member_.lock_recovery.advance_recovery();
+      is_extended_ = outcome != LockGrant::Outcome::held;
       return Outcome::held;
     }
-    state_.grant.emplace(grant);
-    loaded_tokens_ = ReplicatedCounter::decode(token_loads);
-    return Outcome::acquired;
   }
 
   detail::LockState& state_;
@@ -168,7 +185,8 @@ class Acquisition {
   const ReplicatedCounter tokens_;
   // The token counter, as loaded under the lock.
   std::optional<ReplicaValues> loaded_tokens_;
-  // Whether the last attempt failed only because of a fenced holder's extension.
+  // Whether the last attempt failed only because of a fenced holder's extension, or of a
+  // LockRecovery, which lasts as long.
   bool is_extended_ = false;
 };
 

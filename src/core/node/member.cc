@@ -70,6 +70,7 @@ void Member::start(std::function<void(const char* reason)> on_detached,
       .on_renewal =
           [this, on_fence_logged = std::move(on_fence_logged)](std::span<WordOperation> renewal) {
             execute_renewal(renewal);
+            lock_recovery.restore_locks(signals.get_value(Signal::lock_loss));
             if (logs_fences_ && signals.get_increase(Signal::fence) != 0) on_fence_logged();
             stamps.expire(membership.get_sections().get_node_epoch());
           },

@@ -9,6 +9,7 @@
 #include "core/index/stamp_table.h"
 #include "core/locks/load_monitor.h"
 #include "core/locks/lock_queue.h"
+#include "core/locks/lock_recovery.h"
 #include "core/locks/lock_table.h"
 #include "core/membership/fence_log.h"
 #include "core/membership/membership.h"
@@ -76,6 +77,7 @@ struct Member {
   ByteQuota byte_quota{port, layout, runtime, segments};
   StampTable stamps;
   LockTable locks;
+  LockRecovery lock_recovery{port, layout, membership};
   LockTable load_locks;
   LoadMonitor load_monitor{port, layout, runtime};
   LockQueue lock_queue;

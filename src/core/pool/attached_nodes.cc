@@ -4,6 +4,7 @@
 #include "core/base/runtime.h"
 #include "core/fabric/pool_file/pool_mapping.h"
 #include "core/layout/layout.h"
+#include "core/locks/grant_canary.h"
 #include "core/membership/lease_timing.h"
 
 namespace rackpool {
@@ -40,7 +41,8 @@ Result<bool> has_extended_lock(const PoolFile& file, const Layout& layout) {
     RACKPOOL_TRY(file.read_words(layout.lock_grants + position, grants));
     RACKPOOL_TRY(file.read_words(layout.lock_grants + table_bytes + position, extensions));
     for (std::size_t index = 0; index < grants.size(); ++index) {
-      if (grants[index] != 0 && extensions[index] != 0) return true;
+      const PoolOffset offset = layout.lock_grants + position + index * kWordBytes;
+      if (strip_canary(offset, grants[index]) != 0 && extensions[index] != 0) return true;
     }
   }
   return false;

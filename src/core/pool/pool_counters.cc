@@ -3,6 +3,7 @@
 #include "core/base/errors.h"
 #include "core/fabric/pool_file/progress_witness.h"
 #include "core/layout/node_record.h"
+#include "core/locks/grant_canary.h"
 #include "core/membership/replicated_counter.h"
 
 namespace rackpool {
@@ -33,13 +34,29 @@ std::uint64_t read_clock_token() {
 WordFill make_initial_tokens(const Layout& layout) {
   constexpr std::uint64_t kCounterBytes = kTokenStripeCount * kLineBytes;
   const std::uint64_t stride_bytes = layout.replica_stride_bytes;
-  return {
-      layout.lock_tokens, (kReplicaCount - 1) * stride_bytes + kCounterBytes,
-      [stride_bytes, first = layout.lock_tokens, token = read_clock_token()](PoolOffset offset) {
-        const std::uint64_t position = (offset - first) % stride_bytes;
-        const bool is_counter = position < kCounterBytes && position % kLineBytes == 0;
-        return ReplicatedCounter::encode((offset - first) / stride_bytes, is_counter ? token : 0);
-      }};
+  return {layout.lock_tokens,
+          layout.lock_grants - layout.lock_tokens + layout.locks.bucket_count * kLineBytes,
+          [stride_bytes, first = layout.lock_tokens, grants = layout.lock_grants,
+           token = read_clock_token()](PoolOffset offset) {
+            if (offset >= grants) return get_free_grant(offset);
+            const std::uint64_t position = (offset - first) % stride_bytes;
+            const bool is_counter = position < kCounterBytes && position % kLineBytes == 0;
+            return ReplicatedCounter::encode((offset - first) / stride_bytes,
+                                             is_counter ? token : 0);
+          }};
+}
+
+Status reset_lock_grants(const PoolFile& file, const Layout& layout) {
+  constexpr std::uint64_t kPartBytes = 256 << 10;
+  const std::uint64_t table_bytes = layout.locks.bucket_count * kLineBytes;
+  std::vector<std::uint64_t> words(kPartBytes / kWordBytes);
+  for (std::size_t index = 0; index < words.size(); ++index)
+    words[index] = get_free_grant(layout.lock_grants + index * kWordBytes);
+  for (std::uint64_t position = 0; position < table_bytes; position += kPartBytes) {
+    words.resize(std::min(kPartBytes, table_bytes - position) / kWordBytes);
+    RACKPOOL_TRY(file.write_words(layout.lock_grants + position, words));
+  }
+  return {};
 }
 
 Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {

@@ -6,8 +6,11 @@
 
 namespace rackpool {
 
-// Returns the token counters of a new pool, whose tokens then exceed those of every earlier pool.
+// Returns the token counters of a new pool, whose tokens then exceed those of every earlier pool,
+// and the free lock grants that follow them.
 [[nodiscard]] WordFill make_initial_tokens(const Layout& layout);
+// Makes every lock grant free.
+[[nodiscard]] Status reset_lock_grants(const PoolFile& file, const Layout& layout);
 // Makes the next fencing tokens exceed all that any copy of the pool has issued.
 [[nodiscard]] Status raise_fencing_tokens(const PoolFile& file, const Layout& layout);
 // The FilePreparer of every writer. A stopped file may be an older copy that nothing can recognise.

@@ -76,7 +76,8 @@ Result<Layout> plan_layout(const Geometry& old) {
       .cache_mode = parameters.is_adversarial != 0 ? CacheMode::adversarial : CacheMode::fast,
       .round_trip_latency = Duration(old.round_trip_latency_ns)};
   const FormatTuning tuning{.fingerprint_bits = parameters.fingerprint_bits,
-                            .empty_slot_word = parameters.empty_slot_word * kEmptySlotWord};
+                            .empty_slot_word = parameters.empty_slot_word * kEmptySlotWord,
+                            .has_lock_names = false};
   RACKPOOL_ASSIGN(geometry, plan_pool(options, old.pool_id, parameters.hash_seed, tuning));
   geometry.control_bytes = std::max(geometry.control_bytes, old.control_bytes);
   return Layout::parse(geometry);
@@ -123,6 +124,7 @@ class Converter {
                                std::bind_front(&Converter::convert_bucket, this)));
     RACKPOOL_TRY(is_in_place() ? clear_control_words() : copy_segments());
     RACKPOOL_TRY(destination_.write_words(permissions, permissions_));
+    RACKPOOL_TRY(reset_lock_grants(destination_, layout_));
     return raise_fencing_tokens(destination_, layout_);
   }
 

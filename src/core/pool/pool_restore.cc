@@ -55,7 +55,7 @@ Status clear_control_words(const PoolFile& file, const Layout& layout) {
                                    std::pair(layout.lock_grants, layout.index.offset)}) {
     RACKPOOL_TRY(zero_range(file, positions.get_position(begin), positions.get_position(end)));
   }
-  return {};
+  return reset_lock_grants(file, layout);
 }
 
 // The port words may be older than the objects, whose versions no later incarnation may repeat.

@@ -1,7 +1,7 @@
 #include "simulator/rack/world.h"
 
+#include "core/locks/grant_canary.h"
 #include "core/membership/replicated_counter.h"
-
 #include "core/node/access.h"
 #include "simulator/engine/hooks.h"
 #include "simulator/engine/simulated_runtime.h"
@@ -54,6 +54,10 @@ World::World(const Configuration& configuration, std::ostream* trace_stream)
   const WordFill fill = layout.get_initial_fill();
   for (std::uint64_t position = 0; position < fill.bytes; position += kWordBytes)
     device.get_word(fill.offset + position).store(fill.get_word(fill.offset + position));
+  for (std::uint64_t bucket = 0; bucket < layout.locks.bucket_count; ++bucket) {
+    device.get_word(get_last_word_of_line(layout.lock_grants + bucket * kLineBytes))
+        .store(kValidCanary);
+  }
   // The state of a pool that has been in use for a long time.
   add_to_counter(layout.epoch, configuration.initial_epoch);
   add_to_counter(layout.safe_epoch, configuration.initial_epoch);
