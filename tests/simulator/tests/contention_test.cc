@@ -63,6 +63,8 @@ std::vector<FailedCase> list_failures(Attempt attempt, bool yields) {
 }
 
 Status insert_key(Session& session, const std::function<void()>& wait_for_start) {
+  // The first put of a node takes a varying number of round trips, which would spread the inserts.
+  RACKPOOL_TRY(session.put({"tenant", std::to_string(to_integer(session.get_incarnation()))}, {}));
   RACKPOOL_ASSIGN(draft, session.allocate(kKey, 0));
   wait_for_start();
   Result<Version> version = session.publish(std::move(draft), kAbsent);
