@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/fabric/pool_file/pool_file.h"
+#include "core/index/bucket_check.h"
 #include "core/index/object_format.h"
 #include "core/index/slot.h"
 #include "core/rack_fixture.h"
@@ -170,6 +171,46 @@ TEST_P(RestoreTest, AFlippedBitOfASlotDoesNotMakeItsKeyAbsent) {
   Node node = join_node(0);
   Session session = get_or_throw(node.open_session());
   for (int index = 0; index < kTagBitCount; ++index) {
+    EXPECT_THAT(session.get_string({"a", std::to_string(index)}),
+                testing::AnyOf(IsOk(), FailsWith(ErrorCode::corrupt)));
+  }
+}
+
+// With an even parameter, no bucket has a valid checksum, as in a TCP pool.
+TEST_P(RestoreTest, AnOverwrittenSlotDoesNotMakeItsKeyAbsent) {
+  create_small_rack();
+  constexpr int kValueCount = 200;
+  {
+    Node node = join_node(0);
+    Session session = get_or_throw(node.open_session());
+    for (int index = 0; index < kValueCount; ++index) put_value(session, index);
+  }
+  {
+    const PoolFile file = get_or_throw(PoolFile::open(path_));
+    const Layout layout = get_or_throw(Layout::parse(file.get_geometry()));
+    for (int index = 0; const auto& [offset, slot] : read_slots(file, layout)) {
+      if (to_integer(offset) % kLineBytes != 0) continue;
+      std::array<std::uint64_t, kWordsPerLine> words{};
+      get_or_throw(file.read_words(offset, words));
+      // The fingerprint alone, the whole tag, or the whole word.
+      const std::array low_bits{slot.get_word() & Slot::kRangeMask,
+                                (slot.get_word() & Slot::kRangeMask) | (random_() % 4)
+                                                                           << Slot::kTagShift,
+                                std::uint64_t{0x7f3a'5c01'2340}};
+      const std::uint64_t fingerprint =
+          slot.get_fingerprint() ^ (slot.get_fingerprint() == 0xff ? 0xff00 : 0xff);
+      words[0] = fingerprint << 48 | low_bits[index++ % low_bits.size()];
+      if (GetParam() % 2 == 0) {
+        words.back() = layout.get_empty_word(offset + kChecksumPosition * kWordBytes) ^
+                       compute_bucket_checksum(words) ^ 2;
+      }
+      get_or_throw(file.write_words(offset, words));
+    }
+  }
+  ASSERT_THAT(restore_pool(path_), IsOk());
+  Node node = join_node(0);
+  Session session = get_or_throw(node.open_session());
+  for (int index = 0; index < kValueCount; ++index) {
     EXPECT_THAT(session.get_string({"a", std::to_string(index)}),
                 testing::AnyOf(IsOk(), FailsWith(ErrorCode::corrupt)));
   }
