@@ -25,3 +25,16 @@ raises them while the use mark is pending, so the next writer repeats that after
 `test_older_copy_repeats_no_token_after_a_reboot`.
 
 **Cost.** Every token is now above 2^53. An attach to a mapped file takes one more `flock`. A restart clears the log of fences.
+
+## Why the two remainders have no fix
+
+A start can depend only on what it can read: the file, the machine's other files, and the clock. In each case, two histories give it the same
+input, and the promises need different results.
+
+| Case | One history | The other |
+|---|---|---|
+| An older copy without its witnesses | The stopped file is moved to a machine that has never seen it, or the whole machine is restored from a snapshot that nothing followed. It must open | The same, but the original was used again afterwards. It should be refused |
+| A new pool's tokens | No pool existed before | An earlier pool issued tokens above the clock, and its memory, or the machine that held it, is gone |
+
+A third witness, such as one in `/var/lib`, only moves the first case to the loss of three files. A margin above the clock only moves the second to a larger error
+of the clock. Both need a service outside the rack that never loses its state. Until then, `restore` covers the first case, and a synchronised clock the second.

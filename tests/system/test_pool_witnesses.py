@@ -58,9 +58,7 @@ def test_copy_from_before_a_restore_is_refused_after_a_reboot(disk, create_rack,
         assert rebooted_rack.run_command("list").stdout == b"key\n"
 
 
-@pytest.mark.parametrize("is_new_file", [True, pytest.param(False, marks=pytest.mark.xfail(
-    reason="the checksum of the original inode is not verified in the same boot",
-    raises=AssertionError, strict=True))])
+@pytest.mark.parametrize("is_new_file", [True, False])
 def test_torn_copy_at_the_original_path_is_refused(disk, create_rack, is_new_file):
     rack, pool_file = create_rack(), disk / "pool"
     write_value(rack, pool_file, b"saved")

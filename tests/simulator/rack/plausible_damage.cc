@@ -24,7 +24,8 @@ class Forger {
   void forge_lease() {
     RACKPOOL_COUNT_CASE("fault_box.forged_lease");
     const std::uint64_t epoch = world_.pool.get_device().get_word(layout_.epoch);
-    const Epoch forged{random_.draw_from<std::uint64_t>({kEpochMask, epoch + (1ULL << 32), 0})};
+    const Epoch forged{random_.draw_from<std::uint64_t>(
+        {kEpochMask, epoch + (1ULL << 32), 0, epoch, epoch + random_.draw_below(64)})};
     execute({Kind::store, layout_.geometry.get_record_offset(id_), encode_lease(id_, forged)});
   }
 

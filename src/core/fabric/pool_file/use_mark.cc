@@ -16,6 +16,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -226,12 +227,23 @@ Status PoolFile::verify_checksum() const {
   RACKPOOL_ASSIGN(in_use_mark, make_in_use_mark());
   if (!has_checksum(mark, in_use_mark)) return verify_cached_contents(*this);
   RACKPOOL_ASSIGN(trailer_mark, read_mark(*this, PoolFileLayout(geometry_).trailer));
-  // The original file cannot be torn, and the nodes repair a stray store into it. An interrupted
-  // copy onto it leaves two different marks.
-  if (mark == trailer_mark && ProgressWitness::is_witnessed_path(*this)) return {};
+  struct stat status = {};
+  if (fstat(get_descriptor(), &status) != 0)
+    return make_system_error(concatenate("cannot examine pool file ", path_));
+  const std::uint64_t change_time_ns =
+      std::uint64_t{1'000'000'000} * status.st_ctim.tv_sec + status.st_ctim.tv_nsec;
+  const std::array<std::uint64_t, 3> identity{status.st_dev, status.st_ino, change_time_ns};
+  const std::uint64_t file_hash = XXH3_64bits_withSeed(&identity, sizeof identity, mark.checksum);
+  // The original file cannot be torn, unless it was written after its stop. A file in memory has no
+  // time of its stop, and the nodes repair a stray store into it.
+  const std::uint64_t stop_time_ns = ProgressWitness::read_persist_time_ns(*this);
+  const bool is_original = ProgressWitness::is_witnessed_path(*this) &&
+                           (change_time_ns <= stop_time_ns || stop_time_ns == 0);
+  // An interrupted copy leaves two different marks.
+  if (mark == trailer_mark && (is_original || ProgressWitness::has_hash(file_hash))) return {};
   RACKPOOL_ASSIGN(checksum, compute_control_checksum(*this));
   if (checksum == mark.checksum && checksum == trailer_mark.checksum) {
-    ProgressWitness::record_verified_path(*this);
+    std::ignore = ProgressWitness::record_hash(*this, file_hash);
     return {};
   }
   // A writer has started meanwhile, after a verification of its own.
