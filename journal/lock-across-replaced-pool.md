@@ -23,4 +23,19 @@ and such a call inside a read section could only fail.
 **Cost.** The first `rackpool lock` of each pool takes 1.5 s, also after an upgrade or a `restore`. `down` takes 1.5 s longer if
 a failed holder has left an extension.
 
-**What remains.** `acquire_lock` does not wait for the extensions of a pool that disappeared without `down`.
+## A pool that vanishes
+
+If the file was deleted by something else, `down` could not read its extensions and did not wait, so `acquire_lock` in the next pool succeeded at once.
+Every command that gives up a rack's missing pool now waits for 2 s, the default lease. That covers `down`, and a pool process or node that replaces a pool in memory.
+`test_acquire_lock_waits_for_the_extensions_of_the_racks_vanished_pool` shows it. It costs 2 s in that case, also after a reboot that the rack directory survives.
+
+**What remains.** A new pool in another rack directory, or one from `create_pool`, cannot tell that it replaces anything. Nor is the lost pool's `renew_deadline` known.
+
+| Option | Why not |
+|---|---|
+| Every new pool's `acquire_lock` waits at first | In the first 1.5 s of every pool, free locks would exceed their timeouts, and fail inside read sections |
+| `create_pool` always takes 1.5 s | It keeps every promise, but a start takes 40 times as long, to protect a lock of what is by name another rack |
+| The first `extend` waits | A `Lock` does not know whether its thread is in a read section, where that wait fences the node |
+| Wait if the machine has the witness of a deleted pool | Unrelated racks would delay each other, and another machine has no witness |
+
+`test_acquire_lock_waits_for_the_extensions_of_a_deleted_pool` uses another directory, and is expected to fail.

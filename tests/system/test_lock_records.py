@@ -4,6 +4,7 @@ import os
 import signal
 import struct
 import time
+from contextlib import closing
 
 import pytest
 
@@ -74,6 +75,25 @@ def test_down_waits_for_the_extensions_of_the_pool_that_it_deletes(make_rack):
     rack.run_command("down", reap_timeout=0)
     assert not is_running(pid)
     holder.communicate(timeout=30)
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
+@pytest.mark.parametrize("has_pool_file", [False, True])
+def test_acquire_lock_waits_for_the_extensions_of_the_racks_vanished_pool(create_rack, tmp_path,
+                                                                          has_pool_file):
+    options = {"pool_file": tmp_path / "pool"} if has_pool_file else {}
+    rack = create_rack().start_nodes(1, "16MiB", **options)
+    with closing(Application(BUILD_DIRECTORY / "lib/librackpool.so", rack)) as application:
+        holder, pid = start_holder(rack)
+        with holder:
+            os.kill(get_supervisor_pid(holder), signal.SIGSTOP)
+            rack.inject_fault("kill", 0)
+            (rack.directory / "pool").resolve(strict=True).unlink()
+            rack.run_command("down", reap_timeout=0)
+            rack.start_nodes(1, "16MiB", **options)
+            assert [application.call("join"), application.call("open_session")] == ["ok", "ok"]
+            assert application.call("lock", "name") == "ok"
+            assert not is_running(pid)
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")

@@ -64,12 +64,17 @@ Status check_pool_is_unused(const std::filesystem::path& path) {
 }
 
 AttachedNodes::AttachedNodes(const std::filesystem::path& path) {
-  if (std::error_code error; !is_regular_file(path, error)) return;
+  std::error_code error;
+  const std::filesystem::file_type type = status(path, error).type();
+  is_file_missing_ = type == std::filesystem::file_type::not_found;
+  if (type != std::filesystem::file_type::regular) return;
   if (Result<PoolFile> file = PoolFile::open_unverified(path))
     file_ = std::make_shared<PoolFile>(std::move(*file));
 }
 
 Status AttachedNodes::fence_all_nodes() const {
+  // The file's nodes fence themselves, and its settings are lost with it.
+  if (is_file_missing_) get_system_runtime().sleep_for(2s);
   if (!file_) return {};
   const PoolFile& file = *file_;
   RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));

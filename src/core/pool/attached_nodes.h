@@ -21,8 +21,10 @@ class AttachedNodes {
   // There are none if `path` is a DAX device, or no pool of the current format.
   explicit AttachedNodes(const std::filesystem::path& path);
 
+  [[nodiscard]] bool is_file_missing() const { return is_file_missing_; }
   // For a pool that has been deleted. If one of its locks is extended, the call waits until that
-  // extension has ended, since the next pool has no record of it.
+  // extension has ended, since the next pool has no record of it. If `path` was already missing,
+  // any lock may be extended, and it waits for the default `lease_duration`.
   [[nodiscard]] Status fence_all_nodes() const;
   // For a pool that stays. Does nothing while a pool process or a node with a configured id uses
   // it, since those belong to another rack directory.
@@ -30,6 +32,7 @@ class AttachedNodes {
 
  private:
   std::shared_ptr<const PoolFile> file_;
+  bool is_file_missing_ = false;
 };
 
 }  // namespace rackpool

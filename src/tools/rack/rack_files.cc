@@ -223,7 +223,8 @@ Status withdraw_pool_file(const RackLayout& rack) {
   const AttachedNodes nodes(get_published_pool_file(rack));
   withdraw_entry(rack, kPoolName);
   ::unlink((rack.get_nodes_directory() / kDurabilityName).c_str());
-  return was_published ? nodes.fence_remaining_applications() : Status{};
+  if (!was_published) return {};
+  return nodes.is_file_missing() ? nodes.fence_all_nodes() : nodes.fence_remaining_applications();
 }
 
 bool is_pool_file_published(const RackLayout& rack) { return is_published(rack, kPoolName); }
