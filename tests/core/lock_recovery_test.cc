@@ -38,6 +38,7 @@ TEST_F(LockRecoveryTest, HoldersKeepTheirLocksAfterTheTablesAreLost) {
   constexpr std::size_t kLockCount = kPairSlotCount - 1;
   start_nodes(2s);
   std::vector<Lock> locks;
+  locks.reserve(kPairSlotCount);
   for (std::size_t index = 0; index < kLockCount; ++index)
     locks.push_back(get_or_throw(sessions_[0].acquire_lock({"tenant", std::to_string(index)})));
   zero_lock_tables();
@@ -88,6 +89,7 @@ TEST_F(LockRecoveryTest, ExtensionOfARevokedHolderBlocksNoOtherLock) {
   // The attempt erases the lock word, and leaves the grant.
   EXPECT_THAT(sessions_[1].acquire_lock(kKey), FailsWith(ErrorCode::timeout));
   std::vector<Lock> locks;
+  locks.reserve(kPairSlotCount);
   for (std::size_t index = 0; index < kPairSlotCount - 1; ++index)
     locks.push_back(get_or_throw(sessions_[1].acquire_lock({"tenant", std::to_string(index)})));
   EXPECT_THAT(sessions_[1].acquire_lock(kKey), FailsWith(ErrorCode::timeout));

@@ -37,6 +37,7 @@ void LockRecovery::restore_locks(std::uint64_t loss_signal) {
   loss_signal_ = loss_signal;
   if (held_locks_.empty()) return;
   std::vector<WordOperation> canaries;
+  canaries.reserve(held_locks_.size());
   for (const auto& [name_hash, entry] : held_locks_)
     canaries.push_back({.offset = get_last_word_of_line(get_grant_offset(layout_, entry.slot))});
   port_.execute(canaries);
