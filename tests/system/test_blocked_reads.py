@@ -11,7 +11,8 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     create_registry, evict_pages, generate_bytes, requires_containers)
-from image_builder import build_image, build_layer, build_tar, make_directory, make_symlink
+from image_builder import (
+    build_image, build_layer, build_tar, make_directory, make_symlink, replace_config)
 from rack_driver import EXIT_FULL, EXIT_USAGE, wait_until
 from registry_fixtures import Registry
 from test_tree_restore import delete_tables, kill_node_and_keeper
@@ -151,6 +152,23 @@ def test_long_merges_block_no_other_tenant_and_end_with_their_clients(make_rack,
     for pull in pulls:
         pull.kill()
     wait_until(lambda: rack.read_log(0).count("was cancelled") == len(pulls))
+
+
+def get_peak_memory_bytes(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) << 10
+
+
+def test_large_configurations_do_not_multiply_the_nodes_memory(make_rack, registry, start_process):
+    rack = make_rack(1, "32MiB", None)
+    padding = b'"padding": [' + b"{}," * MIB + b'{}], "rootfs"'
+    image = replace_config(build_image([{"file": b"text"}]), b'"rootfs"', padding)
+    references = [registry.push_image(f"app:{index}", image) for index in range(8)]
+    pid = rack.get_node_status(0)["pid"]
+    rack.run_command("pull", "-q", references[0])
+    single_peak_bytes = get_peak_memory_bytes(pid)
+    pulls = [start_process(rack.build_command("pull", "-q", reference)) for reference in references]
+    assert [wait_for_exit(pull, timeout_s=120) for pull in pulls] == [0] * len(pulls)
+    assert get_peak_memory_bytes(pid) < 3 * single_peak_bytes
 
 
 def build_sparse_layer(name, size):
