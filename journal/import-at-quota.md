@@ -23,10 +23,12 @@ tails in segments than single puts do. A repetition was refused while it overwro
 
 `test_import_limits.py`. Without the fix, the cases of the key quota and of the default quota failed in the one run that was made; the other two depend on chance.
 
-## Still open
+## An overfull index
 
 Several tenants together can fill the index to about 1.5 times `index_capacity`, where single pairs of buckets overflow. Which keys fit then depends on the
-pool's hash seed and on the order: 7 of 394,161 were refused. That import needs a larger `index_capacity`. The case `overfull-index` is expected to fail.
+pool's hash seed and on the order: 7 of 394,161 were refused. Moving a saved key would make it read as absent for a moment, and the new pool has its seed before the import begins.
+So a file with more keys than `index_capacity` is read once more, to choose each key's bucket by cuckoo hashing in private memory. That takes 16 bytes per entry of
+`index_capacity`. The case `overfull-index` shows it.
 
 ## Cost
 
@@ -36,4 +38,9 @@ An import can take a tenant beyond its quota, which then refuses its puts until 
 
 The test of these fixes, a model-run test, filled 64 MiB with values of five sizes up to 1 MiB. Three imports still lacked one of 150, because small values had taken the room of large
 ones. A file is now imported in up to three passes by falling size, each of which reads it again. The case `large-and-small` failed in 4 of 8 runs before that, and in none of 8 after.
-With the five sizes, the first import still fails and the second succeeds, so `many-sizes` is expected to fail. Nine passes would pack better, at nine reads of a backup. A pipe has one pass.
+With the five sizes, the first import could still fail, because values of 300 kB and 500 kB shared a pass. Above 64 KiB, each doubling of the size now has 16 passes, each of which reads only the blocks
+that hold its values. The cases `many-sizes` and `tight-packing` show that.
+
+## Still open
+
+A pipe has one pass and no plan. Packing by falling size is also a heuristic: no source that it fails on is known, but none is excluded.

@@ -13,11 +13,15 @@ pytestmark = pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanit
 
 
 def fill_pool(rack, tenants, value_sizes):
-    """Writes for each tenant in turn, until each has been refused."""
-    generator = random.Random(1)
+    """Writes for each tenant in turn, until each has been refused.
+
+    It draws from a list of `value_sizes` at random, and cycles through a tuple.
+    """
+    generator, sizes = random.Random(1), itertools.cycle(value_sizes)
     with Ledger(rack) as client:
         def put_value(tenant, name):
-            value = bytes(generator.choice(value_sizes))
+            is_cyclic = isinstance(value_sizes, tuple)
+            value = bytes(next(sizes) if is_cyclic else generator.choice(value_sizes))
             return client.library.rackpool_put(client.session, byref(Key(tenant, name, len(name))),
                                                value, c_size_t(len(value)), None, None) == 0
 
@@ -33,11 +37,9 @@ def fill_pool(rack, tenants, value_sizes):
     pytest.param([b"a"], [1000], {"index_capacity": 100_000}, id="default-quota"),
     pytest.param([b"a", b"b"], [100, 5000, 30_000], {}, id="full-pool"),
     pytest.param([b"a", b"b"], [1 << 20, *[60_000] * 15], {}, id="large-and-small"),
-    pytest.param([b"a", b"b"], [1 << 20, 60_000, 60_000, 500_000, 300_000], {}, id="many-sizes",
-                 marks=pytest.mark.xfail(raises=AssertionError, reason="Values can pack worse")),
-    pytest.param([b"a", b"b"], [8], {"index_capacity": 100_000}, id="overfull-index",
-                 marks=pytest.mark.xfail(raises=AssertionError, reason="A new pool has another "
-                                         "hash seed, and the index cannot move a key")),
+    pytest.param([b"a", b"b"], [1 << 20, 60_000, 60_000, 500_000, 300_000], {}, id="many-sizes"),
+    pytest.param([b"a", b"b"], (1 << 20, 60_000, 60_000, 500_000, 300_000), {}, id="tight-packing"),
+    pytest.param([b"a", b"b"], [8], {"index_capacity": 100_000}, id="overfull-index"),
 ])
 def test_a_backup_at_a_limit_imports_whole_and_repeatably(make_rack, tmp_path, tenants, value_sizes,
                                                           options):
@@ -49,3 +51,12 @@ def test_a_backup_at_a_limit_imports_whole_and_repeatably(make_rack, tmp_path, t
     for _ in range(2):
         target.run_command("import", "--all-tenants", tmp_path / "backup")
         assert target.run_command("tenants", "--json").stdout == expected_usage
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A pipe is read once, so its values cannot be ordered by size.")
+def test_a_backup_of_a_full_pool_imports_from_a_pipe(make_rack):
+    source = make_rack(nodes=1, pool_size="64MiB")
+    fill_pool(source, [b"a", b"b"], (1 << 20, 60_000, 60_000, 500_000, 300_000))
+    backup = source.run_command("export", "--all-tenants", "-").stdout
+    make_rack(nodes=1, pool_size="64MiB").run_command("import", "--all-tenants", "-", input=backup)

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "core/fabric/port.h"
-#include "core/index/slot.h"
+#include "core/index/insert_plan.h"
 
 namespace rackpool {
 
@@ -19,6 +19,12 @@ class IndexQuota {
 
   // Admits every insert from now on.
   void disable() { is_enabled_.store(false); }
+  // For an import. It must precede this node's first write.
+  void set_insert_plan(std::unique_ptr<const InsertPlan> plan) { insert_plan_ = std::move(plan); }
+  // As InsertPlan::find_bucket.
+  [[nodiscard]] std::optional<std::size_t> find_planned_bucket(const Probe& probe) const {
+    return insert_plan_ ? insert_plan_->find_bucket(probe.hash) : std::nullopt;
+  }
   // How many values one tenant may have.
   [[nodiscard]] std::uint64_t get_max_key_count() const { return max_key_count_; }
   // Returns whether the latest sample permits `object` as a new value under `probe`. It takes no
@@ -49,6 +55,7 @@ class IndexQuota {
   std::atomic<bool> needs_sample_;
   // The tenants that are at their quota, up to the first zero. At 1%, fewer than 200 can be.
   std::array<std::atomic<std::uint64_t>, 256> exhausted_hashes_{};
+  std::unique_ptr<const InsertPlan> insert_plan_;
   Mutex mutex_;
   std::shared_ptr<const Sample> previous_sample_;
 };

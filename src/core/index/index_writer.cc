@@ -355,7 +355,10 @@ Outcome IndexWriter::plan_insert(Attempt& attempt, bool is_atomic) {
     return is_value ? std::pair(occupancy.count_usable(), empty_count)
                     : std::pair(empty_count, occupancy.count_usable());
   };
-  const BucketOccupancy& bucket = get_rank(second) > get_rank(first) ? second : first;
+  const std::optional<std::size_t> planned = quota_.find_planned_bucket(probe);
+  const bool follows_plan = planned && (*planned == 1 ? second : first).count_usable() != 0;
+  const bool takes_second = follows_plan ? *planned == 1 : get_rank(second) > get_rank(first);
+  const BucketOccupancy& bucket = takes_second ? second : first;
 
   const bool is_admitted = !is_value || quota_.admit_insert(probe, attempt.commit->object);
   if (!is_admitted || bucket.count_usable() == 0) {

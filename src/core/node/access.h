@@ -51,6 +51,12 @@ struct detail::Access {
   // Exempts all sessions of this session's incarnation from the tenants' quotas. A backup that was
   // within them must be restored whole, although they are only estimated.
   static void begin_import(Session& session);
+  using KeyVisitor = std::function<void(Key)>;
+  // If the index could overflow, chooses the bucket of each key that `visit_keys` passes to its
+  // argument; see core/index/insert_plan.h. It must precede the node's first write.
+  [[nodiscard]] static Status plan_import(
+      Node& node, std::uint64_t max_key_count,
+      const std::function<Status(const KeyVisitor&)>& visit_keys);
 
   // Call it after `session` has acquired the lock `name`, outside a read section. It waits for the
   // extension of any holder that the pool has no record of, because the pool has lost memory or has

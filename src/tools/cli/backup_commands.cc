@@ -3,9 +3,10 @@
 #include <fcntl.h>
 
 #include <atomic>
+#include <bit>
 #include <csignal>
 #include <iostream>
-#include <set>
+#include <map>
 
 #include "core/base/file_descriptor.h"
 #include "core/node/access.h"
@@ -131,36 +132,52 @@ class ExportCommand : public BackupCommand {
 };
 
 class ImportCommand : public BackupCommand {
+  using Blocks = std::vector<BackupReader::Position>;
+
+  // Of a seekable file.
+  struct Contents {
+    Blocks scanned;
+    Blocks amendments;
+    // The scanned blocks that have records of each pass.
+    std::map<std::size_t, Blocks, std::greater<>> passes;
+    std::uint64_t record_count = 0;
+  };
+
   Status transfer_values(Node& node, const GlobalOptions& options) override {
     const std::string name = path_ == "-" ? "standard input" : path_;
     const File file(path_ == "-" ? stdin : std::fopen(path_.c_str(), "re"), std::fclose);
     if (!file) return make_system_error("cannot open " + name);
     // A pipe has no position, and can only be verified block by block.
-    const off_t position = ::ftello(file.get());
-    if (position >= 0) RACKPOOL_TRY(verify_export(BackupReader(file.get(), name)));
-    std::unique_ptr<BackupReader> reader;
-    Status status;
-    do {
-      if (position >= 0) ::fseeko(file.get(), position, SEEK_SET);
-      reader = std::make_unique<BackupReader>(file.get(), name);
-      RACKPOOL_ASSIGN(exported_tenant, reader->read_header());
-      if (options.has_explicit_tenant) {
-        (exported_tenant.empty() ? selected_tenant_ : new_tenant_) = options.tenant;
-      } else if (exported_tenant.empty() && !has_all_tenants_) {
-        return make_error(ErrorCode::invalid_argument,
-                          name + " is an export of all tenants; give --all-tenants or --tenant");
-      }
-      std::optional<std::size_t> pass;
-      if (!pending_passes_.empty()) pass = pending_passes_.extract(pending_passes_.begin()).value();
-      status = run_parallel_sessions(node, [&](SessionThread& thread) {
-        return import_section(thread.session, *reader, pass, thread.stop_token);
+    const bool is_seekable = ::ftello(file.get()) >= 0;
+    BackupReader reader(file.get(), name);
+    RACKPOOL_ASSIGN(exported_tenant, reader.read_header());
+    Contents contents;
+    if (is_seekable) RACKPOOL_TRY(verify_export(reader, contents));
+    if (options.has_explicit_tenant) {
+      (exported_tenant.empty() ? selected_tenant_ : new_tenant_) = options.tenant;
+    } else if (exported_tenant.empty() && !has_all_tenants_) {
+      return make_error(ErrorCode::invalid_argument,
+                        name + " is an export of all tenants; give --all-tenants or --tenant");
+    }
+    RACKPOOL_TRY(detail::Access::plan_import(node, contents.record_count, [&](const auto& visit) {
+      return visit_keys(reader, contents, visit);
+    }));
+    const auto import_pass = [&](std::optional<std::size_t> pass) {
+      return run_parallel_sessions(node, [&](SessionThread& thread) {
+        return import_section(thread.session, reader, pass, thread.stop_token);
       });
-    } while (status && !pending_passes_.empty());
+    };
+    Status status = is_seekable ? Status() : import_pass(std::nullopt);
+    for (const auto& [pass, blocks] : contents.passes) {
+      reader.select_blocks(blocks);
+      status = import_pass(pass);
+      if (!status) break;
+    }
     const std::uint64_t scanned_count = value_count_;
     if (status) {
-      reader->begin_amendments();
+      is_seekable ? reader.select_blocks(contents.amendments) : reader.begin_amendments();
       status = node.open_session().and_then(
-          [&](Session session) { return import_section(session, *reader, std::nullopt, {}); });
+          [&](Session session) { return import_section(session, reader, std::nullopt, {}); });
     }
     if (status && value_count_ == 0) {
       const std::string selection =
@@ -172,24 +189,54 @@ class ImportCommand : public BackupCommand {
     return status;
   }
 
-  // A file is imported in up to three passes, by falling size, so that small values fill the tails
-  // that large ones leave in segments.
-  static std::size_t get_pass(std::size_t value_size) {
-    return value_size > (512 << 10) ? 0 : value_size > (128 << 10) ? 1 : 2;
+  // A file is imported in passes by falling size, so that smaller values fill the tails that large
+  // ones leave in segments. Each doubling has 16 passes, and values below 68 KiB share the last.
+  static std::size_t get_pass(const BackupRecord& record) {
+    const auto size = std::max<std::size_t>(record.value ? record.value->size() : 0, 64 << 10);
+    return size - size % (std::bit_floor(size) / 16);
   }
 
-  // Also sets `pending_passes_`.
-  Status verify_export(BackupReader reader) {
-    RACKPOOL_TRY(reader.read_header());
-    RACKPOOL_TRY(reader.read_section([this](std::string_view payload) -> Status {
+  static Status verify_export(BackupReader& reader, Contents& contents) {
+    BackupReader::Position position = reader.get_position();
+    RACKPOOL_TRY(reader.read_section([&](std::string_view payload) -> Status {
       while (!payload.empty()) {
         RACKPOOL_ASSIGN(record, take_record(payload));
-        pending_passes_.insert(get_pass(record.value ? record.value->size() : 0));
+        ++contents.record_count;
+        Blocks& blocks = contents.passes[get_pass(record)];
+        if (blocks.empty() || blocks.back().offset != position.offset) blocks.push_back(position);
       }
+      contents.scanned.push_back(std::exchange(position, reader.get_position()));
       return {};
     }));
     reader.begin_amendments();
-    return reader.read_section([](std::string_view) { return Status(); });
+    position = reader.get_position();
+    return reader.read_section([&](std::string_view) {
+      contents.amendments.push_back(std::exchange(position, reader.get_position()));
+      return Status();
+    });
+  }
+
+  Status visit_keys(BackupReader& reader, const Contents& contents,
+                    const detail::Access::KeyVisitor& visit) const {
+    const auto visit_block = [&](std::string_view payload) -> Status {
+      while (!payload.empty()) {
+        RACKPOOL_ASSIGN(record, take_record(payload));
+        if (select_record(record)) visit(record.key);
+      }
+      return {};
+    };
+    for (const Blocks* blocks : {&contents.scanned, &contents.amendments}) {
+      reader.select_blocks(*blocks);
+      RACKPOOL_TRY(reader.read_section(visit_block));
+    }
+    return {};
+  }
+
+  // Returns whether `record` is imported, and gives it the tenant that it is imported for.
+  bool select_record(BackupRecord& record) const {
+    if (selected_tenant_ && record.key.tenant != *selected_tenant_) return false;
+    if (new_tenant_) record.key.tenant = *new_tenant_;
+    return true;
   }
 
   // Without a `pass`, it imports every record.
@@ -204,9 +251,7 @@ class ImportCommand : public BackupCommand {
     std::vector<Write> writes;
     while (!payload.empty()) {
       RACKPOOL_ASSIGN(record, take_record(payload));
-      if (pass && pass != get_pass(record.value ? record.value->size() : 0)) continue;
-      if (selected_tenant_ && record.key.tenant != *selected_tenant_) continue;
-      if (new_tenant_) record.key.tenant = *new_tenant_;
+      if ((pass && pass != get_pass(record)) || !select_record(record)) continue;
       if (record.value) {
         writes.push_back({record.key, *record.value});
         continue;
@@ -242,7 +287,6 @@ class ImportCommand : public BackupCommand {
   }
 
   std::atomic<std::uint64_t> value_count_ = 0;
-  std::set<std::size_t> pending_passes_;
   std::optional<std::string> selected_tenant_;
   std::optional<std::string> new_tenant_;
 };

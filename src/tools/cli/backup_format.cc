@@ -130,6 +130,15 @@ Result<bool> BackupReader::read_block(std::string& payload) {
 }
 
 Result<bool> BackupReader::read_next_block(std::string& payload) {
+  if (selected_blocks_) {
+    if (selected_blocks_->empty()) return false;
+    const Position position = selected_blocks_->front();
+    selected_blocks_ = selected_blocks_->subspan(1);
+    if (::fseeko(file_, static_cast<off_t>(position.offset - offset_), SEEK_CUR) != 0)
+      return make_system_error(concatenate("cannot read ", name_));
+    offset_ = position.offset;
+    checksum_ = position.previous_checksum;
+  }
   const auto make_damage_error = [this, block_offset = offset_](std::string_view cause) {
     return make_error(ErrorCode::corrupt,
                       concatenate(name_, " is damaged: the block at byte ", block_offset, cause));

@@ -17,6 +17,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <utility>
@@ -62,6 +63,12 @@ class BackupWriter {
 // Thread-safe. Fails with `corrupt` on a foreign, truncated or damaged file.
 class BackupReader {
  public:
+  // What a reader needs to read one block again.
+  struct Position {
+    std::uint64_t offset;
+    std::uint64_t previous_checksum;
+  };
+
   BackupReader(std::FILE* file, std::string name) : file_(file), name_(std::move(name)) {}
 
   // Returns the tenant, or an empty string for an export of all tenants.
@@ -72,6 +79,14 @@ class BackupReader {
                                     const std::stop_token& stop_token = {});
   // Call it at the end of the scanned section, while no other thread reads.
   void begin_amendments() { last_result_ = std::exchange(has_next_section_, false); }
+
+  // Neither may run while another thread reads. The first returns the position of the next block.
+  [[nodiscard]] Position get_position() const { return {offset_, checksum_}; }
+  // Makes `blocks` of a seekable file the current section. They must outlive its reading.
+  void select_blocks(std::span<const Position> blocks) {
+    selected_blocks_ = blocks;
+    last_result_ = true;
+  }
 
  private:
   [[nodiscard]] Status read_bytes(void* output, std::size_t size);
@@ -85,6 +100,8 @@ class BackupReader {
   std::uint64_t offset_ = 0;
   std::uint64_t checksum_ = 0;
   bool has_next_section_ = false;
+  // Those that remain to be read.
+  std::optional<std::span<const Position>> selected_blocks_;
   Result<bool> last_result_ = true;
 };
 
