@@ -97,6 +97,7 @@ class Acquisition {
     Poller poller(member_, waiter);
     const std::stop_callback on_stop(stop_token, [&] { waiter.get_event().notify_all(); });
     RetryLimit limit(member_, sections);
+    ContentionLimit contention_limit(member_);
     // A wait inside a read section would get the node fenced.
     bool may_wait = !sections.is_open();
     while (true) {
@@ -114,7 +115,8 @@ class Acquisition {
                           concatenate("the lock table is full (lock_capacity is ",
                                       member_.layout.parameters.lock_capacity, ")"));
       }
-      if (outcome == Outcome::contended && limit.allows_retry()) {
+      if (outcome == Outcome::contended && limit.allows_retry() &&
+          (remaining > Duration{} || contention_limit.allows_retry())) {
         poller.back_off();
       } else if (is_extended_ && may_wait) {
         member_.runtime.sleep_for(member_.layout.parameters.tick_interval);

@@ -36,4 +36,24 @@ class RetryLimit {
   TimePoint deadline_ = TimePoint::max();
 };
 
+// Bounds the contended attempts at a lock that a caller makes although it may not wait. The lock
+// may be free, but a slow node loses each race against a node that keeps acquiring it.
+class ContentionLimit {
+ public:
+  explicit ContentionLimit(const Member& member) : member_(member) {}
+
+  // Call it after each such attempt.
+  [[nodiscard]] bool allows_retry() {
+    constexpr int kMinAttemptCount = 8;
+    const TimePoint now = member_.runtime.get_time();
+    deadline_ = std::min(deadline_, now + RetryLimit::get_timeout(member_.layout));
+    return ++attempt_count_ < kMinAttemptCount || now < deadline_;
+  }
+
+ private:
+  const Member& member_;
+  int attempt_count_ = 0;
+  TimePoint deadline_ = TimePoint::max();
+};
+
 }  // namespace rackpool

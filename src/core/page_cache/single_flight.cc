@@ -3,6 +3,7 @@
 #include "core/base/backoff.h"
 #include "core/base/errors.h"
 #include "core/node/access.h"
+#include "core/node/retry_limit.h"
 #include "core/node/session_state.h"
 
 namespace rackpool {
@@ -21,9 +22,9 @@ constexpr Duration kMaxPollInterval = 250ms;
 // Bounds a node to about 500 polls a second, however many loads it waits for.
 constexpr Duration kPollIntervalPerWatch = 2ms;
 
-// The outcome is `acquired`, `held` or `table_full`. In a full table, the holder of one word that
-// the name could use stands in for a holder of the name, so that stalled holders cannot keep the
-// table full.
+// The outcome is `acquired`, `held`, `table_full`, or `contended` after several attempts. In a full
+// table, the holder of one word that the name could use stands in for a holder of the name, so that
+// stalled holders cannot keep the table full.
 Result<LockTable::Attempt> attempt_lock(Session& session, Key key) {
   RACKPOOL_TRY(Access::get_state(session).check_process());
   RACKPOOL_TRY(check_key(ObjectKind::page, key));
@@ -34,10 +35,12 @@ Result<LockTable::Attempt> attempt_lock(Session& session, Key key) {
   member.port.register_thread();
   const std::uint64_t name_hash = member.load_locks.hash_name(key);
   const Duration tick = member.layout.parameters.tick_interval;
+  ContentionLimit limit(member);
   for (Backoff backoff(member.runtime, tick / 32, tick / 2);; backoff.sleep()) {
     LockTable::Attempt attempt = member.load_locks.try_acquire(name_hash);
     RACKPOOL_TRY(member.check_attached());
     if (attempt.outcome == Outcome::acquired || attempt.outcome == Outcome::held) return attempt;
+    if (attempt.outcome == Outcome::contended && !limit.allows_retry()) return attempt;
     if (attempt.outcome != Outcome::table_full) continue;
     RACKPOOL_EVENT(load_lock_table_full);
     attempt.entry.slot = BucketPair::select(member.layout.load_locks, name_hash)
@@ -91,7 +94,8 @@ struct detail::LoadWaiterState {
             session, attempt.entry,
             member.load_monitor.watch_lock(attempt.entry, LoadMonitor::Role::holder)));
       }
-      if (!should_take_over(member, attempt)) return std::nullopt;
+      if (attempt.outcome == Outcome::contended || !should_take_over(member, attempt))
+        return std::nullopt;
       RACKPOOL_EVENT(load_taken_over);
       member.load_locks.erase(attempt.entry);
       watch.reset();
