@@ -3,35 +3,15 @@
 No marker is strict, because each outcome depends on timing.
 """
 
+import subprocess
 import time
 
 import pytest
 
-from known_issue_fixtures import TIMED_OUT, provide_clients, run_with_timeout  # noqa: F401
+from known_issue_fixtures import provide_clients  # noqa: F401
 from rack_driver import wait_until
 
 CLIENT_SOURCE = "progress.cc"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A write that loses a race is repeated without a deadline.")
-def test_erase_of_busy_key_returns_on_slow_node(make_rack, start_client):
-    rack = make_rack(1, "64MiB", "fast", transport="tcp")
-    assert start_client(rack, "update_key_and_lock").read_line() == "ready"
-    rack.inject_fault("delay", 0, by="20ms")
-    assert run_with_timeout(rack.build_command("erase", "key"), timeout_s=6) != TIMED_OUT
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A contended attempt is repeated before the deadline is examined.")
-def test_busy_lock_times_out_on_slow_node(make_rack, start_client):
-    rack = make_rack(1, "64MiB", "fast")
-    assert start_client(rack, "update_key_and_lock").read_line() == "ready"
-    rack.inject_fault("delay", 0, by="10ms")
-    command = rack.build_command("lock", "job", "--", "true", timeout="200ms")
-    # The first command in a pool may also wait for one lock extension of 1.5 s.
-    for _ in range(10):
-        assert run_with_timeout(command, timeout_s=3) != TIMED_OUT
 
 
 @pytest.mark.deadline
@@ -74,3 +54,17 @@ def test_slow_survivor_fences_paused_node_within_the_lease(make_rack):
     finally:
         rack.inject_fault("resume", 1)
         rack.inject_fault("heal", 0)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="An atomic publish cancels an export for which it has waited 1.5 s.")
+def test_slow_export_completes_beside_atomic_publishes(make_rack, start_client):
+    rack = make_rack(1, "256MiB", "fast")
+    # The export takes the next application id.
+    export_node_id = int(start_client(rack, "publish_large_values").read_line()) + 1
+    with subprocess.Popen(rack.build_command("export", "-"), stdout=subprocess.PIPE) as export:
+        export.stdout.read(1)
+        rack.inject_fault("delay", export_node_id, by="20ms")
+        while export.stdout.read(1 << 20):
+            pass
+    assert export.returncode == 0

@@ -2,7 +2,7 @@
 
 import pytest
 
-from known_issue_fixtures import provide_clients  # noqa: F401
+from known_issue_fixtures import TIMED_OUT, provide_clients, run_with_timeout  # noqa: F401
 
 CLIENT_SOURCE = "progress.cc"
 
@@ -46,3 +46,22 @@ def test_atomic_publish_displaces_all_pages_in_one_attempt(make_rack, start_clie
     rack.inject_fault("delay", client.read_line(), by="30ms")
     client.close_input()
     assert client.read_line() == "ok"
+
+
+@pytest.mark.deadline
+def test_erase_of_busy_key_returns_on_slow_node(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast", transport="tcp")
+    assert start_client(rack, "update_key_and_lock").read_line() == "ready"
+    rack.inject_fault("delay", 0, by="20ms")
+    assert run_with_timeout(rack.build_command("erase", "key"), timeout_s=6) == 0
+
+
+@pytest.mark.deadline
+def test_busy_lock_times_out_on_slow_node(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast")
+    assert start_client(rack, "update_key_and_lock").read_line() == "ready"
+    rack.inject_fault("delay", 0, by="10ms")
+    command = rack.build_command("lock", "job", "--", "true", timeout="200ms")
+    # The first command in a pool may also wait for one lock extension of 1.5 s.
+    for _ in range(10):
+        assert run_with_timeout(command, timeout_s=3) != TIMED_OUT

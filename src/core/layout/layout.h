@@ -54,6 +54,8 @@ enum class Signal : std::uint64_t {
   fence,
   // Lock words may be lost; see core/locks/lock_recovery.h.
   lock_loss,
+  // No counter: the word of core/index/key_reservation.h.
+  key_reservation,
   count,
 };
 

@@ -66,6 +66,7 @@ SessionWriter::SessionWriter(Member& member, SectionStack& sections)
       sections_(sections),
       index_(member.port, member.layout, member.runtime, member.tuning.supersedes_writes,
              member.damage, member.index_quota),
+      reservation_(member.port, member.layout, member.membership.get_sections(), member.signals),
       appender_(member.heap),
       objects_(member.port, appender_.get_progress()),
       quota_writer_(member.byte_quota),
@@ -251,8 +252,10 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
   const SectionStack::PacedCall call(sections_);
   commits_.clear();
   std::bitset<4096> seen_hashes;
+  const std::uint32_t reserved_filter = reservation_.get_foreign_filter();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
+    if (KeyReservation::contains_key(reserved_filter, probe.hash)) continue;
     const auto has_same_key = [&](const Commit* other) { return is_same_key(probe, other->probe); };
     if (seen_hashes[probe.hash % seen_hashes.size()] && std::ranges::any_of(commits_, has_same_key))
       continue;
@@ -260,7 +263,7 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
     commits_.push_back(&publish.commit);
   }
   index_.reserve_scratch(commits_.size());
-  {
+  if (!commits_.empty()) {
     const SectionGuard section(sections_);
     index_.try_commit_batch(commits_, false);
   }
@@ -368,12 +371,16 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
     const Outcome outcome =
         index_.try_commit_transaction(commits_, may_abort, sections_.get_epoch(), is_urgent);
     if (index_.take_pause()) {
+      // Other writers of its keys need not wait for the pause too.
+      reservation_.release_keys();
+      failures_ = {};
       time = std::min(member_.runtime.get_time(), max_time);
       deadline = time + timeout;
     }
     return outcome;
   };
   const Outcome outcome = status ? retry_commits(commits_, attempt, deadline) : Outcome::retry;
+  reservation_.release_keys();
   if (outcome != Outcome::committed) {
     for (const Publish& publish : publishes.first(appended_count))
       discard_block(publish.commit.object);
@@ -404,7 +411,14 @@ template <typename Attempt>
   Backoff backoff(member_.runtime, 4us, 500us);
   RetryLimit limit(member_, sections_);
   index_.reserve_scratch(commits.size());
+  failures_ = {};
   for (int retry_count = 0;; ++retry_count) {
+    // A section that retains references waits only up to its timeout, and then competes.
+    while (has_reserved_key(reservation_.get_foreign_filter(), commits) && limit.allows_retry() &&
+           member_.runtime.get_time() < deadline && member_.port.is_attached()) {
+      member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
+      failures_ = {};
+    }
     Outcome outcome{};
     if (RACKPOOL_MUTANT(commit_outside_section)) {
       outcome = attempt(retry_count >= kAbortRetryCount);
@@ -419,6 +433,7 @@ template <typename Attempt>
       continue;
     }
     if (outcome != Outcome::retry || !member_.port.is_attached()) return outcome;
+    record_failure(commits);
     // Two inserters of one key, or two transactions, can otherwise undo each other for ever.
     if (retry_count < kImmediateRetryCount) continue;
     if (member_.runtime.get_time() >= deadline) return outcome;
@@ -430,12 +445,64 @@ template <typename Attempt>
   }
 }
 
+[[gnu::always_inline]] inline bool SessionWriter::has_reserved_key(
+    std::uint32_t filter, std::span<Commit* const> commits) {
+  return filter != 0 && std::ranges::any_of(commits, [filter](const Commit* commit) {
+           return commit->probe.get_kind() == ObjectKind::value &&
+                  KeyReservation::contains_key(filter, commit->probe.hash);
+         });
+}
+
+std::uint32_t SessionWriter::find_busy_keys(std::span<Commit* const> commits,
+                                            bool has_previous_sample) {
+  ArenaVector<PoolOffset> lines(2 * commits.size());
+  for (std::size_t index = 0; index < commits.size(); ++index)
+    std::ranges::copy(commits[index]->probe.buckets.lines, &lines[2 * index]);
+  ArenaVector<std::uint64_t> words(kPairSlotCount * commits.size());
+  member_.port.load_word_lines(lines, words);
+  std::uint32_t filter = 0;
+  for (std::size_t index = 0; index < commits.size(); ++index) {
+    const Probe& probe = commits[index]->probe;
+    std::uint64_t sum = 0;
+    for (const std::uint64_t word :
+         std::span(words).subspan(index * kPairSlotCount, kPairSlotCount))
+      sum += Slot(word).get_committed_tag() == probe.tag ? word : 0;
+    if (std::exchange(slot_sums_[index], sum) != sum && has_previous_sample)
+      filter |= KeyReservation::make_key_filter(probe.hash);
+  }
+  return filter;
+}
+
+// Each reservation follows a period without one, in which the other writers proceed.
+[[gnu::cold]] void SessionWriter::record_failure(std::span<Commit* const> commits) {
+  constexpr int kMinFailureCount = 2;
+  // The reservation lasts for this many attempts, and the time that other nodes take to see it.
+  constexpr int kReservedAttemptCount = 6;
+  if (commits[0]->probe.get_kind() != ObjectKind::value || sections_.retains_references() ||
+      reservation_.is_held())
+    return;
+  const TimePoint now = member_.runtime.get_time();
+  if (failures_.count++ == 0) failures_.start_time = now;
+  const Duration duration = now - failures_.start_time;
+  if (failures_.count < kMinFailureCount || duration < RetryLimit::get_timeout(member_.layout))
+    return;
+  const std::uint32_t filter =
+      commits.size() == 1 ? KeyReservation::make_key_filter(commits[0]->probe.hash)
+                          : find_busy_keys(commits, failures_.count == failures_.sampled_count + 1);
+  failures_.sampled_count = failures_.count;
+  const std::uint64_t tick_count = kReservedAttemptCount * duration / (failures_.count - 1) /
+                                       member_.layout.parameters.tick_interval +
+                                   4 * member_.membership.get_timing().get_max_epoch_skew();
+  if (filter != 0 && reservation_.try_reserve(filter, tick_count)) failures_ = {};
+}
+
 void SessionWriter::commit_one(Commit& commit) {
   const std::array commits{&commit};
   retry_commits(commits, [&](bool may_abort) {
     index_.try_commit_batch(commits, may_abort);
     return commit.outcome;
   });
+  reservation_.release_keys();
 }
 
 [[gnu::always_inline]] inline void SessionWriter::discard_block(Slot slot) {

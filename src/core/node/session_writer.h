@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/index/index_writer.h"
+#include "core/index/key_reservation.h"
 #include "core/index/object_writer.h"
 #include "core/node/member.h"
 
@@ -36,6 +37,15 @@ class SessionWriter {
     Write* write;
   };
 
+  // The consecutive failed attempts of one call.
+  struct Failures {
+    int count = 0;
+    // When the first ended.
+    TimePoint start_time;
+    // The `count` at the last call of `find_busy_keys`.
+    int sampled_count = 0;
+  };
+
   // Sets all of `publish` but the offset of its object.
   void prepare_publish(Publish& publish, ObjectKind kind, const Key& key, KeyHasher& hasher,
                        Bytes value, const std::optional<Version>& expected);
@@ -59,6 +69,14 @@ class SessionWriter {
   template <typename Attempt>
   Commit::Outcome retry_commits(std::span<Commit* const> commits, Attempt attempt,
                                 const TimePoint& deadline = TimePoint::max());
+  // Whether `filter`, from KeyReservation::get_foreign_filter, has a value's key of `commits`.
+  [[nodiscard]] static bool has_reserved_key(std::uint32_t filter,
+                                             std::span<Commit* const> commits);
+  // Call it after each failed attempt at `commits`, of which it reserves the busy keys in time.
+  void record_failure(std::span<Commit* const> commits);
+  // Returns the filter of those keys of an atomic publish whose slots have changed since the
+  // previous call, or zero unless `has_previous_sample`.
+  std::uint32_t find_busy_keys(std::span<Commit* const> commits, bool has_previous_sample);
   void commit_one(Commit& commit);
   Status get_commit_status(Commit::Outcome outcome);
   // Adds the block of `slot`, if it has one, to `discarded_`.
@@ -72,6 +90,7 @@ class SessionWriter {
   Member& member_;
   SectionStack& sections_;
   IndexWriter index_;
+  KeyReservation reservation_;
   Appender appender_;
   ObjectWriter objects_;
   ByteQuota::Writer quota_writer_;
@@ -84,6 +103,9 @@ class SessionWriter {
   // Scratch for one call.
   std::vector<Publish> publishes_;
   std::vector<Commit*> commits_;
+  Failures failures_;
+  // For each key, the sum of the slots with its tag that `find_busy_keys` has last loaded.
+  std::array<std::uint64_t, kMaxAtomicWriteCount> slot_sums_{};
   // Blocks that were unlinked, or will never be linked.
   std::vector<Appender::Discarded> discarded_;
 };

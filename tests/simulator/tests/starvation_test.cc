@@ -98,5 +98,50 @@ TEST(Starvation, LongBatchReturnsAndNoAtomicPublishTimesOut) {
   expect_progress(publish_both_keys, make_batch_call(80 * IndexReader::kMaxBatchSize), 30s);
 }
 
+bool put_first_key(Session& session) { return session.put(kFirstKey, {}).has_value(); }
+
+// Only the slow node's write may cause a conflict.
+bool put_first_key_conditionally(Session& session) {
+  const Result<ValueInfo> info = session.get(kFirstKey, {});
+  const Result<Version> version = session.put(kFirstKey, {}, info ? info->version : kAbsent);
+  return version || has_error(version, ErrorCode::conflict);
+}
+
+bool erase_first_key(Session& session) { return session.erase(kFirstKey).has_value(); }
+
+TEST(Starvation, EraseSucceedsBesidePuts) { expect_progress(put_first_key, erase_first_key); }
+
+TEST(Starvation, EraseSucceedsBesideBatchesOfPuts) {
+  const auto put_batch = [](Session& session) {
+    std::array<Write, 2> writes{{{kFirstKey}, {kFirstKey}}};
+    return session.put_batch(writes).has_value();
+  };
+  expect_progress(put_batch, erase_first_key);
+}
+
+TEST(Starvation, PutSucceedsBesideConditionalPuts) {
+  expect_progress(put_first_key_conditionally, put_first_key);
+}
+
+TEST(Starvation, PutSucceedsBesideAtomicPublishes) {
+  expect_progress(publish_both_keys, put_first_key);
+}
+
+TEST(Starvation, AtomicPublishSucceedsBesidePuts) {
+  expect_progress(put_first_key, publish_both_keys);
+}
+
+TEST(Starvation, AtomicPublishSucceedsBesideAtomicPublishes) {
+  expect_progress(publish_both_keys, publish_both_keys);
+}
+
+TEST(Starvation, LockAttemptEndsBesideShortAcquisitions) {
+  const auto try_lock = [](Session& session) {
+    const Result<Lock> lock = session.acquire_lock(kFirstKey, 0s);
+    return lock || has_error(lock, ErrorCode::timeout);
+  };
+  expect_progress(try_lock, try_lock);
+}
+
 }  // namespace
 }  // namespace rackpool::simulation

@@ -113,6 +113,18 @@ void put_atomic_beside_pages(const Arguments&) {
   print_result(writer.session.put_atomic(writes));
 }
 
+// Prints its node id, and publishes the same 64 values of 256 KiB atomically every 20 ms.
+void publish_large_values(const Arguments&) {
+  Application application;
+  const std::string value(256 << 10, 'v');
+  const std::vector<std::string> names = make_names(kMaxAtomicWriteCount);
+  std::vector<Write> writes = make_writes(names);
+  for (Write& write : writes) write.value = to_bytes(value);
+  require_value(application.session.put_atomic(writes));
+  print_line(static_cast<std::uint32_t>(application.node.get_id()));
+  for (;; std::this_thread::sleep_for(20ms)) std::ignore = application.session.put_atomic(writes);
+}
+
 // Prints for how many milliseconds a read section stays open before its node is fenced.
 void hold_read_section(const Arguments&) {
   Application application;
@@ -136,5 +148,6 @@ int main(int argument_count, char** words) {
                 {"scan_all_keys", run_in_full_index<scan_all_keys>},
                 {"insert_new_keys_atomically", run_in_full_index<insert_new_keys_atomically>},
                 {"put_atomic_beside_pages", put_atomic_beside_pages},
+                {"publish_large_values", publish_large_values},
                 {"hold_read_section", hold_read_section}});
 }
