@@ -1,19 +1,27 @@
-# Restore can serve the value of a refused put (open)
+# Restore served the value of a refused put
 
 **Found by** the second test of the operator's tools, a model-run test.
 
 **How it showed.** A pool file was copied slowly beside puts of one key, of which some failed with `conflict`. After `restore`, the key had a refused put's value in a few copies of 15.
 
-**Cause.** A put writes its object before it compares versions. The copy's index was older than its segments, and a slot's block had been reused for such an object of the same key.
+**Cause.** A put wrote its object before it compared versions. The copy's index was older than its segments, and a slot's block had been reused for such an object of the same key.
 Nothing in a slot names the version that it linked.
 
-**Options, none built.**
+**Fix.** A failed put leaves no object. A conditional put first compares versions, and writes nothing if they differ. A put that fails later, because it lost a race or
+for any other definite reason, overwrites its header with a filler before it returns.
 
-| Option | Problem |
+| Rejected option | Reason |
 |---|---|
-| Destroy a refused object's header | It may be sealed already, and a copy can be taken in between |
-| Compare versions before writing | Makes it rare. A put can still lose the race after that |
 | Distrust every conditional object in `restore` | Loses saved values |
-| Put bits of the segment's generation into the slot or the header's check | Needs a new pool format |
+| Mark an object after its commit | A crash between the two steps loses the key at the next `restore`, and the object may be sealed |
+| Put the segment's generation, or the epoch, into the header | The control words of a torn file can have any age too. It also distrusts saved values that were written during the copy |
+| Put bits of the generation into the slot | The only complete fix. But a pool of 4 TB has one spare bit, and old nodes cannot read such a slot, so no running rack could be upgraded to it |
 
-**Test.** `test_restore_serves_no_value_of_a_refused_put` is expected to fail.
+**Tests.** `RefusedPutTest` and `test_restore_serves_no_value_of_a_refused_put`.
+
+**Cost.** A conditional put, batch or atomic publish takes up to two more round trips, and one more if it fails at its commit. One whose condition already fails takes
+fewer, and no space. Unconditional puts and pages are unchanged.
+
+**What remains.** The object of a put that fails at its commit stays if it was sealed during the call, and a copy can read it during the call. An old slot of the same key must then
+also have exactly its address. No protocol avoids that without new bits in the slot, since the object must be complete before the compare-exchange that decides.
+`test_restore_serves_no_sealed_value_of_a_refused_put` is expected to fail.

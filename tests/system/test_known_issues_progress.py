@@ -16,22 +16,6 @@ CLIENT_SOURCE = "progress.cc"
 
 @pytest.mark.deadline
 @pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A node measures a lock's extension only from its own join.")
-def test_new_node_acquires_lock_of_long_dead_holder_at_once(make_rack):
-    rack = make_rack(2, "64MiB", "fast")
-    with rack.spawn_command("lock", "job", "--", "sh", "-c", "echo; exec cat", node=1) as holder:
-        holder.stdout.readline()
-        rack.inject_fault("kill", 1)
-    # The lease and the extension both end within 2 s.
-    time.sleep(3)
-    rack.inject_fault("restart", 1)
-    start_time = time.monotonic()
-    rack.run_command("lock", "job", "--", "true", node=1, timeout="100ms")
-    assert time.monotonic() - start_time < 0.8
-
-
-@pytest.mark.deadline
-@pytest.mark.xfail(raises=AssertionError, strict=False,
                    reason="Every TCP rack allows 1.5 s, not only one of over 64 nodes.")
 def test_small_tcp_rack_fences_open_section_after_renew_deadline(make_rack, start_client):
     rack = make_rack(2, "64MiB", "fast", transport="tcp")

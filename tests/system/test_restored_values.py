@@ -2,10 +2,16 @@
 
 import os
 import struct
+import time
+from ctypes import byref, c_size_t, c_uint64
 
-from rack_driver import EXIT_CORRUPT
+import pytest
+
+from rack_driver import EXIT_CORRUPT, IS_SANITIZED
+from test_consistent_export import Key, Ledger
 from test_lock_records import round_up
 
+POOL_BYTES = 16 << 20
 TRAILER_BYTES = 4096
 LINE_NUMBER_MASK = (1 << 38) - 1
 FINGERPRINT_SHIFT = 48
@@ -41,3 +47,25 @@ def test_overwritten_fingerprint_is_not_absent_after_restore(make_rack, tmp_path
     rack.run_command("restore", pool_file)
     result = rack.start_nodes(pool_file=pool_file).run_command("get", "key", check=False)
     assert (result.returncode, result.stdout) in [(0, value), (EXIT_CORRUPT, b"")]
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
+def test_restore_serves_no_value_of_a_refused_put(make_rack, tmp_path):
+    pool_file, copy = tmp_path / "pool", tmp_path / "copy"
+    rack = make_rack(nodes=1, pool_size=f"{POOL_BYTES}B", pool_file=pool_file)
+    key = byref(Key(b"default", b"key", 3))
+    with Ledger(rack) as client:
+        def put_value(value, expected_version):
+            client.library.rackpool_put(client.session, key, value, c_size_t(len(value)),
+                                        expected_version, None)
+            time.sleep(0.5)
+
+        put_value(b"saved", None)
+        old_index = pool_file.read_bytes()[:-POOL_BYTES - TRAILER_BYTES]
+        rack.run_command("erase", "key")
+        # The segment is free again, and the next object takes the same address.
+        time.sleep(1)
+        put_value(b"wrong", (c_uint64 * 2)(1, 1))
+        copy.write_bytes(old_index + pool_file.read_bytes()[len(old_index):])
+    rack.run_command("restore", copy)
+    assert make_rack(pool_file=copy).run_command("get", "key", check=False).stdout != b"wrong"

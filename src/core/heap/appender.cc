@@ -73,7 +73,10 @@ std::optional<PoolOffset> Appender::reserve_bytes(ObjectKind kind, std::uint64_t
   if (is_value) recent_bytes_ += bytes;
 
   std::vector<PoolOffset>& uncommitted = report_.uncommitted;
-  if (!is_committing_.load(std::memory_order_relaxed)) uncommitted.clear();
+  if (!is_committing_.load(std::memory_order_relaxed)) {
+    uncommitted.clear();
+    may_be_sealed_ = false;
+  }
   is_committing_.store(true, std::memory_order_relaxed);
   const Layout& layout = heap_.layout_;
   if (uncommitted.empty() || block.offset < uncommitted.back() ||
@@ -91,11 +94,22 @@ void Appender::begin_commit() {
 
 void Appender::discard_blocks(std::span<const Discarded> blocks) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [offset, bytes, kind] : blocks) {
+  std::vector<FillerLine> fillers;
+  std::vector<LineWrite> writes;
+  for (const auto& [offset, bytes, kind, is_refused] : blocks) {
+    if (is_refused && !may_be_sealed_) {
+      fillers.reserve(blocks.size());
+      fillers.push_back(make_filler_line(offset, bytes));
+      writes.push_back({offset, std::as_bytes(std::span(fillers.back()))});
+    }
     report_.garbage.push_back(
         {heap_.layout_.get_segment_id(offset), bytes, kind == ObjectKind::page});
     if (report_.discarded_count++ == 0) heap_.record_activity();
   }
+  if (writes.empty()) return;
+  progress_.increment_count();
+  heap_.port_.store_and_flush(writes);
+  heap_.port_.barrier();
 }
 
 void Appender::release_chunk() {
@@ -105,6 +119,7 @@ void Appender::release_chunk() {
 void Appender::move_report_to(AppendReport& report) {
   release_chunk();
   recent_bytes_ /= 2;
+  may_be_sealed_ = true;
   report_.move_to(report);
   if (RACKPOOL_MUTANT(close_before_commit)) return;
   // Pairs with `end_commits`: the last commit is complete before its segment is closed.

@@ -51,6 +51,8 @@ class Appender {
     PoolOffset offset;
     std::uint32_t bytes;
     ObjectKind kind;
+    // Whether it holds the object of one of the current commits, which has failed.
+    bool is_refused;
   };
 
   explicit Appender(Heap& heap);
@@ -75,7 +77,8 @@ class Appender {
   // Announces a commit that appends nothing, so that the node does not leave before its garbage is
   // counted.
   void begin_commit();
-  // Counts blocks as garbage: they were unlinked, or will never be linked.
+  // Counts blocks as garbage: they were unlinked, or will never be linked. A refused one becomes a
+  // filler unless it may be sealed, so that `restore` cannot take it for a saved value.
   void discard_blocks(std::span<const Discarded> blocks);
   // Declares that no block which was appended so far will be linked later.
   void end_commits() { is_committing_.store(false, std::memory_order_release); }
@@ -96,6 +99,8 @@ class Appender {
   PoolRange chunk_;
   // The bytes of values that were appended lately. Each sealing halves it.
   std::uint64_t recent_bytes_ = 0;
+  // Whether a sealing has passed this appender since the first block of the current commits.
+  bool may_be_sealed_ = false;
   // Its `uncommitted` counts only while `is_committing_`, which is cleared without the mutex.
   AppendReport report_;
   std::atomic<bool> is_committing_{false};

@@ -234,6 +234,26 @@ std::optional<Outcome> IndexWriter::verify_buckets(const Attempt& attempt, bool 
   attempts_.resize(changes_.size());
 }
 
+void IndexWriter::check_conditions(std::span<Commit* const> commits) {
+  if (RACKPOOL_MUTANT(skip_version_comparison)) return;
+  load_keys(commits);
+  budget_.reset_timer();
+  for (Attempt& attempt : attempts_) {
+    if (budget_.is_exhausted()) break;
+    Commit& commit = *attempt.commit;
+    find_occupant(attempt);
+    if (!attempt.version || attempt.version == commit.expected) continue;
+    // A key that seems absent may be behind a marker, or lost.
+    if (attempt.is_insert() &&
+        (match_tag(attempt.get_words(), commit.probe.tag | Slot::kTentativeTag) != 0 ||
+         verify_buckets(attempt, /*is_atomic=*/false)))
+      continue;
+    commit.outcome = Outcome::conflict;
+  }
+  // The commits report them.
+  damaged_slots_.clear();
+}
+
 void IndexWriter::try_commit_batch(std::span<Commit* const> commits, bool may_abort) {
   load_keys(commits);
   plan_changes(may_abort, false);

@@ -78,6 +78,9 @@ class IndexWriter {
     damaged_slots_.clear();
   }
 
+  // Gives the outcome `conflict` to each of `commits` whose condition is now known to fail. They
+  // all have one, and need no object yet.
+  void check_conditions(std::span<Commit* const> commits);
   // Makes one attempt at each of `commits`, whose keys are distinct, in the round trips of one. A
   // pending transaction on a key is aborted if `may_abort`, and otherwise causes a retry.
   void try_commit_batch(std::span<Commit* const> commits, bool may_abort);

@@ -162,6 +162,8 @@ Result<Version> SessionWriter::put(ObjectKind kind, const Key& key, Bytes value,
   prepare_publish(publish, kind, key, hasher, value, expected);
   const Probe& probe = publish.commit.probe;
   member_.port.prefetch_lines(probe.buckets.lines);
+  if (expected && kind == ObjectKind::value && check_conditions({&publish, 1}))
+    RACKPOOL_TRY(get_commit_status(Outcome::conflict));
   Status status;
   append_objects({&publish, 1}, may_wait, status);
   if (!status) quota_writer_.end_writes();
@@ -172,7 +174,7 @@ Result<Version> SessionWriter::put(ObjectKind kind, const Key& key, Bytes value,
                                      probe.hash);
   }
   commit_one(commit);
-  if (commit.outcome != Outcome::committed) discard_block(commit.object);
+  if (commit.outcome != Outcome::committed) discard_object(commit, commit.outcome);
   finish_commits();
   if (commit.outcome != Outcome::committed) RACKPOOL_TRY(get_commit_status(commit.outcome));
   return publish.header.get_version(member_.layout);
@@ -221,9 +223,21 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
     total_bytes += write.value.size();
   }
 
+  std::span<Publish> remaining(publishes_.data(), publish_count);
+  if (check_conditions(remaining)) {
+    const Error error = get_commit_status(Outcome::conflict).error();
+    const auto is_refused = [](const Publish& publish) {
+      return publish.commit.outcome == Outcome::conflict;
+    };
+    for (const Publish& publish : remaining) {
+      if (is_refused(publish)) publish.write->result = tl::unexpected(error);
+    }
+    remaining =
+        remaining.first(remaining.size() - std::ranges::remove_if(remaining, is_refused).size());
+  }
+
   // An uncommitted object keeps its segment from being cleaned, so only an allocation that follows
   // none may wait for space.
-  std::span<Publish> remaining(publishes_.data(), publish_count);
   for (const Publish& publish : remaining)
     member_.port.prefetch_lines(publish.commit.probe.buckets.lines);
   while (!remaining.empty()) {
@@ -244,6 +258,26 @@ std::size_t SessionWriter::put_group(std::span<Write> writes, bool& may_wait) {
     remaining = remaining.subspan(count);
   }
   return write_count;
+}
+
+bool SessionWriter::check_conditions(std::span<Publish> publishes) {
+  conditional_commits_.clear();
+  for (std::size_t index = 0; index < publishes.size(); ++index) {
+    Commit& commit = publishes[index].commit;
+    // Writes to one key are decided in order.
+    if (commit.expected && std::ranges::none_of(publishes.first(index), [&](const Publish& other) {
+          return other.commit.probe.hash == commit.probe.hash;
+        }))
+      conditional_commits_.push_back(&commit);
+  }
+  if (conditional_commits_.empty()) return false;
+  index_.reserve_scratch(conditional_commits_.size());
+  {
+    const SectionStack::PacedCall call(sections_);
+    const SectionGuard section(sections_);
+    index_.check_conditions(conditional_commits_);
+  }
+  return std::ranges::count(conditional_commits_, Outcome::conflict, &Commit::outcome) != 0;
 }
 
 // The first write of each key is attempted with the others. What is left is committed one at a
@@ -281,7 +315,7 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
     if (!result) result.emplace();
     *result = publish.header.get_version(member_.layout);
     if (commit.outcome == Outcome::committed) continue;
-    discard_block(commit.object);
+    discard_object(commit, commit.outcome);
     if (const Status status = get_commit_status(commit.outcome); !status)
       result = tl::unexpected(status.error());
   }
@@ -352,6 +386,7 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
   const PoolParameters& parameters = member_.layout.parameters;
   const Duration timeout =
       sections_.is_open() ? RetryLimit::get_timeout(member_.layout) : parameters.lease_duration;
+  if (check_conditions(publishes)) return get_atomic_status(Outcome::conflict);
   Duration wait_duration{};
   Status status;
   std::size_t appended_count = 0;
@@ -383,13 +418,17 @@ Status SessionWriter::commit_atomic(std::span<Publish> publishes) {
   reservation_.release_keys();
   if (outcome != Outcome::committed) {
     for (const Publish& publish : publishes.first(appended_count))
-      discard_block(publish.commit.object);
+      discard_object(publish.commit, outcome);
   }
   finish_commits();
   RACKPOOL_TRY(status);
   if (outcome == Outcome::retry && member_.port.is_attached())
     return RetryLimit::make_timeout_error(timeout);
-  status = get_commit_status(outcome);
+  return get_atomic_status(outcome);
+}
+
+Status SessionWriter::get_atomic_status(Outcome outcome) {
+  Status status = get_commit_status(outcome);
   if (has_error(status, ErrorCode::conflict)) {
     const auto failed = std::ranges::find(commits_, outcome, &Commit::outcome);
     status.error().message = concatenate("the key of write ", failed - commits_.begin(),
@@ -505,10 +544,16 @@ void SessionWriter::commit_one(Commit& commit) {
   reservation_.release_keys();
 }
 
-[[gnu::always_inline]] inline void SessionWriter::discard_block(Slot slot) {
+[[gnu::always_inline]] inline void SessionWriter::discard_block(Slot slot, bool is_refused) {
   if (!slot.is_in_bounds(member_.layout)) return;
   RACKPOOL_EVENT(block_discarded, to_integer(slot.get_offset()), slot.get_block_bytes());
-  discarded_.emplace_back(slot.get_offset(), slot.get_block_bytes(), slot.get_kind());
+  discarded_.emplace_back(slot.get_offset(), slot.get_block_bytes(), slot.get_kind(), is_refused);
+}
+
+// A superseded put has succeeded, and a page has the same bytes whoever inserts it.
+void SessionWriter::discard_object(const Commit& commit, Outcome outcome) {
+  discard_block(commit.object, commit.object.get_kind() == ObjectKind::value &&
+                                   outcome != Outcome::unknown && outcome != Outcome::superseded);
 }
 
 [[gnu::always_inline]] inline void SessionWriter::discard_unlinked(const Commit& commit) {

@@ -58,6 +58,9 @@ class SessionWriter {
   // Performs a non-empty prefix of `writes`, and returns its size. A refusal clears `may_wait`, so
   // that a batch does not wait in vain for each write.
   std::size_t put_group(std::span<Write> writes, bool& may_wait);
+  // Sets the outcome `conflict` where a condition already fails, so that no object is written: a
+  // slot of a torn file may reference any object of its key. Returns whether there is any.
+  bool check_conditions(std::span<Publish> publishes);
   void commit_group(std::span<Publish> publishes);
   Status prepare_atomic(std::span<Write> writes);
   Status charge_atomic();
@@ -79,8 +82,12 @@ class SessionWriter {
   std::uint32_t find_busy_keys(std::span<Commit* const> commits, bool has_previous_sample);
   void commit_one(Commit& commit);
   Status get_commit_status(Commit::Outcome outcome);
+  // The same for the transaction of `commits_`.
+  Status get_atomic_status(Commit::Outcome outcome);
   // Adds the block of `slot`, if it has one, to `discarded_`.
-  void discard_block(Slot slot);
+  void discard_block(Slot slot, bool is_refused = false);
+  // The same for the object of `commit`, which has ended with another `outcome` than `committed`.
+  void discard_object(const Commit& commit, Commit::Outcome outcome);
   // The same for the block that `commit` has unlinked, which it also credits to the quota.
   void discard_unlinked(const Commit& commit);
   // Counts the blocks in `discarded_` as garbage, and ends the appender's commits.
@@ -103,6 +110,7 @@ class SessionWriter {
   // Scratch for one call.
   std::vector<Publish> publishes_;
   std::vector<Commit*> commits_;
+  std::vector<Commit*> conditional_commits_;
   Failures failures_;
   // For each key, the sum of the slots with its tag that `find_busy_keys` has last loaded.
   std::array<std::uint64_t, kMaxAtomicWriteCount> slot_sums_{};
