@@ -16,13 +16,17 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
+template <WriteMode kWriteMode>
 void run_on_mapped_file(const Geometry& geometry, const ContractBackend::Body& body) {
   const TemporaryPool pool(geometry);
-  body(*pool.open_pool().value(), get_system_runtime());
+  body(*pool.open_pool(kWriteMode).value(), get_system_runtime());
 }
 
-INSTANTIATE_TEST_SUITE_P(MappedFile, FabricContract,
-                         testing::Values(ContractBackend{"mapped_file", run_on_mapped_file}));
+INSTANTIATE_TEST_SUITE_P(
+    MappedFile, FabricContract,
+    testing::Values(ContractBackend{"mapped_file", run_on_mapped_file<WriteMode::direct>},
+                    ContractBackend{"writer_process",
+                                    run_on_mapped_file<WriteMode::writer_process>}));
 
 class PoolFileTest : public testing::Test {
  protected:

@@ -1,10 +1,11 @@
-// The page tables of a node on the mapped file.
+// The page tables of a node that stores into the mapped file itself.
 #include "core/fabric/pool_file/pool_file.h"
 #include "core/fabric/protection_key.h"
 #include "core/fabric/sanitizers.h"
 #include "fabric/contract_suite.h"
 #include "fabric/process_mappings.h"
 #include "fabric/temporary_pool.h"
+#include "fabric/writer_processes.h"
 
 namespace rackpool {
 namespace {
@@ -22,7 +23,7 @@ class PageProtectionTest : public testing::Test {
                            .segment_shift = 14,
                            .control_bytes = 4096};
   const TemporaryPool pool_{geometry_};
-  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool().value();
+  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool(WriteMode::direct).value();
   TestPort port_{*fabric_, get_system_runtime(), 0};
   const Incarnation self_ = port_.get_incarnation();
 };
@@ -90,8 +91,8 @@ TEST_F(PageProtectionTest, SealedSegmentsLeaveNoAreas) {
   EXPECT_EQ(list_mapped_areas(pool_.get_path()).size(), initial_count);
 }
 
-std::uint64_t get_page_table_bytes() {
-  std::ifstream status("/proc/self/status");
+std::uint64_t get_page_table_bytes(pid_t process_id) {
+  std::ifstream status(concatenate("/proc/", process_id, "/status"));
   for (std::string word; status >> word && word != "VmPTE:";) {
   }
   std::uint64_t kibibyte_count = 0;
@@ -99,7 +100,11 @@ std::uint64_t get_page_table_bytes() {
   return kibibyte_count << 10;
 }
 
-TEST(PageTables, DoNotGrowWithTheSegmentsThatANodeHasWritten) {
+class PageTables : public testing::TestWithParam<WriteMode> {};
+INSTANTIATE_TEST_SUITE_P(Modes, PageTables,
+                         testing::Values(WriteMode::direct, WriteMode::writer_process));
+
+TEST_P(PageTables, DoNotGrowWithTheSegmentsThatANodeHasWritten) {
 #ifdef RACKPOOL_THREAD_SANITIZER
   GTEST_SKIP() << "the page tables of the sanitizer's shadow memory grow";
 #endif
@@ -107,7 +112,8 @@ TEST(PageTables, DoNotGrowWithTheSegmentsThatANodeHasWritten) {
       .pool_id = 1, .port_count = 1, .segment_count = 6144, .segment_shift = 21};
   // A file system on a disk would read ahead at each fault.
   const TemporaryPool pool(geometry, "/dev/shm");
-  TestPort port(*pool.open_pool().value(), get_system_runtime(), 0);
+  TestPort port(*pool.open_pool(GetParam()).value(), get_system_runtime(), 0);
+  const pid_t writer_id = read_writer_process_id(pool.get_path(), 0);
   const auto write_segments = [&](std::uint32_t begin, std::uint32_t end) {
     for (std::uint32_t segment = begin; segment < end; ++segment) {
       port.write_through(port.claim_segment(segment), make_pattern(segment, 64));
@@ -116,10 +122,10 @@ TEST(PageTables, DoNotGrowWithTheSegmentsThatANodeHasWritten) {
   };
   const std::size_t area_count = list_mapped_areas(pool.get_path()).size();
   write_segments(0, 2048);
-  const std::uint64_t initial_bytes = get_page_table_bytes();
+  const std::uint64_t initial_bytes = get_page_table_bytes(writer_id);
   write_segments(2048, 6144);
   write_segments(6000, 6144);
-  EXPECT_LT(get_page_table_bytes(), initial_bytes + (4 << 20));
+  EXPECT_LT(get_page_table_bytes(writer_id), initial_bytes + (4 << 20));
   EXPECT_EQ(list_mapped_areas(pool.get_path()).size(), area_count);
 }
 

@@ -11,6 +11,7 @@
 #include "fabric/child_process.h"
 #include "fabric/contract_suite.h"
 #include "fabric/temporary_pool.h"
+#include "fabric/writer_processes.h"
 
 namespace rackpool {
 namespace {
@@ -23,7 +24,7 @@ Geometry make_large_rack_geometry() {
   return geometry;
 }
 
-class RevocationTest : public testing::Test {
+class RevocationTest : public testing::TestWithParam<WriteMode> {
  protected:
   static constexpr int kThreadCount = 3;
 
@@ -33,7 +34,7 @@ class RevocationTest : public testing::Test {
     sigset_t signals;
     sigfillset(&signals);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    TestPort port(*pool_.open_pool().value(), runtime_, 1);
+    TestPort port(*pool_.open_pool(GetParam()).value(), runtime_, 1);
     const PoolOffset segment = port.claim_segment(0);
     // These fill the table, and leave the revocation's signal to the storing threads.
     std::latch registered(static_cast<std::ptrdiff_t>(idle_thread_count_));
@@ -52,7 +53,12 @@ class RevocationTest : public testing::Test {
     for (int index = 0; index < kThreadCount; ++index) {
       threads.emplace_back([&, index] {
         port.register_thread();
+        // With single operations, a writer process would nearly always be stopped between two.
+        std::vector<WordOperation> batch(
+            GetParam() == WriteMode::direct ? 0 : 256,
+            {WordOperation::Kind::fetch_add, control_ + index * kLineBytes, 1});
         for (std::array<std::uint64_t, 8> line{}; line[0] != kAllOnes;) {
+          if (!batch.empty()) port.execute(batch);
           line[0] = port.fetch_add(control_ + index * kLineBytes, 1);
           if (index == 0) port.write_through(segment, std::as_bytes(std::span(line)));
         }
@@ -84,11 +90,12 @@ class RevocationTest : public testing::Test {
         while (load_written_words()[index] < initial[index] + 100)
           std::this_thread::sleep_for(50us);
       }
-      if (should_stop) victim.pause_process();
+      const pid_t writer_id = read_writer_process_id(pool_.get_path(), 1);
+      if (should_stop) pause_all_threads(writer_id);
       const Incarnation incarnation = revoker_.load_port_word(1).incarnation;
       revoke(incarnation);
       const auto at_revocation = load_written_words();
-      victim.resume_process();
+      if (should_stop) kill(writer_id, SIGCONT);
       EXPECT_EQ(victim.wait_for_exit(), 0) << "the node must resume and find itself detached";
       late_count += load_written_words() != at_revocation;
       EXPECT_TRUE(revoker_.change_permission(0, {incarnation, true}, {}));
@@ -101,31 +108,35 @@ class RevocationTest : public testing::Test {
   const PoolOffset control_ = geometry_.get_control_offset();
   const TemporaryPool pool_{geometry_};
   Runtime& runtime_ = get_system_runtime();
-  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool().value();
+  const std::shared_ptr<Fabric> fabric_ = pool_.open_pool(GetParam()).value();
   TestPort revoker_{*fabric_, runtime_, 0};
 };
 
-TEST_F(RevocationTest, StoppedNodeStoresNothingLate) {
+INSTANTIATE_TEST_SUITE_P(Modes, RevocationTest,
+                         testing::Values(WriteMode::direct, WriteMode::writer_process));
+
+TEST_P(RevocationTest, StoppedNodeStoresNothingLate) {
   EXPECT_EQ(count_late_stores(300, true, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
             0);
 }
 
-TEST_F(RevocationTest, RunningNodeStoresNothingLate) {
+TEST_P(RevocationTest, RunningNodeStoresNothingLate) {
   EXPECT_EQ(count_late_stores(300, false, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
             0);
 }
 
-TEST_F(RevocationTest, ThreadBeyondAFullThreadTableIsStopped) {
+TEST_P(RevocationTest, ThreadBeyondAFullThreadTableIsStopped) {
 #ifdef RACKPOOL_THREAD_SANITIZER
   GTEST_SKIP() << "4,095 sanitized threads need too much memory";
 #endif
+  if (GetParam() != WriteMode::direct) GTEST_SKIP() << "the node's threads do not register";
   idle_thread_count_ = ThreadTable::kSlotCount;
   EXPECT_EQ(count_late_stores(3, true, [&](Incarnation victim) { revoker_.revoke_one(victim); }),
             0);
 }
 
 // Shows that the trials can detect a late store.
-TEST_F(RevocationTest, FlagAloneLetsAStoppedNodeStoreLate) {
+TEST_P(RevocationTest, FlagAloneLetsAStoppedNodeStoreLate) {
   const auto mapping = PoolMapping::create(PoolFile::open(pool_.get_path()).value()).value();
   const auto set_flag_only = [&](Incarnation victim) {
     mapping->get_device().begin_revocation(victim);
@@ -138,7 +149,7 @@ TEST_F(RevocationTest, FlagAloneLetsAStoppedNodeStoreLate) {
   EXPECT_GT(late_count, 0);
 }
 
-TEST_F(RevocationTest, AnotherNodeFinishesAnAbandonedRevocation) {
+TEST_P(RevocationTest, AnotherNodeFinishesAnAbandonedRevocation) {
   TestPort victim(*fabric_, runtime_, 1);
   const auto mapping = PoolMapping::create(PoolFile::open(pool_.get_path()).value()).value();
   mapping->get_device().begin_revocation(victim.get_incarnation());
@@ -147,10 +158,10 @@ TEST_F(RevocationTest, AnotherNodeFinishesAnAbandonedRevocation) {
   EXPECT_TRUE(revoker_.load_port_word(1).has_revoked(victim.get_incarnation()));
 }
 
-TEST_F(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
+TEST_P(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
   {
     const ChildProcess holder([&] {
-      const TestPort port(*pool_.open_pool().value(), runtime_, 1);
+      const TestPort port(*pool_.open_pool(GetParam()).value(), runtime_, 1);
       // The kernel releases the address space of a multi-threaded process later.
       const std::jthread thread(pause);
       while (true) pause();
@@ -164,7 +175,7 @@ TEST_F(RevocationTest, StoppedNodeKeepsItsPortAndDeadNodeLosesIt) {
   EXPECT_TRUE(fabric_->attach({.node_id = NodeId{1}}));
 }
 
-TEST_F(RevocationTest, RevokesManyNodesOfOneProcessInOneBatch) {
+TEST_P(RevocationTest, RevokesManyNodesOfOneProcessInOneBatch) {
   std::list<TestPort> victims;
   std::vector<Incarnation> incarnations;
   for (std::uint32_t node_id = 1; node_id <= 250; ++node_id) {
@@ -179,19 +190,19 @@ TEST_F(RevocationTest, RevokesManyNodesOfOneProcessInOneBatch) {
   EXPECT_EQ(revoker_.load_word(control_), 0U);
 }
 
-TEST_F(RevocationTest, ExitedThreadsDoNotFillTheThreadTable) {
+TEST_P(RevocationTest, ExitedThreadsDoNotFillTheThreadTable) {
   for (std::size_t index = 0; index < ThreadTable::kSlotCount + 100; ++index) {
     std::jthread([&] { revoker_.register_thread(); }).join();
   }
   EXPECT_TRUE(revoker_.is_attached());
 }
 
-TEST_F(RevocationTest, RefusesANodeInAnotherPidNamespace) {
+TEST_P(RevocationTest, RefusesANodeInAnotherPidNamespace) {
   constexpr int kNoPermission = 77;
   ChildProcess outer([&] {
     if (unshare(CLONE_NEWPID) != 0) return kNoPermission;
     return ChildProcess([&] {
-             const auto link = pool_.open_pool().value()->attach({.node_id = NodeId{1}});
+             const auto link = pool_.open_pool(GetParam()).value()->attach({.node_id = NodeId{1}});
              return has_error(link, ErrorCode::access_denied) ? 0 : 1;
            })
         .wait_for_exit();

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "core/fabric/mapped/mapped_fabric.h"
 #include "core/fabric/native/mailbox_server.h"
 #include "core/node/access.h"
 #include "core/node/session_state.h"
@@ -40,7 +41,14 @@ TEST_P(PermissionTest, ReadOnlySegmentChangesOwnerDuringAnotherThreadsMprotect) 
   std::unique_ptr<native::MailboxServer> server;
   if (GetParam())
     server = get_or_throw(native::open_system_host(path).and_then(native::MailboxServer::start));
-  Node node = join_node(0);
+  // A node with a writer process never calls mprotect.
+  const auto open_pool = [&] {
+    return GetParam()
+               ? open_fabric({directory_})
+               : open_mapped_fabric(get_or_throw(PoolFile::open(path)), nullptr, WriteMode::direct);
+  };
+  Node node = get_or_throw(
+      detail::Access::join(open_pool, get_system_runtime(), {.node_id = NodeId{0}}, {}));
   Session session = get_or_throw(node.open_session());
   Member& member = detail::Access::get_state(session).get_member();
   const auto claim_segment = [&member](SegmentId id, bool is_writable) {

@@ -26,6 +26,8 @@ struct DirectAccess {
   // While this word is non-zero, a fault or the latency profile is active and every operation goes
   // through the link.
   const std::atomic<std::uint64_t>* fault_word = nullptr;
+  // If false, `device` may only be read, and every change goes through the link.
+  bool is_writable = false;
 };
 
 // Receives the size of each further part of a batch of reads that is complete, in their order.

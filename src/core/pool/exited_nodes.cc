@@ -3,6 +3,7 @@
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
 #include "core/fabric/mapped/revocation.h"
+#include "core/fabric/pool_file/pool_mapping.h"
 
 namespace rackpool {
 

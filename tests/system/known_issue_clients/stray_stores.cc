@@ -1,5 +1,6 @@
-// The scenarios of test_known_issues_stray_stores.py. A stray store uses only a mapping that the
-// library has made writable, and has no effect if there is none or if it raises SIGSEGV.
+// The scenarios of the tests of stray stores. A stray store uses only a mapping that the library
+// has made writable, and has no effect if there is none or if it raises SIGSEGV.
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
@@ -21,16 +22,19 @@ struct Mapping {
   std::uint64_t file_position;
 };
 
-std::vector<Mapping> list_writable_mappings() {
-  const std::string pool_path =
-      canonical(std::filesystem::path(std::getenv("RACKPOOL_RACK")) / "pool");
+std::string get_pool_path() {
+  return canonical(std::filesystem::path(std::getenv("RACKPOOL_RACK")) / "pool");
+}
+
+// Lists the shared mappings whose path ends with `suffix`.
+std::vector<Mapping> list_writable_mappings(const std::string& suffix = get_pool_path()) {
   std::vector<Mapping> mappings;
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     char* begin = nullptr;
     char* end = nullptr;
     std::uint64_t position = 0;
-    if (line.ends_with(pool_path) &&
+    if (line.ends_with(suffix) && line.find(" rw-s ") != std::string::npos &&
         std::sscanf(line.c_str(), "%p-%p rw-s %lx", &begin, &end, &position) == 3) {
       mappings.push_back({{begin, end}, position});
     }
@@ -63,9 +67,33 @@ bool zero_header(const std::vector<Mapping>& mappings, Key key) {
   return has_stored;
 }
 
+// Damages the value through a mapping of its own, as a stray store on a native pool could.
 bool put_damaged_value(Session& session, Key key) {
+  static const Mapping kFile = [] {
+    const std::size_t size = std::filesystem::file_size(get_pool_path());
+    void* const address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED,
+                               open(get_pool_path().c_str(), O_RDWR), 0);
+    return Mapping{{static_cast<char*>(address), size}};
+  }();
   require_value(session.put(key, to_bytes("value")));
-  return zero_header(list_writable_mappings(), key);
+  return zero_header({kFile}, key);
+}
+
+// Argument: a number of rounds. In each, a node saves a value and fills every writable shared
+// mapping with one byte. Prints the result of reading the value through a new node.
+void fill_shared_mappings(const Arguments& arguments) {
+  char byte = 0;
+  for (const std::string& name : make_names(arguments[0])) {
+    // Its session keeps the mappings of its incarnation, even if the stores get that fenced.
+    std::optional<Application> faulty(std::in_place);
+    require_value(faulty->session.put({"faulty", name}, to_bytes(name)));
+    byte ^= 0x41;
+    for (const Mapping& mapping : list_writable_mappings(""))
+      try_access([&] { std::ranges::fill(mapping.bytes, byte); });
+    std::ignore = faulty->session.put({"faulty", "later"}, to_bytes(name));
+    faulty.reset();
+    print_result(Application().session.get_string({"faulty", name}));
+  }
 }
 
 // Arguments: a word, and the positions in the pool file at which to store it.
@@ -180,6 +208,7 @@ void store_during_populate(const Arguments&) {
 int main(int argument_count, char** words) {
   run_scenario(argument_count, words,
                {{"store_word", store_word},
+                {"fill_shared_mappings", fill_shared_mappings},
                 {"put_with_stale_version", put_with_stale_version},
                 {"overwrite_key", overwrite_key},
                 {"put_two_keys_atomically", put_two_keys_atomically},

@@ -221,12 +221,14 @@ bool load_with_baseline(const DirectCache& cache, std::span<const CachedLoad> lo
 
 }  // namespace
 
-DirectCache::DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation)
+DirectCache::DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation,
+                         bool is_writable)
     : storage_(storage),
       device_(device),
       memory_(device.get_address(PoolOffset{0})),
       end_offset_(device.get_geometry().get_end_offset()),
       incarnation_(incarnation),
+      is_writable_(is_writable),
       port_word_(device.get_word(Geometry::get_port_offset(get_node_id(incarnation)))),
       attached_word_(PortWord{incarnation, PortState::attached}.encode()),
       load_batch_(get_vector_bytes() == 64   ? load_with_avx512
@@ -235,6 +237,7 @@ DirectCache::DirectCache(CacheStorage& storage, const Device& device, Incarnatio
 
 bool DirectCache::write_back(const CacheChunk& chunk, std::uint64_t mask) const {
   if ((chunk.group->writing & mask) != 0) return false;
+  if (!is_writable_) return (chunk.group->dirty & mask) == 0;
   storage_.for_each_write(chunk, chunk.group->dirty & mask, [&](const LineWrite& write) {
     device_.write_lines(incarnation_, write);
   });
@@ -265,7 +268,7 @@ bool DirectCache::store(PoolOffset offset, Bytes bytes) const {
   const std::size_t size = std::min(bytes.size(), storage_.get_frame_bytes());
   storage_.for_each_chunk(next, size, [&](const CacheChunk& chunk, std::size_t begin) {
     for (std::size_t position = 0; position < chunk.get_size(); position += kLineBytes) {
-      prefetch_for_store(device_.get_line_store_address(next + begin + position));
+      if (is_writable_) prefetch_for_store(device_.get_line_store_address(next + begin + position));
       prefetch_for_store(chunk.lines + chunk.begin + position);
     }
   });

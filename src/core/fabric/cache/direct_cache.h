@@ -9,11 +9,13 @@
 
 namespace rackpool {
 
-// Thread-safe. A call returns false if it met a write-back that is in flight on the link, or found
-// the port detached. The caller then repeats the whole operation through LinkCache.
+// Thread-safe. A call returns false if it met a write-back that is in flight on the link, needed
+// one although the device is not writable, or found the port detached. The caller then repeats the
+// whole operation through LinkCache.
 class DirectCache {
  public:
-  DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation);
+  DirectCache(CacheStorage& storage, const Device& device, Incarnation incarnation,
+              bool is_writable);
 
   // Also returns false if a range lies outside the pool.
   [[nodiscard]] bool load_batch(std::span<const CachedLoad> loads) const {
@@ -37,6 +39,7 @@ class DirectCache {
   const std::byte* memory_;
   PoolOffset end_offset_;
   Incarnation incarnation_;
+  bool is_writable_;
   std::atomic_ref<std::uint64_t> port_word_;
   std::uint64_t attached_word_;
   LoadBatchFunction load_batch_;

@@ -33,12 +33,14 @@ EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry,
   const DirectAccess direct = get_link().get_direct_access();
   if (direct.device == nullptr) return;
   device_ = direct.device;
+  is_device_writable_ = direct.is_writable;
   fault_word_ = direct.fault_word;
   memory_ = device_->get_address(PoolOffset{0});
   port_word_ = reinterpret_cast<std::uint64_t*>(
       device_->get_address(Geometry::get_port_offset(get_node_id(get_incarnation()))));
   attached_word_ = PortWord{get_incarnation(), PortState::attached}.encode();
-  if (cache_mode == CacheMode::fast) direct_cache_.emplace(storage_, *device_, get_incarnation());
+  if (cache_mode == CacheMode::fast)
+    direct_cache_.emplace(storage_, *device_, get_incarnation(), is_device_writable_);
 }
 
 void EmulatedPort::load_batch(std::span<const CachedLoad> loads) {
@@ -138,6 +140,7 @@ std::size_t EmulatedPort::execute_directly(std::span<WordOperation> operations) 
   for (WordOperation& operation : operations) {
     if (operation.kind == WordOperation::Kind::store || !device_->is_control_word(operation.offset))
       break;
+    if (operation.is_atomic() && !is_device_writable_) break;
     const std::uint64_t previous = device_->apply_operation(operation);
     ++count;
     operation.result = is_mapping_attached() ? previous : kAllOnes;
@@ -157,6 +160,7 @@ void EmulatedPort::execute(std::span<WordOperation> operations) {
     return is_direct() ? get_link().execute(operations) : metered_link_.execute(operations);
   }
   if (!is_direct()) return metered_link_.execute(operations);
+  if (!is_device_writable_) return get_link().execute(operations);
   for (WordOperation& operation : operations) device_->execute(get_incarnation(), operation);
 }
 
@@ -168,7 +172,7 @@ std::uint64_t EmulatedPort::load_word(PoolOffset offset) {
 
 std::uint64_t EmulatedPort::compare_exchange(PoolOffset offset, std::uint64_t expected,
                                              std::uint64_t desired) {
-  if (!is_direct() || !device_->is_control_word(offset)) {
+  if (!is_device_writable_ || !is_direct() || !device_->is_control_word(offset)) {
     return Port::compare_exchange(offset, expected, desired);
   }
   device_->modify_word(offset, [&](auto word) { word.compare_exchange_strong(expected, desired); });
@@ -176,7 +180,8 @@ std::uint64_t EmulatedPort::compare_exchange(PoolOffset offset, std::uint64_t ex
 }
 
 std::uint64_t EmulatedPort::fetch_add(PoolOffset offset, std::uint64_t addend) {
-  if (!is_direct() || !device_->is_control_word(offset)) return Port::fetch_add(offset, addend);
+  if (!is_device_writable_ || !is_direct() || !device_->is_control_word(offset))
+    return Port::fetch_add(offset, addend);
   const std::uint64_t previous =
       device_->modify_word(offset, [&](auto word) { return word.fetch_add(addend); });
   return is_mapping_attached() ? previous : kAllOnes;
@@ -228,11 +233,16 @@ void EmulatedPort::load_word_lines_through_link(std::span<const PoolOffset> line
 
 void EmulatedPort::prefetch_lines(std::span<const PoolOffset> lines) const {
   if (memory_ == nullptr) return;
-  for (const PoolOffset line : lines) prefetch_for_store(memory_ + to_integer(line));
+  for (const PoolOffset line : lines) {
+    const std::byte* const address = memory_ + to_integer(line);
+    is_device_writable_ ? prefetch_for_store(address) : __builtin_prefetch(address);
+  }
 }
 
 void EmulatedPort::read_lines(const LineRead& read) {
-  is_direct() ? device_->read_lines(get_incarnation(), read) : metered_link_.read_lines({&read, 1});
+  is_direct() && device_->is_line_range(read.offset, read.bytes.size())
+      ? device_->read_lines(get_incarnation(), read)
+      : metered_link_.read_lines({&read, 1});
 }
 
 }  // namespace rackpool

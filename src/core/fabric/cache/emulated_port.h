@@ -69,7 +69,8 @@ class EmulatedPort final : public Port {
   void load_word_lines_through_link(std::span<const PoolOffset> lines,
                                     std::span<std::uint64_t> words,
                                     const LineRead* last_read = nullptr);
-  // Executes the leading loads and atomics on control words, and returns their count.
+  // Executes the leading loads and, if the device is writable, atomics on control words. Returns
+  // their count.
   std::size_t execute_directly(std::span<WordOperation> operations);
   void flush_range(PoolRange range, bool should_invalidate);
 
@@ -79,6 +80,7 @@ class EmulatedPort final : public Port {
   std::uint64_t attached_word_ = 0;
   const std::byte* memory_ = nullptr;
   const Device* device_ = nullptr;
+  bool is_device_writable_ = false;
   PoolOffset end_offset_;
   const std::atomic<bool>* loss_flag_;
   CacheStorage storage_;

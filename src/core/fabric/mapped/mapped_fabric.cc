@@ -2,17 +2,21 @@
 
 #include <sys/stat.h>
 
+#include <csignal>
+
 #include "core/base/errors.h"
 #include "core/base/parallel.h"
 #include "core/base/runtime.h"
 #include "core/fabric/cache/emulated_port.h"
+#include "core/fabric/mapped/direct_writer.h"
 #include "core/fabric/mapped/revocation.h"
+#include "core/fabric/mapped/writer_process.h"
 
 namespace rackpool {
 namespace {
 
-// The file and a mapping that belongs to no incarnation. Only port state transitions, which are
-// safe at any time, and fault injection write through it.
+// The file and a mapping that belongs to no incarnation. Only the latency profile and the last step
+// of a direct writer's revocations write through it.
 struct SharedPool {
   PoolFile file;
   std::shared_ptr<PoolMapping> mapping;
@@ -34,29 +38,49 @@ struct SharedPool {
   }
 };
 
-template <typename T>
-Status change_switch_state(PoolMapping& mapping, T& object,
-                           const std::function<Status(T&)>& change) {
-  Status status;
-  if (mapping.modify_switch_state<T>(object, [&](T& state) { status = change(state); }))
-    return status;
-  return make_system_error("cannot set the page protection of the pool mapping");
+// Performs steps 2 and 3 of revocation.h for those of `incarnations` that are `revoking`, and marks
+// them revoked. Returns false if a live thread could not be signalled.
+bool complete_revocations(const SharedPool& pool, PoolWriter& writer,
+                          std::span<const Incarnation> incarnations) {
+  const Device& device = pool.mapping->get_device();
+  std::vector<Incarnation> signalled;
+  bool is_complete = true;
+  for (const Incarnation incarnation : incarnations) {
+    const NodeId node_id = get_node_id(incarnation);
+    if (to_integer(node_id) >= device.get_geometry().port_count) continue;
+    const PortWord port = device.load_port(node_id);
+    if (port.incarnation != incarnation || port.state != PortState::revoking) continue;
+    // A refusal is harmless if the node's mapping is gone and another user has reused its pid.
+    if (signal_threads(pool.mapping->get_thread_table(node_id), incarnation) ||
+        !pool.file.is_incarnation_locked(incarnation)) {
+      signalled.push_back(incarnation);
+    } else {
+      is_complete = false;
+    }
+  }
+  // In a replaced mapping, every port and thread table reads as unused.
+  if (!pool.mapping->is_intact()) return false;
+  if (signalled.empty()) return is_complete;
+  if (!interrupt_running_threads()) return false;
+  writer.finish_revocations(signalled);
+  return is_complete;
 }
 
 class MappedLink final : public Link {
  public:
-  MappedLink(std::shared_ptr<SharedPool> pool, std::unique_ptr<PoolMapping> mapping,
+  MappedLink(std::shared_ptr<SharedPool> pool, std::unique_ptr<PoolWriter> writer,
              Incarnation incarnation, Duration timeout)
       : pool_(std::move(pool)),
-        mapping_(std::move(mapping)),
-        device_(mapping_->get_device()),
-        faults_(mapping_->get_fault_state(get_node_id(incarnation))),
+        writer_(std::move(writer)),
+        mapping_(writer_->get_mapping()),
+        device_(mapping_.get_device()),
+        faults_(mapping_.get_fault_state(get_node_id(incarnation))),
         incarnation_(incarnation),
         timeout_(timeout) {}
 
   ~MappedLink() override {
-    if (!mapping_->is_in_this_process()) return;
-    mapping_->record_progress();
+    if (!mapping_.is_in_this_process()) return;
+    writer_->record_progress();
     MappedLink::detach();
     pool_->file.record_write_errors();
     if (pool_->is_file_moved())
@@ -67,10 +91,7 @@ class MappedLink final : public Link {
 
   void execute(std::span<WordOperation> operations) override {
     wait_for_round_trip(operations);
-    for (WordOperation& operation : operations) {
-      device_.is_permission_change(operation) ? mapping_->change_permission(operation)
-                                              : device_.execute(incarnation_, operation);
-    }
+    writer_->execute(operations);
   }
 
   void read_lines(std::span<const LineRead> reads) override {
@@ -78,46 +99,50 @@ class MappedLink final : public Link {
       __builtin_prefetch(device_.get_address(PoolOffset{0}) + to_integer(read.offset));
     }
     wait_for_round_trip({});
-    for (const LineRead& read : reads) device_.read_lines(incarnation_, read);
+    for (const LineRead& read : reads) {
+      // The device could not write the port word for a denied read.
+      if (!device_.is_line_range(read.offset, read.bytes.size())) {
+        detach();
+        std::ranges::fill(read.bytes, std::byte{0xff});
+      } else {
+        device_.read_lines(incarnation_, read);
+      }
+    }
   }
 
   void write_lines(std::span<const LineWrite> writes) override {
     wait_for_round_trip({});
-    for (const LineWrite& write : writes) device_.write_lines(incarnation_, write);
+    writer_->write_lines(writes);
   }
 
   void revoke(std::span<const Incarnation> incarnations) override {
     wait_for_round_trip({});
-    bool includes_self = false;
-    for (const Incarnation incarnation : incarnations) {
-      if (incarnation == incarnation_) {
-        includes_self = true;
-      } else if (device_.is_attached(incarnation_)) {
-        device_.begin_revocation(incarnation);
-      }
-    }
-    if (includes_self && device_.is_attached(incarnation_)) device_.begin_revocation(incarnation_);
-    if (!complete_revocations(pool_->file, *pool_->mapping, incarnations)) detach();
+    // The own revocation comes last, because it ends the permission to begin others.
+    std::vector<Incarnation> ordered(incarnations.begin(), incarnations.end());
+    const bool includes_self = std::erase(ordered, incarnation_) != 0;
+    if (includes_self) ordered.push_back(incarnation_);
+    writer_->begin_revocations(ordered);
+    if (!complete_revocations(*pool_, *writer_, incarnations)) detach();
     if (includes_self) release_file();
   }
 
-  void detach() override { device_.detach(incarnation_); }
+  void detach() override { writer_->detach(incarnation_); }
   void detach_if_exited(Incarnation incarnation) override {
     if (device_.is_attached(incarnation_) && !pool_->file.is_incarnation_locked(incarnation))
-      device_.detach(incarnation);
+      writer_->detach(incarnation);
   }
-  void record_progress() override { mapping_->record_progress(); }
+  void record_progress() override { writer_->record_progress(); }
 
-  [[nodiscard]] DirectAccess get_direct_access() override { return {&device_, &faults_.word}; }
+  [[nodiscard]] DirectAccess get_direct_access() override {
+    return {&device_, &faults_.word, writer_->is_in_process()};
+  }
 
   void register_thread() override {
-    ThreadTable& own_table = mapping_->get_thread_table(get_node_id(incarnation_));
-    bool is_registered = false;
-    const auto add_thread = [&](ThreadTable& table) {
-      is_registered = register_for_revocation(table, incarnation_);
-    };
-    if (!mapping_->modify_switch_state<ThreadTable>(own_table, add_thread) || !is_registered)
-      detach();
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGBUS);
+    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+    writer_->register_thread();
   }
 
   [[nodiscard]] std::uint64_t count_busiest_line_atomics() override {
@@ -131,14 +156,14 @@ class MappedLink final : public Link {
     // Only the older description learns of errors from before `file` was opened.
     pool_->file.record_write_errors();
     // First, so that of several nodes that leave at once, one finds no writer.
-    mapping_->release_file();
+    writer_->release_file();
     // After a failure the file stays marked as in use, which is safe.
     if (file) std::ignore = file->mark_synchronised_if_unused();
   }
 
   // No rejoin and no later `down` finds the file, so its last writer must mark it.
   Status mark_moved_file() {
-    mapping_->release_file();
+    writer_->release_file();
     RACKPOOL_TRY(pool_->mapping->check_intact());
     RACKPOOL_TRY(pool_->file.verify_state());
     return pool_->file.mark_synchronised_if_unused();
@@ -148,7 +173,7 @@ class MappedLink final : public Link {
   void wait_for_round_trip(std::span<const WordOperation> operations) {
     if (faults_.word.load() == 0) return;
     Runtime& runtime = get_system_runtime();
-    const TimePoint arrival = mapping_->get_line_queues().reserve_round_trip(
+    const TimePoint arrival = mapping_.get_line_queues().reserve_round_trip(
         device_.get_geometry(), operations, runtime.get_time());
     const auto load_faults = [this] {
       return device_.is_attached(incarnation_) ? faults_.word.load() : FaultState::kCut;
@@ -157,7 +182,8 @@ class MappedLink final : public Link {
   }
 
   std::shared_ptr<SharedPool> pool_;
-  std::unique_ptr<PoolMapping> mapping_;
+  std::unique_ptr<PoolWriter> writer_;
+  const PoolMapping& mapping_;
   const Device& device_;
   const FaultState& faults_;
   Incarnation incarnation_;
@@ -202,10 +228,11 @@ class MappedInspectionLink final : public Link {
 
 class MappedFabric final : public EmulatedFabric {
  public:
-  MappedFabric(std::shared_ptr<SharedPool> pool, FilePreparer prepare_file)
+  MappedFabric(std::shared_ptr<SharedPool> pool, FilePreparer prepare_file, WriteMode write_mode)
       : pool_(std::move(pool)),
         device_(pool_->mapping->get_device()),
-        prepare_file_(prepare_file) {}
+        prepare_file_(prepare_file),
+        write_mode_(write_mode) {}
 
   [[nodiscard]] const Geometry& get_geometry() const override { return device_.get_geometry(); }
 
@@ -218,28 +245,34 @@ class MappedFabric final : public EmulatedFabric {
     // The mapping keeps the description, and with it the locks, after the descriptor is closed.
     // So an incarnation's lock is held for exactly as long as it could reach the pool.
     RACKPOOL_ASSIGN(file, pool_->reopen_file());
-    RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(options.node_id));
+    // It may repair the port word.
     RACKPOOL_TRY(file.lock_for_mapped_node(prepare_file_));
+    RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(options.node_id));
     if (!file.try_lock_incarnation(incarnation) ||
         device_.get_next_incarnation(options.node_id).value_or(Incarnation::none) != incarnation ||
-        !revoke_previous(options)) {
+        is_port_held(options)) {
       return make_port_conflict_error(options.node_id);
     }
-    RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::node));
-    RACKPOOL_TRY(change_switch_state<ThreadTable>(
-        *mapping, mapping->get_thread_table(options.node_id), prepare_for_revocation));
+    RACKPOOL_ASSIGN(writer, write_mode_ == WriteMode::direct
+                                ? create_direct_writer(file, incarnation, pool_->mapping)
+                                : start_writer_process(file, incarnation, options.link_timeout));
+    if (const PortWord port = device_.load_port(options.node_id); !port.is_free()) {
+      writer->begin_revocations({&port.incarnation, 1});
+      if (!complete_revocations(*pool_, *writer, {&port.incarnation, 1}))
+        return make_port_conflict_error(options.node_id);
+    }
+    RACKPOOL_TRY(writer->prepare_attach());
     if (get_geometry().round_trip_latency_ns != 0) {
-      RACKPOOL_TRY(change_switch_state<FaultState>(*pool_->mapping, faults, [](FaultState& state) {
+      RACKPOOL_TRY(pool_->mapping->modify_switch_state<FaultState>(faults, [](FaultState& state) {
         state.set_latency_profile(true);
         return Status();
       }));
     }
     RACKPOOL_ASSIGN(first_record_word, options.make_first_record_word());
-    RACKPOOL_TRY(mapping->get_device().attach(options.node_id, first_record_word));
-    mapping->bind_to(incarnation);
-    const PoolMapping& own_mapping = *mapping;
+    RACKPOOL_TRY(writer->attach(first_record_word));
+    const PoolMapping& own_mapping = writer->get_mapping();
     auto link =
-        std::make_unique<MappedLink>(pool_, std::move(mapping), incarnation, options.link_timeout);
+        std::make_unique<MappedLink>(pool_, std::move(writer), incarnation, options.link_timeout);
     // A port word that was stored after a replacement would hide it for ever.
     RACKPOOL_TRY(own_mapping.check_intact());
     RACKPOOL_TRY(pool_->mapping->check_intact());
@@ -253,28 +286,28 @@ class MappedFabric final : public EmulatedFabric {
 
   [[nodiscard]] Status inject_fault(NodeId node_id, LinkFault fault, Duration amount) override {
     RACKPOOL_TRY(device_.check_node_id(node_id));
-    RACKPOOL_TRY(change_switch_state<FaultState>(
-        *pool_->mapping, pool_->mapping->get_fault_state(node_id),
-        [&](FaultState& state) { return state.inject(device_, node_id, fault, amount); }));
-    return pool_->mapping->check_intact();
+    RACKPOOL_TRY(pool_->mapping->check_intact());
+    // A cut also changes the port word.
+    RACKPOOL_ASSIGN(mapping, PoolMapping::create(pool_->file, PoolMapping::Access::port_words));
+    RACKPOOL_TRY(mapping->modify_switch_state<FaultState>(
+        mapping->get_fault_state(node_id), [&](FaultState& state) {
+          return state.inject(mapping->get_device(), node_id, fault, amount);
+        }));
+    return mapping->check_intact();
   }
 
  private:
-  // Returns whether the port is free afterwards.
-  [[nodiscard]] bool revoke_previous(const AttachOptions& options) const {
+  [[nodiscard]] bool is_port_held(const AttachOptions& options) const {
     const PortWord port = device_.load_port(options.node_id);
-    if (port.state == PortState::attached && port.incarnation != options.predecessor &&
-        pool_->file.is_incarnation_locked(port.incarnation) &&
-        !has_process_exited(pool_->mapping->get_thread_table(options.node_id))) {
-      return false;
-    }
-    device_.begin_revocation(port.incarnation);
-    return complete_revocations(pool_->file, *pool_->mapping, {&port.incarnation, 1});
+    return port.state == PortState::attached && port.incarnation != options.predecessor &&
+           pool_->file.is_incarnation_locked(port.incarnation) &&
+           !has_process_exited(pool_->mapping->get_thread_table(options.node_id));
   }
 
   std::shared_ptr<SharedPool> pool_;
   const Device& device_;
   FilePreparer prepare_file_;
+  WriteMode write_mode_;
 };
 
 }  // namespace
@@ -287,10 +320,18 @@ Result<std::unique_ptr<Port>> open_file_inspection_port(const PoolFile& file) {
                                         kCacheBytes);
 }
 
-Result<std::shared_ptr<Fabric>> open_mapped_fabric(PoolFile file, FilePreparer prepare_file) {
-  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::port_words));
+WriteMode choose_write_mode() {
+  return get_protection_key() == kNoProtectionKey ? WriteMode::writer_process : WriteMode::direct;
+}
+
+Result<std::shared_ptr<Fabric>> open_mapped_fabric(PoolFile file, FilePreparer prepare_file,
+                                                   WriteMode write_mode) {
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, write_mode == WriteMode::direct
+                                                         ? PoolMapping::Access::port_words
+                                                         : PoolMapping::Access::read_only));
   return std::make_shared<MappedFabric>(
-      std::make_shared<SharedPool>(SharedPool{std::move(file), std::move(mapping)}), prepare_file);
+      std::make_shared<SharedPool>(SharedPool{std::move(file), std::move(mapping)}), prepare_file,
+      write_mode);
 }
 
 }  // namespace rackpool

@@ -17,8 +17,9 @@ namespace {
 // only grow, so a stale thread cannot overwrite a successor's, and an incarnation's slots are a
 // prefix of the table.
 constexpr int kThreadIdBits = 64 - kIncarnationBits;
-
-Incarnation get_incarnation(std::uint64_t slot) { return Incarnation{slot >> kThreadIdBits}; }
+// The low half of `process_id` names the process of the threads, and the high half that of the
+// node. Version 0.2.0 reads and writes only the low half.
+constexpr int kNodeProcessShift = 32;
 
 pid_t get_thread_id(std::uint64_t slot) {
   return static_cast<pid_t>(slot & ((std::uint64_t{1} << kThreadIdBits) - 1));
@@ -39,13 +40,16 @@ bool append_all_threads(pid_t process_id, std::vector<pid_t>& thread_ids) {
   return true;
 }
 
-// Returns false if the kernel refused to list or to signal a thread.
+}  // namespace
+
+Incarnation get_slot_incarnation(std::uint64_t slot) { return Incarnation{slot >> kThreadIdBits}; }
+
 bool signal_threads(const ThreadTable& table, Incarnation incarnation) {
   const auto process_id = static_cast<pid_t>(table.process_id.load());
   std::vector<pid_t> thread_ids;
   for (const auto& slot : table.slots) {
     const std::uint64_t value = slot.load();
-    if (get_incarnation(value) != incarnation) break;
+    if (get_slot_incarnation(value) != incarnation) break;
     thread_ids.push_back(get_thread_id(value));
   }
   if (thread_ids.size() == table.slots.size() && !append_all_threads(process_id, thread_ids))
@@ -55,35 +59,36 @@ bool signal_threads(const ThreadTable& table, Incarnation incarnation) {
          }) == 0;
 }
 
-}  // namespace
+bool register_for_membarrier() {
+  return syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED, 0, 0) == 0;
+}
 
-Status prepare_for_revocation(ThreadTable& table) {
-  if (syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_GLOBAL_EXPEDITED, 0, 0) != 0) {
+bool interrupt_running_threads() {
+  return syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL_EXPEDITED, 0, 0) == 0;
+}
+
+Status prepare_for_revocation(ThreadTable& table, pid_t node_process_id) {
+  if (!register_for_membarrier())
     return make_system_error("cannot register for membarrier, which revocation needs");
-  }
-  table.process_id.store(getpid());
+  table.process_id.store(static_cast<std::uint64_t>(node_process_id) << kNodeProcessShift |
+                         getpid());
   return {};
 }
 
-bool register_for_revocation(ThreadTable& table, Incarnation incarnation) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGURG);
-  sigaddset(&signals, SIGBUS);
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-
-  const std::uint64_t own = to_integer(incarnation) << kThreadIdBits | gettid();
+bool register_for_revocation(ThreadTable& table, Incarnation incarnation, pid_t thread_id) {
+  const std::uint64_t own = to_integer(incarnation) << kThreadIdBits | thread_id;
   for (auto& slot : table.slots) {
     std::uint64_t value = slot.load();
-    while (get_incarnation(value) < incarnation) {
+    while (get_slot_incarnation(value) < incarnation) {
       if (slot.compare_exchange_strong(value, own)) return true;
     }
     if (value == own) return true;
-    if (get_incarnation(value) > incarnation) return false;
+    if (get_slot_incarnation(value) > incarnation) return false;
   }
   for (auto& slot : table.slots) {
     std::uint64_t value = slot.load();
-    if (get_incarnation(value) == incarnation && tgkill(getpid(), get_thread_id(value), 0) != 0 &&
+    if (get_slot_incarnation(value) == incarnation &&
+        tgkill(getpid(), get_thread_id(value), 0) != 0 &&
         slot.compare_exchange_strong(value, own)) {
       return true;
     }
@@ -93,34 +98,11 @@ bool register_for_revocation(ThreadTable& table, Incarnation incarnation) {
 }
 
 bool has_process_exited(const ThreadTable& table) {
-  const FileDescriptor process = open_process(static_cast<pid_t>(table.process_id.load()));
+  const std::uint64_t word = table.process_id.load();
+  const std::uint64_t node_process_id = word >> kNodeProcessShift;
+  const FileDescriptor process =
+      open_process(static_cast<pid_t>(node_process_id != 0 ? node_process_id : word));
   return process ? wait_until_readable(process, Duration::zero()) : errno == ESRCH;
-}
-
-bool complete_revocations(const PoolFile& file, const PoolMapping& mapping,
-                          std::span<const Incarnation> incarnations) {
-  const Device& device = mapping.get_device();
-  std::vector<Incarnation> signalled;
-  bool is_complete = true;
-  for (const Incarnation incarnation : incarnations) {
-    const NodeId node_id = get_node_id(incarnation);
-    if (to_integer(node_id) >= device.get_geometry().port_count) continue;
-    const PortWord port = device.load_port(node_id);
-    if (port.incarnation != incarnation || port.state != PortState::revoking) continue;
-    // A refusal is harmless if the node's mapping is gone and another user has reused its pid.
-    if (signal_threads(mapping.get_thread_table(node_id), incarnation) ||
-        !file.is_incarnation_locked(incarnation)) {
-      signalled.push_back(incarnation);
-    } else {
-      is_complete = false;
-    }
-  }
-  // In a replaced mapping, every port and thread table reads as unused.
-  if (!mapping.is_intact()) return false;
-  if (signalled.empty()) return is_complete;
-  if (syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL_EXPEDITED, 0, 0) != 0) return false;
-  for (const Incarnation incarnation : signalled) device.finish_revocation(incarnation);
-  return is_complete;
 }
 
 }  // namespace rackpool

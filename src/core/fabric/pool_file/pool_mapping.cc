@@ -169,18 +169,6 @@ Result<MutableBytes> map_file(const PoolFile& file, std::uint64_t size, int prot
   return MutableBytes(address, size);
 }
 
-// A fault inside a read section waits for its huge page's lock, which a preempted thread of another
-// node may hold for longer than a lease. So existing huge pages are mapped at once, up to about
-// 50 ms worth of them.
-void map_huge_pages(const PoolFile& file, MutableBytes mapping) {
-  constexpr std::uint64_t kMaxBytes = std::uint64_t{64} << 30;
-  struct stat status = {};
-  if (fstat(file.get_descriptor(), &status) == 0 && status.st_blksize == 2 << 20 &&
-      status.st_blocks * 512 >= status.st_size) {
-    madvise(mapping.data(), std::min(mapping.size(), kMaxBytes), MADV_POPULATE_READ);
-  }
-}
-
 // Changes every page that holds a part of `range`.
 bool protect_pages(MutableBytes range, int protection) {
   const std::uint64_t skipped_bytes = reinterpret_cast<std::uintptr_t>(range.data()) % kSealBytes;
@@ -188,6 +176,18 @@ bool protect_pages(MutableBytes range, int protection) {
 }
 
 }  // namespace
+
+// A fault inside a read section waits for its huge page's lock, which a preempted thread of another
+// node may hold for longer than a lease. So existing huge pages are mapped at once, up to about
+// 50 ms worth of them.
+std::uint64_t get_populated_bytes(const PoolFile& file) {
+  constexpr std::uint64_t kMaxBytes = std::uint64_t{64} << 30;
+  struct stat status = {};
+  const bool has_huge_pages = fstat(file.get_descriptor(), &status) == 0 &&
+                              status.st_blksize == 2 << 20 &&
+                              status.st_blocks * 512 >= status.st_size;
+  return has_huge_pages ? std::min(PoolFileLayout(file.get_geometry()).file_bytes, kMaxBytes) : 0;
+}
 
 PoolMapping::PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
                          const PoolFile& file)
@@ -214,33 +214,38 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
   const Geometry& geometry = file.get_geometry();
   const PoolFileLayout layout(geometry);
   const bool is_restricted = access != Access::all;
+  const bool has_store_mapping =
+      is_restricted && access != Access::read_only && access != Access::read_only_node;
+  const bool is_mapped_node = access == Access::node || access == Access::read_only_node;
   const std::uint64_t word_bytes =
       to_integer(access == Access::node ? geometry.get_segment_offset(SegmentId{0})
                                         : geometry.get_permission_offset(SegmentId{0}));
   const std::uint64_t store_bytes =
       access == Access::port_words ? layout.address_space + word_bytes : layout.file_bytes;
-  const int key = is_restricted ? get_protection_key() : kNoProtectionKey;
+  const int key = has_store_mapping ? get_protection_key() : kNoProtectionKey;
 
   const MappingChangeScope change_scope;
   RACKPOOL_ASSIGN(whole, map_file(file, layout.file_bytes, is_restricted ? PROT_READ : kReadWrite));
-  const Result<MutableBytes> stores = map_file(file, is_restricted ? store_bytes : 0, PROT_READ);
+  const Result<MutableBytes> stores =
+      map_file(file, has_store_mapping ? store_bytes : 0, PROT_READ);
   std::unique_ptr<PoolMapping> mapping(
       new PoolMapping(whole.data(), stores.value_or(MutableBytes{}), key, file));
   if (!stores) return tl::unexpected(stores.error());
   if (!mapping->descriptor_)
     return make_system_error("cannot duplicate the pool file's descriptor");
   bool is_protected =
-      !is_restricted || pkey_mprotect(stores->data(), stores->size(), PROT_READ, key) == 0;
+      !has_store_mapping || pkey_mprotect(stores->data(), stores->size(), PROT_READ, key) == 0;
   if (is_protected && (access == Access::port_words || access == Access::node)) {
     std::byte* const words = mapping->get_memory(layout.address_space).for_word_stores;
     is_protected = pkey_mprotect(words, word_bytes, kReadWrite, key) == 0;
   }
-  if (is_protected && access == Access::node && geometry.round_trip_latency_ns != 0) {
+  if (is_protected && is_mapped_node && geometry.round_trip_latency_ns != 0) {
     is_protected = protect_pages(
         whole.subspan(layout.line_queues, layout.thread_tables - layout.line_queues), kReadWrite);
   }
   if (!is_protected) return make_system_error("cannot set the page protection of the pool mapping");
-  if (access == Access::node || access == Access::native_node) map_huge_pages(file, whole);
+  if (is_mapped_node || access == Access::native_node)
+    madvise(whole.data(), get_populated_bytes(file), MADV_POPULATE_READ);
   if (!MappingRegistry::add(mapping.get())) {
     return make_error(ErrorCode::full,
                       concatenate("this process already has ", MappingRegistry::entries.size(),
@@ -251,28 +256,30 @@ Result<std::unique_ptr<PoolMapping>> PoolMapping::create(const PoolFile& file, A
   return mapping;
 }
 
-bool PoolMapping::modify_range(MutableBytes range, const std::function<void()>& modify) {
+Status PoolMapping::modify_range(MutableBytes range, const std::function<Status()>& modify) {
   const std::scoped_lock lock(switch_state_mutex_);
   const MappingChangeScope change_scope;
-  if (!protect_pages(range, PROT_READ | PROT_WRITE)) return false;
-  modify();
-  return protect_pages(range, PROT_READ);
+  if (protect_pages(range, PROT_READ | PROT_WRITE)) {
+    Status status = modify();
+    if (protect_pages(range, PROT_READ)) return status;
+  }
+  return make_system_error("cannot set the page protection of the pool mapping");
 }
 
-PoolProgress& PoolMapping::get_progress(std::byte* address_space) const {
+PoolProgress& PoolMapping::get_writable_progress() const {
   return *reinterpret_cast<PoolProgress*>(
-      address_space + to_integer(PoolProgress::get_offset(device_.get_geometry())));
+      get_memory(layout_.address_space).for_word_stores +
+      to_integer(PoolProgress::get_offset(device_.get_geometry())));
 }
 
 Status PoolMapping::open_witness(const PoolFile& file, Access access) {
   if (struct stat status = {};
       fstat(file.get_descriptor(), &status) == 0 && S_ISCHR(status.st_mode))
     return {};
-  const DeviceMemory memory = get_memory(layout_.address_space);
   if (access != Access::all && access != Access::node) return {};
   const ProtectionKeyScope scope(protection_key_);
-  PoolProgress& progress = get_progress(memory.for_word_stores);
-  RACKPOOL_ASSIGN(witness, ProgressWitness::open(file, progress));
+  PoolProgress& progress = get_writable_progress();
+  RACKPOOL_ASSIGN(witness, ProgressWitness::open(file, progress, protection_key_));
   witness_ = std::move(witness);
   const bool is_first_writer =
       access == Access::all || ProgressWitness::is_unchanged_since_persisted(file);
@@ -283,8 +290,7 @@ Status PoolMapping::open_witness(const PoolFile& file, Access access) {
 void PoolMapping::record_progress() {
   if (!witness_ || is_replaced_.load()) return;
   const ProtectionKeyScope scope(protection_key_);
-  if (!witness_->record_change(get_progress(get_memory(layout_.address_space).for_word_stores)))
-    replace();
+  if (!witness_->record_change(get_writable_progress())) replace();
 }
 
 PoolMapping::~PoolMapping() {
@@ -364,7 +370,7 @@ std::array<MutableBytes, 2> PoolMapping::list_ranges() const {
 
 void PoolMapping::release_file() {
   const MappingChangeScope change_scope;
-  if (!is_replaced_.load()) replace();
+  replace_once();
   struct flock whole_file = {.l_type = F_UNLCK, .l_whence = SEEK_SET};
   fcntl(descriptor_.get(), F_OFD_SETLK, &whole_file);
 }

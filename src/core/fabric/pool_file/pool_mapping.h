@@ -30,6 +30,10 @@ class PoolMapping {
     none,
     // The same, for a node of a native pool.
     native_node,
+    // Nothing, and there is no second mapping.
+    read_only,
+    // The same, for a node with a writer process.
+    read_only_node,
   };
 
   // Unless `access` is `all`, words and segments are writable only inside Device, if the processor
@@ -52,11 +56,11 @@ class PoolMapping {
     return reinterpret_cast<ThreadTable*>(address_ + layout_.thread_tables)[to_integer(node_id)];
   }
   // Calls `modify` while `object`, a fault state or a thread table, is writable. At any other time
-  // no stray store can reach those. Returns false if the kernel refuses. It is not for Access::all.
+  // no stray store can reach those. It is not for Access::all.
   template <typename T>
-  [[nodiscard]] bool modify_switch_state(T& object, const std::function<void(T&)>& modify) {
+  [[nodiscard]] Status modify_switch_state(T& object, const std::function<Status(T&)>& modify) {
     return modify_range({reinterpret_cast<std::byte*>(&object), sizeof object},
-                        [&] { modify(object); });
+                        [&] { return modify(object); });
   }
   // False once the file was truncated, zeroed or reformatted, or the mapping was replaced.
   [[nodiscard]] bool is_intact() const;
@@ -68,9 +72,13 @@ class PoolMapping {
   // Makes every earlier copy of the file recognisable as older. If the file has lost writes,
   // it replaces the mapping instead. It needs Access::all or Access::node.
   void record_progress();
+  // It needs write access to the port words, and a ProtectionKeyScope.
+  [[nodiscard]] PoolProgress& get_writable_progress() const;
 
   // From now on, SIGURG replaces the mapping unless `incarnation` is attached.
   void bind_to(Incarnation incarnation) { incarnation_.store(incarnation); }
+  // Also true before `bind_to`.
+  [[nodiscard]] bool is_bound_port_attached() const { return device_.is_attached(incarnation_); }
   // Executes a compare-exchange of a permission word as the bound incarnation, and makes the page
   // tables follow it. Calls must not overlap.
   void change_permission(WordOperation& operation);
@@ -82,6 +90,9 @@ class PoolMapping {
   [[nodiscard]] bool set_writable(std::uint64_t position, std::uint64_t size, bool is_writable);
   // Replaces the mapping with anonymous zero pages. Async-signal-safe.
   void replace();
+  void replace_once() {
+    if (!is_replaced_.load()) replace();
+  }
   // Replaces the mapping, and releases the file locks of the description that it was made from.
   void release_file();
 
@@ -90,8 +101,7 @@ class PoolMapping {
   PoolMapping(std::byte* address, MutableBytes store_mapping, int protection_key,
               const PoolFile& file);
 
-  [[nodiscard]] bool modify_range(MutableBytes range, const std::function<void()>& modify);
-  [[nodiscard]] PoolProgress& get_progress(std::byte* address_space) const;
+  [[nodiscard]] Status modify_range(MutableBytes range, const std::function<Status()>& modify);
   [[nodiscard]] Status open_witness(const PoolFile& file, Access access);
   [[nodiscard]] DeviceMemory get_memory(std::uint64_t position) const;
   // Maps a range of `store_mapping_` afresh and read-only, which frees its page tables.
@@ -101,7 +111,7 @@ class PoolMapping {
 
   std::byte* address_;
   // A second mapping, from the start of the file; see core/fabric/page_protection.h. Empty with
-  // Access::all.
+  // Access::all and the read-only kinds.
   MutableBytes store_mapping_;
   ProcessLocalDescriptor descriptor_;
   // The ends of the segments whose page tables `store_mapping_` keeps for their next use.
@@ -117,5 +127,8 @@ class PoolMapping {
   // Set only after the replacement is complete, so a handler that sees it has nothing to wait for.
   std::atomic<bool> is_replaced_{false};
 };
+
+// Returns the size of the prefix of `file` that a node maps in advance.
+[[nodiscard]] std::uint64_t get_populated_bytes(const PoolFile& file);
 
 }  // namespace rackpool

@@ -294,13 +294,18 @@ bool ProgressWitness::has_hash(std::uint64_t hash) {
   return access(get_volatile_path(hash).c_str(), F_OK) == 0;
 }
 
+Result<ProcessLocalDescriptor> ProgressWitness::open_descriptor(const PoolFile& file) {
+  return open_volatile_witness(file, read_progress(file).name);
+}
+
 Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& file,
-                                                               PoolProgress& progress) {
+                                                               PoolProgress& progress,
+                                                               int protection_key) {
   std::uint64_t unused = 0;
   const bool is_new_pool =
       progress.lineage.compare_exchange_strong(unused, get_system_runtime().get_random() | 1);
   // The mapping keeps the lock.
-  RACKPOOL_ASSIGN(witness, open_volatile_witness(file, read_progress(file).name));
+  RACKPOOL_ASSIGN(witness, open_descriptor(file));
   if (is_new_pool) {
     remove_obsolete_witnesses(get_volatile_directory());
     // A file that lost its lineage would pass for a new pool.
@@ -311,6 +316,7 @@ Result<std::unique_ptr<ProgressWitness>> ProgressWitness::open(const PoolFile& f
       mmap(nullptr, kWordBytes, PROT_READ | PROT_WRITE, MAP_SHARED, witness.get(), 0);
   if (address == MAP_FAILED) return make_system_error("cannot map the pool's progress witness");
   madvise(address, kWordBytes, MADV_DONTFORK);
+  pkey_mprotect(address, kWordBytes, PROT_READ | PROT_WRITE, protection_key);
   return std::unique_ptr<ProgressWitness>(
       new ProgressWitness(static_cast<std::atomic<std::uint64_t>*>(address)));
 }
@@ -329,15 +335,6 @@ Status ProgressWitness::persist_progress(const PoolFile& file) {
 
 ProgressWitness::~ProgressWitness() {
   if (!origin_.is_inherited()) munmap(change_count_, kWordBytes);
-}
-
-bool ProgressWitness::record_change(PoolProgress& progress) const {
-  std::uint64_t witnessed = change_count_->load();
-  if (progress.change_count.load() < witnessed) return false;
-  const std::uint64_t count = progress.change_count.fetch_add(1) + 1;
-  while (witnessed < count && !change_count_->compare_exchange_weak(witnessed, count)) {
-  }
-  return true;
 }
 
 }  // namespace rackpool

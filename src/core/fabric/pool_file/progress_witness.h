@@ -23,6 +23,15 @@ struct PoolProgress {
   [[nodiscard]] static PoolOffset get_offset(const Geometry& geometry) {
     return PoolOffset{geometry.port_count * kLineBytes - sizeof(PoolProgress)};
   }
+  // Raises the counter, and then `witnessed_count`. Returns false instead if the counter is behind.
+  [[nodiscard]] bool record_change(std::atomic<std::uint64_t>& witnessed_count) {
+    std::uint64_t witnessed = witnessed_count.load();
+    if (change_count.load() < witnessed) return false;
+    const std::uint64_t count = change_count.fetch_add(1) + 1;
+    while (witnessed < count && !witnessed_count.compare_exchange_weak(witnessed, count)) {
+    }
+    return true;
+  }
 };
 
 // Thread-safe.
@@ -55,16 +64,19 @@ class ProgressWitness {
   [[nodiscard]] static Status record_hash(const PoolFile& file, std::uint64_t hash);
   [[nodiscard]] static bool has_hash(std::uint64_t hash);
   // For a process that changes the pool. `progress` lies in a mapping of `file`.
-  [[nodiscard]] static Result<std::unique_ptr<ProgressWitness>> open(const PoolFile& file,
-                                                                     PoolProgress& progress);
+  [[nodiscard]] static Result<std::unique_ptr<ProgressWitness>> open(
+      const PoolFile& file, PoolProgress& progress, int protection_key = kNoProtectionKey);
+  // Returns the volatile witness, whose first word is its count. The pool has a lineage.
+  [[nodiscard]] static Result<ProcessLocalDescriptor> open_descriptor(const PoolFile& file);
   // Copies the counter to the durable witness.
   [[nodiscard]] static Status persist_progress(const PoolFile& file);
 
   ProgressWitness(const ProgressWitness&) = delete;
   ~ProgressWitness();
 
-  // Raises the counter, and then the witness. Returns false instead if the counter is behind.
-  [[nodiscard]] bool record_change(PoolProgress& progress) const;
+  [[nodiscard]] bool record_change(PoolProgress& progress) const {
+    return progress.record_change(*change_count_);
+  }
 
  private:
   explicit ProgressWitness(std::atomic<std::uint64_t>* change_count)

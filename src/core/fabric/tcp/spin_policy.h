@@ -17,7 +17,9 @@ namespace rackpool::tcp {
 class SpinPolicy {
  public:
   // A wait of less than `max_spin` is short, and polling ends after that time.
-  explicit SpinPolicy(std::chrono::microseconds max_spin) : max_spin_(max_spin) {}
+  // On a busy core, each yield costs a time slice, which is too much for a wait of a microsecond.
+  explicit SpinPolicy(std::chrono::microseconds max_spin, bool should_yield = true)
+      : max_spin_(max_spin), should_yield_(should_yield) {}
 
   // Returns once `poll` has returned true or `block` has returned.
   template <typename Poll, typename Block>
@@ -40,15 +42,20 @@ class SpinPolicy {
   static constexpr int kLongWaitPenalty = 8;
 
   template <typename Poll>
-  static bool poll_until(Clock::time_point deadline, Poll& poll) {
+  bool poll_until(Clock::time_point deadline, Poll& poll) const {
     while (!poll()) {
       if (Clock::now() >= deadline) return false;
-      sched_yield();
+      if (should_yield_) {
+        sched_yield();
+      } else {
+        __builtin_ia32_pause();
+      }
     }
     return true;
   }
 
   std::chrono::microseconds max_spin_;
+  bool should_yield_;
   Clock::time_point last_wait_end_;
   int score_ = 0;
 };

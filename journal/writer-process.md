@@ -1,0 +1,48 @@
+# Without protection keys, one stray store could damage the whole pool
+
+**Found by** the review of the journal (index slots, lock words, the change count, late sealing) and the history check (port words).
+
+**Symptom.** On `file`, one 8-byte store of an application rolled another node's value back, let a stale conditional put
+overwrite a saved value, blocked a lock, or stopped all reclamation or the whole rack. While a thread held the
+address-space lock, a saved value stayed writable for seconds.
+
+**Cause.** Every node mapped all control words writable, and sealed its values with `mprotect`. The progress witness
+in `/dev/shm` was writable too, even with protection keys.
+
+**Fix.** Without protection keys, a node maps the pool read-only. A writer process for each incarnation executes its word
+operations, line writes, port transitions and change count, with the checks of `Device`. Loads stay direct, behind the simulated cache.
+With protection keys the node still stores itself, and the witness is under the key.
+
+| Question | Answer | Rejected |
+|---|---|---|
+| Who writes? | One process for each incarnation, so its failure fences only its own node | The native mailbox: a pool process and a standby for the whole rack, which a program that only calls `create_pool` does not have, and which leaves sealing to `mprotect`. A secret alias, which only makes a hit improbable |
+| How does it start? | The library holds the executable file, and runs it from a `memfd` in a grandchild | `fork` copies the application's page tables under the address-space lock. `exec` makes a direct child visible to `wait`. A parent that lives on in the application's memory would keep its privileges after a `setuid` |
+| How does it end? | `O_ASYNC` with `F_SETSIG` makes the kernel send `SIGKILL` when the node's socket closes | `PR_SET_PDEATHSIG` follows a thread. A polling thread does not run while it is stopped |
+| What does a revocation stop? | The writer's threads, whose handler jumps out of the command. The thread table keeps its format, so 0.2.0 nodes can share the pool | Ending the writer, which must still complete its own node's `leave` |
+| What about stray stores into the channel? | Each message has a checksum over a state that never repeats. An invalid one fences the node | |
+| What about overload? | Leases and fences have a real-time thread of their own. A thread with real-time priority, or one that has waited 10 ms, boosts its data thread | Real-time data threads, which could not poll |
+
+The first channel was a `memfd`, which failed under `ulimit -f`. It is now System V shared memory.
+
+**Older files.** `check` reports a port word that no attach could have written. The start of a stopped pool and `restore` replace it, or a
+zeroed one, with an incarnation above that in the port's thread table. A lower change count cannot be told from an older copy, so
+it still needs `restore`.
+
+**Tests.** `test_stray_stores.py`, `test_damaged_port_words.py` and `WriterProcessTest`. `RevocationTest` and the fabric contract run in both modes.
+
+**Still open.** A native node without protection keys still seals with `mprotect`. With the latency profile, the model's
+queues stay writable, where a stray store delays an atomic by at most 1 s.
+
+**Cost.** Medians of three alternating runs on 20 cores of a shared machine. The rates are of one thread in `index_load`, against
+a73cbfa. The starts are of `workloads.py steady --nodes 8 --duration-ms 6000 --scale 0.25`, against 0.2.0.
+
+| | Before | After |
+|---|---|---|
+| Single puts | 1.84M/s | 0.39M/s |
+| Puts in batches of 64 | 5.6M/s | 2.3M/s |
+| Locks | 2.9M/s | 0.21M/s |
+| Warm start, p50 | 12.7 ms | 12.6 ms |
+| Cold start, p50 | 404 ms | 427 ms |
+
+Those rates need a second core for the writer. With both on one core, single puts ran at 0.02M/s. Polling with `sched_yield` was about half as fast
+beside other load. Lookups make no request. Each node has one more process with five threads.
