@@ -15,6 +15,7 @@
 #include "core/pool/consistency_check.h"
 #include "core/pool/open_fabric.h"
 #include "core/pool/pool_counters.h"
+#include "core/pool/port_repair.h"
 #include "core/recovery/rollback.h"
 
 namespace rackpool {
@@ -255,7 +256,7 @@ Result<IndexUsage> Inspector::estimate_index_usage() {
 Result<CheckReport> Inspector::check() {
   return state_->read_pool([this](Port& port) {
     CheckReport report = check_consistency(port, state_->layout);
-    for (const auto find_damage : {find_lock_damage, find_control_damage}) {
+    for (const auto find_damage : {find_lock_damage, find_control_damage, find_port_damage}) {
       const std::vector<std::string> problems = find_damage(port, state_->layout);
       report.problem_count += problems.size();
       report.problems.insert(report.problems.begin(), problems.begin(), problems.end());

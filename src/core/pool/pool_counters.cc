@@ -5,6 +5,7 @@
 #include "core/layout/node_record.h"
 #include "core/locks/grant_canary.h"
 #include "core/membership/replicated_counter.h"
+#include "core/pool/port_repair.h"
 
 namespace rackpool {
 namespace {
@@ -78,6 +79,7 @@ Status raise_fencing_tokens(const PoolFile& file, const Layout& layout) {
 
 Status raise_tokens_of_stopped_file(const PoolFile& file) {
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  RACKPOOL_TRY(repair_port_words(file));
   return raise_fencing_tokens(file, layout);
 }
 

@@ -13,6 +13,7 @@
 #include "core/pool/index_repair.h"
 #include "core/pool/pool_counters.h"
 #include "core/pool/pool_migration.h"
+#include "core/pool/port_repair.h"
 #include "rackpool/pool.h"
 
 namespace rackpool {
@@ -90,6 +91,7 @@ Status restore_pool(const std::filesystem::path& path) {
   RACKPOOL_ASSIGN(file, begin_restore(path));
   RACKPOOL_TRY(file.set_pool_id(get_system_runtime().get_random() | 1));
   RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
+  RACKPOOL_TRY(repair_port_words(file));
   RACKPOOL_TRY(rebuild_segments(file, layout));
   RACKPOOL_TRY(clear_control_words(file, layout));
   RACKPOOL_TRY(reset_epochs(file, layout));
