@@ -1,4 +1,4 @@
-"""Known issues: the library at resource limits, with bad arguments, and beside signal handlers."""
+"""Known issues: the library at resource limits."""
 
 import pytest
 
@@ -22,18 +22,6 @@ def tcp_rack(make_rack):
 def test_node_rejoins_under_address_space_limit(make_rack, start_client, tmp_path):
     rack = make_rack(1, "1GiB", "fast", index_capacity=4096, pool_file=tmp_path / "pool")
     assert start_client(rack, "rejoin_with_address_space_limit", 1 << 30).read_line() == "ok"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The library's handler ignores the previous action's SA_NODEFER.")
-def test_sigbus_handler_with_nodefer_receives_second_fault(rack, start_client):
-    assert start_client(rack, "handle_two_bus_errors").read_line() == "ok"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The library applies SA_RESETHAND although no handler runs.")
-def test_ignored_sigbus_with_resethand_stays_ignored(rack, start_client):
-    assert start_client(rack, "ignore_three_bus_errors").read_line() == "ok"
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,

@@ -1,4 +1,4 @@
-"""No call of the library throws or aborts at a resource limit or with a bad argument."""
+"""The library does not end its process at a limit, a bad argument or a foreign SIGBUS."""
 
 import pytest
 
@@ -22,3 +22,11 @@ def test_join_returns_error_in_deleted_working_directory(rack, start_client):
 
 def test_oversized_page_batch_is_invalid_argument(rack, start_client):
     assert start_client(rack, "look_up_too_many_pages").read_line() == "invalid_argument"
+
+
+def test_sigbus_handler_with_nodefer_receives_second_fault(rack, start_client):
+    assert start_client(rack, "handle_two_bus_errors").read_line() == "ok"
+
+
+def test_ignored_sigbus_with_resethand_stays_ignored(rack, start_client):
+    assert start_client(rack, "ignore_three_bus_errors").read_line() == "ok"

@@ -94,8 +94,13 @@ struct MappingRegistry {
     };
     if (information->si_code > 0 && replace_mappings(contains_address)) return;
     const struct sigaction action = previous_bus_action;
-    if ((action.sa_flags & SA_RESETHAND) != 0) previous_bus_action = {};
     if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) {
+      if ((action.sa_flags & SA_RESETHAND) != 0) previous_bus_action = {};
+      // The mask that the kernel would have given that handler, which may leave with `longjmp`.
+      sigset_t mask;
+      sigorset(&mask, &static_cast<const ucontext_t*>(context)->uc_sigmask, &action.sa_mask);
+      if ((action.sa_flags & SA_NODEFER) == 0) sigaddset(&mask, SIGBUS);
+      pthread_sigmask(SIG_SETMASK, &mask, nullptr);
       return (action.sa_flags & SA_SIGINFO) != 0
                  ? action.sa_sigaction(signal_number, information, context)
                  : action.sa_handler(signal_number);
