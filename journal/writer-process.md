@@ -30,7 +30,7 @@ it still needs `restore`.
 
 **Tests.** `test_stray_stores.py`, `test_damaged_port_words.py` and `WriterProcessTest`. `RevocationTest` and the fabric contract run in both modes.
 
-**Still open.** A native node without protection keys still seals with `mprotect`. With the latency profile, the model's
+**Still open.** A native node without protection keys still seals with `mprotect` (`test_native_value_is_sealed_while_a_mapping_is_populated`). With the latency profile, the model's
 queues stay writable, where a stray store delays an atomic by at most 1 s.
 
 **Cost.** Medians of three alternating runs on 20 cores of a shared machine. The rates are of one thread in `index_load`, against

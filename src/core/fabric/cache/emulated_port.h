@@ -19,6 +19,7 @@ class EmulatedPort final : public Port {
   [[nodiscard]] bool is_direct() const override {
     return fault_word_->load(std::memory_order_relaxed) == 0 && is_mapping_attached();
   }
+  // Also true with a writer process, since nodes of version 0.2.0 on this machine have none.
   [[nodiscard]] bool exposes_control_words() const override {
     return device_ != nullptr && get_protection_key() == kNoProtectionKey;
   }
