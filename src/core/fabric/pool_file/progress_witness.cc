@@ -227,13 +227,7 @@ Result<bool> ProgressWitness::is_volatile_witness_lost(const PoolFile& file) {
 
 bool ProgressWitness::is_witnessed_path(const PoolFile& file) {
   const WitnessedFile expected{get_real_path(file), identify_file(file)};
-  return read_witnessed_file(get_volatile_path(read_progress(file).name)) == expected ||
-         read_witnessed_file(get_volatile_path(file.get_geometry().pool_id)) == expected;
-}
-
-// The pool id alone is the name of no volatile witness, since a lineage is not 0.
-void ProgressWitness::record_verified_path(const PoolFile& file) {
-  std::ignore = open_volatile_witness(file, file.get_geometry().pool_id);
+  return read_witnessed_file(get_volatile_path(read_progress(file).name)) == expected;
 }
 
 bool ProgressWitness::is_unchanged_since_persisted(const PoolFile& file) {

@@ -41,11 +41,8 @@ class ProgressWitness {
   [[nodiscard]] static Status verify_progress(const PoolFile& file);
   // Whether `file` has been used, but not with this /dev/shm.
   [[nodiscard]] static Result<bool> is_volatile_witness_lost(const PoolFile& file);
-  // Whether the latest writer or verification with this /dev/shm used the path and the inode of
-  // `file`.
+  // Whether the latest writer with this /dev/shm used the path and the inode of `file`.
   [[nodiscard]] static bool is_witnessed_path(const PoolFile& file);
-  // Makes `is_witnessed_path` true if possible, but does not replace a lost volatile witness.
-  static void record_verified_path(const PoolFile& file);
   // Whether the counter equals the durable witness.
   [[nodiscard]] static bool is_unchanged_since_persisted(const PoolFile& file);
   // When the durable witness was last written, in nanoseconds since 1970, or 0 if there is none.
