@@ -46,3 +46,17 @@ a73cbfa. The starts are of `workloads.py steady --nodes 8 --duration-ms 6000 --s
 
 Those rates need a second core for the writer. With both on one core, single puts ran at 0.02M/s. Polling with `sched_yield` was about half as fast
 beside other load. Lookups make no request. Each node has one more process with five threads.
+
+On saturated cores the cost is much higher, and the `tundra` replay no longer reaches its offered index rates. These are medians of three
+alternating runs of 12 s on 20 cores, against 0.2.0, without a violation in any run.
+
+| `workloads.py tundra` | | Before | After |
+|---|---|---|---|
+| `--nodes 20 --scale 0.625 --start-factor 0.625` | Index rate reached | 100% | 84% |
+| | Warm start, p50 and p99 | 36 and 47 ms | 42 and 72 ms |
+| | Cold start, p50 | 1.17 s | 2.10 s |
+| Defaults: 32 nodes | Index rate reached | 100% | 26% |
+| | Warm start, p50 and p99 | 61 and 83 ms | 84 and 148 ms |
+| | Cold start, p99 | 2.0 s | 3.3 s |
+
+The cause was not traced. Probably each request waits for a core twice. Real-time data threads that never poll were not tried.
