@@ -5,9 +5,12 @@ import os
 import re
 import subprocess
 import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
+
+from ports import reserve_port
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(
@@ -61,6 +64,7 @@ class Rack:
     def __init__(self, directory, program=RACKPOOL):
         self.directory = Path(directory)
         self.program = program
+        self._port_reservations = {}
 
     def build_command(self, command, *arguments, **options):
         return [str(self.program), "--rack", str(self.directory), command, *format_flags(options),
@@ -68,11 +72,23 @@ class Rack:
 
     def run_command(self, *arguments, input=b"", check=True, timeout_s=120, **options):
         """Returns the CompletedProcess, whose stdout is bytes and whose stderr is text."""
-        result = subprocess.run(self.build_command(*arguments, **options), input=input,
-                                capture_output=True, timeout=timeout_s)
+        with self._keep_pool_port():
+            result = subprocess.run(self.build_command(*arguments, **options), input=input,
+                                    capture_output=True, timeout=timeout_s)
         result.stderr = result.stderr.decode(errors="replace")
         assert not check or result.returncode == 0, (result.returncode, result.stderr)
         return result
+
+    @contextmanager
+    def _keep_pool_port(self):
+        """If the block stops a TCP pool process, reserves its port for its successor."""
+        address = ""
+        with suppress(OSError):
+            address = (self.directory / "pool.address").read_text()
+        yield
+        if match := re.fullmatch(r"(127[\d.]+):([1-9]\d*)\n", address):
+            with suppress(OSError):
+                self._port_reservations[address] = reserve_port(match[1], int(match[2]))
 
     def spawn_command(self, *arguments, **options):
         """Returns a Popen whose three standard streams are pipes."""
