@@ -101,8 +101,6 @@ class LeaveCommand : public Command {
     RACKPOOL_TRY(rack::terminate_processes({&node, 1}));
     // The file's last node may have failed to write it, or have been killed during that.
     RACKPOOL_TRY(synchronise_unused_pool(rack.directory / "pool"));
-    // The last node synchronises the pool file itself, unless a slow disk has got it killed.
-    RACKPOOL_TRY(synchronise_unused_pool(rack.directory / "pool"));
     return 0;
   }
 };
