@@ -31,14 +31,25 @@ class DaxHost(Host):
     def run_script(self, script):
         return self.guest.run_command("sh", "-ec", script, timeout_s=TIMEOUT_S)
 
-    def format_device(self):
-        # A running node keeps storing until it notices the loss, which the README lists as a known
-        # issue. The second dd is what the error of such a device advises.
+    def zero_device(self, size_mib):
         self.server.run_script(
-            "dd if=/dev/zero of=/dev/pmem1 bs=1M count=80 oflag=direct status=none; "
-            "dd if=/dev/zero of=/dev/pmem1 bs=1M count=2 oflag=direct status=none; "
-            f"rm -rf /run/rackpool; {RACKPOOL} pool --detach --transport native "
-            f"--pool-file /dev/dax0.0 --nodes 2 --pool-size 64MiB {TIMING_OPTIONS}")
+            f"dd if=/dev/zero of=/dev/pmem1 bs=1M count={size_mib} oflag=direct status=none")
+
+    def try_start_new_pool(self):
+        """As a host that has never used the device. Returns False if that is not blank."""
+        try:
+            self.server.run_script(
+                f"rm -rf /run/rackpool; {RACKPOOL} pool --detach --transport native "
+                f"--pool-file /dev/dax0.0 --nodes 2 --pool-size 64MiB {TIMING_OPTIONS}")
+        except RuntimeError as error:
+            assert "zero its first 2 MiB" in str(error)
+            return False
+        return True
+
+    def format_device(self):
+        """Loses the pool, and overrides each monitor that then blocks the formatting."""
+        self.zero_device(80)
+        wait_until(lambda: self.zero_device(2) or self.try_start_new_pool(), TIMEOUT_S)
 
     def kill_pool_process(self):
         self.server.run_script("kill -KILL $(pidof rackpool-pool) || true; "
@@ -223,8 +234,18 @@ def test_pipe_delays_neither_recovery_from_a_lost_pool_nor_down(host):
     assert host.read_job_file("down_pipe.log").startswith(FILE_DIGEST)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="Nothing can revoke a pipe's pages, and any new "
-                   "host formats a blank device.")
+def test_new_host_does_not_format_a_device_that_lost_its_pool(host):
+    host.start_node()
+    host.run_script(f"{RACKPOOL} mount --node 0 {host.image}")
+    host.stop_node("KILL")
+    host.kill_pool_process()
+    host.zero_device(80)
+    wait_until(lambda: " error" in host.run_script("dmsetup table"), TIMEOUT_S)
+    assert not host.try_start_new_pool()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="Nothing can revoke a pipe's pages once an "
+                   "operator has given up the device.")
 def test_pipe_never_shows_the_next_pool(host):
     host.start_node()
     host.splice_file_into_pipe("next_pipe")

@@ -23,6 +23,12 @@ def read_device(directory, offset, size):
         return device.read(size)
 
 
+def zero_device(directory, offset):
+    with (directory / "device").open("r+b") as device:
+        device.seek(offset)
+        device.write(bytes(2 << 20))
+
+
 @needs_root
 @pytest.mark.skipif(IS_SANITIZED, reason="too slow under emulation")
 def test_device_is_formatted_by_one_host_and_not_after_it_lost_its_memory(tmp_path):
@@ -42,17 +48,21 @@ def test_device_is_formatted_by_one_host_and_not_after_it_lost_its_memory(tmp_pa
         first_start.result()
 
         header_offset = read_device(tmp_path, 0, 8 << 20).index(b"RackPool")
-        with (tmp_path / "device").open("r+b") as device:
-            device.seek(header_offset)
-            device.write(bytes(2 << 20))
+        zero_device(tmp_path, header_offset)
         # The pool process notices the loss, and exits.
         first.run_command("sh", "-c", "while grep -qs 'rackpool-poo[l]' /proc/*/cmdline; "
                           "do sleep 0.1; done")
         for _ in range(2):
             with pytest.raises(RuntimeError, match="is not formatted again"):
                 first.run_command(*START_POOL)
-        assert not any(read_device(tmp_path, header_offset, 2 << 20))
+        # That host has never used the pool.
+        with pytest.raises(RuntimeError, match="zero its first 2 MiB"):
+            second.run_command("sh", "-c", 'rm -rf /run/rackpool; exec "$@"', "sh", *START_POOL)
+        # Only the gate word of the formatting claim is set.
+        assert read_device(tmp_path, header_offset, 2 << 20) == (bytes(4032) + b"\1").ljust(
+            2 << 20, b"\0")
         first.run_command(RACKPOOL, "down")
+        zero_device(tmp_path, header_offset)
 
         # Only its own host can tell a formatter that was killed from one that is paused.
         old_line = read_device(tmp_path, 16 << 20, 64)

@@ -86,10 +86,13 @@ Status check_can_create_pool(const RackLayout& rack, const fs::path& path) {
   const fs::path used_file = get_published_pool_file(rack);
   if (used_file.empty() || (is_missing(used_file) && is_pool_file_volatile(rack))) return {};
   if (!is_missing(path)) {
+    // A host without this record cannot tell the device from a new one.
+    if (is_same_file(used_file, path)) RACKPOOL_TRY(block_formatting(path));
     return make_error(
         ErrorCode::corrupt,
         concatenate("device ", path, " has lost its pool, and is not formatted again ",
-                    "while hosts may map it; run 'rackpool down' on every host first"));
+                    "while hosts may map it; run 'rackpool down' on every host, and then ",
+                    "zero its first 2 MiB"));
   }
   return make_error(ErrorCode::not_found,
                     concatenate("pool file ", path.empty() ? used_file : path,

@@ -164,8 +164,9 @@ std::string find_header_problem(const Storage& storage, std::uint64_t format_ver
   if (file_bytes == 0) return "is empty: it was truncated or its memory was lost";
   if (header.magic == 0 && is_header_whole && header.checksum == 0) {
     return concatenate("has a zeroed header: its memory was lost, or it was never formatted",
-                       storage.device ? " completely. If no host is formatting it, zero its first "
-                                        "2 MiB and start the pool process"
+                       storage.device ? " completely. If no host is formatting it, run 'rackpool "
+                                        "down' on every host, zero its first 2 MiB and start the "
+                                        "pool process"
                                       : "");
   }
   if (header.magic != PoolHeader::kMagic) return "is not a RackPool pool (wrong magic number)";

@@ -16,6 +16,7 @@
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 #include "core/fabric/native/device_alias.h"
+#include "core/pool/stored_pool.h"
 #include "services/mount/layers/device_mapper.h"
 #include "services/mount/layers/mount_layout.h"
 
@@ -180,6 +181,9 @@ Result<bool> PoolLossMonitor::is_pool_lost(const fs::path& pool_device, std::uin
 Status PoolLossMonitor::revoke_lost_devices(const fs::path& pool_device) {
   RACKPOOL_ASSIGN(pool_id, native::read_pool_id(pool_device));
   if (pool_id == checked_pool_ids_.at(pool_device)) return {};
+  // Nothing here can revoke the pages of a pipe or of a frozen host.
+  Status status;
+  if (pool_id == 0 && checked_pool_ids_.at(pool_device)) status = block_formatting(pool_device);
   RACKPOOL_ASSIGN(mapper, DeviceMapper::open_all());
   RACKPOOL_ASSIGN(names, mapper.list_devices());
   std::size_t revoked_count = 0;
@@ -201,7 +205,6 @@ Status PoolLossMonitor::revoke_lost_devices(const fs::path& pool_device) {
     mapper.remove_when_unused(name);
     return mapper.revoke_device(name);
   };
-  Status status;
   for (const std::string& name : names) {
     if (Status result = revoke_if_lost(name); !result) status = std::move(result);
   }
