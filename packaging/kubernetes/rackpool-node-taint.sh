@@ -44,6 +44,9 @@ while true; do
     if set_taint_state "$expected_state"; then
       applied_state=$expected_state
       applied_time_s=$SECONDS
+    else
+      # The API server may have applied a request whose reply was lost.
+      applied_state=unknown
     fi
   fi
   sleep "$check_interval_s"

@@ -1,100 +1,13 @@
-"""Known issues: /healthz, the taint service, and the recovery of a node's services."""
+"""Known issues: the recovery of a node's services."""
 
-import os
 import re
-import socket
-import subprocess
-import time
-from contextlib import ExitStack
 
-import grpc
 import pytest
 
 from container_fixtures import create_registry  # noqa: F401
-from image_builder import build_image
-from outage_faults import inject_outage
-from rack_driver import SOURCE_DIRECTORY, needs_root, wait_until
-from registry_fixtures import Registry
-from test_health import TAINT_CHECK_TIMEOUT_S, fetch_page
-from test_known_issues_registries import write_mirror_settings
+from test_health_faults import is_call_successful
 from test_service_restart import UNIT
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
-
-# The second to fourth health checks fail, and the API server's reply to the taint is lost.
-TAINT_SERVICE_STUBS = {
-    "curl": 'echo >>checks; case $(wc -l <checks) in 2|3|4) exit 22;; 8) kill "$PPID";; esac',
-    "kubectl": """case "$*" in
-        *" get "*) cat taints;;
-        *:NoSchedule) printf rackpool/unavailable >taints; exit 1;;
-        *) : >taints;;
-        esac""",
-    "sleep": "",
-}
-
-
-def is_call_successful(function, *arguments, **options):
-    try:
-        function(*arguments, **options)
-        return True
-    except grpc.RpcError:
-        return False
-
-
-@needs_root
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A failed call of the snapshotter does not affect /healthz.")
-def test_node_is_unhealthy_while_its_snapshots_are_read_only(snapshots):
-    snapshots.get_mount("Prepare", "first")
-    directory = snapshots.directory
-    subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=True)
-    try:
-        assert not any(is_call_successful(snapshots.get_mount, "Prepare", f"key-{index}")
-                       for index in range(10))
-        wait_until(lambda: fetch_page(snapshots.rack, 0)[0] == 503, timeout_s=2, interval_s=0.2)
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The registry's error replaces the mirror's answer to the probe.")
-def test_degraded_node_with_a_working_mirror_is_healthy(make_rack, registry, tmp_path):
-    with Registry(tmp_path / "mirror") as mirror:
-        rack = make_rack(1, "32MiB", config=write_mirror_settings(tmp_path, registry, mirror))
-        mirror.push_image("app", build_image([{"file": b"text"}]))
-        registry.stop_server()
-        rack.run_command("pull", f"{registry.host}/app")
-        with inject_outage(rack, "cut"):
-            wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 1)
-            for _ in range(20):
-                status, text = fetch_page(rack, 0)
-                assert status == 200, text
-                time.sleep(0.5)
-
-
-@pytest.mark.deadline
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Each idle connection holds the HTTP server's only worker for 2 s.")
-def test_idle_connections_delay_no_health_check(make_rack):
-    rack = make_rack(1, "32MiB")
-    host, _, port = (rack.directory / "nodes/0/metrics.address").read_text().rpartition(":")
-    with ExitStack() as stack:
-        for _ in range(6):
-            stack.enter_context(socket.create_connection((host, int(port))))
-        start_time = time.monotonic()
-        status = fetch_page(rack, 0)[0]
-        assert status == 200 and time.monotonic() - start_time < TAINT_CHECK_TIMEOUT_S
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The taint service assumes that a failed kubectl changed nothing.")
-def test_taint_is_removed_after_a_lost_reply(tmp_path):
-    for name, script in TAINT_SERVICE_STUBS.items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
-        (tmp_path / name).chmod(0o755)
-    (tmp_path / "taints").touch()
-    subprocess.run([SOURCE_DIRECTORY / "packaging/kubernetes/rackpool-node-taint.sh"], cwd=tmp_path,
-                   env={**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}"})
-    assert (tmp_path / "taints").read_text() == ""
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True,

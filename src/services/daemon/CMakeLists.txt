@@ -6,7 +6,6 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_path(TOMLPLUSPLUS_INCLUDE_DIRECTORY toml++/toml.h REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
-find_library(CIVETWEB_LIBRARY civetweb REQUIRED)
 
 # fmt and toml++ are compiled in, because their shared libraries would load libstdc++.so.
 add_library(rackpool_control STATIC channel.cc client.cc settings.cc settings_file.cc)
@@ -19,7 +18,7 @@ add_executable(rackpool-node control_server.cc image_handlers.cc image_services.
                              http_server.cc metric_sources.cc metrics.cc value_handlers.cc)
 target_link_libraries(rackpool-node PRIVATE rackpool_control rackpool_image rackpool_mount
                                             rackpool_container rackpool_snapshotter
-                                            PkgConfig::prometheus ${CIVETWEB_LIBRARY} spdlog::spdlog)
+                                            PkgConfig::prometheus spdlog::spdlog)
 
 # A sanitizer has its own malloc, which ends the process instead of failing.
 if(NOT RACKPOOL_SANITIZER)

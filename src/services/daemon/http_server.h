@@ -8,15 +8,13 @@
 
 #include "rackpool/result.h"
 
-struct mg_connection;
-struct mg_context;
-
 namespace rackpool::daemon {
 
+// A client that sends or reads slowly delays no other one.
 class HttpServer {
  public:
-  // Each path's function returns the text of the response, and is called on several threads at
-  // once. An error is answered with status 503 and its description.
+  // Each path's function returns the text of the response, and is called on the server's only
+  // thread. An error is answered with status 503 and its description.
   using Routes = std::map<std::string, std::function<Result<std::string>()>>;
 
   // `address` is HOST:PORT.
@@ -28,12 +26,11 @@ class HttpServer {
   [[nodiscard]] const std::string& get_address() const { return address_; }
 
  private:
-  explicit HttpServer(Routes routes) : routes_(std::move(routes)) {}
-  static int handle_request(mg_connection* connection);
+  class State;
+  HttpServer(std::unique_ptr<State> state, std::string address);
 
-  const Routes routes_;
+  std::unique_ptr<State> state_;
   std::string address_;
-  mg_context* context_ = nullptr;
 };
 
 }  // namespace rackpool::daemon

@@ -101,6 +101,11 @@ class Client {
                                          const Descriptor& blob,
                                          const std::stop_token& stop_token = {});
 
+  // Fails with `io_error` unless the registry or any of its mirrors answers. The request is
+  // anonymous and names an absent blob, because a refusal is an answer too.
+  [[nodiscard]] Status probe_registry(const Repository& repository,
+                                      const std::stop_token& stop_token);
+
   [[nodiscard]] EndpointSet describe_endpoints(const std::string& registry) const;
 
   // Returns the part of `keychain` that requests for the images of `registry` can use: the entries

@@ -2,6 +2,7 @@
 // connections before the implementation exists.
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "services/snapshotter/cri_images.grpc.pb.h"
@@ -14,19 +15,23 @@ namespace rackpool::snapshotter {
 template <typename Service>
 class LazyService : public Service {
  public:
-  // `open_service` must be thread-safe. Its error becomes the status of the call.
-  explicit LazyService(std::function<RpcResult<Service*>()> open_service)
-      : open_service_(std::move(open_service)) {}
+  // `open_service` must be thread-safe. Its error becomes the status of the call. A call that
+  // fails with INTERNAL sets `has_failed_call`.
+  LazyService(std::function<RpcResult<Service*>()> open_service, std::atomic<bool>& has_failed_call)
+      : open_service_(std::move(open_service)), has_failed_call_(has_failed_call) {}
 
  protected:
   template <typename Method, typename... Arguments>
   grpc::Status delegate_call(Method method, Arguments... arguments) {
     const RpcResult<Service*> service = open_service_();
-    return service ? std::invoke(method, *service, arguments...) : service.error();
+    grpc::Status status = service ? std::invoke(method, *service, arguments...) : service.error();
+    if (status.error_code() == grpc::INTERNAL) has_failed_call_ = true;
+    return status;
   }
 
  private:
   const std::function<RpcResult<Service*>()> open_service_;
+  std::atomic<bool>& has_failed_call_;
 };
 
 #define RACKPOOL_DELEGATE_RPC(Method, Request, Response)                    \

@@ -17,6 +17,7 @@
 #include "services/snapshotter/lazy_services.h"
 #include "services/snapshotter/snapshot_service.h"
 #include "services/support/cgroup_limit.h"
+#include "services/support/files.h"
 #include "services/support/resource_wait.h"
 
 namespace rackpool::snapshotter {
@@ -49,17 +50,22 @@ struct Services {
 
 // Constructing it initialises gRPC, and accesses no file.
 struct GrpcServer {
-  explicit GrpcServer(const std::function<RpcResult<Services*>()>& open_services)
-      : snapshot_service([open_services] {
-          return open_services().map([](Services* services) -> LazySnapshotService::Interface* {
-            return &services->snapshot_service;
-          });
-        }),
-        image_service([open_services] {
-          return open_services().map([](Services* services) -> LazyImageService::Interface* {
-            return &services->image_proxy;
-          });
-        }),
+  GrpcServer(const std::function<RpcResult<Services*>()>& open_services,
+             std::atomic<bool>& has_failed_call)
+      : snapshot_service(
+            [open_services] {
+              return open_services().map([](Services* services) -> LazySnapshotService::Interface* {
+                return &services->snapshot_service;
+              });
+            },
+            has_failed_call),
+        image_service(
+            [open_services] {
+              return open_services().map([](Services* services) -> LazyImageService::Interface* {
+                return &services->image_proxy;
+              });
+            },
+            has_failed_call),
         server(grpc::ServerBuilder()
                    .RegisterService(&snapshot_service)
                    .RegisterService(&image_service)
@@ -95,6 +101,17 @@ class Server::State {
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
   [[nodiscard]] bool is_failing() const { return is_accept_failing_ || is_open_failing_; }
 
+  // A tenant's image can fail a call too, so only a write of the node's own decides. That is made
+  // only after a failure, because a busy disk would delay it beyond the timeout of a health check.
+  Status check_state_directory() {
+    if (!has_failed_call_.exchange(false)) return {};
+    const std::filesystem::path path = state_directory_ / "write-probe";
+    Status status = daemon::write_private_file(path, "1");
+    ::unlink(path.c_str());
+    if (!status) has_failed_call_ = true;
+    return status;
+  }
+
  private:
   void accept_connections(const std::stop_token& stop_token) {
     const std::stop_callback wake(stop_token, [this] { ::shutdown(listener_.get(), SHUT_RDWR); });
@@ -118,7 +135,7 @@ class Server::State {
   Status start_grpc() {
     // gRPC aborts if its initialisation lacks a thread or a descriptor.
     const ResourceWaitScope scope;
-    if (!grpc_) grpc_.emplace(std::bind_front(&State::open_services, this));
+    if (!grpc_) grpc_.emplace(std::bind_front(&State::open_services, this), has_failed_call_);
     return {};
   }
 
@@ -156,6 +173,7 @@ class Server::State {
   Counters counters_;
   std::atomic<bool> is_accept_failing_{false};
   std::atomic<bool> is_open_failing_{false};
+  std::atomic<bool> has_failed_call_{false};
   // Guards the construction of `services_`.
   std::mutex mutex_;
   std::optional<Services> services_;
@@ -175,7 +193,7 @@ Server::~Server() = default;
 const Counters& Server::get_counters() const { return state_->get_counters(); }
 
 Status Server::check_health() const {
-  if (!state_->is_failing()) return {};
+  if (!state_->is_failing()) return state_->check_state_directory();
   return make_error(ErrorCode::unavailable,
                     "the snapshotter cannot serve containerd; the node's log has the cause");
 }

@@ -36,7 +36,6 @@ Status RegistryProbe::check_registries() {
   return make_error(ErrorCode::unavailable, "no registry of this node's images answers");
 }
 
-// The request is anonymous and names an absent blob, because a refusal is an answer too.
 void RegistryProbe::advance_probe(Probe& probe, const registry::Repository& repository) {
   const TimePoint now = std::chrono::steady_clock::now();
   if (probe.request.valid() && probe.request.wait_for(0s) != std::future_status::ready) {
@@ -48,8 +47,7 @@ void RegistryProbe::advance_probe(Probe& probe, const registry::Repository& repo
   // At the thread limit, the next call sends the request.
   std::ignore = catch_exceptions([&] {
     probe.request = std::async(std::launch::async, [this, repository] {
-      return context_.client.check_blob_access(repository, {}, {.size = 1},
-                                               context_.stop_source.get_token());
+      return context_.client.probe_registry(repository, context_.stop_source.get_token());
     });
   });
 }
