@@ -26,6 +26,6 @@ operator who clears the device while a pipe or a frozen host remains also expose
 
 **Tests.** `test_new_host_does_not_format_a_device_that_lost_its_pool` and `test_device_formatting.py`.
 `test_pipe_never_shows_the_next_pool` clears the device as such an operator, and is expected to fail. The fixture of
-`test_dax_mounts.py` clears it until it is accepted, because node and keeper each mark it once, at their own times.
+`test_dax_mounts.py` clears it up to three times, because node and keeper each mark it once, at their own times.
 
 **Cost.** After a lost pool the operator must clear the first 2 MiB. Formatting takes 0.4 s longer.

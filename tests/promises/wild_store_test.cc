@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "core/fabric/protection_key.h"
 #include "core/node/access.h"
 #include "promises/pool_memory.h"
 #include "promises/rack_test.h"
@@ -226,8 +227,10 @@ class ControlWordTest : public RackTest {
     });
   }
 
-  // Returns how many stores the processor has allowed.
-  std::uint64_t store_stray_words(bool is_in_index, std::uint32_t store_count) {
+  // Returns how many stores the processor has allowed. `is_forced` stores through a writable
+  // mapping, as a node of version 0.2.0 has one.
+  std::uint64_t store_stray_words(bool is_in_index, std::uint32_t store_count,
+                                  bool is_forced = false) {
     return get_node(kOffender).run_function([=](NodeContext& context) {
       const StrayPointer pointer(context.location.rack_directory / "pool");
       std::span words = pointer.get_memory().get_control_words();
@@ -239,7 +242,9 @@ class ControlWordTest : public RackTest {
         const std::size_t index = random() % words.size();
         // Most words outside the index are unused, so every second store aims at a used one.
         if (count % 2 == 0 && words[index] == 0) continue;
-        allowed_count += pointer.store_word(&words[index], choose_stray_word(words, index, random));
+        const std::uint64_t word = choose_stray_word(words, index, random);
+        if (is_forced) words[index] = word;
+        allowed_count += is_forced || pointer.store_word(&words[index], word);
         ++count;
         // Two wrong replicas of the epoch within one tick stop the rack, as documented.
         if (!is_in_index) std::this_thread::sleep_for(20ms);
@@ -260,22 +265,40 @@ class ControlWordTest : public RackTest {
   }
 };
 
-TEST_P(ControlWordTest, IndexStoresAreBlockedOrDetected) {
-  const bool is_blocked = store_stray_words(/*is_in_index=*/true, 500) == 0;
-  const std::uint64_t corrupt_count = get_node(kReader).run_function(&count_corrupt_keys);
-  EXPECT_TRUE(is_blocked || GetParam() != daemon::Transport::native);
-  EXPECT_EQ(corrupt_count == 0, is_blocked);
-  EXPECT_EQ(get_or_throw(inspector_->check()).problem_count == 0, is_blocked);
+TEST_P(ControlWordTest, ControlStoresAreBlocked) {
+  EXPECT_EQ(store_stray_words(/*is_in_index=*/true, 500), 0);
+  EXPECT_EQ(store_stray_words(/*is_in_index=*/false, 200), 0);
   churn_pool();
-  EXPECT_EQ(get_node(kReader).run_function(&count_corrupt_keys), corrupt_count);
-  EXPECT_EQ(get_or_throw(inspector_->check()).problem_count == 0, is_blocked);
+  EXPECT_EQ(get_node(kReader).run_function(&count_corrupt_keys), 0);
+  EXPECT_EQ(get_or_throw(inspector_->check()).problem_count, 0);
 }
 
-TEST_P(ControlWordTest, OtherControlStoresLoseNoValue) {
-  store_stray_words(/*is_in_index=*/false, 200);
+// Only a `file` pool without protection keys has checksums of its control words.
+class DamagedControlWordTest : public ControlWordTest {
+ protected:
+  void SetUp() override {
+    if (get_protection_key() != kNoProtectionKey) GTEST_SKIP() << "protection keys are available";
+  }
+};
+
+TEST_P(DamagedControlWordTest, IndexStoresAreDetected) {
+  store_stray_words(/*is_in_index=*/true, 500, /*is_forced=*/true);
+  const std::uint64_t corrupt_count = get_node(kReader).run_function(&count_corrupt_keys);
+  EXPECT_GT(corrupt_count, 0);
+  EXPECT_GT(get_or_throw(inspector_->check()).problem_count, 0);
+  churn_pool();
+  EXPECT_EQ(get_node(kReader).run_function(&count_corrupt_keys), corrupt_count);
+  EXPECT_GT(get_or_throw(inspector_->check()).problem_count, 0);
+}
+
+TEST_P(DamagedControlWordTest, OtherControlStoresLoseNoValue) {
+  store_stray_words(/*is_in_index=*/false, 200, /*is_forced=*/true);
   churn_pool();
   EXPECT_EQ(get_node(kReader).run_function(&count_corrupt_keys), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(, DamagedControlWordTest, testing::Values(daemon::Transport::file),
+                         testing::PrintToStringParamName());
 
 constexpr std::array kMappingTransports{daemon::Transport::file, daemon::Transport::native};
 INSTANTIATE_TEST_SUITE_P(, StrayPointerTest, testing::ValuesIn(kMappingTransports),

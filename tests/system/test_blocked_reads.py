@@ -147,6 +147,8 @@ def test_long_merges_block_no_other_tenant_and_end_with_their_clients(make_rack,
              for image in images]
     pid = rack.get_node_status(0)["pid"]
     wait_until(lambda: get_processor_time_s(pid) > 3)
+    wait_until(lambda: len({request.path for request in registry.list_requests()
+                            if "/manifests/" in request.path}) >= len(pulls))
     rack.mount_image(plain_image, tenant="second")
     assert [pull.poll() for pull in pulls] == [None] * len(pulls)
     for pull in pulls:
@@ -193,6 +195,8 @@ def test_sparse_file_beyond_the_metadata_limit_is_refused(make_rack, registry):
         result = pull_layers(layers)
         assert result.returncode == EXIT_USAGE
         assert "the size of the image's tables" in result.stderr
+    result = pull_layers([build_sparse_layer("e", 60 << 30)])
+    assert result.returncode == EXIT_USAGE and "the size of the layer's files" in result.stderr
     # Another layer raises the limit, also if the pool has it already.
     padding_layer = build_layer({"padding": generate_bytes(MIB)})
     assert pull_layers([padding_layer]).returncode == 0

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from known_issue_fixtures import provide_clients  # noqa: F401
-from test_known_issues_stray_stores import LOCK_CAPACITY, POINTER_VALUE, PoolFile
+from test_stray_stores import LOCK_CAPACITY, POINTER_VALUE, PoolFile
 
 CLIENT_SOURCE = "stray_stores.cc"
 

@@ -42,14 +42,19 @@ class DaxHost(Host):
                 f"rm -rf /run/rackpool; {RACKPOOL} pool --detach --transport native "
                 f"--pool-file /dev/dax0.0 --nodes 2 --pool-size 64MiB {TIMING_OPTIONS}")
         except RuntimeError as error:
-            assert "zero its first 2 MiB" in str(error)
+            if "zero its first 2 MiB" not in str(error):
+                raise
             return False
         return True
 
     def format_device(self):
-        """Loses the pool, and overrides each monitor that then blocks the formatting."""
+        """Loses the pool, and overrides the marks of the node and of its keeper."""
         self.zero_device(80)
-        wait_until(lambda: self.zero_device(2) or self.try_start_new_pool(), TIMEOUT_S)
+        for _ in range(3):
+            self.zero_device(2)
+            if self.try_start_new_pool():
+                return
+        raise RuntimeError("the device was marked more than twice")
 
     def kill_pool_process(self):
         self.server.run_script("kill -KILL $(pidof rackpool-pool) || true; "

@@ -39,6 +39,7 @@ def is_call_successful(function, *arguments, **options):
 
 
 @needs_root
+@pytest.mark.deadline
 def test_node_is_unhealthy_while_its_snapshots_are_read_only(snapshots):
     snapshots.get_mount("Prepare", "first")
     directory = snapshots.directory

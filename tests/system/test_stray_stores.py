@@ -37,6 +37,7 @@ class PoolFile:
                                       PAGE_BYTES)
         self.port_words = self.path.stat().st_size - PAGE_BYTES - end_offset
         self.control_words = self.port_words + control_offset
+        self.segment_words = self.control_words + (3 * 66 + LOCK_CAPACITY // 2 + 1) * LINE_BYTES
         self.control_end = self.control_words + control_bytes
         self.index = self.control_end - INDEX_CAPACITY * 16
 
@@ -126,6 +127,7 @@ def test_saved_value_is_sealed_while_a_mapping_is_populated(rack, start_client):
     assert rack.get_value("key", check=False) == b"saved"
 
 
+@pytest.mark.deadline
 def test_stores_into_every_shared_mapping_damage_nothing_beside_load(rack, start_client):
     rack.put_value("key", b"saved", node=1)
     incarnations = [rack.get_node_status(node)["incarnation"] for node in (0, 1)]

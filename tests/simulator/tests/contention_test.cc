@@ -63,13 +63,18 @@ std::vector<FailedCase> list_failures(Attempt attempt, bool yields) {
 }
 
 Status insert_key(Session& session, const std::function<void()>& wait_for_start) {
-  // The first put of a node takes a varying number of round trips, which would spread the inserts.
-  RACKPOOL_TRY(session.put({"tenant", std::to_string(to_integer(session.get_incarnation()))}, {}));
   RACKPOOL_ASSIGN(draft, session.allocate(kKey, 0));
   wait_for_start();
   Result<Version> version = session.publish(std::move(draft), kAbsent);
   if (!has_error(version, ErrorCode::conflict)) RACKPOOL_TRY(version);
   return {};
+}
+
+// The first put of a node takes a varying number of round trips, which spreads the inserts so that
+// few seeds detect the mutant.
+Status insert_second_key(Session& session, const std::function<void()>& wait_for_start) {
+  RACKPOOL_TRY(session.put({"tenant", std::to_string(to_integer(session.get_incarnation()))}, {}));
+  return insert_key(session, wait_for_start);
 }
 
 Status try_lock(Session& session, const std::function<void()>& wait_for_start) {
@@ -82,6 +87,10 @@ Status try_lock(Session& session, const std::function<void()>& wait_for_start) {
   return {};
 }
 
+TEST(FirstPutContention, EveryAttemptEndsQuickly) {
+  EXPECT_TRUE(list_failures(insert_key, true).empty());
+}
+
 class Contention : public testing::TestWithParam<Attempt> {};
 
 TEST_P(Contention, EveryAttemptEndsQuickly) {
@@ -92,7 +101,7 @@ TEST_P(Contention, EveryAttemptEndsQuickly) {
 
 TEST_P(Contention, DetectsTheMutant) { EXPECT_FALSE(list_failures(GetParam(), false).empty()); }
 
-INSTANTIATE_TEST_SUITE_P(Simulator, Contention, testing::Values(insert_key, try_lock),
+INSTANTIATE_TEST_SUITE_P(Simulator, Contention, testing::Values(insert_second_key, try_lock),
                          [](const auto& test) { return test.index == 0 ? "Key" : "Lock"; });
 
 }  // namespace
