@@ -157,6 +157,17 @@ def test_links_in_place_of_mount_points_change_nothing_on_the_host(rack, registr
     assert set(tmp_path.iterdir()) == paths and (tmp_path / "ptmx").read_text() == "host file"
 
 
+def test_umask_does_not_restrict_mount_points(rack, registry, tmp_path):
+    (tmp_path / "file").write_text("volume\n")
+    (tmp_path / "file").chmod(0o644)
+    command = rack.build_command(
+        "run", push_shell_image(registry, User="app"), "--volume",
+        f"{tmp_path}/file:/new/parent/file", "--", "sh", "-ec",
+        "echo >/dev/null; echo >/dev/shm/file; cat /new/parent/file")
+    result = subprocess.run(command, umask=0o077, capture_output=True, timeout=120)
+    assert (result.returncode, result.stdout) == (0, b"volume\n"), result.stderr
+
+
 def test_terminal_is_passed_on(rack, registry):
     controller, terminal = pty.openpty()
     command = rack.build_command("run", push_shell_image(registry), "--tty", "--", "sh", "-c",

@@ -103,7 +103,7 @@ Status mount_root_file_system(const Bundle& bundle, const ContainerOptions& opti
   // These hide an image's symbolic links. runc 1.1 follows one at /dev outside the root, and then
   // replaces files of the host.
   for (const char* path : {"upper/dev", "upper/proc", "upper/sys"}) {
-    if (::mkdir(path, 0755) != 0)
+    if (::mkdir(path, 0755) != 0 || ::chmod(path, 0755) != 0)
       return make_system_error(concatenate("create ", bundle.get_path() / path));
   }
   // The options name only relative paths, so that no character of a path needs escaping. The id in
@@ -181,6 +181,9 @@ Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
 }  // namespace
 
 Result<int> run_container(const fs::path& containers_directory, const ContainerOptions& options) {
+  // The container's user must be able to search the mount points and their parents, which this
+  // process and runc create. The bundle itself has mode 0700.
+  ::umask(022);
   RACKPOOL_TRY(enter_container_namespace(containers_directory, options));
   RACKPOOL_ASSIGN(bundle, create_bundle(containers_directory));
   auto exit_code = run_bundle(bundle, options);
