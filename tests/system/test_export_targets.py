@@ -40,3 +40,18 @@ def test_an_export_fails_if_its_device_fails_the_writes(file_system, rack, is_st
     finally:
         subprocess.run(["losetup", "--detach", device], check=True)
     assert result.returncode == EXIT_OTHER and b"cannot write" in result.stderr
+
+
+@needs_root
+def test_an_export_to_a_block_device_can_be_imported(rack, tmp_path):
+    rack.put_value("key", b"value")
+    disk_path = tmp_path / "disk"
+    disk_path.write_bytes(random.randbytes(MIB))
+    device = subprocess.check_output(["losetup", "--find", "--show", disk_path], text=True).strip()
+    try:
+        rack.run_command("export", device)
+        rack.run_command("erase", "key")
+        rack.run_command("import", device)
+    finally:
+        subprocess.run(["losetup", "--detach", device], check=True)
+    assert rack.run_command("get", "key").stdout == b"value"

@@ -1,5 +1,6 @@
 #include "tools/cli/backup_format.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -30,6 +31,11 @@ constexpr std::size_t kMaxPayloadBytes =
 
 std::uint64_t compute_checksum(std::string_view payload, std::uint64_t previous_checksum) {
   return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
+}
+
+bool is_block_device(std::FILE* file) {
+  struct stat status{};
+  return ::fstat(::fileno(file), &status) == 0 && S_ISBLK(status.st_mode);
 }
 
 }  // namespace
@@ -152,7 +158,9 @@ Result<bool> BackupReader::read_next_block(std::string& payload) {
   RACKPOOL_TRY(read_bytes(payload.data(), payload.size()));
   checksum_ = compute_checksum(payload, checksum_);
   if (checksum_ != header.checksum) return make_damage_error(" has a wrong checksum");
-  if (payload.empty() && !has_next_section_ && std::fgetc(file_) != EOF) {
+  // On a block device, the rest of its capacity follows the export.
+  if (payload.empty() && !has_next_section_ && !is_block_device(file_) &&
+      std::fgetc(file_) != EOF) {
     return make_damage_error(" ends the export, but more bytes follow");
   }
   return !payload.empty();
