@@ -186,6 +186,55 @@ TEST_F(AtomicQuotaTest, ConcurrentPublishesOfSeveralNodesShareTheQuota) {
   EXPECT_EQ(count_saved_publishes(nodes), 1);
 }
 
+class NewNodeQuotaTest : public RackFixture {
+ protected:
+  // Joins a new node, whose threads each insert until their first refusal. Returns the number of
+  // saved values.
+  std::size_t insert_until_refused(std::size_t thread_count, const std::string& value,
+                                   bool is_in_section) {
+    Node node = join_node(0);
+    const std::size_t first_index = next_key_index_;
+    std::latch start(static_cast<std::ptrdiff_t>(thread_count));
+    std::vector<std::jthread> threads(thread_count);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        Session session = get_or_throw(node.open_session());
+        const auto insert_value = [&] {
+          return session.put({"tenant", std::to_string(next_key_index_++)}, to_bytes(value))
+              .has_value();
+        };
+        const auto insert_in_section = [&] {
+          const ReadSection section = session.begin_read();
+          return insert_value();
+        };
+        start.arrive_and_wait();
+        while (is_in_section ? insert_in_section() : insert_value()) {
+        }
+      });
+    }
+    threads.clear();
+    return next_key_index_ - first_index - thread_count;
+  }
+
+ private:
+  std::atomic<std::size_t> next_key_index_ = 0;
+};
+
+TEST_F(NewNodeQuotaTest, ThreadsInReadSectionsCannotExceedTheByteQuota) {
+  create_rack(
+      {.pool_bytes = kPoolBytes, .segment_bytes = kSegmentBytes, .tenant_quota_percent = 25});
+  const std::string value(100'000, 'v');
+  std::size_t value_count = insert_until_refused(1, value, false);
+  for (int index = 0; index < 20; ++index) value_count += insert_until_refused(4, value, true);
+  EXPECT_NEAR(static_cast<double>(value_count * value.size()), kQuotaBytes, kToleranceBytes);
+}
+
+TEST_F(NewNodeQuotaTest, ThreadsCannotExceedTheKeyQuota) {
+  create_rack({.index_capacity = 20'000, .tenant_quota_percent = 25});
+  ASSERT_GT(insert_until_refused(1, "value", false), 4000);
+  for (int index = 0; index < 20; ++index) ASSERT_EQ(insert_until_refused(4, "value", false), 0);
+}
+
 using OverwriteQuotaTest = RackFixture;
 
 TEST_F(OverwriteQuotaTest, OverwritesNearTheQuotaTakeNoSamples) {

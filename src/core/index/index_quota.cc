@@ -13,6 +13,8 @@ namespace {
 constexpr std::uint64_t kSampleBucketCount = 1024;
 // All nodes together insert about 1 / kOvershootDivisor of a quota on outdated samples, at most.
 constexpr std::uint64_t kOvershootDivisor = 8;
+// The first of `exhausted_hashes_` until a sample has been stored.
+constexpr std::uint64_t kNoSampleHash = UINT64_MAX;
 
 // The index holds about 5/4 of its capacity. With 9/8 as the base, the sampling error seldom
 // refuses a tenant below its share, and the default quota lets one tenant reach the capacity.
@@ -28,7 +30,8 @@ IndexQuota::IndexQuota(Port& port, const Layout& layout)
       max_key_count_(compute_max_key_count(layout.parameters)),
       sample_interval_(max_key_count_ / (kOvershootDivisor * layout.geometry.port_count) + 1),
       is_enabled_(layout.parameters.tenant_quota_percent != 100),
-      needs_sample_(is_enabled_.load()) {}
+      needs_sample_(is_enabled_.load()),
+      exhausted_hashes_{kNoSampleHash} {}
 
 bool IndexQuota::admit_insert(const Probe& probe, Slot object) {
   if (!is_enabled_.load(std::memory_order_relaxed)) return true;
@@ -45,7 +48,9 @@ bool IndexQuota::admit_insert(const Probe& probe, Slot object) {
 }
 
 void IndexQuota::update_sample() {
-  needs_sample_.store(false);
+  // Until the first sample is stored, each writing thread must take its own.
+  const bool is_first_sample = exhausted_hashes_.front().load() == kNoSampleHash;
+  if (!is_first_sample) needs_sample_.store(false);
   const std::uint64_t total_bucket_count = layout_.index.bucket_count;
   const std::uint64_t bucket_count = std::min(total_bucket_count, kSampleBucketCount);
   const auto max_count = static_cast<std::ptrdiff_t>(
@@ -65,6 +70,7 @@ void IndexQuota::update_sample() {
   const std::lock_guard lock(mutex_);
   for (std::size_t index = 0; index < exhausted_hashes.size(); ++index)
     exhausted_hashes_.at(index).store(exhausted_hashes[index], std::memory_order_relaxed);
+  if (is_first_sample) needs_sample_.store(false);
   if (!sample->tenant_hashes.empty()) previous_sample_ = sample;
 }
 

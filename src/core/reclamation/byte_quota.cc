@@ -39,6 +39,12 @@ double get_headroom_bytes(const TenantBytes& usage, double quota_bytes, double p
          std::min(usage.tail_bytes, quota_bytes * (1 - packing_ratio));
 }
 
+void debit_account(auto& account, double bytes, double packing_ratio) {
+  account.usage.block_bytes += bytes;
+  account.usage.tail_bytes += bytes / packing_ratio - bytes;
+  account.budget_bytes -= bytes;
+}
+
 std::unordered_map<std::uint64_t, TenantBytes> estimate_usage(Port& port, const Layout& layout,
                                                               double quota_bytes,
                                                               bool is_in_section) {
@@ -122,7 +128,19 @@ ByteQuota::Decision ByteQuota::decide_charge(const Charge& charge, PendingWrites
   if (!charge.is_in_section) {
     lock.lock();
   } else if (!lock.try_lock()) {
-    return add_charge(charge, pending);
+    // The accounts are outdated or absent until the other thread's sample ends, so this call
+    // decides on a sample of its own. The caller takes that for a large charge.
+    std::unique_lock account_lock(mutex_);
+    const std::uint64_t tenant_hash = hash_tenant(layout_, charge.tenant);
+    debit_account(accounts_.try_emplace(tenant_hash, default_account_).first->second,
+                  static_cast<double>(charge.bytes),
+                  get_packing_ratio(layout_, charge.max_block_bytes));
+    pending.push_back({tenant_hash, charge.bytes});
+    pending_bytes_[tenant_hash] += charge.bytes;
+    unsampled_bytes_[tenant_hash] += charge.bytes;
+    account_lock.unlock();
+    return is_large(charge) || confirm_charge(charge, pending) ? Decision::admitted
+                                                               : Decision::refused;
   }
   if (needs_sample()) update_sample(charge.is_in_section, false);
   const Decision decision = add_charge(charge, pending);
@@ -144,9 +162,7 @@ ByteQuota::Decision ByteQuota::add_charge(const Charge& charge, PendingWrites& p
   if (bytes > headroom_bytes) return Decision::refused;
   if (bytes + account.unsampled_bytes + peer_declarations_.sum_bytes(tenant_hash) > headroom_bytes)
     return Decision::contended;
-  account.usage.block_bytes += bytes;
-  account.usage.tail_bytes += bytes / packing_ratio - bytes;
-  account.budget_bytes -= bytes;
+  debit_account(account, bytes, packing_ratio);
   pending.push_back({tenant_hash, charge.bytes});
   pending_bytes_[tenant_hash] += charge.bytes;
   unsampled_bytes_[tenant_hash] += charge.bytes;
