@@ -1,7 +1,10 @@
 #include "core/pool/attached_nodes.h"
 
+#include <fstream>
+
 #include "core/base/errors.h"
 #include "core/base/runtime.h"
+#include "core/fabric/mapped/revocation.h"
 #include "core/fabric/pool_file/pool_mapping.h"
 #include "core/layout/layout.h"
 #include "core/locks/grant_canary.h"
@@ -48,6 +51,27 @@ Result<bool> has_extended_lock(const PoolFile& file, const Layout& layout) {
   return false;
 }
 
+// Reports no error, because a damaged pool must remain deletable.
+void wait_for_extended_locks(const PoolFile& file) {
+  if (const Result<Layout> layout = Layout::parse(file.get_geometry());
+      layout && has_extended_lock(file, *layout).value_or(true)) {
+    get_system_runtime().sleep_for(LeaseTiming(layout->parameters, {}).lock_extension);
+  }
+}
+
+// For the `file` back end. A node id does not identify a daemon, since an application can join with
+// any id.
+Result<bool> has_daemon(const PoolFile& file, std::span<const Incarnation> incarnations) {
+  RACKPOOL_ASSIGN(mapping, PoolMapping::create(file, PoolMapping::Access::none));
+  return std::ranges::any_of(incarnations, [&](Incarnation incarnation) {
+    const pid_t process_id =
+        get_node_process_id(mapping->get_thread_table(get_node_id(incarnation)));
+    std::string process_name;
+    std::getline(std::ifstream(concatenate("/proc/", process_id, "/comm")), process_name);
+    return process_name == "rackpool-node";
+  });
+}
+
 // The kernel may release a dead process's locks tens of milliseconds after its exit.
 void wait_for_writers(const PoolFile& file) {
   Runtime& runtime = get_system_runtime();
@@ -79,11 +103,7 @@ Status AttachedNodes::fence_all_nodes() const {
   const PoolFile& file = *file_;
   RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
   RACKPOOL_TRY(detach_incarnations(file, incarnations));
-  // A damaged pool must remain deletable.
-  if (const Result<Layout> layout = Layout::parse(file.get_geometry());
-      layout && has_extended_lock(file, *layout).value_or(true)) {
-    get_system_runtime().sleep_for(LeaseTiming(layout->parameters, {}).lock_extension);
-  }
+  wait_for_extended_locks(file);
   return {};
 }
 
@@ -91,17 +111,27 @@ Status AttachedNodes::fence_remaining_applications() const {
   if (!file_) return {};
   const PoolFile& file = *file_;
   RACKPOOL_ASSIGN(incarnations, list_mapped_incarnations(file));
-  if (incarnations.empty()) return {};
-  RACKPOOL_ASSIGN(layout, Layout::parse(file.get_geometry()));
-  if (to_integer(get_node_id(incarnations.front())) < layout.parameters.node_count ||
-      (layout.geometry.is_native != 0 && file.has_writer())) {
-    return {};
+  Status status;
+  if (!incarnations.empty()) {
+    if (file.get_geometry().is_native == 0) {
+      RACKPOOL_ASSIGN(is_used_by_daemon, has_daemon(file, incarnations));
+      if (is_used_by_daemon) return {};
+    } else if (file.has_writer()) {
+      return {};
+    } else if (file.verify_state() && file.verify_checksum()) {
+      // The pool process has stored a checksum that covers the port words. This marks the file as
+      // in use again, so that a new checksum is stored below.
+      status = file.lock_for_pool_process(nullptr);
+      if (has_error(status, ErrorCode::conflict)) return {};
+    }
+    RACKPOOL_TRY(detach_incarnations(file, incarnations));
+    // A fenced application unmaps the file once its sessions are closed, and marks it if that is
+    // later.
+    wait_for_writers(file);
+    if (status) status = file.mark_synchronised_if_unused();
   }
-  RACKPOOL_TRY(detach_incarnations(file, incarnations));
-  // A fenced application unmaps the file once its sessions are closed, and marks it if that is
-  // later.
-  wait_for_writers(file);
-  return file.mark_synchronised_if_unused();
+  wait_for_extended_locks(file);
+  return status;
 }
 
 }  // namespace rackpool

@@ -26,8 +26,9 @@ class AttachedNodes {
   // extension has ended, since the next pool has no record of it. If `path` was already missing,
   // any lock may be extended, and it waits for the default `lease_duration`.
   [[nodiscard]] Status fence_all_nodes() const;
-  // For a pool that stays. Does nothing while a pool process or a node with a configured id uses
-  // it, since those belong to another rack directory.
+  // For a pool that stays. Does nothing while a pool process or a daemon uses it, since those
+  // belong to another rack directory. It also waits for extended locks, because the rack's next
+  // pool may be another one. A native pool may stay locked until this object is destroyed.
   [[nodiscard]] Status fence_remaining_applications() const;
 
  private:

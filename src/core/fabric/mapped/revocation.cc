@@ -97,11 +97,14 @@ bool register_for_revocation(ThreadTable& table, Incarnation incarnation, pid_t 
   return true;
 }
 
-bool has_process_exited(const ThreadTable& table) {
+pid_t get_node_process_id(const ThreadTable& table) {
   const std::uint64_t word = table.process_id.load();
   const std::uint64_t node_process_id = word >> kNodeProcessShift;
-  const FileDescriptor process =
-      open_process(static_cast<pid_t>(node_process_id != 0 ? node_process_id : word));
+  return static_cast<pid_t>(node_process_id != 0 ? node_process_id : word);
+}
+
+bool has_process_exited(const ThreadTable& table) {
+  const FileDescriptor process = open_process(get_node_process_id(table));
   return process ? wait_until_readable(process, Duration::zero()) : errno == ESRCH;
 }
 

@@ -32,6 +32,8 @@ namespace rackpool {
 [[nodiscard]] bool register_for_revocation(ThreadTable& table, Incarnation incarnation,
                                            pid_t thread_id);
 
+[[nodiscard]] pid_t get_node_process_id(const ThreadTable& table);
+
 // Whether the table's node has exited. The kernel may release a dead process's mapping, and with it
 // the lock of its incarnation, tens of milliseconds after its parent has reaped it.
 [[nodiscard]] bool has_process_exited(const ThreadTable& table);
