@@ -55,3 +55,23 @@ def test_down_waits_for_the_extensions_of_a_pool_file(create_rack, tmp_path, tra
         rack.inject_fault("kill", 0)
         rack.run_command("down", reap_timeout=0)
         assert not is_running(pid)
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="`down` cannot open a moved file, and waits only for the default lease.")
+def test_down_fences_an_application_whose_file_was_moved_during_a_long_lease(create_rack, tmp_path):
+    rack, pool_file = create_rack(), tmp_path / "pool"
+    rack.start_nodes(1, "16MiB", pool_file=pool_file, renew_deadline="10s", lease_duration="20s")
+    rack.put_value("key", b"old")
+    with closing(Application(BUILD_DIRECTORY / "lib/librackpool.so", rack)) as application:
+        assert [application.call("join"), application.call("open_session")] == ["ok", "ok"]
+        assert application.call("get", "key") == "old"
+        application.process.send_signal(signal.SIGSTOP)
+        rack.run_command("leave", node=0)
+        pool_file.rename(tmp_path / "moved")
+        rack.run_command("down", reap_timeout=0)
+        start_rack(rack, "file", pool_file).put_value("key", b"new")
+        application.send_request("get", "key")
+        application.process.send_signal(signal.SIGCONT)
+        assert application.read_reply() == "fenced"
