@@ -43,4 +43,6 @@ that hold its values. The cases `many-sizes` and `tight-packing` show that.
 
 ## Still open
 
-A pipe has one pass and no plan. Packing by falling size is also a heuristic: no source that it fails on is known, but none is excluded.
+A pipe has one pass and no plan. Packing by falling size is also a heuristic: the test of the core's fixes saved 84 values that cycle through 850,000, 610,000 and 550,000 bytes in
+64 MiB, of which 79 import. Version 0.2.0 imported all of them, in the file's order. `test_a_backup_with_three_large_sizes_imports_whole` is expected to fail. An exact fix
+needs the source's placement in the export, or a packing that is planned from all sizes.

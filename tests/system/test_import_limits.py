@@ -60,3 +60,12 @@ def test_a_backup_of_a_full_pool_imports_from_a_pipe(make_rack):
     fill_pool(source, [b"a", b"b"], (1 << 20, 60_000, 60_000, 500_000, 300_000))
     backup = source.run_command("export", "--all-tenants", "-").stdout
     make_rack(nodes=1, pool_size="64MiB").run_command("import", "--all-tenants", "-", input=backup)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="Falling sizes pack worse than one value of each size in a segment.")
+def test_a_backup_with_three_large_sizes_imports_whole(make_rack, tmp_path):
+    source = make_rack(nodes=1, pool_size="64MiB")
+    fill_pool(source, [b"a"], (850_000, 610_000, 550_000))
+    source.run_command("export", tmp_path / "backup")
+    make_rack(nodes=1, pool_size="64MiB").run_command("import", tmp_path / "backup")
