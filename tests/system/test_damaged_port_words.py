@@ -60,3 +60,13 @@ def test_check_reports_a_lower_change_count_and_restore_accepts_it(rack):
     rack.start_nodes(**OPTIONS)
     assert rack.get_value("key") == b"saved"
     rack.run_command("check")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A join fails if its port word is below the thread table's incarnation.")
+def test_application_joins_after_its_port_word_was_zeroed(rack):
+    pool, first_application_id = PoolFile(rack), OPTIONS["nodes"]
+    for _ in range(3):
+        rack.run_command("export", "-")
+    overwrite_word(pool, pool.port_words + first_application_id * LINE_BYTES, 0)
+    rack.run_command("export", "-")

@@ -67,5 +67,6 @@ def test_a_backup_of_a_full_pool_imports_from_a_pipe(make_rack):
 def test_a_backup_with_three_large_sizes_imports_whole(make_rack, tmp_path):
     source = make_rack(nodes=1, pool_size="64MiB")
     fill_pool(source, [b"a"], (850_000, 610_000, 550_000))
-    source.run_command("export", tmp_path / "backup")
-    make_rack(nodes=1, pool_size="64MiB").run_command("import", tmp_path / "backup")
+    source.run_command("export", "--all-tenants", tmp_path / "backup")
+    target = make_rack(nodes=1, pool_size="64MiB")
+    target.run_command("import", "--all-tenants", tmp_path / "backup")
