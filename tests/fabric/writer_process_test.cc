@@ -136,6 +136,26 @@ TEST_F(WriterProcessTest, ItsStallEndsAfterTheLinkTimeout) {
   EXPECT_TRUE(wait_until_readable(process, kExitTimeout));
 }
 
+TEST_F(WriterProcessTest, ItsStallEndsAlthoughPeriodicSignalsInterruptTheWait) {
+  TestPort port(*fabric_, runtime_, 0, {.link_timeout = 1s});
+  pause_all_threads(get_writer_id(0));
+  const auto previous_handler = std::signal(SIGALRM, [](int) {});
+  const TimePoint deadline = runtime_.get_time() + 20s;
+  std::jthread signal_thread([&, target = pthread_self()](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested() && runtime_.get_time() < deadline) {
+      pthread_kill(target, SIGALRM);
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  port->record_progress();
+  EXPECT_TRUE(runtime_.get_time() < deadline);
+  signal_thread = {};
+  // SIG_IGN discards a pending signal.
+  std::ignore = std::signal(SIGALRM, SIG_IGN);
+  std::ignore = std::signal(SIGALRM, previous_handler);
+  EXPECT_FALSE(port.is_attached());
+}
+
 TEST_F(WriterProcessTest, ItsStallEndsAfterARevocation) {
   TestPort port(*fabric_, runtime_, 0, {.link_timeout = {}});
   TestPort revoker(*fabric_, runtime_, 1);

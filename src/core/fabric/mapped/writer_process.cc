@@ -290,8 +290,16 @@ class WriterProcess final : public PoolWriter {
     const bool is_lease_queue = index.queue == kLeaseQueue;
     if (!is_lease_queue && has_real_time_priority()) boost_writer(index.queue);
     slot.is_node_sleeping.store(1);
+    Runtime& runtime = get_system_runtime();
+    TimePoint last_check_time = runtime.get_time();
     for (Duration total_duration{}, detached_duration{}; slot.state.load() == request_state;) {
-      if (wait_on_word(slot.state, request_state, &kPollInterval)) continue;
+      // Each signal handler ends the wait early, so periodic signals can prevent every timeout.
+      if (wait_on_word(slot.state, request_state, &kPollInterval) &&
+          (slot.state.load() != request_state ||
+           runtime.get_time() - last_check_time < Duration(kPollInterval.tv_nsec))) {
+        continue;
+      }
+      last_check_time = runtime.get_time();
       total_duration += Duration(kPollInterval.tv_nsec);
       if (!device_.is_attached(issuer_.load()))
         detached_duration += Duration(kPollInterval.tv_nsec);
