@@ -78,9 +78,10 @@ def test_down_waits_for_the_extensions_of_the_pool_that_it_deletes(make_rack):
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
-@pytest.mark.parametrize("has_pool_file", [False, True])
-def test_acquire_lock_waits_for_the_extensions_of_the_racks_vanished_pool(create_rack, tmp_path,
-                                                                          has_pool_file):
+@pytest.mark.parametrize("has_pool_file, is_truncated",
+                         [(False, False), (True, False), (False, True)])
+def test_acquire_lock_waits_for_the_extensions_of_the_racks_vanished_pool(
+        create_rack, tmp_path, has_pool_file, is_truncated):
     options = {"pool_file": tmp_path / "pool"} if has_pool_file else {}
     rack = create_rack().start_nodes(1, "16MiB", **options)
     with closing(Application(BUILD_DIRECTORY / "lib/librackpool.so", rack)) as application:
@@ -88,7 +89,11 @@ def test_acquire_lock_waits_for_the_extensions_of_the_racks_vanished_pool(create
         with holder:
             os.kill(get_supervisor_pid(holder), signal.SIGSTOP)
             rack.inject_fault("kill", 0)
-            (rack.directory / "pool").resolve(strict=True).unlink()
+            pool_path = (rack.directory / "pool").resolve(strict=True)
+            if is_truncated:
+                os.truncate(pool_path, 0)
+            else:
+                pool_path.unlink()
             rack.run_command("down", reap_timeout=0)
             rack.start_nodes(1, "16MiB", **options)
             assert [application.call("join"), application.call("open_session")] == ["ok", "ok"]

@@ -90,7 +90,9 @@ Status check_pool_is_unused(const std::filesystem::path& path) {
 AttachedNodes::AttachedNodes(const std::filesystem::path& path) {
   std::error_code error;
   const std::filesystem::file_type type = status(path, error).type();
-  is_file_missing_ = type == std::filesystem::file_type::not_found;
+  is_file_missing_ =
+      type == std::filesystem::file_type::not_found ||
+      (type == std::filesystem::file_type::regular && !PoolFile::has_magic_number(path));
   if (type != std::filesystem::file_type::regular) return;
   if (Result<PoolFile> file = PoolFile::open_unverified(path))
     file_ = std::make_shared<PoolFile>(std::move(*file));

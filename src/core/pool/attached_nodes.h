@@ -21,6 +21,7 @@ class AttachedNodes {
   // There are none if `path` is a DAX device, or no pool of the current format.
   explicit AttachedNodes(const std::filesystem::path& path);
 
+  // A regular file without a pool's magic number, such as a truncated one, counts as missing.
   [[nodiscard]] bool is_file_missing() const { return is_file_missing_; }
   // For a pool that has been deleted. If one of its locks is extended, the call waits until that
   // extension has ended, since the next pool has no record of it. If `path` was already missing,
