@@ -286,7 +286,8 @@ void SessionWriter::commit_group(std::span<Publish> publishes) {
   const SectionStack::PacedCall call(sections_);
   commits_.clear();
   std::bitset<4096> seen_hashes;
-  const std::uint32_t reserved_filter = reservation_.get_foreign_filter();
+  const std::uint32_t reserved_filter =
+      sections_.retains_references() ? 0 : reservation_.get_foreign_filter();
   for (Publish& publish : publishes) {
     const Probe& probe = publish.commit.probe;
     if (KeyReservation::contains_key(reserved_filter, probe.hash)) continue;
@@ -452,8 +453,9 @@ template <typename Attempt>
   index_.reserve_scratch(commits.size());
   failures_ = {};
   for (int retry_count = 0;; ++retry_count) {
-    // A section that retains references waits only up to its timeout, and then competes.
-    while (has_reserved_key(reservation_.get_foreign_filter(), commits) && limit.allows_retry() &&
+    // A section that retains references cannot be renewed, so waits would get the node fenced.
+    while (has_reserved_key(reservation_.get_foreign_filter(), commits) &&
+           !sections_.retains_references() && limit.allows_retry() &&
            member_.runtime.get_time() < deadline && member_.port.is_attached()) {
       member_.runtime.sleep_for(member_.layout.parameters.tick_interval);
       failures_ = {};

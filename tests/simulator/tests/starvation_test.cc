@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "core/index/index_reader.h"
+#include "core/index/key_reservation.h"
+#include "core/node/access.h"
+#include "core/node/member.h"
 #include "simulator/campaign.h"
 #include "simulator/rack/rack.h"
 #include "simulator/run.h"
@@ -53,7 +56,7 @@ void run_scenario(World& world, const Call& fast_call, const Call& slow_call, Du
   while (!task.is_finished) world.scheduler.sleep_for(kWriteInterval);
 }
 
-void expect_progress(const Call& fast_call, const Call& slow_call, Duration timeout = 3s) {
+void expect_no_violation(const std::function<void(World&)>& scenario) {
   const auto run_seed = [&](std::uint64_t seed) {
     const Configuration configuration{.seed = seed,
                                       .pool = {.pool_bytes = 64 * 16384,
@@ -65,12 +68,14 @@ void expect_progress(const Call& fast_call, const Call& slow_call, Duration time
                                       .cache_bytes = 16384,
                                       .links = {.is_remote = true},
                                       .schedule = {.round_trip = 100us}};
-    return run_script(configuration, nullptr,
-                      [&](World& world) { run_scenario(world, fast_call, slow_call, timeout); })
-        .violation;
+    return run_script(configuration, nullptr, scenario).violation;
   };
   for (const FailedCase& failure : run_campaign({kSeedCount}, run_seed).failures)
     ADD_FAILURE() << "seed " << failure.case_index << ": " << failure.violation.message;
+}
+
+void expect_progress(const Call& fast_call, const Call& slow_call, Duration timeout = 3s) {
+  expect_no_violation([&](World& world) { run_scenario(world, fast_call, slow_call, timeout); });
 }
 
 bool publish_both_keys(Session& session) {
@@ -133,6 +138,40 @@ TEST(Starvation, AtomicPublishSucceedsBesidePuts) {
 
 TEST(Starvation, AtomicPublishSucceedsBesideAtomicPublishes) {
   expect_progress(publish_both_keys, publish_both_keys);
+}
+
+TEST(Starvation, SectionWithReferencesDoesNotWaitForReservation) {
+  expect_no_violation([](World& world) {
+    const auto require_condition = [&](bool holds, const char* message) {
+      if (!holds) world.recorder.report_violation("scenario", message);
+    };
+    Rack rack(world, [](Rack&, NodeProcess&) {});
+    rack.start_node(NodeId{0});
+    world.scheduler.sleep_for(200ms);
+    rack.run_on_node(NodeId{0}, [&](Node& node) {
+      Session session = node.open_session().value();
+      require_condition(put_first_key(session), "put failed");
+      const auto member = detail::Access::get_member(node);
+      const auto make_reservation = [&] {
+        return KeyReservation(member->port, member->layout, member->membership.get_sections(),
+                              member->signals);
+      };
+      require_condition(make_reservation().try_reserve(~0U, 50), "try_reserve failed");
+      world.scheduler.sleep_for(100ms);
+      require_condition(make_reservation().get_foreign_filter() != 0, "no reservation is active");
+
+      ReadSection section = session.begin_read();
+      require_condition(section.find(kFirstKey).has_value(), "find failed");
+      const Duration start_time = world.scheduler.get_time();
+      std::array<Write, 2> writes{{{kFirstKey}, {kSecondKey}}};
+      require_condition(session.put_batch(writes).has_value(), "put_batch failed");
+      require_condition(session.put_atomic(writes).has_value(), "put_atomic failed");
+      require_condition(put_first_key(session), "put failed");
+      require_condition(erase_first_key(session), "erase failed");
+      require_condition(world.scheduler.get_time() - start_time < 100ms,
+                        "the writes took 100 ms or more");
+    });
+  });
 }
 
 TEST(Starvation, LockAttemptEndsBesideShortAcquisitions) {
