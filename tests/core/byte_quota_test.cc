@@ -254,6 +254,34 @@ TEST_F(OverwriteQuotaTest, OverwritesNearTheQuotaTakeNoSamples) {
   EXPECT_LE(quota.get_sample_count() - first_count, 1);
 }
 
+using WriteDeclarationTest = RackFixture;
+
+TEST_F(WriteDeclarationTest, WritesForSeveralTenantsAreNotChargedToAnother) {
+  constexpr std::uint64_t kLargeTenantHash = 1;
+  constexpr std::uint64_t kSmallTenantHash = 2;
+  constexpr std::uint64_t kIdleTenantHash = 3;
+  create_rack({.pool_bytes = 128 * kMebibyte, .segment_bytes = kSegmentBytes});
+  Node writer_node = join_node(0);
+  Node reader_node = join_node(1);
+  const auto writer = detail::Access::get_member(writer_node);
+  const auto reader = detail::Access::get_member(reader_node);
+  const auto load_declared_bytes = [&](std::uint64_t tenant_hash) {
+    std::atomic<std::uint64_t> idle_count = 0;
+    return PeerDeclarations(reader->port, reader->layout, idle_count).sum_bytes(tenant_hash);
+  };
+  writer->port.register_thread();
+  reader->port.register_thread();
+  OwnDeclaration declaration(writer->port, writer->layout);
+  declaration.declare_writes(
+      {{kLargeTenantHash, 3 * kSegmentBytes}, {kSmallTenantHash, 2 * kSegmentBytes}});
+  EXPECT_EQ(load_declared_bytes(kLargeTenantHash), 3 * kSegmentBytes);
+  EXPECT_EQ(load_declared_bytes(kIdleTenantHash), 0);
+
+  declaration.withdraw_writes({{kSmallTenantHash, 4 * kSegmentBytes}});
+  EXPECT_EQ(load_declared_bytes(kLargeTenantHash), 0);
+  EXPECT_EQ(load_declared_bytes(kSmallTenantHash), 4 * kSegmentBytes);
+}
+
 using TailQuotaTest = RackFixture;
 
 TEST_F(TailQuotaTest, TailsThatSmallValuesFillAreChargedOnce) {

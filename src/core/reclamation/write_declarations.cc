@@ -9,8 +9,6 @@ namespace {
 
 constexpr std::uint64_t kUnitsPerSegment = 64;
 constexpr std::uint64_t kFieldMask = (1 << 20) - 1;
-// The tag of a declaration for several tenants.
-constexpr std::uint64_t kWildcardTag = 0;
 
 struct DeclarationWord {
   std::uint64_t unit_count : 20;
@@ -43,22 +41,26 @@ PoolOffset get_count_offset(const Layout& layout) {
   return layout.signals + (kLineBytes - kWordBytes);
 }
 
-std::uint64_t sum_pending_bytes(const BytesByTenant& pending_bytes) {
+std::uint64_t sum_pending_bytes(const BytesByTenant& pending_bytes, std::uint64_t tenant_tag) {
   std::uint64_t sum = 0;
-  for (const auto& [hash, bytes] : pending_bytes) sum += bytes;
+  for (const auto& [hash, bytes] : pending_bytes)
+    sum += get_tenant_tag(hash) == tenant_tag ? bytes : 0;
   return sum;
 }
 
 }  // namespace
 
+// The word has one tenant tag, so only the tenant with the most pending bytes is declared.
 void OwnDeclaration::declare_writes(const BytesByTenant& pending_bytes) {
-  const std::uint64_t bytes = sum_pending_bytes(pending_bytes);
+  const auto largest =
+      std::ranges::max_element(pending_bytes, {}, &BytesByTenant::value_type::second);
+  const std::uint64_t bytes = largest == pending_bytes.end() ? 0 : largest->second;
   declared_bytes_ = bytes > layout_.geometry.get_segment_bytes() ? bytes : 0;
   std::uint64_t word = 0;
   if (declared_bytes_ != 0) {
-    word = encode_declaration(
-        port_.get_incarnation(), std::min((bytes - 1) / get_unit_bytes(layout_) + 1, kFieldMask),
-        pending_bytes.size() == 1 ? get_tenant_tag(pending_bytes.begin()->first) : kWildcardTag);
+    word = encode_declaration(port_.get_incarnation(),
+                              std::min((bytes - 1) / get_unit_bytes(layout_) + 1, kFieldMask),
+                              get_tenant_tag(largest->first));
   }
   if (std::exchange(word_, word) == word) return;
   const PoolOffset offset = get_declaration_offset(layout_, get_node_id(port_.get_incarnation()));
@@ -69,7 +71,8 @@ void OwnDeclaration::declare_writes(const BytesByTenant& pending_bytes) {
 }
 
 void OwnDeclaration::withdraw_writes(const BytesByTenant& pending_bytes) {
-  if (declared_bytes_ != 0 && sum_pending_bytes(pending_bytes) < declared_bytes_)
+  const std::uint64_t tenant_tag = std::bit_cast<DeclarationWord>(word_).tenant_tag;
+  if (declared_bytes_ != 0 && sum_pending_bytes(pending_bytes, tenant_tag) < declared_bytes_)
     declare_writes(pending_bytes);
 }
 
@@ -104,8 +107,7 @@ PeerDeclarations::PeerDeclarations(Port& port, const Layout& layout,
 std::uint64_t PeerDeclarations::sum_bytes(std::uint64_t tenant_hash) const {
   std::uint64_t sum = 0;
   for (const Entry& entry : entries_) {
-    if (entry.tenant_tag == kWildcardTag || entry.tenant_tag == get_tenant_tag(tenant_hash))
-      sum += entry.bytes;
+    if (entry.tenant_tag == get_tenant_tag(tenant_hash)) sum += entry.bytes;
   }
   return sum;
 }
