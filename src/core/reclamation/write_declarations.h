@@ -44,7 +44,7 @@ class PeerDeclarations {
   PeerDeclarations(Port& port, const Layout& layout, std::atomic<std::uint64_t>& idle_count);
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
-  // An upper bound: a node that writes for several tenants declares the sum for each.
+  // A node that writes for several tenants declares only the one with the most pending bytes.
   [[nodiscard]] std::uint64_t sum_bytes(std::uint64_t tenant_hash) const;
 
  private:
