@@ -59,4 +59,14 @@ alternating runs of 12 s on 20 cores, against 0.2.0, without a violation in any 
 | | Warm start, p50 and p99 | 61 and 83 ms | 84 and 148 ms |
 | | Cold start, p99 | 2.0 s | 3.3 s |
 
+Three alternating runs of the default `tundra` replay on an otherwise idle virtual machine of 32 cores, whose host was oversubscribed (its processors
+waited for 160 to 330 s in each run), had no violation and no false fence:
+
+| | 6d37236 | 870b3ba |
+|---|---|---|
+| Lookups/s, of 19.8M offered | 19.8M in each run | 2.35M, 3.88M, 1.42M |
+| Updates/s, of 1.98M offered | 1.98M in each run | 0.24M, 0.39M, 0.14M |
+| Warm start, p50 | 123, 110, 99 ms | 1,902, 124, 1,000 ms |
+| Warm start, p99 | 320, 277, 183 ms | 8,156, 369, 3,189 ms |
+
 The cause was not traced. Probably each request waits for a core twice. Real-time data threads that never poll were not tried.
