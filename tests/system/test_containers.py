@@ -74,6 +74,12 @@ def test_passwd_with_crlf_and_byte_order_mark_is_read(rack, registry):
     assert run_shell(rack, image, "echo $(id -u) $(id -G)") == "7 8 50\n"
 
 
+@pytest.mark.parametrize("gid", ["2147483648", "4294967296", "-2", "staff"])
+def test_invalid_primary_gid_is_refused(rack, registry, gid):
+    image = push_shell_image(registry, {"etc/passwd": f"app:x:7:{gid}::/:\n".encode()}, User="app")
+    rack.expect_error(EXIT_USAGE, f'the gid "{gid}" of "app"', "run", image, "--", "id")
+
+
 def test_passwd_cannot_name_a_host_file_or_block(rack, registry, tmp_path):
     host_file = tmp_path / "passwd"
     host_file.write_text("host:x:7:7::/:\n")

@@ -125,6 +125,12 @@ Result<ContainerUser> resolve_container_user(const std::filesystem::path& root_d
     RACKPOOL_ASSIGN(group_account, find_account(groups, group, "/etc/group"));
     return ContainerUser{account.id, group_account.id, {group_account.id}};
   }
+  if (!account.fourth_field.empty() && !parse_id(account.fourth_field)) {
+    return make_error(ErrorCode::invalid_argument,
+                      concatenate("the gid ", std::quoted(account.fourth_field), " of ",
+                                  std::quoted(account.name),
+                                  " in /etc/passwd of the image is not an id below 2^31"));
+  }
   const std::uint32_t group_id = parse_id(account.fourth_field).value_or(0);
   ContainerUser resolved{account.id, group_id, {group_id}};
   for (const Account& candidate : groups) {
