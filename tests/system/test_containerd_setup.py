@@ -165,3 +165,30 @@ def test_emptying_containerd_repairs_it_after_purge(cluster, version, keeps_rack
     containerd.start_process()
     containerd.pull_image(reference, keeps_rackpool)
     assert hash_data(containerd, reference) == expected
+
+
+@pytest.mark.parametrize("version, format_version, plugin", [
+    ("1.7", 2, "io.containerd.grpc.v1.cri"), ("2.1", 3, "io.containerd.cri.v1.runtime")])
+def test_merge_refuses_a_runtime_with_its_own_snapshotter(make_rack, tmp_path, version,
+                                                          format_version, plugin):
+    rack, base_file = make_rack(nodes=1), tmp_path / "config.toml"
+    setting = f'plugins."{plugin}".containerd.runtimes.kata.snapshotter = "devmapper"'
+    (tmp_path / "kata.toml").write_text(setting)
+    for text in (setting, 'imports = ["kata.toml"]'):
+        base_file.write_text(f"version = {format_version}\n{text}")
+        rack.expect_error(EXIT_USAGE, "devmapper", "containerd-config",
+                          containerd_version=version, merge=base_file)
+
+
+@pytest.mark.parametrize("version, format_version, setting", [
+    ("1.7", 2, 'plugins."io.containerd.grpc.v1.cri".sandbox_image = "pause"'),
+    ("2.1", 3, 'plugins."io.containerd.cri.v1.images".snapshotter = "overlayfs"')])
+def test_merge_refuses_an_import_that_would_undo_it(make_rack, tmp_path, version, format_version,
+                                                    setting):
+    rack, base_file = make_rack(nodes=1), tmp_path / "config.toml"
+    base_file.write_text(f'version = {format_version}\nimports = ["*.toml"]\n{setting}')
+    (tmp_path / "debug.toml").write_text('imports = ["*.conf"]\ndebug.level = "info"')
+    rack.run_command("containerd-config", containerd_version=version, merge=base_file)
+    (tmp_path / "cri.conf").write_text(setting)
+    rack.expect_error(EXIT_USAGE, f"imports {tmp_path}/cri.conf", "containerd-config",
+                      containerd_version=version, merge=base_file)

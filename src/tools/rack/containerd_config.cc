@@ -1,5 +1,6 @@
 #include "tools/rack/containerd_config.h"
 
+#include <glob.h>
 #include <sys/un.h>
 #include <toml++/toml.h>
 
@@ -8,6 +9,7 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 #include <regex>
+#include <set>
 #include <sstream>
 
 #include "core/base/errors.h"
@@ -38,19 +40,24 @@ toml::table& ensure_table(toml::table& root, std::initializer_list<const char*> 
   return *table;
 }
 
+Result<toml::table> parse_config_file(const fs::path& path) {
+  RACKPOOL_ASSIGN(text, registry::read_text_file(path));
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        concatenate(path.native(), ":", error.source().begin.line, ": ", error.description()));
+  }
+}
+
 // containerd 2 ignores the CRI snapshotter of a version 2 file, and silently uses overlayfs.
 Result<toml::table> load_base_config(const fs::path& path, ContainerdVersion version) {
   const int format_version = version.major_number == 1 ? 2 : 3;
   toml::table config;
   if (!path.empty()) {
-    RACKPOOL_ASSIGN(text, registry::read_text_file(path));
-    try {
-      config = toml::parse(text);
-    } catch (const toml::parse_error& error) {
-      return make_error(
-          ErrorCode::invalid_argument,
-          concatenate(path.native(), ":", error.source().begin.line, ": ", error.description()));
-    }
+    RACKPOOL_ASSIGN(parsed, parse_config_file(path));
+    config = std::move(parsed);
   }
   if (config.empty()) config.insert("version", format_version);
   const int actual_version = config["version"].value_or(1);
@@ -121,6 +128,81 @@ void select_cri_snapshotter(toml::table& config, ContainerdVersion version) {
   cri.insert_or_assign("disable_snapshot_annotations", version >= ContainerdVersion{2, 1});
 }
 
+// containerd unpacks an image for such a runtime from blobs that it has not downloaded.
+Status check_runtime_snapshotters(const toml::table& config, const fs::path& path) {
+  for (const char* plugin : {"io.containerd.grpc.v1.cri", "io.containerd.cri.v1.runtime"}) {
+    const toml::table* runtimes = config["plugins"][plugin]["containerd"]["runtimes"].as_table();
+    if (runtimes == nullptr) continue;
+    for (const auto& [name, runtime] : *runtimes) {
+      const std::string snapshotter = runtime.at_path("snapshotter").value_or("");
+      if (snapshotter.empty() || snapshotter == kSnapshotterName) continue;
+      return make_error(
+          ErrorCode::invalid_argument,
+          concatenate(path.native(), ": the runtime ", registry::quote_text(name.str()),
+                      " has the snapshotter ", registry::quote_text(snapshotter),
+                      ", which cannot unpack layers that the pool serves; remove that setting, or "
+                      "run this runtime on nodes without RackPool"));
+    }
+  }
+  return {};
+}
+
+// Appends the files that `config`, the contents of `path`, imports.
+void append_imports(const toml::table& config, const fs::path& path, std::vector<fs::path>& paths) {
+  const toml::array* imports = config["imports"].as_array();
+  if (imports == nullptr) return;
+  for (const toml::node& entry : *imports) {
+    const fs::path pattern = path.parent_path() / entry.value_or("");
+    glob_t matches{};
+    if (::glob(pattern.c_str(), 0, nullptr, &matches) == 0) {
+      paths.insert(paths.end(), matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+    }
+    ::globfree(&matches);
+  }
+}
+
+// Returns whether CRI has the settings of `select_cri_snapshotter` after containerd has applied
+// `imported`, or nullopt if that file leaves them. In 1.x, an import replaces a plugin's whole
+// table.
+std::optional<bool> keeps_cri_settings(const toml::table& imported, ContainerdVersion version) {
+  const auto plugin =
+      imported["plugins"][version.major_number == 1 ? "io.containerd.grpc.v1.cri"
+                                                    : "io.containerd.cri.v1.images"];
+  if (!plugin) return std::nullopt;
+  if (version.major_number == 1) {
+    return plugin["containerd"]["snapshotter"] == kSnapshotterName &&
+           !plugin["containerd"]["disable_snapshot_annotations"].value_or(true);
+  }
+  if (version < ContainerdVersion{2, 1} && plugin["disable_snapshot_annotations"].value_or(false))
+    return false;
+  if (!plugin["snapshotter"]) return std::nullopt;
+  return plugin["snapshotter"] == kSnapshotterName;
+}
+
+// Follows the imports in containerd's order, which is breadth first.
+Status check_imports(const toml::table& config, const fs::path& base_file,
+                     ContainerdVersion version) {
+  std::vector<fs::path> paths;
+  append_imports(config, base_file, paths);
+  if (paths.empty()) return {};
+  std::set<fs::path> visited_paths{fs::absolute(base_file).lexically_normal()};
+  fs::path overriding_path;
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    const fs::path path = fs::absolute(paths[index]).lexically_normal();
+    if (!visited_paths.insert(path).second) continue;
+    RACKPOOL_ASSIGN(imported, parse_config_file(path));
+    RACKPOOL_TRY(check_runtime_snapshotters(imported, path));
+    if (const auto is_kept = keeps_cri_settings(imported, version))
+      overriding_path = *is_kept ? fs::path() : path;
+    append_imports(imported, path, paths);
+  }
+  if (overriding_path.empty()) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    concatenate(base_file.native(), " imports ", overriding_path.native(),
+                                ", whose CRI settings would replace RackPool's; move them into ",
+                                base_file.native()));
+}
+
 std::string format_header(const ProcessLayout& node, ContainerdVersion version) {
   std::string text = concatenate(
       "/etc/containerd/config.toml for RackPool and containerd ", version.major_number, ".",
@@ -172,6 +254,8 @@ Result<std::string> format_containerd_config(const daemon::RackLayout& rack, Nod
   }
   RACKPOOL_ASSIGN(settings, daemon::load_settings(node.get_settings_file()));
   RACKPOOL_ASSIGN(config, load_base_config(base_file, version));
+  RACKPOOL_TRY(check_runtime_snapshotters(config, base_file));
+  RACKPOOL_TRY(check_imports(config, base_file, version));
   RACKPOOL_TRY(set_grpc_address(config, settings.snapshotter.get_containerd_socket(node_id)));
   add_proxy_plugin(config, node, version);
   select_cri_snapshotter(config, version);
