@@ -24,15 +24,23 @@ constexpr auto kTaskDeletionTimeout = std::chrono::seconds(5);
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
 
 // The working directory of a pod's shim is the bundle of its sandbox.
-bool is_sandbox(const fs::path& process_directory, const std::string& upper_directory,
-                const std::vector<MountEntry>& host_mounts) {
+fs::path read_sandbox_bundle(const fs::path& process_directory) {
   std::ifstream status(process_directory / "status");
   std::string line;
   while (std::getline(status, line) && !line.starts_with("PPid:\t")) {
   }
   std::error_code error;
-  const fs::path root =
-      fs::read_symlink("/proc/" + line.substr(line.find('\t') + 1) + "/cwd", error) / "rootfs";
+  return fs::read_symlink("/proc/" + line.substr(line.find('\t') + 1) + "/cwd", error);
+}
+
+// The files of a snapshot on disk are in SNAPSHOTS/data/ID/fs. The pool's layers lie lowest.
+bool has_pool_layer(const MountEntry& overlay) {
+  return !overlay.get_option("lowerdir").ends_with("/fs");
+}
+
+bool is_sandbox(const fs::path& process_directory, const std::string& upper_directory,
+                const std::vector<MountEntry>& host_mounts) {
+  const fs::path root = read_sandbox_bundle(process_directory) / "rootfs";
   const auto mount = std::ranges::find(host_mounts, root.native(), &MountEntry::mount_point);
   return mount != host_mounts.end() && mount->get_option("upperdir") == upper_directory;
 }
@@ -96,6 +104,21 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
 
   const std::vector<MountEntry> host_mounts = read_process_mounts("/proc/self");
   const auto task_roots = list_task_roots(host_mounts);
+  const auto is_snapshot = [&](const MountEntry& mount) {
+    const fs::path data_directory = fs::path(mount.get_option("upperdir")).parent_path();
+    return snapshots_directories.contains(
+        fs::canonical(data_directory.parent_path().parent_path(), error));
+  };
+  // containerd mounts an image volume once for each pod, at image-volumes/SANDBOX_ID/DIGEST, so
+  // only a new sandbox gets a new mount.
+  std::set<fs::path> volume_sandbox_ids;
+  for (const MountEntry& mount : host_mounts) {
+    const fs::path parent = fs::path(mount.mount_point).parent_path();
+    if (parent.parent_path().filename() == "image-volumes" && is_snapshot(mount) &&
+        has_pool_layer(mount)) {
+      volume_sandbox_ids.insert(parent.filename());
+    }
+  }
   std::set<fs::path> upper_directories;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc", error)) {
     // Opened before the mounts are read, so that it never refers to a later user of the pid.
@@ -104,11 +127,10 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
     const MountEntry root = task != task_roots.end() && has_moved_root(entry.path(), task->second)
                                 ? task->second
                                 : read_container_root(entry.path());
-    // The files of a snapshot on disk are in SNAPSHOTS/data/ID/fs. The pool's layers lie lowest.
     const fs::path upper_directory = root.get_option("upperdir");
-    const fs::path ancestor = upper_directory.parent_path().parent_path().parent_path();
-    if (!snapshots_directories.contains(fs::canonical(ancestor, error)) ||
-        (selection.needs_pool_layer && root.get_option("lowerdir").ends_with("/fs")) ||
+    if (!is_snapshot(root) ||
+        (selection.needs_pool_layer && !has_pool_layer(root) &&
+         !volume_sandbox_ids.contains(read_sandbox_bundle(entry.path()).filename())) ||
         (!includes_sandboxes && is_sandbox(entry.path(), upper_directory, host_mounts))) {
       continue;
     }

@@ -10,7 +10,8 @@ namespace rackpool::mount {
 struct ContainerSelection {
   // The snapshotters' directories.
   std::vector<std::filesystem::path> snapshots_directories;
-  // Whether to omit the containers whose layers containerd has all unpacked on the node's disk.
+  // Whether to omit the containers whose layers containerd has all unpacked on the node's disk,
+  // unless their pod has an image volume from the pool.
   bool needs_pool_layer = false;
 };
 

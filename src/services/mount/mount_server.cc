@@ -454,7 +454,8 @@ class MountServer::State {
       used_names.insert(attachment.lower_names.begin(), attachment.lower_names.end());
     }
     for (const std::string& name : used_names) {
-      if (is_mount_root(options_.directory / kLayersName / name)) host_layers_.record_use(name);
+      if (is_mount_root(options_.directory / kLayersName / name))
+        host_layers_.record_inherited_layer(name);
     }
     std::vector<std::string> paths = list_mount_points(options_.directory);
     RACKPOOL_TRY(run_in_namespace(get_layer_namespace(), [&] {

@@ -81,6 +81,10 @@ Status copy_mounts_to_host(const MountNamespaces& namespaces, const fs::path& di
   return status;
 }
 
+void HostLayers::record_inherited_layer(const std::string& name) {
+  use_times_[name] = std::chrono::steady_clock::now() + kExpectedOverlayTimeout;
+}
+
 void HostLayers::expect_overlay(const fs::path& work_directory,
                                 std::span<const fs::path> lower_paths) {
   expected_overlays_.push_front({work_directory,

@@ -27,7 +27,11 @@ class HostLayers {
   explicit HostLayers(std::filesystem::path layers_directory)
       : layers_directory_(std::move(layers_directory)) {}
 
-  void record_use(const std::string& name) { use_times_[name] = std::chrono::steady_clock::now(); }
+  void record_use(const std::string& name) {
+    use_times_[name] = std::max(use_times_[name], std::chrono::steady_clock::now());
+  }
+  // For a mount of an earlier server, which any overlay that it expected may need.
+  void record_inherited_layer(const std::string& name);
   void record_uses(std::span<const std::string> names) {
     for (const std::string& name : names) record_use(name);
   }
