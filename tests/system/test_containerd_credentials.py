@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+from contextlib import suppress
 
 import pytest
 
@@ -10,6 +11,7 @@ from containerd_fixtures import (  # noqa: F401
     restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, build_layer
 from rack_driver import needs_root, wait_until
+from registry_fixtures import encode_auth
 
 pytestmark = needs_root
 
@@ -140,3 +142,23 @@ def test_pod_does_not_replace_the_nodes_credentials_for_a_private_image(cluster,
     container_id = containerd.start_container(pod, reference, SLEEP)
     fill_pool(cluster.rack)
     assert containerd.execute_script(container_id, "sha256sum /data") == expected
+
+
+def test_removed_image_with_a_shared_base_layer_leaves_no_pull_secret(cluster):
+    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
+    containerd = cluster.start_containerd(0)
+    image_ids = {
+        user: pull_as(containerd, user, cluster.registry.push_image(
+            repository, build_data_image(user, 1000)[0]))
+        for user, repository in [("alice", "private"), ("bob", "bob")]}
+
+    def is_secret_stored():
+        for path in rack.directory.glob("nodes/0/images/records/*"):
+            with suppress(FileNotFoundError):
+                if encode_auth("alice", USERS["alice"]).encode() in path.read_bytes():
+                    return True
+        return False
+
+    assert is_secret_stored()
+    containerd.remove_image(image_ids["alice"])
+    wait_until(lambda: not is_secret_stored(), timeout_s=4)

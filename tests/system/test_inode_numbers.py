@@ -6,7 +6,7 @@ import tarfile
 import uuid
 
 from container_fixtures import create_registry, requires_containers  # noqa: F401
-from containerd_fixtures import BASE_LAYER, start_cluster  # noqa: F401
+from containerd_fixtures import BASE_LAYER, get_fallback_count, start_cluster  # noqa: F401
 from image_builder import Entry, build_image, list_program_entries, make_directory, make_hard_link
 
 pytestmark = requires_containers
@@ -59,3 +59,17 @@ def test_files_of_all_layers_have_different_and_stable_32_bit_numbers(rack, regi
     assert numbers[0] == numbers[1]
     assert len(set(numbers[0].values())) == len(numbers[0])
     assert max(numbers[0].values()) < 1 << 32
+
+
+def test_volume_has_the_files_of_layers_with_colliding_inode_ranges(cluster):
+    # A search among 3,789 such layers found that these two get the same range.
+    names = ["f03619", "f03788"]
+    cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    reference = cluster.registry.push_image("app", build_image(
+        [BASE_LAYER, *map(build_linked_files, names)], {"Volumes": {"/data": {}}}))
+    containerd.pull_image(reference, True)
+    output = containerd.run_container(containerd.run_pod(), reference,
+                                      ["cat", *(f"/data/{name}" for name in names)])
+    assert output.split() == names
+    assert get_fallback_count(cluster.rack, "inode_collision") == 3

@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import time
 import uuid
 from pathlib import Path
 
@@ -13,18 +12,17 @@ from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, start_shell)
 from containerd_driver import NODE_NAMESPACE, TOOLS_DIRECTORY, Pod
 from containerd_fixtures import (  # noqa: F401
-    BASE_LAYER, POOL_LAYERS, SLEEP, build_data_image, is_snapshotter_reachable, start_cluster)
-from image_builder import Entry, build_image, list_program_entries, make_directory
+    BASE_LAYER, POOL_LAYERS, SLEEP, build_data_image, start_cluster)
+from image_builder import Entry, build_image, make_directory
 from rack_driver import SOURCE_DIRECTORY, list_processes, wait_until
 from registry_fixtures import Registry
 from test_containerd_credentials import list_refetched_repositories, pull_as
-from test_snapshot_service import Snapshots
-from test_tree_restore import kill_node_and_keeper
+from test_layer_mounts import ID_MAP_LABELS, unpack_image
+from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
 pytestmark = requires_containers
 
 NODE_NETWORK = {"security_context": {"namespace_options": {"network": NODE_NAMESPACE}}}
-CRI_TABLE = '[plugins."io.containerd.grpc.v1.cri"]'
 
 
 def run_pod(containerd, namespace, linux=NODE_NETWORK, runtime_handler=""):
@@ -43,18 +41,6 @@ def get_rpc_error(function, *arguments, **options):
         return None
     except grpc.RpcError as error:
         return error.details()
-
-
-def merge_new_base_config(rack, containerd, text):
-    """Restarts containerd, and returns False if `containerd-config --merge` refuses `text`."""
-    (containerd.directory / "base.toml").write_text(text)
-    try:
-        containerd.write_config(rack.get_node_status(0)["snapshotter_socket"])
-    except subprocess.CalledProcessError:
-        return False
-    containerd.stop_process()
-    containerd.start_process()
-    return True
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True,
@@ -107,81 +93,46 @@ def test_volume_in_a_user_namespace_keeps_its_owner(cluster, monkeypatch):
     assert output.split() == ["999", "999"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="containerd has no blobs of pool layers to unpack for that snapshotter.")
+@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True,
+                   reason="containerd has no blobs of pool layers, so the merge refuses the file.")
 def test_merged_config_runs_a_runtime_with_its_own_snapshotter(cluster):
     rack = cluster.start_rack(nodes=1)
     containerd = cluster.start_containerd(0, version="1.7")
-    text = (containerd.directory / "base.toml").read_text() + f"""
-        containerd.runtimes.other.runtime_type = "io.containerd.runc.v2"
-        containerd.runtimes.other.snapshotter = "native"
-        containerd.runtimes.other.options.Root = "{containerd.directory}/runc"
-        """
-    if merge_new_base_config(rack, containerd, text):
-        containerd.run_pod()
-        assert rack.get_metrics()[POOL_LAYERS] == 1
-        assert get_rpc_error(run_pod, containerd, "default", runtime_handler="other") is None
+    with open(containerd.directory / "base.toml", "a") as base_file:
+        base_file.write(f"""
+            containerd.runtimes.other.runtime_type = "io.containerd.runc.v2"
+            containerd.runtimes.other.snapshotter = "native"
+            containerd.runtimes.other.options.Root = "{containerd.directory}/runc"
+            """)
+    containerd.write_config(rack.get_node_status(0)["snapshotter_socket"])
+    containerd.stop_process()
+    containerd.start_process()
+    containerd.run_pod()
+    assert rack.get_metrics()[POOL_LAYERS] == 1
+    assert get_rpc_error(run_pod, containerd, "default", runtime_handler="other") is None
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="In containerd 1.x an import replaces the CRI plugin's whole table.")
-def test_merged_config_with_imports_uses_the_pool(cluster):
-    rack = cluster.start_rack(nodes=1)
-    containerd = cluster.start_containerd(0, version="1.7")
-    main_text, _, cri_text = (containerd.directory / "base.toml").read_text().partition(CRI_TABLE)
-    imported_file = containerd.directory / "cri.toml"
-    imported_file.write_text(f"version = 2\n{CRI_TABLE}{cri_text}")
-    if merge_new_base_config(rack, containerd, f'imports = ["{imported_file}"]\n{main_text}'):
-        image = build_data_image(1)[0]
-        containerd.pull_image(cluster.registry.push_image("app", image), True, "team-a")
-        assert cluster.count_layer_bytes(image, "containerd") == 0
+                   reason="containerd removes no snapshot of an image that another image extends.")
+def test_removed_image_that_another_image_extends_leaves_no_record(cluster):
+    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
+    containerd, registry = cluster.start_containerd(0), cluster.registry
+    base_image = build_image([BASE_LAYER])
+    image_id = pull_as(containerd, "alice", registry.push_image("private", base_image))
+    [record] = rack.directory.glob("nodes/0/images/records/*")
+    pull_as(containerd, "bob", registry.push_image("bob", build_data_image(1, 1000)[0]))
+    containerd.remove_image(image_id)
+    wait_until(lambda: not record.exists(), timeout_s=4)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The recovery from a lost mount examines only containers' root mounts.")
-def test_container_with_a_lost_image_volume_is_killed(cluster):
-    rack = cluster.start_rack(nodes=1)
-    containerd = cluster.start_containerd(0, version="2")
-    volume_id = containerd.pull_image(cluster.registry.push_image("other", build_data_image(1)[0]),
-                                      True, "team-a")
-    reference = cluster.registry.push_image("app", build_image([list_program_entries("sleep")]))
-    # Images that are first pulled during an outage get local layers.
-    rack.inject_fault("cut", 0)
-    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 1)
-    containerd.pull_image(reference, True, "team-a")
-    pod = containerd.run_pod()
-    rack.inject_fault("heal", 0)
-    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 0)
-    container_id = containerd.start_container(pod, reference, SLEEP, mounts=[
-        {"container_path": "/volume", "readonly": True, "image": {"image": volume_id}}])
-    kill_node_and_keeper(rack)
-    rack.inject_fault("restart", 0)
-    wait_until(lambda: is_snapshotter_reachable(containerd), interval_s=0.2)
-    wait_until(lambda: containerd.has_exited(container_id), timeout_s=3)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="A restarted node forgets which overlays containerd has yet to mount.")
-def test_layers_of_a_slow_start_outlast_a_restart_of_the_node(cluster):
-    rack = cluster.start_rack(nodes=1)
-    containerd = cluster.start_containerd(0)
-    # A node keeps 64 unused layers, and removes the others after 20 s.
-    image = build_image([{f"file-{index}": b""} for index in range(70)])
-    containerd.pull_image(cluster.registry.push_image("app", image), True)
-    snapshots = Snapshots(rack)
-    try:
-        infos = snapshots.list_snapshots()
-        [top_name] = infos.keys() - {parent for _, parent, _ in infos.values()}
-        options = snapshots.get_mount("Prepare", "key", top_name).options
-    finally:
-        snapshots.channel.close()
-    [lower_option] = [option for option in options if option.startswith("lowerdir=")]
-    lower_paths = lower_option.removeprefix("lowerdir=").split(":")
-    rack.inject_fault("restart", 0)
-    wait_until(lambda: is_snapshotter_reachable(containerd))
-    assert len(lower_paths) >= 70 and all(map(os.path.isdir, lower_paths))
-    time.sleep(23)
-    assert [path for path in lower_paths if not os.path.isdir(path)] == []
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="A restarted node removes all id-mapped mounts.")
+def test_id_mapped_layers_of_a_start_outlast_a_restart_of_the_node(snapshots, registry):
+    parent = unpack_image(snapshots, registry, [Entry("file")])
+    mount = snapshots.get_mount("Prepare", "container", parent, **ID_MAP_LABELS)
+    snapshots.restart_node()
+    assert "container" in snapshots.list_snapshots()
+    assert all(map(os.path.isdir, mount.options[-1].removeprefix("lowerdir=").split(":")))
 
 
 def list_file_with_du(root):

@@ -11,16 +11,13 @@ import pytest
 import registry_fixtures
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell, start_shell)
-from containerd_fixtures import (  # noqa: F401
-    BASE_LAYER, USERS, build_data_image, start_cluster)
+from containerd_fixtures import USERS
 from image_builder import build_image
 from known_issue_fixtures import run_with_timeout
 from outage_faults import enter_network_namespace
 from ports import reserve_port
 from rack_driver import is_running, wait_until
-from registry_fixtures import Registry, encode_auth
-from test_containerd_credentials import pull_as
-from test_inode_numbers import build_linked_files
+from registry_fixtures import Registry
 from test_known_issues_refetch import format_helper_reply, install_credential_helper
 
 pytestmark = requires_containers
@@ -34,43 +31,6 @@ def find_child_pid(parent_pid, name):
                 if Path(f"/proc/{pid}/comm").read_text() == f"{name}\n":
                     return int(pid)
     return None
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Nothing checks the inode ranges of an image's layers for an overlap.")
-def test_volume_has_the_files_of_layers_with_colliding_inode_ranges(cluster):
-    # A search among 3,789 such layers found that these two get the same range.
-    names = ["f03619", "f03788"]
-    cluster.start_rack(nodes=1)
-    containerd = cluster.start_containerd(0)
-    reference = cluster.registry.push_image("app", build_image(
-        [BASE_LAYER, *map(build_linked_files, names)], {"Volumes": {"/data": {}}}))
-    containerd.pull_image(reference, True)
-    output = containerd.run_container(containerd.run_pod(), reference,
-                                      ["cat", *(f"/data/{name}" for name in names)])
-    assert output.split() == names
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="The snapshot of a shared base layer keeps the image of its first pull.")
-def test_removed_image_with_a_shared_base_layer_leaves_no_pull_secret(cluster):
-    rack = cluster.start_rack('[images]\nidle_timeout = "1s"\n', nodes=1)
-    containerd = cluster.start_containerd(0)
-    image_ids = {
-        user: pull_as(containerd, user, cluster.registry.push_image(
-            repository, build_data_image(user, 1000)[0]))
-        for user, repository in [("alice", "private"), ("bob", "bob")]}
-
-    def is_secret_stored():
-        for path in rack.directory.glob("nodes/0/images/records/*"):
-            with suppress(FileNotFoundError):
-                if encode_auth("alice", USERS["alice"]).encode() in path.read_bytes():
-                    return True
-        return False
-
-    assert is_secret_stored()
-    containerd.remove_image(image_ids["alice"])
-    wait_until(lambda: not is_secret_stored(), timeout_s=4)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,

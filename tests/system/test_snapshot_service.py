@@ -2,7 +2,6 @@
 
 import os
 import resource
-import socket
 import stat
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -196,32 +195,53 @@ def test_acknowledged_changes_survive_kill_under_load(snapshots):
         assert Path(view.source, "name").read_text() == key
 
 
-def test_damaged_record_stops_service_and_loses_no_data(snapshots):
+def test_damaged_snapshot_record_leaves_other_snapshots_usable(snapshots):
     source = snapshots.get_mount("Prepare", "key").source
-    record = next(snapshots.directory.glob("records/*"))
+    Path(source, "file").write_text("saved")
+    [record] = snapshots.directory.glob("records/*")
+    intact_mount = snapshots.get_mount("Prepare", "intact")
     original = record.read_bytes()
     record.write_bytes(original[:5])
     snapshots.restart_node()
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.connect(snapshots.socket_path)
-        assert connection.recv(1) == b""
+    assert snapshots.get_mount("Mounts", "intact") == intact_mount
+    assert snapshots.get_mount("Prepare", "new").source != source
+    assert get_error_code(snapshots.get_mount, "Mounts", "key") == "NOT_FOUND"
     assert f'{record}" is damaged' in snapshots.rack.read_log(0)
+    snapshots.call_method("Cleanup", "Empty")
+    assert record.read_bytes() == original[:5]
     record.write_bytes(original)
-    assert os.path.isdir(snapshots.get_mount("Mounts", "key").source) and os.path.isdir(source)
+    assert Path(snapshots.get_mount("Mounts", "key").source, "file").read_text() == "saved"
 
 
-def test_error_for_a_damaged_record_names_a_remedy_that_keeps_the_pool(snapshots):
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_snapshot_without_its_parent_record_is_refused_and_removable(snapshots, is_deleted):
+    source = snapshots.get_mount("Prepare", "key").source
+    snapshots.commit_snapshot("parent", "key")
+    [record] = snapshots.directory.glob("records/*")
+    snapshots.get_mount("Prepare", "child", "parent")
+    record.write_bytes(b"damaged")
+    if is_deleted:
+        record.unlink()
+    snapshots.restart_node()
+    assert get_error_code(snapshots.get_mount, "Mounts", "child") == "DATA_LOSS"
+    assert snapshots.list_snapshots() == {"child": (ACTIVE, "", {})}
+    snapshots.call_method("Cleanup", "Empty")
+    assert os.path.isdir(source)
+    record.unlink(missing_ok=True)
+    snapshots.remove_snapshot("child")
+    snapshots.call_method("Cleanup", "Empty")
+    assert list(snapshots.directory.glob("data/*")) == []
+
+
+def test_purge_removes_a_damaged_record_and_keeps_the_pool(snapshots):
     rack = snapshots.rack
     rack.put_value("key", b"value")
     snapshots.get_mount("Prepare", "key")
-    next(snapshots.directory.glob("records/*")).write_bytes(b"damaged")
+    record = next(snapshots.directory.glob("records/*"))
+    record.write_bytes(b"damaged")
     snapshots.restart_node()
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.connect(snapshots.socket_path)
-        assert connection.recv(1) == b""
-    assert "`rackpool down --keep-pool --purge`" in rack.read_log(0)
     rack.run_command("down", "--keep-pool", "--purge")
     rack.run_command("up")
     snapshots.restart_node()
-    assert snapshots.list_snapshots() == {}
+    assert snapshots.list_snapshots() == {} and not record.exists()
     assert rack.get_value("key") == b"value"

@@ -5,7 +5,6 @@ import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
 from pathlib import Path
 
@@ -271,9 +270,9 @@ def test_torn_snapshot_record_is_refused(create_machine_rack, tmp_path, damage):
         tear_file(record, tmp_path / "older", 0)
     rack.program = create_machine_rack().program
     start_rack(rack, tmp_path / "pool", "file")
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.connect(snapshots.socket_path)
-        assert connection.recv(1) == b""
+    snapshots = Snapshots(rack)
+    with snapshots.channel:
+        assert snapshots.list_snapshots() == {}
     assert f'{record}" is damaged' in rack.read_log(0)
 
 

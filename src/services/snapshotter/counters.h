@@ -8,9 +8,16 @@
 namespace rackpool::snapshotter {
 
 // Why containerd downloads and unpacks a layer itself.
-enum class FallbackReason { no_labels, pool_full, pool_unavailable, pull_failed, wrong_labels };
-inline constexpr std::array<std::string_view, 5> kFallbackReasonNames = {
-    "no_labels", "pool_full", "pool_unavailable", "pull_failed", "wrong_labels"};
+enum class FallbackReason {
+  no_labels,
+  pool_full,
+  pool_unavailable,
+  pull_failed,
+  wrong_labels,
+  inode_collision
+};
+inline constexpr std::array<std::string_view, 6> kFallbackReasonNames = {
+    "no_labels", "pool_full", "pool_unavailable", "pull_failed", "wrong_labels", "inode_collision"};
 
 // Totals since the server was started. Any thread may read them.
 struct Counters {

@@ -6,6 +6,7 @@
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
+#include "services/mount/layers/inode_relocation.h"
 
 namespace rackpool::snapshotter {
 namespace {
@@ -117,6 +118,36 @@ std::shared_ptr<const Pull> ImagePuller::find_pull(
   const auto pull =
       std::ranges::find(pulls, reference, [](const auto& other) { return other->reference; });
   return pull == pulls.end() ? nullptr : *pull;
+}
+
+Result<bool> ImagePuller::has_inode_collision(const Pull& pull) const {
+  if (const auto has_collision = mount::has_colliding_hard_links(*pull.image->tree))
+    return *has_collision;
+  RACKPOOL_ASSIGN(chain, backend_.store->open_chain(pull.tenant, pull.image->chain_id));
+  RACKPOOL_TRY(chain.load_tables());
+  return mount::has_colliding_hard_links(chain.get_tree()).value_or(true);
+}
+
+bool ImagePuller::restore_image(const OwnedChain& chain, const registry::Reference& reference,
+                                const grpc::ServerContext& context) {
+  if (chain.is_for_namespace || chain.tenant != options_.tenant ||
+      std::ranges::count(backend_.store->list_snapshotter_images(),
+                         OwnedImage(chain.tenant, chain.manifest_digest)) != 0) {
+    return false;
+  }
+  const auto pull = pull_image(chain.tenant, /*is_for_namespace=*/false, reference, {}, context);
+  // `reference` may have another manifest with the same layers.
+  const auto new_chain = pull->find_chain(chain.chain_id);
+  return new_chain && snapshots_.reassign_pool_snapshots({&*new_chain, 1}, options_.tenant);
+}
+
+void ImagePuller::release_all_unused_images() {
+  const auto result =
+      snapshots_.reassign_base_snapshots(options_.tenant, [this](const OwnedChain& chain) {
+        return backend_.store->has_owner(chain.tenant, chain.chain_id, image::Owner::snapshotter);
+      });
+  if (!result) spdlog::warn("cannot reassign a snapshot: {}", result.error().error_message());
+  release_unused_images(backend_.store->list_snapshotter_images());
 }
 
 void ImagePuller::prepare_start(const Pull& pull) const {

@@ -53,6 +53,13 @@ class ImagePuller {
       const registry::Digest& chain_id, const std::optional<registry::Reference>& reference,
       const grpc::ServerContext& context);
 
+  // Whether containerd would take different files of a successful pull for hard links of one.
+  [[nodiscard]] Result<bool> has_inode_collision(const Pull& pull) const;
+  // Pulls `reference` if the store has lost the image of `chain` and no pod's pull will restore it,
+  // as for the sandbox image. Returns whether it has restored the chain.
+  [[nodiscard]] bool restore_image(const OwnedChain& chain, const registry::Reference& reference,
+                                   const grpc::ServerContext& context);
+
   // Mounts the image of a successful pull and replays its trace, for a container that will follow.
   // That container's start reports any failure.
   void prepare_start(const Pull& pull) const;
@@ -60,9 +67,7 @@ class ImagePuller {
   // Releases those of `images`, and of the images of earlier pulls, that nothing refers to.
   void release_unused_images(std::span<const OwnedImage> images = {});
   // Takes time in proportion to the number of images.
-  void release_all_unused_images() {
-    release_unused_images(backend_.store->list_snapshotter_images());
-  }
+  void release_all_unused_images();
 
  private:
   struct RunningPull {

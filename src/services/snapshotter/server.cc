@@ -112,6 +112,11 @@ class Server::State {
     return status;
   }
 
+  Status check_records() {
+    SnapshotStore* const snapshots = open_snapshots_;
+    return snapshots == nullptr ? Status() : snapshots->check_records();
+  }
+
  private:
   void accept_connections(const std::stop_token& stop_token) {
     const std::stop_callback wake(stop_token, [this] { ::shutdown(listener_.get(), SHUT_RDWR); });
@@ -163,6 +168,7 @@ class Server::State {
     // The proxy creates a gRPC channel.
     const ResourceWaitScope scope;
     services_.emplace(std::move(snapshots), options_, state_directory_, backend, counters_);
+    open_snapshots_ = services_->snapshots.get();
     return {};
   }
 
@@ -177,6 +183,8 @@ class Server::State {
   // Guards the construction of `services_`.
   std::mutex mutex_;
   std::optional<Services> services_;
+  // Of `services_`, for callers that must not wait for `mutex_`.
+  std::atomic<SnapshotStore*> open_snapshots_{nullptr};
   // Only `thread_` uses it, once that has started. It stops before the services that it calls.
   std::optional<GrpcServer> grpc_;
   std::jthread opening_thread_;
@@ -193,6 +201,7 @@ Server::~Server() = default;
 const Counters& Server::get_counters() const { return state_->get_counters(); }
 
 Status Server::check_health() const {
+  RACKPOOL_TRY(state_->check_records());
   if (!state_->is_failing()) return state_->check_state_directory();
   return make_error(ErrorCode::unavailable,
                     "the snapshotter cannot serve containerd; the node's log has the cause");

@@ -15,12 +15,12 @@ constexpr const char* kManifestLabel = "containerd.io/snapshot/cri.manifest-dige
 
 constexpr int kMaxListBatchSize = 100;
 
-std::string get_label(const api::CreateRequest& request, const char* name) {
+std::string get_label(const auto& request, const char* name) {
   const auto label = request.labels().find(name);
   return label == request.labels().end() ? "" : label->second;
 }
 
-std::optional<registry::Reference> parse_image_labels(const api::CreateRequest& request) {
+std::optional<registry::Reference> parse_image_labels(const auto& request) {
   const auto reference = registry::Reference::parse(get_label(request, kImageLabel));
   const auto manifest_digest = registry::ContentDigest::parse(get_label(request, kManifestLabel));
   if (!reference || !manifest_digest) return std::nullopt;
@@ -46,7 +46,18 @@ grpc::Status SnapshotService::Prepare(Context* context, const api::CreateRequest
     if (!is_served) return is_served.error();
     if (*is_served) return {grpc::ALREADY_EXISTS, "the pool serves this layer"};
   }
-  return set_response(snapshots_.create_snapshot(api::ACTIVE, *request), response);
+  return set_response(create_snapshot(*context, api::ACTIVE, *request), response);
+}
+
+RpcResult<api::MountList> SnapshotService::create_snapshot(const Context& context, api::Kind kind,
+                                                           const api::CreateRequest& request) {
+  auto mounts = snapshots_.create_snapshot(kind, request);
+  if (mounts) return mounts;
+  const auto ancestor = snapshots_.find_pool_snapshot(request.parent());
+  if (!ancestor) return mounts;
+  const auto reference = parse_image_labels(ancestor->first);
+  if (!reference || !puller_.restore_image(ancestor->second, *reference, context)) return mounts;
+  return snapshots_.create_snapshot(kind, request);
 }
 
 RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
@@ -74,6 +85,11 @@ RpcResult<bool> SnapshotService::serve_layer_from_pool(const Context& context,
                            is_full ? FallbackReason::pool_full : FallbackReason::pool_unavailable,
                            pull->capacity_status.error().describe());
   }
+  RACKPOOL_ASSIGN(has_collision, to_rpc_result(puller_.has_inode_collision(*pull)));
+  if (has_collision) {
+    return record_fallback(request, FallbackReason::inode_collision,
+                           "hard-linked files of two layers have the same inode number");
+  }
   RACKPOOL_TRY(snapshots_.create_pool_snapshot(request, *chain));
   ++counters_.pool_layer_count;
   return true;
@@ -88,9 +104,9 @@ bool SnapshotService::record_fallback(const api::CreateRequest& request, Fallbac
   return false;
 }
 
-grpc::Status SnapshotService::View(Context*, const api::CreateRequest* request,
+grpc::Status SnapshotService::View(Context* context, const api::CreateRequest* request,
                                    api::MountList* response) {
-  return set_response(snapshots_.create_snapshot(api::VIEW, *request), response);
+  return set_response(create_snapshot(*context, api::VIEW, *request), response);
 }
 
 grpc::Status SnapshotService::Mounts(Context*, const api::KeyRequest* request,

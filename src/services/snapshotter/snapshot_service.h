@@ -36,6 +36,9 @@ class SnapshotService final : public api::Snapshots::Service {
   RpcResult<bool> serve_layer_from_pool(const Context& context, const api::CreateRequest& request);
   bool record_fallback(const api::CreateRequest& request, FallbackReason reason,
                        std::string_view cause);
+  // Pulls the parent's image again if the node has lost its record.
+  RpcResult<api::MountList> create_snapshot(const Context& context, api::Kind kind,
+                                            const api::CreateRequest& request);
 
   SnapshotStore& snapshots_;
   ImagePuller& puller_;

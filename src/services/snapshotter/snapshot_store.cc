@@ -1,6 +1,7 @@
 #include "services/snapshotter/snapshot_store.h"
 
 #include <google/protobuf/util/time_util.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -58,6 +59,13 @@ std::vector<registry::Digest> list_index_digests(const Record& record) {
   const PoolChain& chain = get_chain(record);
   if (chain.chain_id().empty()) return {};
   return {decode_digest(chain.chain_id()), decode_digest(chain.manifest_digest())};
+}
+
+// An image that no pod has pulled also starts without a pull, so it must depend on no namespace.
+bool can_replace_chain(const PoolChain& old_chain, const PoolChain& new_chain,
+                       const std::string& node_tenant) {
+  return !new_chain.is_for_namespace() || old_chain.is_for_namespace() ||
+         old_chain.tenant() != node_tenant;
 }
 
 // Restores invariant 2 after a client has set the labels of `record`.
@@ -140,21 +148,24 @@ Result<std::unique_ptr<SnapshotStore>> SnapshotStore::open_store(const fs::path&
                                   ": the path contains a comma, a colon or a backslash"));
   }
   RACKPOOL_ASSIGN(state_directory, StateDirectory::open_directory(directory));
-  RACKPOOL_ASSIGN(records, state_directory.load_records());
+  RACKPOOL_ASSIGN(record_ids, state_directory.list_record_ids());
   RACKPOOL_ASSIGN(data_ids, state_directory.list_data_ids());
   std::unique_ptr<SnapshotStore> store(new SnapshotStore(state_directory, mount_server));
   for (const std::uint64_t id : data_ids) store->next_id_ = std::max(store->next_id_, id + 1);
-  std::ranges::sort(records, {}, &Record::id);
-  for (Record& record : records) {
-    // A parent has a lower id than its children, which also rules out a cycle.
-    const std::string& parent = record.info().parent();
-    if (!parent.empty() && !store->records_.contains(parent)) {
-      return make_error(ErrorCode::corrupt,
-                        concatenate("the parent of snapshot record ", record.id(), " in ",
-                                    directory, " is missing"));
+  store->unowned_ids_.insert(data_ids.begin(), data_ids.end());
+  std::ranges::sort(record_ids);
+  for (const std::uint64_t id : record_ids) {
+    store->next_id_ = std::max(store->next_id_, id + 1);
+    auto records = state_directory.load_records(id);
+    if (has_error(records, ErrorCode::corrupt)) {
+      spdlog::error("{}", records.error().describe());
+      store->damaged_ids_.insert(id);
+      store->has_damaged_record_ = true;
+      continue;
     }
-    store->next_id_ = std::max(store->next_id_, record.id() + 1);
-    store->insert_record(std::move(record));
+    RACKPOOL_TRY(records);
+    store->unowned_ids_.erase(id);
+    for (Record& record : *records) store->insert_record(std::move(record));
   }
   return store;
 }
@@ -169,7 +180,8 @@ RpcResult<api::MountList> SnapshotStore::create_snapshot(api::Kind kind,
       record.mutable_info()->mutable_labels()->erase(kUserMapLabel);
     }
     RACKPOOL_ASSIGN(maps, parse_id_maps(record.info()));
-    const auto [lower_paths, chain] = find_lower_layers(record);
+    RACKPOOL_ASSIGN(lower_layers, find_lower_layers(record));
+    const auto& [lower_paths, chain] = lower_layers;
     if (chain != nullptr) *record.mutable_mounted_chain() = select_chain(*chain);
     RACKPOOL_TRY(to_rpc_result(directory_.create_data(
         record.id(), lower_paths.empty() ? fs::path() : lower_paths.front())));
@@ -213,8 +225,7 @@ RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(
   for (const Record* record : find_records(chain->chain_id)) {
     const PoolChain& old_chain = record->pool_chain();
     if (old_chain.chain_id() != new_chain.chain_id()) continue;
-    if (chain->is_for_namespace && !old_chain.is_for_namespace() &&
-        old_chain.tenant() == node_tenant) {
+    if (!can_replace_chain(old_chain, new_chain, node_tenant)) {
       is_retained = true;
       continue;
     }
@@ -235,6 +246,38 @@ RpcResult<std::vector<OwnedImage>> SnapshotStore::reassign_pool_snapshots(
     overrides_.erase(new_chain.chain_id());
   }
   return old_images;
+}
+
+RpcResult<void> SnapshotStore::reassign_base_snapshots(
+    const std::string& node_tenant, const std::function<bool(const OwnedChain&)>& is_top_layer) {
+  const std::lock_guard lock(mutex_);
+  // By the parent's id, so that a snapshot is reassigned before its parent.
+  std::map<std::uint64_t, std::vector<std::string>, std::greater<>> child_names;
+  for (const auto& [name, record] : records_) {
+    const Record* parent = find_parent(record);
+    if (parent != nullptr && parent->has_pool_chain()) child_names[parent->id()].push_back(name);
+  }
+  for (const auto& names : std::views::values(child_names)) {
+    const Record& first_child = records_.at(names.front());
+    const Record& parent = records_.at(first_child.info().parent());
+    const PoolChain& old_chain = parent.pool_chain();
+    // A local layer or a container may belong to the parent's image.
+    const auto is_of_other_image = [&](const std::string& name) {
+      const Record& child = records_.at(name);
+      return child.has_pool_chain() &&
+             (child.pool_chain().tenant() != old_chain.tenant() ||
+              child.pool_chain().manifest_digest() != old_chain.manifest_digest());
+    };
+    if (!std::ranges::all_of(names, is_of_other_image) || is_top_layer(decode_chain(old_chain)) ||
+        !can_replace_chain(old_chain, first_child.pool_chain(), node_tenant)) {
+      continue;
+    }
+    Record updated = parent;
+    *updated.mutable_pool_chain() = first_child.pool_chain();
+    updated.mutable_pool_chain()->set_chain_id(old_chain.chain_id());
+    RACKPOOL_TRY(store_record(std::move(updated)));
+  }
+  return {};
 }
 
 PoolChain SnapshotStore::select_chain(const PoolChain& chain) {
@@ -361,7 +404,15 @@ RpcResult<void> SnapshotStore::remove_unused_data() {
   std::unique_lock lock(mutex_);
   RACKPOOL_ASSIGN(data_ids, to_rpc_result(directory_.list_data_ids()));
   std::set<std::uint64_t> unused_ids(data_ids.begin(), data_ids.end());
-  for (const Record& record : std::views::values(records_)) unused_ids.erase(record.id());
+  bool is_parent_missing = false;
+  std::ignore = reload_damaged_records();
+  for (const Record& record : std::views::values(records_)) {
+    unused_ids.erase(record.id());
+    is_parent_missing |= !record.info().parent().empty() && find_parent(record) == nullptr;
+  }
+  std::erase_if(unused_ids, [&](std::uint64_t id) {
+    return damaged_ids_.contains(id) || (is_parent_missing && unowned_ids_.contains(id));
+  });
   lock.unlock();
   Status result;
   for (const std::uint64_t id : unused_ids) {
@@ -378,7 +429,8 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name, boo
   if (kind == api::COMMITTED) {
     return make_rpc_error(grpc::FAILED_PRECONDITION, "snapshot " + name + " is committed");
   }
-  std::vector<fs::path> lower_paths = find_lower_layers(*record).local_paths;
+  RACKPOOL_ASSIGN(lower_layers, find_lower_layers(*record));
+  std::vector<fs::path> lower_paths = std::move(lower_layers.local_paths);
   RACKPOOL_ASSIGN(maps, parse_id_maps(record->info()));
   const bool needs_mapping = maps && (lower_paths.empty() || is_owned_by_root(lower_paths.front()));
   std::optional<OwnedChain> chain;
@@ -434,7 +486,11 @@ std::vector<api::Info> SnapshotStore::list_snapshots(
   const std::lock_guard lock(mutex_);
   std::vector<api::Info> infos;
   if (!target) {
-    for (const Record& record : std::views::values(records_)) infos.push_back(record.info());
+    for (const Record& record : std::views::values(records_)) {
+      infos.push_back(record.info());
+      // containerd's garbage collection reaches a snapshot only from one without a parent.
+      if (find_parent(record) == nullptr) infos.back().clear_parent();
+    }
     return infos;
   }
   for (const Record* record : find_records(*target)) {
@@ -455,10 +511,51 @@ bool SnapshotStore::uses_image(const OwnedImage& image) {
   });
 }
 
+std::optional<std::pair<api::Info, OwnedChain>> SnapshotStore::find_pool_snapshot(
+    const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  for (const Record* record = find_record(name).value_or(nullptr); record != nullptr;
+       record = find_parent(*record)) {
+    if (record->has_pool_chain()) return {{record->info(), decode_chain(record->pool_chain())}};
+  }
+  return std::nullopt;
+}
+
+Status SnapshotStore::check_records() {
+  if (!has_damaged_record_) return {};
+  const std::lock_guard lock(mutex_);
+  return reload_damaged_records();
+}
+
+Status SnapshotStore::reload_damaged_records() {
+  Status status;
+  std::erase_if(damaged_ids_, [&](std::uint64_t id) {
+    auto records = directory_.load_records(id);
+    if (!records) {
+      status = tl::unexpected(records.error());
+      return false;
+    }
+    for (Record& record : *records) {
+      if (!records_.contains(record.info().name())) insert_record(std::move(record));
+    }
+    return true;
+  });
+  has_damaged_record_ = !status;
+  return status;
+}
+
+// The order of the ids rules out a cycle, and a later snapshot with a lost parent's name.
+const Record* SnapshotStore::find_parent(const Record& record) const {
+  const auto entry = records_.find(record.info().parent());
+  return entry != records_.end() && entry->second.id() < record.id() ? &entry->second : nullptr;
+}
+
 RpcResult<Record*> SnapshotStore::find_record(const std::string& name) {
+  const Status status = reload_damaged_records();
   const auto entry = records_.find(name);
   if (entry == records_.end())
-    return make_rpc_error(grpc::NOT_FOUND, "snapshot " + name + " does not exist");
+    return make_rpc_error(grpc::NOT_FOUND, "snapshot " + name + " does not exist" +
+                                               (status ? "" : "; " + status.error().describe()));
   return &entry->second;
 }
 
@@ -544,10 +641,15 @@ std::vector<const Record*> SnapshotStore::find_records(const registry::Digest& d
   return records;
 }
 
-SnapshotStore::LowerLayers SnapshotStore::find_lower_layers(const Record& record) const {
+RpcResult<SnapshotStore::LowerLayers> SnapshotStore::find_lower_layers(const Record& record) const {
   LowerLayers layers;
   for (const Record* layer = &record; !layers.chain && !layer->info().parent().empty();) {
-    layer = &records_.at(layer->info().parent());
+    const std::string& parent_name = layer->info().parent();
+    layer = find_parent(*layer);
+    if (layer == nullptr) {
+      return make_rpc_error(grpc::DATA_LOSS, "the record of the lower snapshot " + parent_name +
+                                                 " is damaged or missing");
+    }
     if (layer->has_pool_chain()) {
       layers.chain = &layer->pool_chain();
     } else {

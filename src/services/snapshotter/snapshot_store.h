@@ -4,7 +4,7 @@
 // stands for a chain of layers in the image store.
 //
 // Invariants:
-// 1. A record's parent has a record.
+// 1. A record's parent has a record with a lower id, unless that was damaged or lost.
 // 2. Only a pool snapshot has the label kTargetLabel. containerd adopts any committed snapshot with
 //    that label, so a local one that kept it could pose as another image's layer.
 // 3. A chain is attached to the mount only while it is the `mounted_chain` of a record.
@@ -14,6 +14,8 @@
 // 5. A record with a child has no active alias.
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -65,6 +67,10 @@ class SnapshotStore {
   // pod: then each call applies only to one snapshot, if that is created within 10 s.
   [[nodiscard]] RpcResult<std::vector<OwnedImage>> reassign_pool_snapshots(
       std::span<const OwnedChain> chains, const std::string& node_tenant);
+  // Gives each pool snapshot that is only a base of other images to one of those, so that it keeps
+  // no removed image. `is_top_layer` tells whether a chain is a whole image of its tenant.
+  [[nodiscard]] RpcResult<void> reassign_base_snapshots(
+      const std::string& node_tenant, const std::function<bool(const OwnedChain&)>& is_top_layer);
   // The files are durable before the new name exists.
   [[nodiscard]] RpcResult<void> commit_snapshot(const api::CommitRequest& request);
   [[nodiscard]] RpcResult<api::Info> update_labels(const api::UpdateRequest& request);
@@ -80,6 +86,11 @@ class SnapshotStore {
   [[nodiscard]] std::vector<api::Info> list_snapshots(
       const std::optional<registry::Digest>& target);
   [[nodiscard]] bool uses_image(const OwnedImage& image);
+  // Returns the topmost pool snapshot among `name` and its ancestors.
+  [[nodiscard]] std::optional<std::pair<api::Info, OwnedChain>> find_pool_snapshot(
+      const std::string& name);
+  // Fails while a record's file is damaged. Otherwise it never waits.
+  [[nodiscard]] Status check_records();
 
  private:
   // What lies under a snapshot: local layers, topmost first, and then at most one chain.
@@ -104,6 +115,11 @@ class SnapshotStore {
 
   // The callers of these functions hold `mutex_`.
   RpcResult<Record*> find_record(const std::string& name);
+  // Returns null if `record` has no parent, or the parent has no record.
+  const Record* find_parent(const Record& record) const;
+  // Loads the damaged records that have been restored, and forgets the deleted ones. Fails if any
+  // remains.
+  Status reload_damaged_records();
   RpcResult<Record> build_record(api::Kind kind, const api::CreateRequest& request);
   // Returns the records whose chain has `digest` as its chain id or its manifest digest.
   std::vector<const Record*> find_records(const registry::Digest& digest) const;
@@ -120,7 +136,7 @@ class SnapshotStore {
   bool has_pool_snapshot(const registry::Digest& chain_id) const;
   // An override also ends with its pool snapshot, so that it keeps no removed image.
   void erase_expired_overrides();
-  LowerLayers find_lower_layers(const Record& record) const;
+  RpcResult<LowerLayers> find_lower_layers(const Record& record) const;
   RpcResult<void> release_mounts(const Record& record);
 
   const StateDirectory directory_;
@@ -130,6 +146,11 @@ class SnapshotStore {
   std::map<std::string, Record> records_;
   std::multimap<registry::Digest, const Record*> records_by_digest_;
   std::uint64_t next_id_ = 1;
+  // The ids whose record files are damaged. Guarded by `mutex_`, as is the next member.
+  std::set<std::uint64_t> damaged_ids_;
+  // The data that had no record at the start. Any of it may be that of a missing parent.
+  std::set<std::uint64_t> unowned_ids_;
+  std::atomic<bool> has_damaged_record_{false};
   // By encoded chain id. Guarded by `mutex_`.
   std::map<std::string, ChainOverride> overrides_;
   // Keeps two calls of `remove_unused_data` from removing the same tree.

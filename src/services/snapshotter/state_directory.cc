@@ -106,27 +106,27 @@ Result<StateDirectory> StateDirectory::open_directory(const fs::path& path) {
   return directory;
 }
 
-Result<std::vector<Record>> StateDirectory::load_records() const {
-  RACKPOOL_ASSIGN(ids, list_ids(records_));
-  std::vector<Record> records;
-  for (const std::uint64_t id : ids) {
-    const fs::path path = records_ / std::to_string(id);
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file) return make_system_error("open " + path.string());
-    RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
-    Record record;
-    if (!parse_record(bytes, record) || record.id() != id || !record.has_info()) {
-      return make_error(
-          ErrorCode::corrupt,
-          concatenate("the snapshot record ", path,
-                      " is damaged. Restore the file, or drain this machine, delete all its "
-                      "snapshots and writable layers with `rackpool down --keep-pool --purge`, "
-                      "start RackPool again, and remove containerd's containers and images"));
-    }
-    records.insert(records.end(), record.aliases().begin(), record.aliases().end());
-    record.clear_aliases();
-    records.push_back(std::move(record));
+Result<std::vector<std::uint64_t>> StateDirectory::list_record_ids() const {
+  return list_ids(records_);
+}
+
+Result<std::vector<Record>> StateDirectory::load_records(std::uint64_t id) const {
+  const fs::path path = records_ / std::to_string(id);
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && errno == ENOENT) return {};
+  if (!file) return make_system_error("open " + path.string());
+  RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
+  Record record;
+  if (!parse_record(bytes, record) || record.id() != id || !record.has_info()) {
+    return make_error(
+        ErrorCode::corrupt,
+        concatenate("the snapshot record ", path,
+                    " is damaged. Restore the file, or delete it and remove the container or "
+                    "image that has the snapshot"));
   }
+  std::vector<Record> records(record.aliases().begin(), record.aliases().end());
+  record.clear_aliases();
+  records.push_back(std::move(record));
   return records;
 }
 

@@ -22,9 +22,10 @@ class StateDirectory {
  public:
   [[nodiscard]] static Result<StateDirectory> open_directory(const std::filesystem::path& path);
 
-  // Fails if any record is damaged: without it, the snapshot's data would be deleted. Returns
-  // each alias as a record of its own.
-  [[nodiscard]] Result<std::vector<Record>> load_records() const;
+  [[nodiscard]] Result<std::vector<std::uint64_t>> list_record_ids() const;
+  // Returns each alias as a record of its own, and no record if the file does not exist. Fails with
+  // `corrupt` if it is damaged.
+  [[nodiscard]] Result<std::vector<Record>> load_records(std::uint64_t id) const;
   // Replaces all records with the id of `record` by `record` and `aliases`, in one step.
   [[nodiscard]] Status save_record(Record record, std::span<const Record> aliases) const;
   [[nodiscard]] Status remove_record(std::uint64_t id) const;

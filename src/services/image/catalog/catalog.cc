@@ -1,6 +1,7 @@
 #include "services/image/catalog/catalog.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -72,6 +73,7 @@ Status Catalog::load_records() {
     RACKPOOL_ASSIGN(bytes, daemon::read_descriptor(file.get(), path.native(), SIZE_MAX));
     auto record = decode_record(bytes);
     if (!record || make_record_name(*record) != path.filename()) {
+      spdlog::warn("deleting the incomplete or damaged image record {}", path.native());
       std::filesystem::remove(path, error);
       continue;
     }

@@ -124,6 +124,8 @@ struct Image {
   std::uint64_t uncached_page_count = 0;
   // Keeps the image's tables mapped, and the image in the store even if its tag moves.
   std::shared_ptr<const void> hold;
+  // As Chain::get_tree.
+  std::shared_ptr<const FileTree> tree;
 };
 
 // One version of a reference, with one of its owners.

@@ -117,7 +117,8 @@ Result<Image> Puller::run_phases(const PullRequest& request, PullReport& report)
               .runtime_config = std::move(resolved->runtime_config),
               .uncached_page_count = provided.uncached_page_count,
               .hold = std::make_shared<std::array<std::shared_ptr<const void>, 2>>(
-                  std::array<std::shared_ptr<const void>, 2>{tree, record_hold})};
+                  std::array<std::shared_ptr<const void>, 2>{tree, record_hold}),
+              .tree = tree};
   for (const ImageLayer& layer : image.layers) {
     image.size_bytes += layer.size_bytes;
     image.page_count += layer.page_count;

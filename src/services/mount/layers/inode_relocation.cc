@@ -66,7 +66,48 @@ std::vector<std::uint64_t> list_directory_blocks(Bytes metadata) {
   return {block_offsets.begin(), block_offsets.end()};
 }
 
+// Returns the relocated numbers of the files that have several names.
+std::set<std::uint64_t> list_linked_inodes(const image::LayerTree& layer) {
+  const Bytes metadata = layer.get_metadata();
+  const std::uint64_t distance = compute_relocation_offset(layer) / kInodeSlotBytes;
+  std::set<std::uint64_t> numbers;
+  for (const std::uint64_t offset : list_directory_blocks(metadata)) {
+    visit_entries(metadata, offset, [&](std::uint64_t, const erofs::DirectoryEntry& entry) {
+      const auto inode = read_record<erofs::Inode>(metadata, entry.inode_number * kInodeSlotBytes);
+      if (!S_ISDIR(inode.mode) && inode.link_count > 1)
+        numbers.insert(entry.inode_number + distance);
+    });
+  }
+  return numbers;
+}
+
+// Returns an upper bound of the offsets of the copy's inodes.
+std::uint64_t compute_inode_end_offset(const image::LayerTree& layer) {
+  return compute_relocation_offset(layer) +
+         (layer.has_table() ? layer.get_metadata().size() : layer.get_image_bytes());
+}
+
 }  // namespace
+
+std::optional<bool> has_colliding_hard_links(const image::FileTree& tree) {
+  const std::vector<std::uint32_t> indexes = tree.list_mounted_layers();
+  std::set<std::uint64_t> numbers;
+  for (const std::uint32_t index : indexes) {
+    const image::LayerTree& layer = tree.layers[index];
+    const auto overlaps_layer = [&](std::uint32_t other_index) {
+      const image::LayerTree& other = tree.layers[other_index];
+      return other_index != index &&
+             compute_relocation_offset(other) < compute_inode_end_offset(layer) &&
+             compute_relocation_offset(layer) < compute_inode_end_offset(other);
+    };
+    if (std::ranges::none_of(indexes, overlaps_layer)) continue;
+    if (!layer.has_table()) return std::nullopt;
+    for (const std::uint64_t number : list_linked_inodes(layer)) {
+      if (!numbers.insert(number).second) return true;
+    }
+  }
+  return false;
+}
 
 std::uint64_t compute_relocation_offset(const image::LayerTree& layer) {
   constexpr std::uint64_t kBlockCount =

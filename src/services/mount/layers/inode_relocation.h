@@ -6,6 +6,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "services/image/format/file_tree.h"
@@ -15,6 +16,10 @@ namespace rackpool::mount {
 // Returns where the copy starts, a multiple of the block size. It must be the same in every mount
 // and release, because overlayfs stores a file's inode number when it copies the file up.
 [[nodiscard]] std::uint64_t compute_relocation_offset(const image::LayerTree& layer);
+
+// Whether hard-linked files of two layers have the same inode number. Returns nullopt if that
+// depends on a table that `tree` lacks.
+[[nodiscard]] std::optional<bool> has_colliding_hard_links(const image::FileTree& tree);
 
 // The directory entries of one layer. Thread-safe.
 class EntryRelocator {

@@ -1,0 +1,98 @@
+"""Pods after a restart of their node that has lost mounts or records."""
+
+import os
+import time
+
+import pytest
+
+from container_fixtures import requires_containers
+from containerd_driver import VERSIONS
+from containerd_fixtures import (  # noqa: F401
+    SLEEP, build_data_image, expect_rpc_error, hash_data, is_snapshotter_reachable,
+    restart_node_and_reconnect, start_cluster)
+from image_builder import build_image, list_program_entries
+from rack_driver import wait_until
+from test_snapshot_service import Snapshots
+from test_tree_restore import kill_node_and_keeper
+
+pytestmark = requires_containers
+
+
+def test_container_with_a_lost_image_volume_is_killed(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version="2")
+    volume_id = containerd.pull_image(cluster.registry.push_image("other", build_data_image(1)[0]),
+                                      True, "team-a")
+    reference = cluster.registry.push_image("app", build_image([list_program_entries("sleep")]))
+    # Images that are first pulled during an outage get local layers.
+    rack.inject_fault("cut", 0)
+    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 1)
+    containerd.pull_image(reference, True, "team-a")
+    pod = containerd.run_pod()
+    rack.inject_fault("heal", 0)
+    wait_until(lambda: rack.get_metrics()["rackpool_node_degraded"] == 0)
+    container_id = containerd.start_container(pod, reference, SLEEP, mounts=[
+        {"container_path": "/volume", "readonly": True, "image": {"image": volume_id}}])
+    kill_node_and_keeper(rack)
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: is_snapshotter_reachable(containerd), interval_s=0.2)
+    wait_until(lambda: containerd.has_exited(container_id), timeout_s=3)
+    wait_until(lambda: all(item.state != 0 for item in containerd.runtime.call_method(
+        "ListPodSandbox", "Empty", "PodList").items))
+
+
+def test_layers_of_a_slow_start_outlast_a_restart_of_the_node(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    # A node keeps 64 unused layers, and removes the others after 20 s.
+    image = build_image([{f"file-{index}": b""} for index in range(70)])
+    containerd.pull_image(cluster.registry.push_image("app", image), True)
+    snapshots = Snapshots(rack)
+    try:
+        infos = snapshots.list_snapshots()
+        [top_name] = infos.keys() - {parent for _, parent, _ in infos.values()}
+        options = snapshots.get_mount("Prepare", "key", top_name).options
+    finally:
+        snapshots.channel.close()
+    [lower_option] = [option for option in options if option.startswith("lowerdir=")]
+    lower_paths = lower_option.removeprefix("lowerdir=").split(":")
+    rack.inject_fault("restart", 0)
+    wait_until(lambda: is_snapshotter_reachable(containerd))
+    assert len(lower_paths) >= 70 and all(map(os.path.isdir, lower_paths))
+    time.sleep(23)
+    assert [path for path in lower_paths if not os.path.isdir(path)] == []
+
+
+@pytest.mark.parametrize("version", VERSIONS)
+def test_pod_starts_after_the_sandbox_image_record_is_damaged(cluster, version):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version=version)
+    containerd.run_pod()
+    containerd.remove_pods()
+    [record] = rack.directory.glob("nodes/0/images/records/*")
+    record.write_bytes(b"damaged")
+    restart_node_and_reconnect(rack, containerd)
+    containerd.run_pod()
+    assert f"damaged image record {record}" in rack.read_log(0)
+
+
+def test_image_with_a_damaged_snapshot_record_can_be_pulled_again(cluster):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0)
+    image, expected = build_data_image(1)
+    reference = cluster.registry.push_image("app", image)
+    containerd.pull_image(reference, True)
+    record = max(rack.directory.glob("nodes/0/snapshots/records/*"))
+    other_reference = cluster.registry.push_image("other", build_data_image(2)[0])
+    containerd.pull_image(other_reference, True)
+    container_id = containerd.start_container(containerd.run_pod(), other_reference, SLEEP)
+    containerd.execute_script(container_id, "echo saved >/file")
+    record.write_bytes(b"damaged")
+    restart_node_and_reconnect(rack, containerd)
+    expect_rpc_error(None, containerd.create_container, containerd.run_pod(), reference, SLEEP)
+
+    record.unlink()
+    containerd.remove_image(reference)
+    containerd.pull_image(reference, True)
+    assert hash_data(containerd, reference) == expected
+    assert containerd.execute_script(container_id, "cat /file") == "saved\n"
