@@ -10,11 +10,11 @@ import pytest
 
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, start_shell)
-from containerd_driver import NODE_NAMESPACE, TOOLS_DIRECTORY, Pod
+from containerd_driver import NODE_NAMESPACE, Pod
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, build_data_image, start_cluster)
-from image_builder import Entry, build_image, make_directory
-from rack_driver import SOURCE_DIRECTORY, list_processes, wait_until
+from image_builder import Entry, build_image
+from rack_driver import list_processes, wait_until
 from registry_fixtures import Registry
 from test_containerd_credentials import list_refetched_repositories, pull_as
 from test_layer_mounts import ID_MAP_LABELS, unpack_image
@@ -66,31 +66,6 @@ def test_pod_secret_leaves_the_credentials_of_a_mirror(cluster, tmp_path):
         mirror.push_image("bob", image)
         containerd = cluster.start_containerd(0)
         assert get_rpc_error(pull_as, containerd, "bob", registry.push_image("bob", image)) is None
-
-
-@pytest.mark.skipif(not (TOOLS_DIRECTORY / "runc").exists(),
-                    reason="needs scripts/install_containerd.sh --with-runc")
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The snapshotter returns id-mapped layers, so a VOLUME is mapped twice.")
-def test_volume_in_a_user_namespace_keeps_its_owner(cluster, monkeypatch):
-    monkeypatch.setenv("PATH", f"{TOOLS_DIRECTORY}/runc/bin", prepend=":")
-    monkeypatch.syspath_prepend(SOURCE_DIRECTORY / "tests/kubernetes")
-    from kubernetes_driver import install_cni_plugin
-    install_cni_plugin(cluster.directory / "c0/cni")
-    cluster.directory.chmod(0o711)
-    rack = cluster.start_rack(nodes=1)
-    containerd = cluster.start_containerd(0, version="2")
-    layer = [Entry("plain", uid=999), make_directory("data", mode=0o700, uid=999)]
-    reference = cluster.registry.push_image(
-        "app", build_image([BASE_LAYER, layer], {"Volumes": {"/data": {}}}))
-    containerd.pull_image(reference, True, "team-a")
-    assert rack.get_metrics()[POOL_LAYERS] == 2
-    id_map = [{"host_id": 1 << 20, "length": 65536}]
-    linux = {"security_context": {"namespace_options": {
-        "userns_options": {"uids": id_map, "gids": id_map}}}}
-    output = containerd.run_container(run_pod(containerd, "team-a", linux), reference,
-                                      ["stat", "-c", "%u", "/plain", "/data"], linux=linux)
-    assert output.split() == ["999", "999"]
 
 
 @pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True,

@@ -81,6 +81,7 @@ void reset_target_label(Record& record) {
 struct IdMaps {
   mount::IdMap users;
   mount::IdMap groups;
+  std::vector<std::string> mount_options;
 };
 
 RpcResult<std::optional<IdMaps>> parse_id_maps(const api::Info& info) {
@@ -88,7 +89,11 @@ RpcResult<std::optional<IdMaps>> parse_id_maps(const api::Info& info) {
   if (!labels.contains(kUserMapLabel) || !labels.contains(kGroupMapLabel)) return std::nullopt;
   const auto users = mount::IdMap::parse(labels.at(kUserMapLabel));
   const auto groups = mount::IdMap::parse(labels.at(kGroupMapLabel));
-  if (users && groups) return IdMaps{*users, *groups};
+  if (users && groups) {
+    return IdMaps{*users,
+                  *groups,
+                  {"uidmap=" + labels.at(kUserMapLabel), "gidmap=" + labels.at(kGroupMapLabel)}};
+  }
   return make_rpc_error(grpc::INVALID_ARGUMENT, (users ? groups : users).error().describe());
 }
 
@@ -453,17 +458,34 @@ RpcResult<api::MountList> SnapshotStore::get_mounts(const std::string& name, boo
       lower_paths.push_back(mounts.layout.get_layers_directory() / lower_name);
     }
   }
+  const std::vector<fs::path> plain_paths = lower_paths;
   if (needs_mapping) {
-    // containerd could map the layers itself, but it would map every mount under their common
-    // parent. The tree's marker, which is last, is empty and must keep its name.
+    // containerd maps only the layers' common parent, without the mounts under it. The tree's
+    // marker, which is last, is empty and must keep its name.
     const auto layer_paths = std::span(lower_paths).first(lower_paths.size() - (chain ? 1 : 0));
     RACKPOOL_TRY(to_rpc_result(mount_server_.map_ids(id, maps->users, maps->groups, layer_paths)));
   }
   if (kind == api::ACTIVE && (chain || needs_mapping)) {
     mount_server_.expect_overlay(directory_.get_work_path(id), lower_paths);
   }
-  return build_mounts(kind, directory_.get_files_path(id), directory_.get_work_path(id),
-                      lower_paths, chain.has_value());
+  // CRI copies an image's VOLUME from a mount without the options `uidmap` and `gidmap`, and
+  // expects unmapped owners there. Other clients may be of containerd 1.x, which lacks these
+  // options.
+  const bool has_map_options =
+      needs_mapping && kind == api::ACTIVE && !lower_paths.empty() && name.starts_with("k8s.io/");
+  if (has_map_options) {
+    const std::lock_guard link_lock(mutex_);
+    RACKPOOL_ASSIGN(links, to_rpc_result(directory_.link_layers(id, plain_paths, lower_paths)));
+    lower_paths = std::move(links);
+  }
+  api::MountList mounts =
+      build_mounts(kind, directory_.get_files_path(id), directory_.get_work_path(id), lower_paths,
+                   chain.has_value());
+  if (has_map_options && maps) {
+    for (const std::string& option : maps->mount_options)
+      mounts.mutable_mounts(0)->add_options(option);
+  }
+  return mounts;
 }
 
 RpcResult<api::Info> SnapshotStore::get_info(const std::string& name) {

@@ -32,6 +32,17 @@ Status create_directory(const fs::path& path, mode_t mode) {
   return {};
 }
 
+// Also creates the parent directories of `path`. It does not access `target`.
+Status ensure_symlink(const fs::path& target, const fs::path& path) {
+  std::error_code error;
+  if (fs::read_symlink(path, error) == target) return {};
+  fs::create_directories(path.parent_path(), error);
+  ::unlink(path.c_str());
+  if (!error) fs::create_symlink(target, path, error);
+  if (!error) return {};
+  return make_error(ErrorCode::io_error, concatenate("create ", path, ": ", error.message()));
+}
+
 // Returns the entries of `directory` whose names are numbers, and deletes the temporary files that
 // a crash has left.
 Result<std::vector<std::uint64_t>> list_ids(const fs::path& directory) {
@@ -154,6 +165,33 @@ Status StateDirectory::create_data(std::uint64_t id, const fs::path& parent_file
     return make_system_error("copy the owner of " + parent_files.string());
   }
   return {};
+}
+
+// Each link ascends kLinkDepth levels and continues with the mapped path. From a shallower mount,
+// the ascent ends at "/". From here it ends at `root`, where that path is a link to the plain one.
+Result<std::vector<fs::path>> StateDirectory::link_layers(
+    std::uint64_t id, std::span<const fs::path> plain_paths,
+    std::span<const fs::path> mapped_paths) const {
+  constexpr int kLinkDepth = 32;
+  const fs::path root = get_data_path(id) / "links";
+  fs::path link_directory = root;
+  fs::path relative_root;
+  for (int depth = 0; depth < kLinkDepth; ++depth) {
+    link_directory /= "d";
+    relative_root /= "..";
+  }
+  // The options of an overlay must fit one page.
+  const fs::path short_directory = get_data_path(id) / "lower";
+  RACKPOOL_TRY(ensure_symlink(link_directory, short_directory));
+  std::vector<fs::path> link_paths;
+  for (std::size_t index = 0; index < plain_paths.size(); ++index) {
+    const fs::path mapped_path = mapped_paths[index].relative_path();
+    link_paths.push_back(short_directory / mapped_path.filename());
+    RACKPOOL_TRY(ensure_symlink(plain_paths[index], root / mapped_path));
+    RACKPOOL_TRY(
+        ensure_symlink(relative_root / mapped_path, link_directory / mapped_path.filename()));
+  }
+  return link_paths;
 }
 
 // containerd holds its database's lock during a commit, so a syncfs would make every pull wait for

@@ -3,6 +3,7 @@
 //   records/ID    a Record, replaced atomically
 //   data/ID/fs    the snapshot's own files, in overlayfs's format
 //   data/ID/work  overlayfs's work directory
+//   data/ID/links and data/ID/lower, from `link_layers`
 #pragma once
 
 #include <filesystem>
@@ -33,6 +34,12 @@ class StateDirectory {
   // The root of the new files gets the owner of `parent_files`, unless that path is empty.
   [[nodiscard]] Status create_data(std::uint64_t id,
                                    const std::filesystem::path& parent_files) const;
+  // Returns a symbolic link for each of `plain_paths`, all in one directory. In a mount of that
+  // directory elsewhere, as containerd makes for the option `uidmap`, they lead to `mapped_paths`
+  // instead. All paths are absolute. Calls for one `id` must not overlap.
+  [[nodiscard]] Result<std::vector<std::filesystem::path>> link_layers(
+      std::uint64_t id, std::span<const std::filesystem::path> plain_paths,
+      std::span<const std::filesystem::path> mapped_paths) const;
   // Makes the files of one snapshot survive a power loss. Thread-safe.
   [[nodiscard]] Status sync_data(std::uint64_t id) const;
   [[nodiscard]] Result<std::vector<std::uint64_t>> list_data_ids() const;
