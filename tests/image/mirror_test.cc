@@ -175,5 +175,33 @@ TEST_F(MirrorTest, RefetchTriesOtherCredentialsBeforeItRetriesAMirror) {
   EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
 }
 
+TEST_F(MirrorTest, WrongSpanOfTheMirrorIsRefetchedFromTheRegistry) {
+  mirror_.push_image("app", {layer_});
+  registry_.push_image("app", {layer_});
+  const Chain chain = mount_image(0, reference_).value();
+  mirror_.set_layer_hook([](const MockRequest&, MockResponse& response) {
+    response.body[response.body.size() / 2] ^= 1;
+  });
+  evict_all_pages();
+  EXPECT_THAT(verify_refetched_files(chain, layer_), IsOk());
+}
+
+TEST_F(MirrorTest, WrongBlobIsReportedIfTheRegistryLacksTheLayer) {
+  mirror_.push_image("app", {layer_});
+  mirror_.set_layer_hook(
+      [](const MockRequest&, MockResponse& response) { response.body.back() ^= 1; });
+  EXPECT_THAT(get_store().pull({"a", reference_}), FailsWith(ErrorCode::corrupt));
+}
+
+TEST_F(MirrorTest, ErrorPageOfTheMirrorProvesNoAccess) {
+  mirror_.push_image("app", {layer_});
+  registry_.push_image("app", {layer_}, /*has_blobs=*/false);
+  ASSERT_THAT(get_store().pull({"a", reference_}), IsOk());
+  mirror_.set_layer_hook([](const MockRequest&, MockResponse& response) {
+    response = {.body = "<html>Maintenance</html>", .has_content_length = false};
+  });
+  EXPECT_THAT(get_store(1).pull({"b", reference_}), FailsWith(ErrorCode::access_denied));
+}
+
 }  // namespace
 }  // namespace rackpool::image::testing

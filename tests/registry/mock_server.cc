@@ -40,13 +40,13 @@ std::optional<MockRequest> receive_request(int socket) {
   return request;
 }
 
-std::string format_response(const MockResponse& response) {
+std::string format_response(const MockResponse& response, bool has_body) {
   std::string text = concatenate("HTTP/1.1 ", response.status, " Mock\r\n");
   if (response.has_content_length) {
     text += concatenate("Content-Length: ", response.body.size(), "\r\n");
   }
   for (const std::string& header : response.headers) text += header + "\r\n";
-  return text + "\r\n" + response.body.substr(0, response.sent_byte_count);
+  return text + "\r\n" + response.body.substr(0, has_body ? response.sent_byte_count : 0);
 }
 
 }  // namespace
@@ -87,7 +87,7 @@ void MockServer::serve_connection(int socket) {
     requests_.push_back(*request);
     const MockResponse response = handler_(*request);
     lock.unlock();
-    const std::string text = format_response(response);
+    const std::string text = format_response(response, request->method != "HEAD");
     ::send(socket, text.data(), text.size(), MSG_NOSIGNAL);
     if (response.stalls) return;
     if (response.sent_byte_count < response.body.size() || !response.has_content_length) break;

@@ -15,7 +15,7 @@ from outage_faults import inject_outage
 from rack_driver import SOURCE_DIRECTORY, needs_root, wait_until
 from registry_fixtures import Registry
 from test_health import TAINT_CHECK_TIMEOUT_S, fetch_page
-from test_known_issues_registries import write_mirror_settings
+from test_registry_faults import write_mirror_settings
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
 
 # The second to fourth health checks fail, and the API server's reply to the taint is lost.

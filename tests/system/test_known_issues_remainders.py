@@ -9,11 +9,9 @@ from contextlib import closing, suppress
 import pytest
 
 from container_fixtures import create_registry  # noqa: F401
-from image_builder import build_image
 from known_issue_fixtures import run_with_timeout
 from rack_application import Application
 from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, SOURCE_DIRECTORY, is_running
-from test_image_commands import list_images
 from test_lock_command import get_supervisor_pid, start_holder
 from test_lock_supervision import (  # noqa: F401
     START_DAEMON, assert_dead_before_next_holder, read_pid)
@@ -88,20 +86,6 @@ def test_tcp_node_works_during_exit_if_openssl_was_initialised_first(make_rack, 
                     SOURCE_DIRECTORY / "tests/system/data/load_library_after_openssl.c",
                     "-pthread", "-ldl", "-lcrypto"], check=True)
     assert run_with_timeout([program, LIBRARY, rack.directory], 8) == 0
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The listed name, build/app:latest, is a short name of docker.io.")
-def test_remove_accepts_the_listed_name_of_a_single_label_registry(make_rack, registry, tmp_path):
-    settings = tmp_path / "rackpool.toml"
-    settings.write_text(f'[registry.hosts."build"]\nmirrors = ["{registry.host}"]\n'
-                        "fall_back_to_registry = false\n")
-    rack = make_rack(1, "16MiB", config=settings)
-    registry.push_image("app", build_image([{"file": b"text"}]))
-    rack.run_command("pull", "Build/app")
-    [image] = list_images(rack)
-    result = rack.run_command("remove", image["image"], check=False)
-    assert list_images(rack) == [], result.stderr
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True,

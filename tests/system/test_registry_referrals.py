@@ -170,6 +170,16 @@ def test_redirect_keeps_the_authority_as_written(start_server, make_rack, author
     assert set(storage.host_headers) == {authority}
 
 
+@pytest.mark.parametrize("authority", [f"{PRIVATE}:443", PRIVATE])
+def test_table_with_the_default_port_permits_a_redirect(tmp_path, start_server, make_rack,
+                                                        authority):
+    start_server(PRIVATE, port=443)
+    registry = start_server(PUBLIC, refer_by_redirect(authority))
+    config = tmp_path / "rackpool.toml"
+    config.write_text(f'[registry.hosts."{PRIVATE}:443"]\n')
+    make_rack(nodes=1, config=config).run_command("pull", f"{registry.host}/app")
+
+
 def test_replaced_client_certificate_is_presented(tmp_path, start_server, make_rack):
     def check_certificate(request):
         name = request.connection.getpeercert()["subject"][0][0][1]

@@ -53,7 +53,7 @@ Result<image::PullRequest> parse_pull_request(const Message& request, Connection
 
 Message describe_image(const image::Image& image) {
   const registry::RuntimeConfig& config = image.runtime_config;
-  return {{"image", image.reference.to_string()},
+  return {{"image", image.reference.format_for_commands()},
           {"digest", image.manifest_digest.to_string()},
           {"uncached_page_count", image.uncached_page_count},
           {"entrypoint", config.entrypoint},
@@ -139,7 +139,7 @@ Result<Message> list_images(ImageServices& services, const Message& request,
   Message list = Message::array();
   for (const image::ImageUsage& image : images) {
     list.push_back({{"tenant", image.tenant},
-                    {"image", image.reference.to_string()},
+                    {"image", image.reference.format_for_commands()},
                     {"digest", image.manifest_digest.to_string()},
                     {"compressed_bytes", image.compressed_bytes},
                     {"size_bytes", image.size_bytes},

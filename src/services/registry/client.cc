@@ -4,6 +4,7 @@
 #include "core/base/runtime.h"
 #include "core/base/waiting.h"
 #include "services/registry/endpoint_client.h"
+#include "services/registry/stalled_endpoints.h"
 
 namespace rackpool::registry {
 namespace {
@@ -50,13 +51,37 @@ const BlobSink kDiscardingSink = [](Bytes) { return Status{}; };
 struct Client::State {
   explicit State(ClientOptions client_options) : options(std::move(client_options)) {}
 
+  // With `prefers_head`, GET follows only if the cache lacks the document or HEAD is refused.
+  Attempt<void> attempt_methods(const Endpoint& endpoint, RepositoryRequest request,
+                                bool prefers_head) {
+    if (request.download.select_head_method(prefers_head)) {
+      Attempt<void> result = endpoint_client.attempt_request(endpoint, request);
+      if (result || is_outage(result.error())) return result;
+      const long status = result.error().status;
+      // Repeating a wrong password could only lock the account.
+      if (status == 0 || status == 401) return result;
+      if (status == 200) request.needs_new_token = false;
+      request.download.select_head_method(false);
+    }
+    return endpoint_client.attempt_request(endpoint, request);
+  }
+
   Attempt<void> fetch_with_retries(const Endpoint& endpoint, const RepositoryRequest& request,
                                    unsigned max_attempt_count) {
     for (unsigned attempt_count = 1, failure_count = 0;; ++attempt_count) {
       const std::uint64_t delivered_bytes = request.download.get_delivered_bytes();
-      Attempt<void> result = endpoint_client.attempt_request(endpoint, request);
-      if (result || result.error().scope != Scope::attempt) return result;
+      const TimePoint start_time = std::chrono::steady_clock::now();
+      // The methods alternate, because a server may fail only for one of them.
+      Attempt<void> result = attempt_methods(endpoint, request, attempt_count % 2 == 1);
+      stalled_endpoints.record_attempt(
+          endpoint, !result && is_outage(result.error()) &&
+                        std::chrono::steady_clock::now() - start_time >=
+                            std::min(options.connect_timeout, options.stall_timeout) / 4);
       const bool has_progressed = request.download.get_delivered_bytes() > delivered_bytes;
+      // The sink's failure leaves the delivered bytes unchanged.
+      if (request.selection && (has_progressed || (!result && result.error().scope == Scope::call)))
+        request.selection->supplier_indexes.insert(endpoint.index);
+      if (result || result.error().scope != Scope::attempt) return result;
       failure_count = has_progressed ? 0 : failure_count + 1;
       if (failure_count >= max_attempt_count || attempt_count == kMaxTotalAttemptCount) {
         result.error().error.message += concatenate(" (after ", attempt_count, " attempts)");
@@ -79,6 +104,20 @@ struct Client::State {
   // sink's errors.
   Status fetch_from_endpoints(const RepositoryRequest& request, const std::string& context) {
     RACKPOOL_ASSIGN(endpoints, list_endpoints(options, request.repository.registry, request.urls));
+    if (request.selection) {
+      request.selection->endpoint_count = endpoints.size();
+      std::erase_if(endpoints, [&](const Endpoint& endpoint) {
+        return request.selection->excluded_indexes.contains(endpoint.index);
+      });
+    }
+    // A blob is the same at every endpoint, whereas the first one decides what a tag names.
+    if (request.resource.starts_with("blobs/")) {
+      for (const Endpoint& endpoint : stalled_endpoints.list_alternatives(endpoints)) {
+        const auto result = fetch_with_retries(endpoint, request, 1);
+        if (result) return {};
+        if (result.error().scope == Scope::call) return tl::unexpected(result.error().error);
+      }
+    }
     Error last_error{};
     std::vector<std::pair<const Endpoint*, Failure>> failed_mirrors;
     for (const Endpoint& endpoint : endpoints) {
@@ -125,28 +164,38 @@ struct Client::State {
                                   const std::optional<Descriptor>& descriptor,
                                   DocumentDownload::Options limits,
                                   const std::stop_token& stop_token, const DocumentCache* cache,
-                                  bool needs_new_token = false) {
+                                  bool is_root = false) {
     std::span<const std::string> urls;
     if (descriptor) {
       const ContentDigest& digest = descriptor->digest;
-      std::string text = descriptor->data ? *descriptor->data
-                         : cache          ? cache->find_document(digest)
-                                          : "";
+      std::string text = descriptor->data    ? *descriptor->data
+                         : cache && !is_root ? cache->find_document(digest, is_root)
+                                             : "";
       if (compute_content_digest(to_bytes(text), digest) == digest)
         return Document{std::move(text), digest};
       limits.expected_digest = digest;
       urls = descriptor->urls;
     }
+    // This entry records that a response for `resource` has announced its digest. Without it, a
+    // HEAD request would only precede the GET.
+    const ContentDigest marker_key = compute_digest(to_bytes(resource));
+    if (cache && is_root && !cache->find_document(marker_key, is_root).empty()) {
+      limits.find_cached_text = [cache](const ContentDigest& digest) {
+        return cache->find_document(digest, /*is_root=*/true);
+      };
+    }
     DocumentDownload download(std::move(limits));
-    Status status = fetch_from_endpoints(
-        {reference.repository, keychain, resource, download, stop_token, urls, needs_new_token},
-        "image " + reference.to_string());
+    Status status = fetch_from_endpoints({reference.repository, keychain, resource, download,
+                                          stop_token, urls, /*needs_new_token=*/is_root},
+                                         "image " + reference.to_string());
     metadata_bytes += download.get_received_bytes();
     RACKPOOL_TRY(status);
     Document document{download.take_text(), download.get_digest()};
     if (cache && urls.empty() &&
         !has_used_redirect_credentials(reference.repository.registry, keychain)) {
-      cache->store_document(document.digest, document.text);
+      cache->store_document(document.digest, is_root, document.text);
+      if (is_root && download.is_digest_announced())
+        cache->store_document(marker_key, is_root, resource);
     }
     return document;
   }
@@ -157,20 +206,30 @@ struct Client::State {
                                            const Keychain& keychain,
                                            const std::stop_token& stop_token,
                                            const DocumentCache* cache = nullptr,
-                                           bool needs_new_token = false) {
+                                           bool is_root = false) {
     const std::string name = descriptor ? descriptor->digest.to_string() : reference.tag;
-    return fetch_document(reference, keychain, "manifests/" + name, descriptor,
-                          {std::string(kManifestTypes), kMaxManifestBytes}, stop_token, cache,
-                          needs_new_token);
+    DocumentDownload::Options limits{std::string(kManifestTypes), kMaxManifestBytes};
+    // No digest distinguishes the manifest of a tag from an error page with status 200.
+    if (!descriptor) {
+      limits.check_text = [this](std::string_view text) -> Status {
+        const auto manifest = parse_manifest(text, options.platform);
+        if (manifest || has_error(manifest, ErrorCode::not_found)) return {};
+        return tl::unexpected(manifest.error());
+      };
+    }
+    return fetch_document(reference, keychain, "manifests/" + name, descriptor, std::move(limits),
+                          stop_token, cache, is_root);
   }
 
   Status fetch_blob(const Repository& repository, const Keychain& keychain, const Descriptor& blob,
                     BlobDownload& download, const std::stop_token& stop_token,
-                    bool is_probe = false, bool retries_mirrors = true) {
+                    bool is_probe = false, bool retries_mirrors = true,
+                    EndpointSelection* selection = nullptr) {
     const std::string digest = blob.digest.to_string();
-    return fetch_from_endpoints({repository, keychain, "blobs/" + digest, download, stop_token,
-                                 blob.urls, /*needs_new_token=*/false, is_probe, retries_mirrors},
-                                "blob " + repository.to_string() + "@" + digest);
+    return fetch_from_endpoints(
+        {repository, keychain, "blobs/" + digest, download, stop_token, blob.urls,
+         /*needs_new_token=*/false, is_probe, retries_mirrors, selection},
+        "blob " + repository.to_string() + "@" + digest);
   }
 
   // Replaces kUnknownSize, with a request for one byte.
@@ -192,8 +251,8 @@ struct Client::State {
     std::optional<Descriptor> descriptor = get_root_descriptor(image.reference);
     for (std::size_t depth = 0; depth <= kMaxIndexDepth; ++depth) {
       RACKPOOL_ASSIGN(document, fetch_manifest_document(image.reference, descriptor, keychain,
-                                                        stop_token, depth > 0 ? cache : nullptr,
-                                                        /*needs_new_token=*/depth == 0));
+                                                        stop_token, cache,
+                                                        /*is_root=*/depth == 0));
       auto manifest = parse_manifest(document.text, options.platform);
       if (!manifest) return reject_image(image, manifest.error());
       if (depth == 0) {
@@ -218,6 +277,7 @@ struct Client::State {
   const ClientOptions options;
   HttpTransport transport{options};
   EndpointClient endpoint_client{options, transport};
+  StalledEndpoints stalled_endpoints{4 * options.stall_timeout};
   std::atomic<std::uint64_t> blob_bytes{0};
   std::atomic<std::uint64_t> metadata_bytes{0};
   std::atomic<std::uint64_t> retry_count{0};
@@ -277,14 +337,16 @@ Result<ContentDigest> Client::find_manifest(const Reference& index,
 
 Status Client::stream_blob(const Repository& repository, const Keychain& keychain,
                            const Descriptor& blob, const BlobSink& sink,
-                           const std::stop_token& stop_token, bool retries_mirrors) {
+                           const std::stop_token& stop_token, bool retries_mirrors,
+                           EndpointSelection* selection) {
   return stream_blob_range(repository, keychain, blob, {0, blob.size}, sink, stop_token,
-                           retries_mirrors);
+                           retries_mirrors, selection);
 }
 
 Status Client::stream_blob_range(const Repository& repository, const Keychain& keychain,
                                  const Descriptor& blob, ByteRange range, const BlobSink& sink,
-                                 const std::stop_token& stop_token, bool retries_mirrors) {
+                                 const std::stop_token& stop_token, bool retries_mirrors,
+                                 EndpointSelection* selection) {
   if (range.offset > blob.size || range.length > blob.size - range.offset) {
     return make_error(
         ErrorCode::invalid_argument,
@@ -295,7 +357,7 @@ Status Client::stream_blob_range(const Repository& repository, const Keychain& k
   if (blob.data) return sink(to_bytes(*blob.data).subspan(range.offset, range.length));
   BlobDownload download(blob.size, range, sink, state_->blob_bytes);
   return state_->fetch_blob(repository, keychain, blob, download, stop_token, /*is_probe=*/false,
-                            retries_mirrors);
+                            retries_mirrors, selection);
 }
 
 Status Client::check_blob_access(const Repository& repository, const Keychain& keychain,
@@ -303,6 +365,7 @@ Status Client::check_blob_access(const Repository& repository, const Keychain& k
   // GET rather than HEAD: some registries refuse HEAD, and it would prove a weaker permission.
   BlobDownload download(blob.size, {0, std::min<std::uint64_t>(blob.size, 1)}, kDiscardingSink,
                         state_->blob_bytes);
+  download.require_stated_size();
   return state_->fetch_blob(repository, keychain, {blob.digest, blob.size}, download, stop_token,
                             /*is_probe=*/true);
 }

@@ -14,6 +14,7 @@
 #include "rackpool/result.h"
 #include "rackpool/types.h"
 #include "services/registry/client_options.h"
+#include "services/registry/endpoint_fallback.h"
 #include "services/registry/keychain.h"
 #include "services/registry/manifest.h"
 #include "services/registry/reference.h"
@@ -29,11 +30,13 @@ struct ByteRange {
   std::uint64_t length = 0;
 };
 
-// Keeps the manifests and configurations that one repository has served.
+// Keeps the manifests and configurations that one repository has served. A document with `is_root`
+// is one that a reference names. It is used after a mere HEAD request, which may prove a weaker
+// permission than GET, so the cache must return it only to the tenant that has stored it.
 struct DocumentCache {
   // The client verifies the result, so any other text means that the document is absent.
-  std::function<std::string(const ContentDigest&)> find_document;
-  std::function<void(const ContentDigest&, std::string_view text)> store_document;
+  std::function<std::string(const ContentDigest&, bool is_root)> find_document;
+  std::function<void(const ContentDigest&, bool is_root, std::string_view text)> store_document;
 };
 
 // The servers that answer for one registry: its mirrors and the registry itself.
@@ -66,7 +69,8 @@ class Client {
   Client& operator=(Client&&) noexcept;
 
   // Asks the registry for the manifest on every call, with a new token, which proves current
-  // access to it. The documents that this one names may come from `cache`.
+  // access to it. With `cache`, a repeated call sends HEAD, which pull quotas do not count, and
+  // only the documents that the cache lacks are downloaded.
   [[nodiscard]] Result<ResolvedImage> resolve_image(const Reference& reference,
                                                     const Keychain& keychain,
                                                     const std::stop_token& stop_token = {},
@@ -81,10 +85,12 @@ class Client {
   // Delivers exactly `blob.size` bytes or fails. The caller verifies the digest, so that it can
   // hash on another thread. Without `retries_mirrors`, a mirror's transient failure is an
   // `io_error` after one attempt, for a caller that retries or has other credentials to try.
+  // `selection` is that of `run_with_endpoint_fallback`.
   [[nodiscard]] Status stream_blob(const Repository& repository, const Keychain& keychain,
                                    const Descriptor& blob, const BlobSink& sink,
                                    const std::stop_token& stop_token = {},
-                                   bool retries_mirrors = true);
+                                   bool retries_mirrors = true,
+                                   EndpointSelection* selection = nullptr);
 
   // Delivers exactly the bytes of `range`, which lies inside the blob, or fails. Also correct with
   // a registry that ignores ranges.
@@ -92,7 +98,8 @@ class Client {
                                          const Descriptor& blob, ByteRange range,
                                          const BlobSink& sink,
                                          const std::stop_token& stop_token = {},
-                                         bool retries_mirrors = true);
+                                         bool retries_mirrors = true,
+                                         EndpointSelection* selection = nullptr);
 
   // Succeeds only if the registry serves `blob` from `repository` to these credentials now. Costs
   // one request for one byte. The result is never cached, and `urls` and `data` are not used.

@@ -40,7 +40,19 @@ std::vector<std::string> DocumentDownload::get_request_headers() const {
   return {"Accept: " + options_.accepted_types};
 }
 
+Attempt<void> DocumentDownload::load_cached_text() {
+  const auto announced = ContentDigest::parse(announced_digest_);
+  if (announced && options_.expected_digest.value_or(*announced) == *announced) {
+    text_ = options_.find_cached_text(*announced);
+    digest_ = compute_content_digest(to_bytes(text_), *announced);
+    if (!text_.empty() && digest_ == *announced) return {};
+  }
+  return tl::unexpected(
+      Failure{.error = {ErrorCode::not_found, "the document is not cached"}, .status = 200});
+}
+
 Attempt<void> DocumentDownload::finish_attempt() {
+  if (uses_head_) return load_cached_text();
   if (is_oversized_) {
     return make_failure(
         ErrorCode::invalid_argument,
@@ -54,10 +66,14 @@ Attempt<void> DocumentDownload::finish_attempt() {
     expected = *announced;
   }
   digest_ = compute_content_digest(to_bytes(text_), expected.value_or(ContentDigest()));
-  if (!expected || digest_ == *expected) return {};
-  return make_failure(ErrorCode::corrupt,
-                      concatenate("digest mismatch: expected ", expected->to_string(),
-                                  ", but the response has ", digest_.to_string()));
+  if (expected && digest_ != *expected) {
+    return make_failure(ErrorCode::corrupt,
+                        concatenate("digest mismatch: expected ", expected->to_string(),
+                                    ", but the response has ", digest_.to_string()));
+  }
+  const Status status = options_.check_text ? options_.check_text(text_) : Status{};
+  if (!status) return tl::unexpected(Failure{status.error()});
+  return {};
 }
 
 bool BlobDownload::reject_response(std::string message) {
@@ -78,6 +94,8 @@ bool BlobDownload::begin_body(const HttpResponse& response) {
     }
     response_offset_ = *first_offset;
     actual_size = parse_number_after(response.content_range, '/');
+  } else if (requires_stated_size_ && !actual_size) {
+    return reject_response("the response has neither Content-Range nor Content-Length");
   }
   if (blob_size_ == kUnknownSize) blob_size_ = actual_size.value_or(kUnknownSize);
   if (actual_size && *actual_size != blob_size_) {

@@ -19,6 +19,8 @@ struct Failure {
   Error error;
   Scope scope = Scope::endpoint;
   Duration retry_after{};
+  // The HTTP status with which the request for the resource itself failed, or zero.
+  long status = 0;
 };
 
 template <typename T>
@@ -33,6 +35,9 @@ class Download : public BodyReader {
  public:
   // Returns the headers of the next attempt.
   [[nodiscard]] virtual std::vector<std::string> get_request_headers() const = 0;
+  [[nodiscard]] virtual BodyMode get_body_mode() const = 0;
+  // Returns whether the next attempts use HEAD: if `is_preferred`, and a cache may have the bytes.
+  virtual bool select_head_method(bool /*is_preferred*/) { return false; }
   // Returns how many bytes no further attempt has to fetch.
   [[nodiscard]] virtual std::uint64_t get_delivered_bytes() const = 0;
   // Whether the caller has every byte, even though the connection then failed.
@@ -49,6 +54,10 @@ class DocumentDownload final : public Download {
     std::size_t max_bytes = 0;
     // Default: the digest in the response's Docker-Content-Digest header, if any.
     std::optional<ContentDigest> expected_digest;
+    // Optional. Its error makes the request go to the next endpoint.
+    std::function<Status(std::string_view text)> check_text;
+    // Optional. Returns the cached text of the digest that a HEAD response announces.
+    std::function<std::string(const ContentDigest&)> find_cached_text;
   };
 
   explicit DocumentDownload(Options options) : options_(std::move(options)) {}
@@ -56,21 +65,35 @@ class DocumentDownload final : public Download {
   bool begin_body(const HttpResponse& response) override;
   bool read_body(Bytes bytes) override;
   [[nodiscard]] std::vector<std::string> get_request_headers() const override;
+  [[nodiscard]] BodyMode get_body_mode() const override {
+    return uses_head_ ? BodyMode::omitted : BodyMode::decoded;
+  }
+  bool select_head_method(bool is_preferred) override {
+    uses_head_ = is_preferred && options_.find_cached_text;
+    return uses_head_;
+  }
   [[nodiscard]] std::uint64_t get_delivered_bytes() const override { return 0; }
   [[nodiscard]] bool is_complete() const override { return false; }
   [[nodiscard]] Attempt<void> finish_attempt() override;
 
   // Of a finished download, in the expected or the announced algorithm.
   [[nodiscard]] const ContentDigest& get_digest() const { return digest_; }
+  // Whether the response's Docker-Content-Digest header has that digest.
+  [[nodiscard]] bool is_digest_announced() const {
+    return announced_digest_ == digest_.to_string();
+  }
   [[nodiscard]] std::string take_text() { return std::move(text_); }
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
 
  private:
+  Attempt<void> load_cached_text();
+
   Options options_;
   std::string text_;
   std::string announced_digest_;
   ContentDigest digest_;
   bool is_oversized_ = false;
+  bool uses_head_ = false;
   std::uint64_t received_bytes_ = 0;
 };
 
@@ -88,6 +111,7 @@ class BlobDownload final : public Download {
   bool begin_body(const HttpResponse& response) override;
   bool read_body(Bytes bytes) override;
   [[nodiscard]] std::vector<std::string> get_request_headers() const override;
+  [[nodiscard]] BodyMode get_body_mode() const override { return BodyMode::raw; }
   [[nodiscard]] std::uint64_t get_delivered_bytes() const override {
     return next_offset_ - range_.offset;
   }
@@ -98,6 +122,8 @@ class BlobDownload final : public Download {
 
   // A download that starts with kUnknownSize takes the size that a response states.
   [[nodiscard]] std::uint64_t get_blob_size() const { return blob_size_; }
+  // Rejects a response with status 200 and no size, which may be an error page.
+  void require_stated_size() { requires_stated_size_ = true; }
 
  private:
   [[nodiscard]] std::uint64_t get_end_offset() const { return range_.offset + range_.length; }
@@ -110,6 +136,7 @@ class BlobDownload final : public Download {
   // The blob offset of the next byte of the current response. At most `next_offset_` until the
   // range is complete.
   std::uint64_t response_offset_ = 0;
+  bool requires_stated_size_ = false;
   std::optional<Failure> failure_;
   const BlobSink& sink_;
   std::atomic<std::uint64_t>& received_bytes_;

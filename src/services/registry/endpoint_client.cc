@@ -89,24 +89,32 @@ Attempt<void> EndpointClient::attempt_request(Endpoint endpoint, const Repositor
     RACKPOOL_ASSIGN(reply, follow_redirects(first_request, send_anonymously));
     return check_reply(reply, request.download);
   }
-  if (endpoint.is_scheme_unknown) endpoint.url.is_tls = has_used_tls(endpoint);
+  const std::optional<bool> used_tls = has_used_tls(endpoint);
+  if (endpoint.is_scheme_unknown) endpoint.url.is_tls = used_tls.value_or(false);
   RACKPOOL_ASSIGN(reply, fetch_resource(endpoint, request));
   std::string other_scheme_error;
+  // Without a port in the name, each scheme has its own.
+  const bool is_default_port_closed =
+      endpoint.url.port.empty() && reply.outcome.failure == TransportFailure::unreachable;
   if (endpoint.is_scheme_unknown && reply.origin == endpoint.url.get_origin() &&
-      suggests_other_scheme(reply.outcome)) {
+      (is_default_port_closed || suggests_other_scheme(reply.outcome))) {
     Endpoint other_endpoint = endpoint;
     other_endpoint.url.is_tls = !endpoint.url.is_tls;
     RACKPOOL_ASSIGN(other_reply, fetch_resource(other_endpoint, request));
-    if (!suggests_other_scheme(other_reply.outcome) &&
+    // During an outage of the known port, another service's error must not count as an answer.
+    const bool is_outage = is_default_port_closed && used_tls.has_value() &&
+                           !other_reply.outcome.response.is_success();
+    if (!is_outage && !suggests_other_scheme(other_reply.outcome) &&
         (other_reply.outcome.response.status != 0 ||
          other_reply.outcome.failure == TransportFailure::certificate)) {
       endpoint = std::move(other_endpoint);
       reply = std::move(other_reply);
-      cache_scheme(endpoint);
+      if (!is_default_port_closed) cache_scheme(endpoint);
     } else if (other_reply.outcome.failure != TransportFailure::none) {
       other_scheme_error = "; " + other_reply.origin + ": " + other_reply.outcome.failure_message;
     }
   }
+  if (endpoint.is_scheme_unknown && reply.outcome.response.is_success()) cache_scheme(endpoint);
   auto result = check_reply(reply, request.download);
   if (result) return {};
   result.error().error.message += other_scheme_error;
@@ -133,8 +141,10 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
     const Endpoint& endpoint, const RepositoryRequest& request, HttpRequest http_request) {
   const std::string origin = http_request.url.get_origin();
   const bool is_endpoint = origin == endpoint.url.get_origin();
-  const Credentials credentials = request.keychain.get_credentials(
-      is_endpoint ? endpoint.credentials_host : http_request.url.get_authority());
+  std::string host = is_endpoint ? endpoint.credentials_host : http_request.url.get_authority();
+  if (!is_endpoint && request.keychain.get_credentials(host).is_anonymous())
+    host = http_request.url.get_authority_with_port();
+  const Credentials credentials = request.keychain.get_credentials(host);
   const Digest cache_key = AuthorizationCache::compute_key(
       origin + endpoint.url.target + request.repository.path, credentials);
 
@@ -167,8 +177,8 @@ Attempt<EndpointClient::Reply> EndpointClient::send_with_authorization(
     if (!is_refusal(reply.outcome.response.status)) {
       if (challenge && authorization) authorizations_.store_entry(cache_key, *authorization);
       if (!is_endpoint && authorization && !credentials.is_anonymous()) {
-        redirects_.store_entry(
-            compute_redirect_key(request.repository.registry, origin, credentials), {});
+        redirects_.store_entry(compute_redirect_key(request.repository.registry, host, credentials),
+                               {});
       }
       return std::move(reply);
     }
@@ -244,19 +254,21 @@ Attempt<Authorization> EndpointClient::fetch_token(const Endpoint& endpoint,
     const bool is_denied = is_refusal(status) || (status == 400 && !request.form.empty());
     error = {is_denied ? ErrorCode::access_denied : ErrorCode::io_error,
              "cannot obtain a token: " + error.message};
+    result.error().status = 0;
     return tl::unexpected(std::move(result.error()));
   }
   return to_attempt(parse_token_response(challenge, download.take_text()));
 }
 
 Attempt<EndpointClient::Reply> EndpointClient::send_request(const Endpoint& endpoint,
-                                                            HttpRequest request, BodyReader& reader,
+                                                            HttpRequest request, Download& download,
                                                             const std::stop_token& stop_token) {
   RACKPOOL_TRY(to_attempt(check_url_permitted(options_, endpoint, request.url)));
   RACKPOOL_ASSIGN(tls, to_attempt(load_tls_settings(options_, endpoint, request.url)));
   if (is_any_address_permitted(options_, endpoint, request.url))
     request.max_scope = AddressScope::local;
-  return Reply{transport_.perform_request(request, tls, reader, stop_token),
+  request.body_mode = download.get_body_mode();
+  return Reply{transport_.perform_request(request, tls, download, stop_token),
                request.url.get_origin()};
 }
 
@@ -292,7 +304,9 @@ Attempt<void> EndpointClient::check_reply(const Reply& reply, Download& download
     return tl::unexpected(classify_transport_failure(reply.outcome, reply.origin));
   }
   if (!reply.outcome.response.is_success()) {
-    return tl::unexpected(classify_status(reply.outcome.response, reply.origin));
+    Failure failure = classify_status(reply.outcome.response, reply.origin);
+    failure.status = reply.outcome.response.status;
+    return tl::unexpected(std::move(failure));
   }
   return download.finish_attempt();
 }
@@ -302,18 +316,15 @@ bool EndpointClient::has_redirected(const std::string& registry, const std::stri
   return redirects_.find_entry(compute_redirect_key(registry, host, credentials)).has_value();
 }
 
-bool EndpointClient::has_used_tls(const Endpoint& endpoint) {
+std::optional<bool> EndpointClient::has_used_tls(const Endpoint& endpoint) {
   const std::lock_guard lock(mutex_);
-  return tls_hosts_.contains(endpoint.credentials_host);
+  const auto entry = uses_tls_by_host_.find(endpoint.credentials_host);
+  return entry == uses_tls_by_host_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void EndpointClient::cache_scheme(const Endpoint& endpoint) {
   const std::lock_guard lock(mutex_);
-  if (endpoint.url.is_tls) {
-    tls_hosts_.insert(endpoint.credentials_host);
-  } else {
-    tls_hosts_.erase(endpoint.credentials_host);
-  }
+  uses_tls_by_host_[endpoint.credentials_host] = endpoint.url.is_tls;
 }
 
 }  // namespace rackpool::registry

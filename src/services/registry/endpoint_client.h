@@ -8,7 +8,7 @@
 //    own.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "services/registry/authorization.h"
 #include "services/registry/download.h"
@@ -32,6 +32,7 @@ struct RepositoryRequest {
   bool is_probe = false;
   // As in Client::stream_blob.
   bool retries_mirrors = true;
+  EndpointSelection* selection = nullptr;
 };
 
 // Thread-safe.
@@ -67,12 +68,13 @@ class EndpointClient {
                                           const Credentials& credentials, bool is_repeated);
   Attempt<Authorization> fetch_token(const Endpoint& endpoint, const Challenge& challenge,
                                      HttpRequest request, const std::stop_token& stop_token);
-  Attempt<Reply> send_request(const Endpoint& endpoint, HttpRequest request, BodyReader& reader,
+  Attempt<Reply> send_request(const Endpoint& endpoint, HttpRequest request, Download& download,
                               const std::stop_token& stop_token);
   static Attempt<Reply> follow_redirects(HttpRequest request, const Sender& send);
   static Attempt<void> check_reply(const Reply& reply, Download& download);
 
-  bool has_used_tls(const Endpoint& endpoint);
+  // Returns whether the host last answered over TLS, or nullopt if it has not answered.
+  std::optional<bool> has_used_tls(const Endpoint& endpoint);
   void cache_scheme(const Endpoint& endpoint);
 
   const ClientOptions& options_;
@@ -81,8 +83,8 @@ class EndpointClient {
   // A bounded set for `has_redirected`. The values are unused.
   AuthorizationCache redirects_;
   std::mutex mutex_;
-  // The hosts that may use either scheme and last answered over TLS. Guarded by `mutex_`.
-  std::set<std::string> tls_hosts_;
+  // Of the hosts that may use either scheme. Guarded by `mutex_`.
+  std::map<std::string, bool> uses_tls_by_host_;
 };
 
 }  // namespace rackpool::registry

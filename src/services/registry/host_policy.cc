@@ -41,23 +41,25 @@ Result<Endpoint> parse_endpoint(const ClientOptions& options, const std::string&
                   !has_scheme && may_use_plain_http && !host.ends_with(":443")};
 }
 
+// An unreadable file fails a request as a rejected certificate does. It may be in the middle of a
+// replacement, so the error is one that a refetch retries.
+Result<std::string> read_pem_file(const std::filesystem::path& path, std::string_view description) {
+  if (path.empty()) return std::string();
+  return read_text_file(path).map_error([&](const Error& error) {
+    return Error{ErrorCode::io_error,
+                 concatenate("cannot load ", description, ": ", error.message)};
+  });
+}
+
 Status append_ca_file(const std::filesystem::path& path, std::string& ca_pem) {
   if (path.empty()) return {};
-  RACKPOOL_ASSIGN(text, read_text_file(path));
+  RACKPOOL_ASSIGN(text, read_pem_file(path, "a certificate authority"));
   const std::size_t start = text.find("-----BEGIN ");
   if (start == std::string::npos) {
-    return make_error(ErrorCode::invalid_argument, path.string() + " holds no PEM certificate");
+    return make_error(ErrorCode::io_error, path.string() + " holds no PEM certificate");
   }
   ca_pem += text.substr(start) + "\n";
   return {};
-}
-
-// An unreadable file fails a request as a rejected certificate does.
-Result<std::string> read_client_file(const std::filesystem::path& path) {
-  if (path.empty()) return std::string();
-  return read_text_file(path).map_error([](const Error& error) {
-    return Error{ErrorCode::io_error, "cannot load the client certificate: " + error.message};
-  });
 }
 
 // Adds the authorities of the endpoint's host to `tls`, and its client certificate unless the
@@ -81,8 +83,8 @@ Status add_host_files(const ClientOptions& options, const Endpoint& endpoint, Tl
     }
   }
   if (endpoint.descriptor_url || certificate_file.empty()) return {};
-  RACKPOOL_ASSIGN(certificate_pem, read_client_file(certificate_file));
-  RACKPOOL_ASSIGN(key_pem, read_client_file(key_file));
+  RACKPOOL_ASSIGN(certificate_pem, read_pem_file(certificate_file, "the client certificate"));
+  RACKPOOL_ASSIGN(key_pem, read_pem_file(key_file, "the client certificate"));
   tls.client_certificate_pem = std::move(certificate_pem);
   tls.client_key_pem = std::move(key_pem);
   return {};
@@ -110,6 +112,7 @@ Result<std::vector<Endpoint>> list_endpoints(const ClientOptions& options,
       if (endpoint.descriptor_url) endpoints.push_back(endpoint);
     }
   }
+  for (std::size_t index = 0; index < endpoints.size(); ++index) endpoints[index].index = index;
   return endpoints;
 }
 
@@ -119,7 +122,10 @@ Status check_url_permitted(const ClientOptions& options, const Endpoint& endpoin
   if (url.is_loopback() && endpoint.url.is_loopback()) return {};
   const bool is_endpoint = url.get_origin() == endpoint.url.get_origin();
   const std::string host = is_endpoint ? endpoint.credentials_host : url.get_authority();
-  if (get_host_options(options, host).allow_plain_http) return {};
+  if (get_host_options(options, host).allow_plain_http ||
+      get_host_options(options, url.get_authority_with_port()).allow_plain_http) {
+    return {};
+  }
   const std::string referral =
       is_endpoint ? "" : concatenate(" refers to ", url.get_origin(), ", which");
   return make_error(ErrorCode::io_error, concatenate(endpoint.url.get_origin(), referral,
@@ -131,6 +137,7 @@ bool is_any_address_permitted(const ClientOptions& options, const Endpoint& endp
                               const Url& url) {
   return url.get_authority() == endpoint.url.get_authority() ||
          find_host_options(options, url.get_authority()) != nullptr ||
+         find_host_options(options, url.get_authority_with_port()) != nullptr ||
          (!endpoint.descriptor_url &&
           (endpoint.is_mirror || find_host_options(options, endpoint.credentials_host) != nullptr));
 }

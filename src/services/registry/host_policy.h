@@ -21,6 +21,8 @@ struct Endpoint {
   // If set, the request goes to this URL of a descriptor, under the registry's policy. The author
   // of an image chooses it, so it receives neither credentials nor a client certificate.
   std::optional<Url> descriptor_url;
+  // In the result of `list_endpoints`.
+  std::size_t index = 0;
 };
 
 // Returns the mirrors of `registry`, the registry itself and the HTTP URLs among `descriptor_urls`,

@@ -65,6 +65,11 @@ bool begin_response(Exchange& exchange) {
   response.content_range = get_header_value(exchange.handle, "Content-Range");
   response.content_digest = get_header_value(exchange.handle, "Docker-Content-Digest");
   response.challenges = get_header_values(exchange.handle, "WWW-Authenticate");
+  // CURLINFO_REDIRECT_URL is set only after the whole body.
+  char* request_url = nullptr;
+  curl_easy_getinfo(exchange.handle, CURLINFO_EFFECTIVE_URL, &request_url);
+  response.redirect_url =
+      resolve_location(request_url, get_header_value(exchange.handle, "Location"));
   return !response.is_success() || exchange.reader.begin_body(response);
 }
 
@@ -153,6 +158,7 @@ AddressScope get_peer_scope(const Exchange& exchange) {
 
 HeaderList build_header_list(const HttpRequest& request) {
   curl_slist* list = curl_slist_append(nullptr, "User-Agent: rackpool");
+  list = curl_slist_append(list, "Accept-Encoding: identity");
   // libcurl would omit a default port.
   if (request.url.port != request.url.written_port)
     list = curl_slist_append(list, ("Host: " + get_written_authority(request.url)).c_str());
@@ -193,6 +199,8 @@ void set_request_options(CURL* handle, const HttpRequest& request, Duration conn
                    long{std::chrono::ceil<std::chrono::milliseconds>(connect_timeout).count()});
   if (request.url.is_loopback()) curl_easy_setopt(handle, CURLOPT_NOPROXY, "*");
   if (!request.form.empty()) curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.form.c_str());
+  if (request.body_mode == BodyMode::decoded) curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "");
+  if (request.body_mode == BodyMode::omitted) curl_easy_setopt(handle, CURLOPT_NOBODY, 1L);
 }
 
 void set_callbacks(Exchange& exchange) {
@@ -209,9 +217,6 @@ void set_callbacks(Exchange& exchange) {
 
 HttpOutcome build_outcome(Exchange& exchange, CURLcode code, const std::string& message) {
   if (code == CURLE_OK && !exchange.has_begun) begin_response(exchange);
-  char* redirect_url = nullptr;
-  curl_easy_getinfo(exchange.handle, CURLINFO_REDIRECT_URL, &redirect_url);
-  if (redirect_url != nullptr) exchange.response.redirect_url = redirect_url;
   const auto fail = [&](TransportFailure failure, std::string cause) {
     return HttpOutcome{std::move(exchange.response), failure, std::move(cause)};
   };
@@ -271,6 +276,17 @@ HttpOutcome HttpTransport::perform_request(const HttpRequest& request, const Tls
   outcome.peer_scope = get_peer_scope(exchange);
   curl_easy_reset(handle.get());
   if (code == CURLE_OK) release_handle(std::move(key), std::move(handle));
+  // A firewall or a load balancer that has dropped this connection has dropped the idle ones too.
+  if (outcome.failure == TransportFailure::stalled ||
+      outcome.failure == TransportFailure::interrupted) {
+    close_idle_handles(request.url.get_origin());
+  }
+  // Object storage returns any Content-Encoding that an upload had, such as "aws-chunked".
+  if (code == CURLE_BAD_CONTENT_ENCODING && request.body_mode == BodyMode::decoded) {
+    HttpRequest raw_request = request;
+    raw_request.body_mode = BodyMode::raw;
+    return perform_request(raw_request, tls, reader, stop_token);
+  }
   return outcome;
 }
 
@@ -302,6 +318,12 @@ void HttpTransport::release_handle(std::string key, Handle handle) {
     evicted = std::move(idle_handles_.front().handle);
     idle_handles_.pop_front();
   }
+}
+
+void HttpTransport::close_idle_handles(const std::string& origin) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(idle_handles_,
+                [&](const IdleHandle& idle) { return idle.key.starts_with(origin + " "); });
 }
 
 }  // namespace rackpool::registry

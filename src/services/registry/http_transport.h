@@ -1,4 +1,4 @@
-// Single HTTP exchanges over reused connections. Follows no redirect and repeats no request.
+// Single HTTP exchanges over reused connections. Follows no redirect and retries no failure.
 #pragma once
 
 #include <atomic>
@@ -51,6 +51,12 @@ class BodyReader {
   virtual bool read_body(Bytes bytes) = 0;
 };
 
+enum class BodyMode {
+  raw,
+  decoded,  // The response's Content-Encoding is removed.
+  omitted,  // The method is HEAD.
+};
+
 struct HttpRequest {
   Url url;
   // "Name: value" lines, apart from Authorization.
@@ -62,6 +68,7 @@ struct HttpRequest {
   // No connection is made to a more internal address. A proxy resolves host names itself, so with
   // one this applies only to an address in `url`.
   AddressScope max_scope = AddressScope::local;
+  BodyMode body_mode = BodyMode::raw;
 };
 
 enum class TransportFailure {
@@ -104,6 +111,7 @@ class HttpTransport {
 
   Handle acquire_handle(const std::string& key);
   void release_handle(std::string key, Handle handle);
+  void close_idle_handles(const std::string& origin);
 
   const ClientOptions& options_;
   std::mutex mutex_;

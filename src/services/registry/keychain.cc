@@ -93,6 +93,16 @@ Result<Keychain> Keychain::load(const std::filesystem::path& path, std::string_v
   return std::move(keychain);
 }
 
+Result<Keychain> Keychain::load_auths(const std::filesystem::path& path) {
+  RACKPOOL_ASSIGN(text, read_text_file(path));
+  return parse(text);
+}
+
+bool Keychain::uses_helper(const std::filesystem::path& path, std::string_view registry) {
+  const auto config = parse_config(read_text_file(path).value_or(""), "");
+  return config && !find_helper_name(*config, normalize_registry(registry)).empty();
+}
+
 Result<Keychain> Keychain::parse(std::string_view config_json) {
   constexpr std::string_view kDescription = "the authentication data";
   RACKPOOL_ASSIGN(config, parse_config(config_json, kDescription));

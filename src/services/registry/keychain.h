@@ -32,6 +32,11 @@ class Keychain {
   // runs it in this process's environment.
   [[nodiscard]] static Result<Keychain> load(const std::filesystem::path& path,
                                              std::string_view registry);
+  // Reads only the "auths" object of the config.json at `path`.
+  [[nodiscard]] static Result<Keychain> load_auths(const std::filesystem::path& path);
+  // Whether `load` would run a credential helper.
+  [[nodiscard]] static bool uses_helper(const std::filesystem::path& path,
+                                        std::string_view registry);
   // Reads the "auths" object of a config.json text, and runs no helper. Empty text is anonymous.
   [[nodiscard]] static Result<Keychain> parse(std::string_view config_json);
   // Returns the text that `parse` reads. It contains the secrets.

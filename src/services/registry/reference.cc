@@ -1,6 +1,7 @@
 #include "services/registry/reference.h"
 
 #include <algorithm>
+#include <locale>
 
 #include "core/base/errors.h"
 #include "core/base/units.h"
@@ -124,6 +125,14 @@ Result<Reference> Reference::parse(std::string_view text, bool is_expanded) {
 std::string Reference::to_string() const {
   return repository.to_string() + (tag.empty() ? "" : ":" + tag) +
          (digest ? "@" + digest->to_string() : "");
+}
+
+std::string Reference::format_for_commands() const {
+  std::string text = to_string();
+  const std::size_t letter_index = text.find_first_not_of("0123456789-");
+  if (split_name(repository.to_string(), /*is_expanded=*/false) != repository)
+    text[letter_index] = std::toupper(text[letter_index], std::locale::classic());
+  return text;
 }
 
 std::string normalize_registry(std::string_view host_or_url) {

@@ -36,6 +36,8 @@ struct Reference {
   // Returns the expanded form. Only `parse` with `is_expanded` reverses it: "Build/app" expands to
   // "build/app:latest", which is otherwise a short name.
   [[nodiscard]] std::string to_string() const;
+  // Returns the expanded form that commands print and accept: "Build/app:latest" for that example.
+  [[nodiscard]] std::string format_for_commands() const;
 
   friend bool operator==(const Reference&, const Reference&) = default;
 };

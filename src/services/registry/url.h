@@ -22,10 +22,16 @@ struct Url {
 
   // Returns HOST or HOST:PORT.
   [[nodiscard]] std::string get_authority() const;
+  // Returns HOST:PORT, also for the scheme's default port.
+  [[nodiscard]] std::string get_authority_with_port() const;
   // Returns the scheme and the authority, the only parts that an error message may contain.
   [[nodiscard]] std::string get_origin() const;
   [[nodiscard]] bool is_loopback() const;
 };
+
+// Returns the absolute URL that the Location header `location` of a response from `base_url` names,
+// with its spaces escaped, or an empty string.
+[[nodiscard]] std::string resolve_location(const char* base_url, const std::string& location);
 
 // Percent-encodes `text` for a query or a form.
 [[nodiscard]] std::string encode_url_component(std::string_view text);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <iostream>
 #include <tuple>
 
@@ -149,6 +150,7 @@ Result<int> run_command_line(std::span<char*> program_arguments) {
 }  // namespace rackpool::cli
 
 int main(int argc, char** argv) {
+  ::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit codes of children.
   rackpool::Result<int> exit_code;
   try {
     exit_code = rackpool::reserve_standard_descriptors().and_then(

@@ -297,14 +297,16 @@ Result<OpenLayer> LayerProvider::open_layer(const ImageLayer& layer,
 Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& permits) {
   const ImageLayer& layer = *job.layer;
   job.state = LayerState::loading;
-  const auto stream_and_report = [&](const registry::BlobSink& sink, const auto& stop_token) {
+  const auto stream_and_report = [&](registry::EndpointSelection* selection,
+                                     const registry::BlobSink& sink,
+                                     const std::stop_token& stop_token) {
     const auto count_bytes = [&](Bytes bytes) {
       job.fetched_bytes += bytes.size();
       fetched_bytes_ += bytes.size();
       permits.report_progress();
       return sink(bytes);
     };
-    return stream_blob(layer, count_bytes, stop_token);
+    return stream_blob(layer, count_bytes, *selection, stop_token);
   };
   const auto store_and_report = [&](const Digest& digest, Bytes page) {
     permits.report_progress();
@@ -327,9 +329,9 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
     return permits.node_permit.charge_memory(memory.listing_bytes + memory.page_record_bytes +
                                              memory.decoder_window_bytes);
   };
-  const auto write_table = [&](int descriptor) {
+  const auto write_table = [&](registry::EndpointSelection* selection, int descriptor) {
     return load_layer({.blob = layer.blob,
-                       .stream_blob = stream_and_report,
+                       .stream_blob = std::bind_front(stream_and_report, selection),
                        .store_page = store_and_report,
                        .table_descriptor = descriptor,
                        .checkpoint_interval_bytes = context_.options.checkpoint_interval_bytes,
@@ -339,7 +341,11 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
                        .check_memory = check_memory},
                       workers_);
   };
-  auto file = context_.tables.create_table(make_layer_table_name(layer), write_table);
+  auto file = registry::run_with_endpoint_fallback([&](registry::EndpointSelection& selection) {
+    fetched_bytes_ -= job.fetched_bytes.exchange(0);
+    return context_.tables.create_table(make_layer_table_name(layer),
+                                        std::bind_front(write_table, &selection));
+  });
   if (!file) RACKPOOL_TRY(check_not_stopped(stop_source_.get_token()));
   RACKPOOL_TRY(file);
   RACKPOOL_ASSIGN(table, LayerTable::parse(file->get_bytes()));
@@ -357,11 +363,13 @@ Result<OpenLayer> LayerProvider::download_layer(Job& job, const LoadPermits& per
 }
 
 Status LayerProvider::stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
+                                  registry::EndpointSelection& selection,
                                   const std::stop_token& stop_token) {
   const registry::Repository& repository = record_.reference.repository;
   const CombinedStopSource stop_source(stop_token, stop_source_.get_token());
-  Status status = context_.client.stream_blob(repository, record_.keychain, layer.blob, sink,
-                                              stop_source.get_token(), retries_mirrors_);
+  Status status =
+      context_.client.stream_blob(repository, record_.keychain, layer.blob, sink,
+                                  stop_source.get_token(), retries_mirrors_, &selection);
   if (!has_error(status, ErrorCode::not_found)) return status;
   // The same answer whether or not the pool holds the layer for another tenant.
   return make_error(ErrorCode::access_denied,

@@ -77,6 +77,7 @@ class LayerProvider {
                                 Duration timeout);
   [[nodiscard]] Result<OpenLayer> download_layer(Job& job, const LoadPermits& permits);
   [[nodiscard]] Status stream_blob(const ImageLayer& layer, const registry::BlobSink& sink,
+                                   registry::EndpointSelection& selection,
                                    const std::stop_token& stop_token);
   [[nodiscard]] Status store_page(const Digest& digest, Bytes page);
   // Protects a sample of `pages` for the rest of a load for a start.

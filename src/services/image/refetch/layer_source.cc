@@ -1,6 +1,7 @@
 #include "services/image/refetch/layer_source.h"
 
 #include <algorithm>
+#include <set>
 
 namespace rackpool::image {
 
@@ -20,11 +21,21 @@ std::size_t LayerSource::hash_credentials() const {
 }
 
 Status LayerSource::try_credentials(
+    const registry::Client& client, std::atomic<bool>& needs_helper,
     const std::function<Status(const registry::Keychain&)>& attempt) const {
+  const std::string& host = record->reference.repository.registry;
   Status status;
   std::vector<registry::Keychain> denied_keychains;
+  std::set<std::filesystem::path> loaded_files;
+  bool has_load_failed = false;
   const auto is_accepted = [&](const Result<registry::Keychain>& keychain) {
-    if (!keychain || std::ranges::count(denied_keychains, *keychain) != 0) return false;
+    // A failed helper, or a file that is being rewritten, may give valid credentials later.
+    if (!keychain) {
+      has_load_failed = true;
+      status = make_error(ErrorCode::io_error, keychain.error().message);
+      return false;
+    }
+    if (std::ranges::count(denied_keychains, *keychain) != 0) return false;
     Status result = attempt(*keychain);
     denied_keychains.push_back(*keychain);
     // Some registries answer 404 for a repository that the credentials may not read.
@@ -32,25 +43,35 @@ Status LayerSource::try_credentials(
         has_error(result, ErrorCode::access_denied) || has_error(result, ErrorCode::not_found);
     // An outage of a mirror hides the registry's denial, and outranks a later one.
     const bool is_outage = has_error(result, ErrorCode::io_error);
-    if (!is_denied || !has_error(status, ErrorCode::io_error)) status = std::move(result);
+    if (!is_denied || status ||
+        (!has_error(status, ErrorCode::io_error) && *keychain != registry::Keychain())) {
+      status = std::move(result);
+    }
     return !is_denied && !is_outage;
   };
-  for (const RecordPointer& pull : {record, latest_record}) {
-    if (!pull) continue;
-    // The file may have been deleted since the pull.
-    std::error_code error;
-    if ((std::filesystem::is_regular_file(pull->auth_file, error) &&
-         is_accepted(
-             registry::Keychain::load(pull->auth_file, pull->reference.repository.registry))) ||
-        is_accepted(pull->keychain)) {
-      return status;
+  const bool starts_with_helper = needs_helper;
+  for (const bool uses_helper : {starts_with_helper, !starts_with_helper}) {
+    for (const RecordPointer& pull : {record, latest_record}) {
+      if (!pull) continue;
+      // The file may have been deleted since the pull.
+      std::error_code error;
+      const bool should_load =
+          std::filesystem::is_regular_file(pull->auth_file, error) &&
+          registry::Keychain::uses_helper(pull->auth_file, host) == uses_helper &&
+          loaded_files.insert(pull->auth_file).second;
+      if ((should_load && is_accepted(registry::Keychain::load(pull->auth_file, host))) ||
+          (!uses_helper && is_accepted(pull->keychain))) {
+        needs_helper = uses_helper;
+        return status;
+      }
     }
   }
   // A registry refuses a revoked password even for a public image, such as the sandbox image.
-  if (has_error(status, ErrorCode::access_denied) &&
-      std::ranges::count(denied_keychains, registry::Keychain()) == 0 && attempt({})) {
-    return {};
-  }
+  const bool may_hide_denial =
+      has_error(status, ErrorCode::io_error) &&
+      (has_load_failed || client.describe_endpoints(host).has_several || !layer->blob.urls.empty());
+  if (has_error(status, ErrorCode::access_denied) || may_hide_denial)
+    is_accepted(registry::Keychain());
   return status;
 }
 

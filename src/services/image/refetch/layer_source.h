@@ -1,6 +1,8 @@
 // Where a tenant can fetch a layer again, and with which credentials.
 #pragma once
 
+#include <atomic>
+
 #include "services/image/catalog/catalog.h"
 
 namespace rackpool::image {
@@ -17,9 +19,12 @@ struct LayerSource {
   // Changes when the tenant may have other credentials than before.
   [[nodiscard]] std::size_t hash_credentials() const;
   // Calls `attempt` with each of the tenant's credentials until one is not denied: those that the
-  // authentication file holds now, those of the pull, and then the same of `latest_record`. If
-  // the registry denies them all, it tries without credentials.
+  // authentication file holds now, those of the pull, and then the same of `latest_record`.
+  // Credential helpers can block, so they follow the others, unless `needs_helper` is set. The call
+  // sets it if only a helper's credentials work. If the registry denies all credentials, it tries
+  // without any.
   [[nodiscard]] Status try_credentials(
+      const registry::Client& client, std::atomic<bool>& needs_helper,
       const std::function<Status(const registry::Keychain&)>& attempt) const;
 };
 

@@ -203,7 +203,7 @@ void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index
   fetch.ticket = std::move(ticket);
   threads_.push_back(std::async(std::launch::async, [this, candidate, page_index, &fetch] {
     if (candidate.fetcher) return fetch_span(candidate, page_index, fetch);
-    finish_fetch(candidate, catch_exceptions([&] { return load_table(candidate.origin, fetch); }));
+    finish_fetch(candidate, catch_exceptions([&] { return load_table(candidate, fetch); }));
   }));
 } catch (const std::system_error&) {
   // The process is at its thread limit. The read tries again at its next poll.
@@ -213,18 +213,21 @@ void Refetcher::start_fetch(const Candidate& candidate, std::uint32_t page_index
 void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch) {
   const LayerSource& origin = candidate.origin;
   const std::stop_token stop_token = context_.stop_source.get_token();
-  const auto fetch_range = [&](registry::ByteRange range, const registry::BlobSink& sink) {
+  const auto fetch_range = [&](registry::EndpointSelection* selection, registry::ByteRange range,
+                               const registry::BlobSink& sink) {
     // An attempt with other credentials continues after the bytes that the sink has.
     const auto forward_bytes = [&](Bytes bytes) {
       fetch.record_bytes();
       range = {range.offset + bytes.size(), range.length - bytes.size()};
       return sink(bytes);
     };
-    return origin.try_credentials([&](const registry::Keychain& keychain) {
-      return context_.client.stream_blob_range(origin.record->reference.repository, keychain,
-                                               origin.layer->blob, range, forward_bytes, stop_token,
-                                               /*retries_mirrors=*/false);
-    });
+    return origin.try_credentials(
+        context_.client, candidate.source->needs_helper, [&](const registry::Keychain& keychain) {
+          return context_.client.stream_blob_range(origin.record->reference.repository, keychain,
+                                                   origin.layer->blob, range, forward_bytes,
+                                                   stop_token,
+                                                   /*retries_mirrors=*/false, selection);
+        });
   };
   // During an outage, nodes take the load lock in turn, which must not count as progress.
   const auto record_progress = [&](Duration stall_duration) {
@@ -236,28 +239,35 @@ void Refetcher::fetch_span(const Candidate& candidate, std::uint32_t page_index,
     is_serving = true;
     finish_fetch(candidate, {});
   };
-  const Status status = catch_exceptions([&] {
-    return candidate.fetcher->fetch_page(
-        {.source_name = origin.get_name(),
-         .tenant = origin.record->tenant,
-         .fetch_range = fetch_range,
-         .page_index = page_index,
-         .on_page = std::bind_front(&Refetcher::deliver_page, this),
-         .on_wait = record_progress,
-         .on_serve = begin_serving,
-         .stop_token = stop_token});
-  });
+  const auto fetch_page = [&](registry::EndpointSelection& selection) {
+    const Status result =
+        candidate.fetcher->fetch_page({.source_name = origin.get_name(),
+                                       .tenant = origin.record->tenant,
+                                       .fetch_range = std::bind_front(fetch_range, &selection),
+                                       .page_index = page_index,
+                                       .on_page = std::bind_front(&Refetcher::deliver_page, this),
+                                       .on_wait = record_progress,
+                                       .on_serve = begin_serving,
+                                       .stop_token = stop_token});
+    // Once serving has begun, `fetch` no longer exists, so the call must not be repeated.
+    return is_serving ? Status{} : result;
+  };
+  const Status status =
+      catch_exceptions([&] { return registry::run_with_endpoint_fallback(fetch_page); });
   if (!is_serving) finish_fetch(candidate, status);
 }
 
-Status Refetcher::load_table(const LayerSource& origin, Fetch& fetch) {
-  return origin.try_credentials([&](const registry::Keychain& keychain) {
-    ImageRecord record = *origin.record;
-    record.keychain = keychain;
-    return LayerProvider(context_, record, {}, /*is_for_start=*/false, /*retries_mirrors=*/false)
-        .open_layer(*origin.layer, [&] { fetch.record_bytes(); })
-        .map([&](const OpenLayer& table) { std::ignore = add_fetcher(*origin.layer, table); });
-  });
+Status Refetcher::load_table(const Candidate& candidate, Fetch& fetch) {
+  const LayerSource& origin = candidate.origin;
+  return origin.try_credentials(
+      context_.client, candidate.source->needs_helper, [&](const registry::Keychain& keychain) {
+        ImageRecord record = *origin.record;
+        record.keychain = keychain;
+        return LayerProvider(context_, record, {}, /*is_for_start=*/false,
+                             /*retries_mirrors=*/false)
+            .open_layer(*origin.layer, [&] { fetch.record_bytes(); })
+            .map([&](const OpenLayer& table) { std::ignore = add_fetcher(*origin.layer, table); });
+      });
 }
 
 void Refetcher::deliver_page(const Digest& digest, Bytes page) {

@@ -83,6 +83,8 @@ class Refetcher {
     std::uint64_t total_failure_count = 0;
     // Whether its latest fetch failed or was slow. Reads do not wait for such a source alone.
     bool is_degraded = false;
+    // As in LayerSource::try_credentials.
+    std::atomic<bool> needs_helper{false};
     RetryTimeout timeout;
   };
   template <typename T>
@@ -116,7 +118,7 @@ class Refetcher {
 
   // These run on the thread of a fetch.
   void fetch_span(const Candidate& candidate, std::uint32_t page_index, Fetch& fetch);
-  [[nodiscard]] Status load_table(const LayerSource& origin, Fetch& fetch);
+  [[nodiscard]] Status load_table(const Candidate& candidate, Fetch& fetch);
   void deliver_page(const Digest& digest, Bytes page);
   void finish_fetch(const Candidate& candidate, const Status& status);
 

@@ -8,8 +8,8 @@
 namespace rackpool::image {
 
 // A manifest can name any digest, so each repository has its own documents, and with several
-// `endpoints` each tenant. The cache keeps those of up to kPageBytes, and never waits for a rejoin.
-// `pool` must outlive it.
+// `endpoints` each tenant. Root documents are always the tenant's own. The cache keeps documents of
+// up to kPageBytes, and never waits for a rejoin. `pool` must outlive it.
 [[nodiscard]] registry::DocumentCache make_document_cache(PoolAccess& pool,
                                                           const registry::Repository& repository,
                                                           const registry::EndpointSet& endpoints,
