@@ -82,7 +82,7 @@ class StarvedLoaderTest : public RackFixture {
 
 TEST_F(StarvedLoaderTest, WaiterWithIdleCoresTakesOver) {
   SharedCoreRuntime holder_runtime(1.0 / 3, 1.0 / 3, 1ms);
-  EXPECT_TRUE(is_taken_over(holder_runtime, 1, 20s));
+  EXPECT_TRUE(is_taken_over(holder_runtime, 1, 2s));
 }
 
 TEST_F(StarvedLoaderTest, WaiterWithTwiceItsShareDoesNot) {
@@ -93,7 +93,7 @@ TEST_F(StarvedLoaderTest, WaiterWithTwiceItsShareDoesNot) {
 TEST_F(StarvedLoaderTest, HolderThatIsStoppedInsideItsStepsIsTakenOver) {
   StoppedRuntime holder_runtime;
   // Each of the waiter's windows must be longer than a step of the holder.
-  EXPECT_TRUE(is_taken_over(holder_runtime, 1, 20s, /*waiter_lateness=*/-2ms));
+  EXPECT_TRUE(is_taken_over(holder_runtime, 1, 2s, /*waiter_lateness=*/-2ms));
 }
 
 }  // namespace

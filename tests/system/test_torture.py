@@ -58,6 +58,13 @@ def test_bulk_load_is_verified(tmp_path):
     assert checks["value_bytes"]["case_count"] > checks["linearizability"]["case_count"]
 
 
+def test_bulk_keys_are_corrupt_only_inside_the_fault_box(tmp_path):
+    report = expect_pass(tmp_path / "report.json", "--nodes", 4, "--transport", "tcp", "--duration",
+                         "5s", "--faults", "scribble", "--operations-per-s", 1000, "--bulk-keys",
+                         20_000, "--bulk-lookups-per-s", 100_000, "--bulk-updates-per-s", 10_000)
+    assert report["checks"]["damage_containment"]["case_count"] > 0
+
+
 def test_stored_history_with_stale_read_fails(tmp_path):
     history = tmp_path / "history"
     expect_pass(tmp_path / "report.json", "--nodes", 4, "--duration", "2s", "--faults", "none",

@@ -148,14 +148,43 @@ TEST(ExhaustiveSearchTest, AcceptsLongLinearizableHistories) {
 }
 
 // Clock alignment widens the calls of each machine by another amount.
+void widen_calls(Random& random, History& history) {
+  for (Record& call : history) {
+    call.start -= static_cast<Timestamp>(random.draw_below(50));
+    call.end += static_cast<Timestamp>(random.draw_below(50));
+  }
+}
+
+TEST(ExhaustiveSearchTest, SlicesHideFewerThanOneViolationInAThousand) {
+  Random random(4);
+  for (const bool is_widened : {false, true}) {
+    int wrong_count = 0;
+    int rejected_count = 0;
+    int hidden_count = 0;
+    for (int trial = 0; trial < 30'000; ++trial) {
+      History history = generate_history(random, kAllKinds, 12, 2);
+      if (is_widened) widen_calls(random, history);
+      const bool is_rejected =
+          !is_accepted(history, static_cast<Timestamp>(random.draw_between(5, 100)));
+      if (is_linearizable(history)) {
+        ASSERT_FALSE(is_rejected) << "trial " << trial;
+        continue;
+      }
+      ++wrong_count;
+      rejected_count += is_rejected ? 1 : 0;
+      hidden_count += !is_rejected && !is_accepted(history, /*step=*/1000) ? 1 : 0;
+    }
+    std::cout << "rejected " << rejected_count << " of " << wrong_count << " wrong histories\n";
+    EXPECT_GT(wrong_count, 1000);
+    EXPECT_LT(hidden_count * 1000, wrong_count);
+  }
+}
+
 TEST(ExhaustiveSearchTest, AcceptsLinearizableHistoriesWithWidenedCalls) {
   Random random(3);
   for (int trial = 0; trial < 300; ++trial) {
     History history = generate_history(random, kAllKinds, 300, 0);
-    for (Record& call : history) {
-      call.start -= static_cast<Timestamp>(random.draw_below(50));
-      call.end += static_cast<Timestamp>(random.draw_below(50));
-    }
+    widen_calls(random, history);
     ASSERT_TRUE(is_accepted(history, static_cast<Timestamp>(random.draw_between(5, 500))))
         << "trial " << trial;
   }

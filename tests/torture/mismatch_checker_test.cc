@@ -34,7 +34,19 @@ TEST_F(MismatchTest, ValueNeedsAnEarlierWildStore) {
   add_mismatch(20, /*is_value=*/true);
   expect_violation(Check::checksum_mismatch);
   add_wild_store(10, 0);
+  expect_violation(Check::checksum_mismatch);
+  add_wild_store(10, 4096);
   expect_no_violation();
+}
+
+TEST_F(MismatchTest, MovedValueExplainsAMismatchOnlyUntilItIsSuperseded) {
+  add_record(RecordKind::put, 1, 2, 1, Outcome::ok, 1);
+  add_fault(FaultKind::scribble, 1, 9, 11);
+  add_wild_store(10, 0);
+  add_mismatch(9000, /*is_value=*/true);
+  expect_no_violation();
+  add_record(RecordKind::put, 500, 501, 2, Outcome::ok, 2);
+  expect_violation(Check::checksum_mismatch);
 }
 
 }  // namespace

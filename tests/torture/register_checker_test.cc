@@ -206,6 +206,16 @@ TEST_F(RegisterTest, RejectsCorruptionOfRevokedWritersValueByAnotherNode) {
   expect_violation(Check::damage_containment);
 }
 
+TEST_F(RegisterTest, RejectsTwoErasesOfOneValueAcrossASliceBoundary) {
+  const Timeline timeline;
+  RegisterChecker checker;
+  checker.add_call(add_put(1, 2, 1));
+  checker.add_call(add_record(RecordKind::erase, 10, 20));
+  checker.add_call(add_record(RecordKind::erase, 15, 30));
+  ASSERT_FALSE(checker.advance(25 * kMillisecond, timeline));
+  EXPECT_TRUE(checker.advance(kMaxTimestamp, timeline));
+}
+
 TEST_F(RegisterTest, FindsStaleReadLongAfterItsValueWasForgotten) {
   const Timeline timeline;
   RegisterChecker checker;

@@ -69,7 +69,8 @@ void HistoryChecker::add_slice(const HistorySlice& slice) {
   early_calls_.erase(ready.begin(), ready.end());
   advance_registers(slice.watermark);
   advance_locks(slice.watermark);
-  mismatches_.advance(slice.watermark, report_);
+  mismatches_.advance(slice.watermark, damage_, report_);
+  damage_.advance(slice.watermark, timeline_);
 }
 
 void HistoryChecker::add_external_fault(const Fault& fault) {
@@ -78,17 +79,10 @@ void HistoryChecker::add_external_fault(const Fault& fault) {
 }
 
 Report HistoryChecker::finish() {
+  for (const auto& [key, checker] : registers_) changed_keys_.insert(key);
   add_slice({.watermark = kMaxTimestamp});
   check_fences(timeline_, lease_duration_, report_);
-  const auto is_earlier_scribble = [&](const Fault& fault) {
-    return fault.kind == FaultKind::scribble && fault.injection_start <= first_damaged_scan_;
-  };
-  if (first_damaged_scan_ != kMaxTimestamp &&
-      std::ranges::none_of(timeline_.get_faults(), is_earlier_scribble)) {
-    report_.add_violation(Check::damage_containment,
-                          fmt::format("a scan returned `corrupt` at {}, before any wild store",
-                                      format_timestamp(first_damaged_scan_)));
-  }
+  damage_.finish(timeline_, lease_duration_, report_);
   if (first_progress_ < last_progress_) {
     report_.load_duration = Duration(last_progress_ - first_progress_);
   }
@@ -115,6 +109,7 @@ void HistoryChecker::add_event(const Record& event) {
       ++report_.fault_counts.at(event.variant);
       if (static_cast<FaultKind>(event.variant) == FaultKind::scribble) {
         report_.count_cases(Check::damage_containment);
+        last_scribble_time_ = std::max(last_scribble_time_, event.end);
       }
       break;
     case RecordKind::process_exited:
@@ -131,11 +126,18 @@ void HistoryChecker::add_event(const Record& event) {
     case RecordKind::checksum_mismatch:
       mismatches_.add_mismatch(event);
       break;
+    case RecordKind::unrecorded_write:
+      // The record follows the start of its wild stores, and they have ended by this time.
+      damage_.add_unrecorded_write(event, last_scribble_time_ + kMaxCallDuration.count());
+      break;
+    case RecordKind::unrecorded_corrupt_read:
+      damage_.add_damage(event);
+      break;
     case RecordKind::audit:
       if (event.variant >= kCheckCount) break;
       if (static_cast<Check>(event.variant) == Check::damage_containment &&
           event.outcome == Outcome::corrupt) {
-        first_damaged_scan_ = std::min(first_damaged_scan_, event.end);
+        damage_.add_damage(event);
         break;
       }
       report_.count_cases(static_cast<Check>(event.variant), event.value);
@@ -234,6 +236,8 @@ void HistoryChecker::advance_registers(Timestamp watermark) {
   std::erase_if(changed_keys_, [&](std::uint64_t key) {
     RegisterChecker& checker = registers_[key];
     const auto violation = checker.advance(watermark, timeline_);
+    for (const ExposedValue& value : checker.take_exposed_values())
+      damage_.add_exposed_value(value);
     if (!violation) return !checker.has_undecided_calls();
     report_.add_violation(violation->check, fmt::format("key {}: {}", key, violation->description));
     failed_keys_.insert(key);

@@ -42,10 +42,11 @@ class HistoryChecker {
   Report report_;
   Timeline timeline_;
   MismatchChecker mismatches_;
+  DamageChecker damage_;
   Duration lease_duration_ = std::chrono::seconds(2);
   Timestamp first_progress_ = kMaxTimestamp;
   Timestamp last_progress_ = kMinTimestamp;
-  Timestamp first_damaged_scan_ = kMaxTimestamp;
+  Timestamp last_scribble_time_ = kMinTimestamp;
   // Calls that started at or after the watermark.
   std::vector<Record> early_calls_;
   std::unordered_map<std::uint64_t, RegisterChecker> registers_;

@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "tools/torture/checks/report.h"
+#include "tools/torture/checks/damage_checker.h"
 
 namespace rackpool::torture {
 
@@ -14,10 +14,10 @@ class MismatchChecker {
   void add_wild_store(const Record& store);
   void add_mismatch(const Record& mismatch) { pending_mismatches_.push_back(mismatch); }
   // Decides the mismatches before `watermark`. Every earlier wild store has been added.
-  void advance(Timestamp watermark, Report& report);
+  void advance(Timestamp watermark, DamageChecker& damage, Report& report);
 
  private:
-  [[nodiscard]] bool is_explained(const Record& mismatch) const;
+  [[nodiscard]] bool has_wild_store(const Record& mismatch) const;
 
   // By pool offset.
   std::map<std::uint64_t, Timestamp> first_store_times_;

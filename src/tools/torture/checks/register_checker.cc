@@ -11,6 +11,8 @@ namespace {
 // Value ids have this bit clear.
 constexpr std::uint64_t kEraseIdBit = std::uint64_t{1} << 63;
 constexpr std::size_t kMaxDescribedPeriodCount = 12;
+// Bounds the memory of a key on which some call is always running.
+constexpr std::size_t kMaxOverlapCount = 1024;
 
 bool is_write(const Record& call) {
   return call.kind != RecordKind::read &&
@@ -47,6 +49,12 @@ class PrefixMaximum {
     const Entry& entry = *std::prev(next);
     return excluded_owner != nullptr && entry.owner == excluded_owner ? entry.second_value
                                                                       : entry.value;
+  }
+
+  // Returns the first time of an entry whose value exceeds `value`, or kMaxTimestamp.
+  [[nodiscard]] Timestamp find_time_above(Timestamp value) const {
+    const auto entry = std::ranges::upper_bound(entries_, value, {}, &Entry::value);
+    return entry == entries_.end() ? kMaxTimestamp : entry->time;
   }
 
  private:
@@ -91,6 +99,12 @@ class RegisterChecker::Precedence {
                     writes_.find_before(period.latest_start, &period).value_or(kMinTimestamp));
   }
 
+  // Returns a time by which the value of `period` was superseded, or kMaxTimestamp.
+  [[nodiscard]] Timestamp find_supersession_time(const Period& period) const {
+    return std::min(writes_.find_time_above(period.get_last_time()),
+                    absences_.find_time_above(period.get_last_time()));
+  }
+
  private:
   PrefixMaximum writes_;
   PrefixMaximum absences_;
@@ -104,14 +118,14 @@ std::optional<Violation> RegisterChecker::advance(Timestamp watermark, const Tim
                      Period{initial, kMinTimestamp, kMinTimestamp, true});
   }
   admit_writes(watermark, timeline);
-  Finding finding = admit_reads(watermark);
+  Finding finding = admit_reads(watermark, timeline);
   if (!finding) finding = link_chains(watermark);
   if (!finding) finding = check_zones();
   if (!finding) finding = check_consumers(RecordKind::insert, watermark);
   if (!finding) finding = check_consumers(RecordKind::erase, watermark);
   if (finding) return Violation{Check::linearizability, *finding};
   if (auto violation = check_causes(timeline)) return violation;
-  forget_superseded(watermark);
+  forget_superseded(watermark, timeline);
   return std::nullopt;
 }
 
@@ -136,7 +150,8 @@ void RegisterChecker::admit_writes(Timestamp watermark, const Timeline& timeline
   }
 }
 
-RegisterChecker::Finding RegisterChecker::admit_reads(Timestamp watermark) {
+RegisterChecker::Finding RegisterChecker::admit_reads(Timestamp watermark,
+                                                      const Timeline& timeline) {
   const auto decided = std::ranges::partition(
       pending_calls_, [&](const Record& call) { return is_write(call) || call.end >= watermark; });
   // In this order a conflict follows the reads that bound its expected value.
@@ -151,7 +166,29 @@ RegisterChecker::Finding RegisterChecker::admit_reads(Timestamp watermark) {
     }
   }
   pending_calls_.erase(decided.begin(), decided.end());
+  const auto is_absent_or_damaged = [](const Record& call) { return call.variant != 0; };
+  if (std::ranges::any_of(observations_, is_absent_or_damaged)) {
+    std::vector<Record> calls;
+    std::ranges::copy_if(observations_, std::back_inserter(calls), is_absent_or_damaged);
+    std::erase_if(observations_, is_absent_or_damaged);
+    const Precedence precedence(*this);
+    for (Record& call : calls) {
+      call.variant = 0;
+      if (!has_damaged_cause(call, precedence, timeline)) observations_.push_back(call);
+    }
+  }
   return std::nullopt;
+}
+
+bool RegisterChecker::has_damaged_cause(const Record& call, const Precedence& precedence,
+                                        const Timeline& timeline) const {
+  const Timestamp threshold = precedence.get_threshold(true, call.start);
+  return std::ranges::any_of(periods_, [&](const auto& entry) {
+    const Period& period = entry.second;
+    return period.is_value() && period.write.start <= call.end &&
+           period.get_last_time() >= threshold &&
+           timeline.is_damage_possible(period.write, call.end);
+  });
 }
 
 RegisterChecker::Finding RegisterChecker::admit_value_read(const Record& read) {
@@ -292,13 +329,7 @@ std::optional<Violation> RegisterChecker::check_causes(const Timeline& timeline)
     if (call.start < retention_start_) continue;
     const bool needs_value = !is_absence(call);
     const Timestamp threshold = precedence.get_threshold(needs_value, call.start);
-    const auto is_damaged_cause = [&](const auto& entry) {
-      const Period& period = entry.second;
-      return period.is_value() && period.write.start <= call.end &&
-             period.get_last_time() >= threshold &&
-             timeline.is_damage_possible(period.write, call.end);
-    };
-    if (call.outcome == Outcome::corrupt && std::ranges::none_of(periods_, is_damaged_cause)) {
+    if (call.outcome == Outcome::corrupt && !has_damaged_cause(call, precedence, timeline)) {
       return Violation{Check::damage_containment,
                        fmt::format("a value that no wild store could reach is corrupt: {}{}",
                                    describe_record(call), describe_periods(call.start, call.end))};
@@ -353,7 +384,35 @@ RegisterChecker::Finding RegisterChecker::check_consumers(RecordKind kind,
   return std::nullopt;
 }
 
-void RegisterChecker::forget_superseded(Timestamp watermark) {
+// Returns the start of the chain of overlapping calls that reaches `time`. They compete for the
+// same values and absences, so they are decided together.
+Timestamp RegisterChecker::find_overlap_start(Timestamp time) const {
+  // Pairs of end and start.
+  std::vector<std::pair<Timestamp, Timestamp>> intervals;
+  const Precedence precedence(*this);
+  for (const auto& [id, period] : periods_) {
+    // Until it is superseded, a later call can read or consume it, and so reorder earlier calls.
+    const bool is_open =
+        period.get_last_time() >= precedence.get_threshold(period.is_value(), time);
+    if (period.write.start < time)
+      intervals.emplace_back(is_open ? kMaxTimestamp : period.earliest_end, period.write.start);
+  }
+  for (const Record& call : observations_) {
+    if (call.start < time) intervals.emplace_back(call.end, call.start);
+  }
+  if (intervals.size() > kMaxOverlapCount) {
+    std::ranges::nth_element(intervals, intervals.begin() + kMaxOverlapCount, std::greater{},
+                             &std::pair<Timestamp, Timestamp>::second);
+    intervals.resize(kMaxOverlapCount);
+  }
+  std::ranges::sort(intervals, std::greater{});
+  for (const auto& [end, start] : intervals) {
+    if (end >= time) time = std::min(time, start);
+  }
+  return time;
+}
+
+void RegisterChecker::forget_superseded(Timestamp watermark, const Timeline& timeline) {
   Timestamp earliest_undecided = watermark;
   for (const Record& call : pending_calls_) {
     earliest_undecided = std::min(earliest_undecided, call.start);
@@ -364,14 +423,21 @@ void RegisterChecker::forget_superseded(Timestamp watermark) {
     }
   }
   has_undecided_calls_ = earliest_undecided < watermark || !pending_calls_.empty();
-  retention_start_ = std::max(retention_start_, earliest_undecided);
+  retention_start_ = std::max(retention_start_, find_overlap_start(earliest_undecided));
 
   const Precedence precedence(*this);
   const Timestamp value_threshold = precedence.get_threshold(true, retention_start_);
   const Timestamp absence_threshold = precedence.get_threshold(false, retention_start_);
   std::erase_if(periods_, [&](const auto& entry) {
     const Period& period = entry.second;
-    return period.get_last_time() < (period.is_value() ? value_threshold : absence_threshold);
+    const bool is_forgotten =
+        watermark == kMaxTimestamp ||
+        period.get_last_time() < (period.is_value() ? value_threshold : absence_threshold);
+    if (is_forgotten && period.is_value() &&
+        timeline.is_damage_possible(period.write, kMaxTimestamp)) {
+      exposed_values_.push_back({period.write, precedence.find_supersession_time(period)});
+    }
+    return is_forgotten;
   });
   std::erase_if(observations_, [&](const Record& call) { return call.end < retention_start_; });
 }

@@ -19,8 +19,10 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
+#include "tools/torture/checks/damage_checker.h"
 #include "tools/torture/checks/report.h"
 #include "tools/torture/checks/timeline.h"
 
@@ -39,6 +41,12 @@ class RegisterChecker {
   // Checks all that can be decided, given that every call that started before `watermark` has been
   // added, and forgets what no later call can refer to. Returns the first violation.
   [[nodiscard]] std::optional<Violation> advance(Timestamp watermark, const Timeline& timeline);
+
+  // Returns the exposed values that were forgotten since the previous call. The last watermark
+  // forgets all.
+  [[nodiscard]] std::vector<ExposedValue> take_exposed_values() {
+    return std::exchange(exposed_values_, {});
+  }
 
   // Whether a later watermark can decide more without a further call.
   [[nodiscard]] bool has_undecided_calls() const { return has_undecided_calls_; }
@@ -69,14 +77,17 @@ class RegisterChecker {
   using Finding = std::optional<std::string>;
 
   void admit_writes(Timestamp watermark, const Timeline& timeline);
-  [[nodiscard]] Finding admit_reads(Timestamp watermark);
+  [[nodiscard]] Finding admit_reads(Timestamp watermark, const Timeline& timeline);
   [[nodiscard]] Finding admit_value_read(const Record& read);
   [[nodiscard]] Finding admit_conflict(const Record& replace);
   [[nodiscard]] Finding link_chains(Timestamp watermark);
   [[nodiscard]] Finding check_zones() const;
   [[nodiscard]] std::optional<Violation> check_causes(const Timeline& timeline) const;
   [[nodiscard]] Finding check_consumers(RecordKind kind, Timestamp watermark) const;
-  void forget_superseded(Timestamp watermark);
+  [[nodiscard]] bool has_damaged_cause(const Record& call, const Precedence& precedence,
+                                       const Timeline& timeline) const;
+  [[nodiscard]] Timestamp find_overlap_start(Timestamp time) const;
+  void forget_superseded(Timestamp watermark, const Timeline& timeline);
   [[nodiscard]] std::string describe_periods(Timestamp start, Timestamp end) const;
 
   std::vector<Record> pending_calls_;
@@ -84,6 +95,7 @@ class RegisterChecker {
   std::unordered_map<std::uint64_t, Period> periods_;
   // Calls that saw only whether the key was present.
   std::vector<Record> observations_;
+  std::vector<ExposedValue> exposed_values_;
   // Periods that were superseded before this time are forgotten.
   Timestamp retention_start_ = kMinTimestamp;
   std::uint64_t erase_count_ = 0;

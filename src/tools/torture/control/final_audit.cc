@@ -65,7 +65,9 @@ class KeyAudit {
         key < kFirstBulkKey ? workload_.max_value_bytes : kMaxBulkOutputBytes);
     Record call = session_.begin_call(RecordKind::read, key);
     session_.complete_read(call, session_.get_session().get(name.get_key(), output), output);
-    if (is_recorded_key(key) || !is_answer(call.outcome)) history_.append(call);
+    call.kind = get_read_kind(key, call.outcome);
+    if (is_recorded_key(key) || !is_answer(call.outcome) || call.outcome == Outcome::corrupt)
+      history_.append(call);
     if (call.outcome == Outcome::corrupt) return erase_key(key);
     if (call.outcome != Outcome::not_found) present_keys.push_back(key);
     return check_unfenced();

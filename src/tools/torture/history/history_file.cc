@@ -17,7 +17,7 @@ bool is_valid(const Record& record) {
   const bool is_fault =
       record.kind == RecordKind::fault_began || record.kind == RecordKind::fault_ended;
   return record.end > 0 && record.start <= record.end &&
-         record.kind <= RecordKind::checksum_mismatch && record.outcome <= Outcome::aborted &&
+         record.kind <= RecordKind::unrecorded_corrupt_read && record.outcome <= Outcome::aborted &&
          record.node < kMaxNodeCount && (!is_fault || record.variant < kInjectedFaultKindCount);
 }
 

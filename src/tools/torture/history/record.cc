@@ -32,8 +32,11 @@ constexpr std::array kKindNames{"read",
                                 "header",
                                 "audit",
                                 "wild_store",
-                                "checksum_mismatch"};
-static_assert(kKindNames.size() == static_cast<std::size_t>(RecordKind::checksum_mismatch) + 1);
+                                "checksum_mismatch",
+                                "unrecorded_write",
+                                "unrecorded_corrupt_read"};
+static_assert(kKindNames.size() ==
+              static_cast<std::size_t>(RecordKind::unrecorded_corrupt_read) + 1);
 
 constexpr std::array kOutcomeNames{
     "ok",          "not_found",    "conflict",          "corrupt",       "fenced",

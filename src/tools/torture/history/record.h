@@ -22,6 +22,7 @@ inline constexpr Timestamp kMaxTimestamp = std::numeric_limits<Timestamp>::max()
 // Each comment says what the kind stores in the generic fields of Record.
 enum class RecordKind : std::uint8_t {
   // Calls on values. subject: key index. value: value id. version: digest of the Version.
+  // variant: 1 if a scan that ended with `corrupt` lacked the key, which is absent or damaged.
   read,
   // Loads from an ObjectView that stayed open while other nodes wrote. expected: the
   // incarnation that published the value.
@@ -74,6 +75,10 @@ enum class RecordKind : std::uint8_t {
   wild_store,
   // value: pool offset. expected: byte count. variant: 1 if those bytes are the block of a value.
   checksum_mismatch,
+  // Calls on keys that have no history. subject: key index. A write is recorded only around its
+  // node's wild stores, and its outcome says only whether it had ended.
+  unrecorded_write,
+  unrecorded_corrupt_read,
 };
 
 enum class Outcome : std::uint8_t {

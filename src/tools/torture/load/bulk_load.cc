@@ -17,9 +17,16 @@ bool is_recorded_key(std::uint32_t key) {
   return key < kFirstBulkKey || (key - kFirstBulkKey) % 251 == 0;
 }
 
-BulkLoad::BulkLoad(RecordingSession& session, const Workload& workload, std::uint32_t node)
+RecordKind get_read_kind(std::uint32_t key, Outcome outcome) {
+  return outcome == Outcome::corrupt && !is_recorded_key(key) ? RecordKind::unrecorded_corrupt_read
+                                                              : RecordKind::read;
+}
+
+BulkLoad::BulkLoad(RecordingSession& session, const Workload& workload, std::uint32_t node,
+                   UnrecordedWrites& unrecorded_writes)
     : session_(session),
       workload_(workload),
+      unrecorded_writes_(unrecorded_writes),
       next_initial_rank_(node),
       sampler_(workload.load.bulk_key_count, 1),
       schedule_{{workload.load.bulk_lookups_per_s / workload.node_count,
@@ -71,7 +78,8 @@ void BulkLoad::run_batch() {
                               lookups_[i].output.first(std::min(result->size, kMaxBulkValueBytes)),
                               header)
                : to_outcome(result.error().code);
-    if (is_answer(outcome) && !(is_sampled && is_recorded_key(keys[i]))) {
+    if (is_answer(outcome) && outcome != Outcome::corrupt &&
+        !(is_sampled && is_recorded_key(keys[i]))) {
       ++lookup_count_;
       hit_count_ += outcome == Outcome::ok ? 1 : 0;
       continue;
@@ -79,6 +87,7 @@ void BulkLoad::run_batch() {
     if (batch.end == 0) batch.end = get_timestamp();
     Record& call = records_.emplace_back(batch);
     call.subject = keys[i];
+    call.kind = get_read_kind(keys[i], outcome);
     call.outcome = outcome;
     call.value = header.id;
     if (result) call.version = digest_version(result->version);
@@ -98,6 +107,11 @@ void BulkLoad::run_update() {
     session_.put_value(key, size);
     return;
   }
+  // Even after a backlog, these writes span much more than a value's 100 ms in the fault box.
+  const double kept_count = 1024 + ((kMaxBacklogSeconds + 0.5) * workload_.load.bulk_updates_per_s /
+                                    workload_.node_count);
+  unrecorded_writes_.add_write(session_.begin_call(RecordKind::unrecorded_write, key),
+                               static_cast<std::size_t>(kept_count), session_.get_history());
   const KeyName name(key);
   const Result<Version> result = session_.get_session().put(
       name.get_key(), session_.make_value(session_.make_header(key, size)));

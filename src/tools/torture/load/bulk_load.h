@@ -7,16 +7,20 @@
 #include "tools/load/rate_schedule.h"
 #include "tools/load/zipf.h"
 #include "tools/torture/load/recording_session.h"
+#include "tools/torture/load/unrecorded_writes.h"
 #include "tools/torture/load/workload.h"
 
 namespace rackpool::torture {
 
 // Whether the writes of the key with this index are in the history.
 [[nodiscard]] bool is_recorded_key(std::uint32_t key);
+// Returns the kind under which a read of `key` with `outcome` is recorded.
+[[nodiscard]] RecordKind get_read_kind(std::uint32_t key, Outcome outcome);
 
 class BulkLoad {
  public:
-  BulkLoad(RecordingSession& session, const Workload& workload, std::uint32_t node);
+  BulkLoad(RecordingSession& session, const Workload& workload, std::uint32_t node,
+           UnrecordedWrites& unrecorded_writes);
 
   // Issues the calls that are due, for a few milliseconds at most. Returns how long to sleep.
   [[nodiscard]] Duration run_due_calls();
@@ -29,6 +33,7 @@ class BulkLoad {
 
   RecordingSession& session_;
   const Workload& workload_;
+  UnrecordedWrites& unrecorded_writes_;
   // The next key of this node's share that has had no first value.
   std::uint32_t next_initial_rank_;
   ZipfSampler sampler_;

@@ -71,7 +71,8 @@ Client::Client(Node& node, const HistoryWriter& history, const Workload& workloa
       locks_(session_),
       next_due_time_(get_timestamp()) {
   if (index == workload.load.threads_per_node) {
-    bulk_load_.emplace(session_, workload, static_cast<std::uint32_t>(node.get_id()));
+    bulk_load_.emplace(session_, workload, static_cast<std::uint32_t>(node.get_id()),
+                       requests.get_unrecorded_writes());
   }
 }
 
@@ -191,12 +192,14 @@ void Client::issue_wild_stores() {
   Random& random = session_.get_random();
   Record fault = make_fault_record(session_, FaultKind::scribble, random());
   history_.append_event(fault);
+  requests_.get_unrecorded_writes().start_recording(history_);
   detail::Access::inject_wild_stores(node_, random(), 1 + random.draw_log_uniform(1024),
                                      [this](PoolOffset offset) {
                                        Record store = session_.begin_call(RecordKind::wild_store);
                                        store.value = to_integer(offset);
                                        history_.append_event(store);
                                      });
+  requests_.get_unrecorded_writes().stop_recording();
   // If the node rejoined meanwhile, the stores may have been the new incarnation's.
   if (const Result<Session> current = node_.open_session(0s);
       current && current->get_incarnation() != fault.incarnation) {

@@ -31,7 +31,10 @@ class ClientRequests {
   // Sleeps for `duration`, or until a request arrives.
   void wait_for(Duration duration);
 
+  [[nodiscard]] UnrecordedWrites& get_unrecorded_writes() { return unrecorded_writes_; }
+
  private:
+  UnrecordedWrites unrecorded_writes_;
   std::mutex mutex_;
   std::condition_variable changed_;
   State state_;

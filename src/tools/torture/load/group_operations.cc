@@ -121,10 +121,16 @@ void ValueOperations::run_export() {
     // The scan of a small index would otherwise overlap no atomic publish.
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
     if (!is_step_fast()) return;
+    Record scan = session_.begin_call(RecordKind::audit);
     const Status status = session_.get_session().scan(options, visit_entry);
     if (!status && !has_error(status, ErrorCode::corrupt)) return;
-    if (!status && !std::exchange(has_damage, true))
-      record_audit(Check::damage_containment, Outcome::corrupt);
+    if (!status) {
+      has_damage = true;
+      scan.end = get_timestamp();
+      scan.variant = static_cast<std::uint8_t>(Check::damage_containment);
+      scan.outcome = Outcome::corrupt;
+      session_.append_records({&scan, 1});
+    }
     if (!amender.poll()) return;
   }
   if (!amender.finish()) return;
@@ -134,9 +140,9 @@ void ValueOperations::run_export() {
   std::array<SeenValues, kGroupCount> groups;
   for (std::size_t i = 0; i < keys.size(); ++i) {
     reads[i].end = get_timestamp();
+    reads[i].variant = may_be_damaged(reads[i]) ? 1 : 0;
     if (is_amended[i] || !may_be_damaged(reads[i])) groups[i / kGroupSize].push_back(values[i]);
   }
-  std::erase_if(reads, may_be_damaged);
   session_.append_records(reads);
   for (std::uint32_t group = 0; group < kGroupCount; ++group)
     check_group(Check::export_atomicity, group, groups[group]);

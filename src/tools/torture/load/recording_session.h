@@ -33,6 +33,7 @@ class RecordingSession {
   [[nodiscard]] bool has_session() const { return session_.has_value(); }
   [[nodiscard]] Session& get_session() { return get_checked(session_); }
   [[nodiscard]] Random& get_random() { return random_; }
+  [[nodiscard]] const HistoryWriter& get_history() const { return history_; }
 
   // Returns the record of a call that starts now.
   [[nodiscard]] Record begin_call(RecordKind kind, std::uint64_t subject = 0) const;
