@@ -11,6 +11,7 @@ from containerd_fixtures import (  # noqa: F401
     restart_node_and_reconnect, start_cluster)
 from image_builder import build_image, build_layer
 from rack_driver import needs_root, wait_until
+from registry_fixtures import Registry
 from registry_fixtures import encode_auth
 
 pytestmark = needs_root
@@ -162,3 +163,14 @@ def test_removed_image_with_a_shared_base_layer_leaves_no_pull_secret(cluster):
     assert is_secret_stored()
     containerd.remove_image(image_ids["alice"])
     wait_until(lambda: not is_secret_stored(), timeout_s=4)
+
+
+def test_pod_secret_leaves_the_credentials_of_a_mirror(cluster, tmp_path):
+    registry, image = cluster.registry, build_image([{"file": b"text"}])
+    with Registry(tmp_path / "mirror", {"node": "password"}) as mirror:
+        cluster.start_rack(f'auth_file = "{mirror.write_auth_file("node")}"\n'
+                           f'[registry.hosts."{registry.host}"]\nmirrors = ["{mirror.host}"]\n'
+                           "fall_back_to_registry = false\n", nodes=1)
+        mirror.push_image("bob", image)
+        containerd = cluster.start_containerd(0)
+        assert pull_as(containerd, "bob", registry.push_image("bob", image))

@@ -15,7 +15,6 @@ from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, build_data_image, start_cluster)
 from image_builder import Entry, build_image
 from rack_driver import list_processes, wait_until
-from registry_fixtures import Registry
 from test_containerd_credentials import list_refetched_repositories, pull_as
 from test_layer_mounts import ID_MAP_LABELS, unpack_image
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
@@ -53,19 +52,6 @@ def test_container_keeps_its_tenant_after_another_tenants_pull(cluster):
     bob_image = build_image(image.layers, {"Cmd": SLEEP})
     pull_as(containerd, "bob", cluster.registry.push_image("bob", bob_image))
     assert "private" in list_refetched_repositories(cluster, containerd, pod, image_id, expected)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="The proxy reads auth_file only for a pod without credentials.")
-def test_pod_secret_leaves_the_credentials_of_a_mirror(cluster, tmp_path):
-    registry, image = cluster.registry, build_image([{"file": b"text"}])
-    with Registry(tmp_path / "mirror", {"node": "password"}) as mirror:
-        cluster.start_rack(f'auth_file = "{mirror.write_auth_file("node")}"\n'
-                           f'[registry.hosts."{registry.host}"]\nmirrors = ["{mirror.host}"]\n'
-                           "fall_back_to_registry = false\n", nodes=1)
-        mirror.push_image("bob", image)
-        containerd = cluster.start_containerd(0)
-        assert get_rpc_error(pull_as, containerd, "bob", registry.push_image("bob", image)) is None
 
 
 @pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True,

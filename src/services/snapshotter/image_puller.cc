@@ -81,6 +81,13 @@ Result<image::Image> ImagePuller::pull_into_store(Pull& pull,
     RACKPOOL_ASSIGN(keychain, registry::Keychain::load(options_.auth_file, registry_name));
     request.keychain = std::move(keychain);
     request.auth_file = options_.auth_file;
+  } else if (auto keychain = registry::Keychain::load_auths(options_.auth_file)) {
+    // A pod's secret replaces only the registry's entry, and works without a readable file.
+    keychain->set_credentials(registry_name, credentials);
+    // Refetches need the file only for the current password of a mirror or a redirect's target.
+    if (backend_.registry_client->select_credentials(registry_name, *keychain) != request.keychain)
+      request.auth_file = options_.auth_file;
+    request.keychain = std::move(*keychain);
   }
   request.stop_token = stop_token;
   request.owner = image::Owner::snapshotter;
