@@ -282,6 +282,29 @@ TEST_F(WriteDeclarationTest, WritesForSeveralTenantsAreNotChargedToAnother) {
   EXPECT_EQ(load_declared_bytes(kSmallTenantHash), 4 * kSegmentBytes);
 }
 
+TEST_F(WriteDeclarationTest, EveryTenantOfANodeIsDeclared) {
+  create_rack({.pool_bytes = 128 * kMebibyte, .segment_bytes = kSegmentBytes});
+  Node writer_node = join_node(0);
+  Node reader_node = join_node(1);
+  const auto writer = detail::Access::get_member(writer_node);
+  const auto reader = detail::Access::get_member(reader_node);
+  writer->port.register_thread();
+  reader->port.register_thread();
+  OwnDeclaration declaration(writer->port, writer->layout);
+  BytesByTenant pending_bytes;
+  for (std::uint64_t tenant_count = 1; tenant_count <= 12; ++tenant_count) {
+    const std::uint64_t max_bytes = (tenant_count + 1) * kSegmentBytes;
+    pending_bytes[mix_bits(tenant_count)] = max_bytes;
+    declaration.declare_writes(pending_bytes);
+    std::atomic<std::uint64_t> idle_count = 0;
+    const PeerDeclarations peers(reader->port, reader->layout, idle_count);
+    for (const auto& [hash, bytes] : pending_bytes) {
+      EXPECT_GE(peers.sum_bytes(hash), bytes);
+      EXPECT_LE(peers.sum_bytes(hash), tenant_count <= 3 ? bytes : max_bytes);
+    }
+  }
+}
+
 using TailQuotaTest = RackFixture;
 
 TEST_F(TailQuotaTest, TailsThatSmallValuesFillAreChargedOnce) {

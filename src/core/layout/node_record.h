@@ -52,8 +52,7 @@ struct NodeRecord {
   // The node's latest epoch, encoded as a lease. It only makes a silent node expire sooner.
   std::uint64_t heartbeat;
   // See core/reclamation/write_declarations.h.
-  std::uint64_t pending_writes;
-  std::array<std::uint64_t, 2> unused;
+  std::array<std::uint64_t, 3> pending_writes;
   // For display only.
   std::uint64_t page_hit_count;
   std::uint64_t page_miss_count;

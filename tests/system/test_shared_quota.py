@@ -15,8 +15,6 @@ APPLICATION_COUNT = 6
 VALUE = bytes(1_000_000)
 
 
-@pytest.mark.xfail(reason="a node declares only its tenant with the most pending bytes",
-                   raises=AssertionError, strict=False)
 def test_publishes_for_several_tenants_share_the_quota(make_rack):
     rack = make_rack(nodes=1, pool_size="512MiB", segment_size="2MiB", tenant_quota_percent=10)
     barrier = threading.Barrier(APPLICATION_COUNT)
