@@ -19,11 +19,17 @@ asm(".pushsection .rodata\n"
     ".incbin \"" RACKPOOL_WRITER_EXECUTABLE
     "\"\n"
     "rackpool_writer_executable_end:\n"
+    "rackpool_static_writer_begin:\n"
+    ".incbin \"" RACKPOOL_WRITER_EXECUTABLE
+    "_static\"\n"
+    "rackpool_static_writer_end:\n"
     ".popsection");
 
 extern "C" {
 [[gnu::visibility("hidden")]] extern const std::byte rackpool_writer_executable_begin[];
 [[gnu::visibility("hidden")]] extern const std::byte rackpool_writer_executable_end[];
+[[gnu::visibility("hidden")]] extern const std::byte rackpool_static_writer_begin[];
+[[gnu::visibility("hidden")]] extern const std::byte rackpool_static_writer_end[];
 // The C library's other name for `clone`. The thread sanitizer treats the usual one as `fork`.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
@@ -102,8 +108,7 @@ Status spawn_process(const StartRequest& request, int executable, int socket) {
   return {};
 }
 
-Result<ProcessLocalDescriptor> create_executable_file() {
-  const Bytes contents(rackpool_writer_executable_begin, rackpool_writer_executable_end);
+Result<ProcessLocalDescriptor> create_executable_file(Bytes contents) {
   // A write beyond the limit would raise SIGXFSZ.
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < contents.size()) {
     return make_error(ErrorCode::io_error,
@@ -144,9 +149,21 @@ Result<StartResponse> receive_start_response(const ProcessLocalDescriptor& socke
 }  // namespace
 
 Result<ProcessHandle> ProcessHandle::launch_process(const StartRequest& request) {
+  Result<ProcessHandle> handle = launch_executable(
+      request, {rackpool_writer_executable_begin, rackpool_writer_executable_end});
+  if (handle || has_error(handle, ErrorCode::unavailable)) return handle;
+  // The root directory may lack the dynamic loader or a library. The static file needs neither, but
+  // each node has its own copy in memory.
+  Result<ProcessHandle> static_handle =
+      launch_executable(request, {rackpool_static_writer_begin, rackpool_static_writer_end});
+  return std::move(static_handle ? static_handle : handle);
+}
+
+Result<ProcessHandle> ProcessHandle::launch_executable(const StartRequest& request,
+                                                       Bytes contents) {
   ProcessHandle handle;
   {
-    RACKPOOL_ASSIGN(executable, create_executable_file());
+    RACKPOOL_ASSIGN(executable, create_executable_file(contents));
     std::array sockets{-1, -1};
     handle.socket_ = ProcessLocalDescriptor::create([&] {
       socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data());

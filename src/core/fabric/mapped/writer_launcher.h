@@ -28,6 +28,9 @@ class ProcessHandle {
   void kill_process() const;
 
  private:
+  [[nodiscard]] static Result<ProcessHandle> launch_executable(const StartRequest& request,
+                                                               Bytes contents);
+
   ProcessLocalDescriptor socket_;
   ProcessLocalDescriptor process_;
   std::array<pid_t, kQueueCount> thread_ids_{};
