@@ -1,23 +1,11 @@
-"""Known issues: `up` of an existing pool file."""
+"""Known issues: `up` of an existing pool file, and `import` from a pipe."""
 
-import shutil
+import subprocess
 from contextlib import suppress
 
 import pytest
 
 from rack_driver import EXIT_CORRUPT, wait_until
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Only the change count identifies a copy, and only nodes raise it.")
-def test_copy_of_a_served_pool_file_without_nodes_is_refused(make_rack, create_rack, tmp_path):
-    pool_file, copy = tmp_path / "pool", tmp_path / "copy"
-    rack = make_rack(1, "16MiB", None, transport="tcp", pool_file=pool_file)
-    rack.put_value("key", b"saved")
-    rack.run_command("leave")
-    shutil.copy(pool_file, copy)
-    result = create_rack().run_command("up", transport="tcp", pool_file=copy, check=False)
-    assert result.returncode == EXIT_CORRUPT, result.stderr
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False,
@@ -38,3 +26,36 @@ def test_up_succeeds_after_down_with_a_cut_link(make_rack, tmp_path):
         exit_code = process.poll()
         rack.run_command("fault", "heal", "--all", check=False)
     assert exit_code == 0, "node 1 cannot join, because its link is still cut"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A file in memory has no time of its stop, so its inode is trusted.")
+def test_torn_copy_into_a_stopped_file_on_tmpfs_is_refused(make_rack):
+    rack = make_rack(1, "16MiB")
+    rack.put_value("key", b"saved")
+    rack.run_command("down", "--keep-pool")
+    with (rack.directory / "pool").open("r+b") as pool_file:
+        pool_file.seek(0x401000)
+        pool_file.write(bytes(0x100000))
+    assert rack.run_command("up", check=False).returncode == EXIT_CORRUPT
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="In a pipe, the bytes after an export count as damage.")
+def test_export_on_a_block_device_imports_from_a_pipe(make_rack):
+    rack = make_rack(1, "16MiB")
+    rack.put_value("key", b"saved")
+    device_contents = rack.run_command("export", "-").stdout.ljust(1 << 20, b"\0")
+    rack.run_command("import", "-", input=device_contents)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="Without O_TMPFILE, a pool file is formatted under its final name.")
+def test_interrupted_first_start_without_o_tmpfile_can_be_repeated(create_rack, tmp_path):
+    rack, pool_file = create_rack(), tmp_path / "pool"
+    subprocess.run(
+        ["strace", f"-P{tmp_path}/.", f"-P{pool_file}", "--inject=openat:error=EOPNOTSUPP:when=1",
+         "--inject=pwrite64:signal=KILL",
+         *rack.build_command("up", "--nodes=1", "--pool-size=16MiB", f"--pool-file={pool_file}")])
+    rack.run_command("down", check=False)
+    rack.start_nodes(1, "16MiB", pool_file=pool_file)

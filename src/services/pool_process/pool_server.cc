@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 
 // After the descriptors or the memory ran out.
 constexpr Duration kAcceptRetryDelay = 50ms;
+// Shorter than the start of a process that could open a copy of the pool file.
+constexpr Duration kProgressInterval = 4ms;
 
 // Closes the connection of a machine that has fallen silent. Most connections are idle, and
 // frequent probes of them would be thousands of packets a second in a large rack.
@@ -91,7 +93,10 @@ class AsioPoolServer final : public PoolServer {
                         concatenate("cannot listen on ", endpoint, ": ", error.message()));
     }
     address_ = concatenate(acceptor.local_endpoint(error));
-    asio::post(acceptor.get_executor(), [this] { accept(); });
+    asio::post(acceptor.get_executor(), [this] {
+      accept();
+      record_progress();
+    });
     return {};
   }
 
@@ -107,7 +112,16 @@ class AsioPoolServer final : public PoolServer {
     EventLoop loop;
     asio::ip::tcp::acceptor acceptor{loop.get_context()};
     asio::steady_timer retry_timer{loop.get_context()};
+    asio::steady_timer progress_timer{loop.get_context()};
   };
+
+  // Makes every copy of the pool file stale, also while no node is attached.
+  void record_progress() {
+    service_->record_progress();
+    listener_->progress_timer.expires_after(kProgressInterval);
+    listener_->progress_timer.async_wait(
+        [this](const SystemError& /*error*/) { record_progress(); });
+  }
 
   void accept() {
     asio::io_context& context = loops_[next_loop_index_++ % loops_.size()].get_context();

@@ -39,6 +39,8 @@ class PoolService {
   // Writes the pool to its file system, so that it survives a restart of the machine. No other
   // call may overlap or follow.
   [[nodiscard]] Status persist() const { return file_.mark_synchronised(); }
+  // Raises the change count of the pool file.
+  void record_progress() { mapping_->record_progress(); }
 
  private:
   struct alignas(kLineBytes) PortLock {

@@ -141,6 +141,8 @@ Duration MailboxServer::serve_round() {
   const Duration idle_duration = now - idle_start_.value_or(now);
   idle_start_ = now - idle_duration;
   has_slept_ = idle_duration >= kSpinDuration;
+  // Makes every copy of the pool file stale, also while no node is attached.
+  if (has_slept_) mapping_->record_progress();
   return has_slept_ ? std::min(idle_duration / 16, kMaxSleepDuration) : Duration::zero();
 }
 
