@@ -109,6 +109,34 @@ class RawClient {
   SystemError error_;
 };
 
+TEST(RecordCipherTest, RejectsChangedAndRepeatedRecords) {
+  const std::string secret(32, 's');
+  RecordCipher sender;
+  sender.set_secret(to_bytes(secret));
+  ByteQueue sent;
+  ASSERT_TRUE(sender.append_records(to_bytes("content"), sent));
+  std::vector<std::byte> record(sent.get_bytes().begin(), sent.get_bytes().end());
+  const auto count_accepted_copies = [&] {
+    RecordCipher receiver;
+    receiver.set_secret(to_bytes(secret));
+    std::vector<std::byte> buffer(RecordCipher::kMaxRecordBytes);
+    int accepted_count = 0;
+    for (int copy = 0; copy < 2; ++copy) {
+      ByteQueue input;
+      input.append(record);
+      const auto result = receiver.decrypt_record(input, buffer);
+      if (result && result->content_type != 0) ++accepted_count;
+    }
+    return accepted_count;
+  };
+  EXPECT_EQ(count_accepted_copies(), 1);
+  for (std::byte& byte : record) {
+    byte ^= std::byte{1};
+    EXPECT_EQ(count_accepted_copies(), 0);
+    byte ^= std::byte{1};
+  }
+}
+
 Geometry make_large_geometry() {
   Geometry geometry = make_test_geometry();
   geometry.port_count = 1000;

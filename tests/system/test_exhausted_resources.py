@@ -235,6 +235,15 @@ def test_failure_at_every_point_of_the_snapshotter(faults, make_rack, registry, 
     assert workload.failed_calls == []
 
 
+def test_snapshotter_names_the_resource_that_it_waits_for(faults, make_rack, registry):
+    rack = make_rack(2)
+    workload = SnapshotWorkload(rack, registry, CAUSES["threads"])
+    with faults.exhaust_resource("threads", 0):
+        faults.repeat_until_no_fault(lambda: workload.run_round(workload.prepare_snapshot))
+    log = (rack.directory / "nodes/0/process.log").read_text()
+    assert "waits until it can create a thread" in log
+
+
 def test_real_memory_limit(make_rack, registry):
     cause = f"{CAUSES['memory']}|{CAUSES['threads']}"
     workload = Workload(make_rack(1), registry, cause, file_bytes=2 << 20)

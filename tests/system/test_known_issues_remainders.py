@@ -9,9 +9,8 @@ from contextlib import closing, suppress
 import pytest
 
 from container_fixtures import create_registry  # noqa: F401
-from known_issue_fixtures import run_with_timeout
 from rack_application import Application
-from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, SOURCE_DIRECTORY, is_running
+from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, is_running
 from test_lock_command import get_supervisor_pid, start_holder
 from test_lock_supervision import (  # noqa: F401
     START_DAEMON, assert_dead_before_next_holder, read_pid)
@@ -75,17 +74,6 @@ def test_signal_to_the_process_group_reaches_the_command_once(make_rack):
         os.killpg(holder.pid, signal.SIGRTMIN)
         holder.send_signal(signal.SIGRTMIN + 1)
         assert holder.stdout.read() == b"1\n"
-
-
-@requires_plain_library
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="OpenSSL's first initialisation registers its cleanup at exit.")
-def test_tcp_node_works_during_exit_if_openssl_was_initialised_first(make_rack, tmp_path):
-    rack, program = make_rack(1, "16MiB", transport="tcp"), tmp_path / "client"
-    subprocess.run(["cc", "-o", program, "-I", SOURCE_DIRECTORY / "include",
-                    SOURCE_DIRECTORY / "tests/system/data/load_library_after_openssl.c",
-                    "-pthread", "-ldl", "-lcrypto"], check=True)
-    assert run_with_timeout([program, LIBRARY, rack.directory], 8) == 0
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True,

@@ -4,6 +4,7 @@
 
 #include "core/base/code_pages.h"
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/rack_directory.h"
 #include "core/node/node_core.h"
 #include "core/node/session_state.h"
@@ -70,6 +71,9 @@ Status detail::Access::start_node(Node& node) { return node.state_->start(); }
 Result<Node> Node::join(const JoinOptions& options) {
   RACKPOOL_ASSIGN(node, detail::Access::create_node(options));
   RACKPOOL_TRY(detail::Access::start_node(node));
+  // Over TCP, this round trip waits for the first data connection. The caller may next use up its
+  // descriptors or call `exit`, after which none can be opened.
+  std::ignore = catch_exceptions([&] { return node.state_->wait_for_member({}); });
   return std::move(node);
 }
 

@@ -66,13 +66,22 @@ void* allocate_memory(const char* name, bool may_wait, Arguments... arguments) {
   return call_with_retries<function>(name, should_retry, arguments...);
 }
 
+// A timeout could only abort the node, so the log names the resource. The caller may hold any lock.
+bool should_wait_in_scope(std::string_view message) {
+  if (!rackpool::ResourceWaitScope::is_active()) return false;
+  if (rackpool::ResourceWaitScope::should_report_wait())
+    std::ignore = ::write(STDERR_FILENO, message.data(), message.size());
+  return true;
+}
+
 bool should_wait_for_thread(int error) {
-  return error == EAGAIN && rackpool::ResourceWaitScope::is_active();
+  return error == EAGAIN &&
+         should_wait_in_scope("error: the snapshotter waits until it can create a thread\n");
 }
 
 bool should_wait_for_descriptor(int descriptor) {
   return descriptor < 0 && (errno == EMFILE || errno == ENFILE || errno == ENOMEM) &&
-         rackpool::ResourceWaitScope::is_active();
+         should_wait_in_scope("error: the snapshotter waits for a free file descriptor\n");
 }
 
 }  // namespace

@@ -10,11 +10,17 @@ class ResourceWaitScope {
  public:
   ResourceWaitScope() = default;
   ResourceWaitScope(const ResourceWaitScope&) = delete;
-  ~ResourceWaitScope() { is_active_ = was_active_; }
+  ~ResourceWaitScope() {
+    is_active_ = was_active_;
+    has_reported_ = false;
+  }
 
   [[nodiscard]] static bool is_active() { return is_active_; }
+  // True for the first call in a scope.
+  [[nodiscard]] static bool should_report_wait() { return !std::exchange(has_reported_, true); }
 
  private:
+  static constinit inline thread_local bool has_reported_ = false;
   static constinit inline thread_local bool is_active_ = false;
   const bool was_active_ = std::exchange(is_active_, true);
 };

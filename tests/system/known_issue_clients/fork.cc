@@ -1,8 +1,9 @@
-// The scenarios of test_known_issues_fork.py.
+// The scenarios of test_tcp_fork_and_exit.py.
 #include <sys/wait.h>
 
 #include <chrono>
 #include <csignal>
+#include <thread>
 
 #include "scenario.h"
 
@@ -16,7 +17,12 @@ constexpr unsigned kJoinTimeoutSeconds = 2;
 void join_in_forked_children(const Arguments& arguments) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(arguments[0]);
   while (std::chrono::steady_clock::now() < deadline) {
-    const rackpool::Node node = require_value(rackpool::Node::join());
+    rackpool::Node node = require_value(rackpool::Node::join());
+    // Each of a node's first threads opens a connection.
+    const std::jthread connecting_thread([&] {
+      for (int index = 0; index < kChildCount; ++index)
+        std::jthread([&] { require_value(node.open_session()); }).join();
+    });
     for (int index = 0; index < kChildCount; ++index) {
       if (fork() != 0) continue;
       alarm(kJoinTimeoutSeconds);

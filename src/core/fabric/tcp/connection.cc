@@ -18,7 +18,7 @@ namespace rackpool::tcp {
 struct Dialer {
   std::string address;
   std::vector<Endpoint> endpoints;
-  std::unique_ptr<asio::ssl::context> tls_context;
+  OpenSslOwner<asio::ssl::context> tls_context;
 };
 
 namespace {
@@ -190,7 +190,7 @@ Result<std::shared_ptr<Dialer>> create_dialer(const std::string& address,
   auto dialer = std::make_shared<Dialer>();
   dialer->address = address;
   dialer->endpoints = std::move(endpoints);
-  dialer->tls_context = std::move(tls_context);
+  dialer->tls_context.reset(tls_context.release());
   return dialer;
 }
 
@@ -199,7 +199,8 @@ Connection::Connection(std::shared_ptr<Dialer> dialer)
   // No queue grows inside a read section. Reserved memory costs nothing until it is used.
   for (ByteQueue* queue : {&output_, &transport_->tls.get_output()})
     std::ignore = queue->reserve(2 * kMaxDataBytes);
-  std::ignore = transport_->tls.get_input().reserve(kMaxCiphertextBytes);
+  std::ignore =
+      transport_->tls.get_input().reserve(kMaxCiphertextBytes + RecordCipher::kMaxRecordBytes);
 }
 
 Connection::~Connection() = default;
@@ -218,9 +219,11 @@ tl::unexpected<Error> Connection::describe_failure() const {
   const SystemError& error = transport_->error;
   const std::string peer = concatenate("the pool process at ", dialer_->address);
   if (error.category() == asio::error::get_ssl_category()) {
-    return make_error(ErrorCode::access_denied,
-                      concatenate("TLS with ", peer, " failed: ", error.message(),
-                                  "; both sides need credentials from the same directory"));
+    const OpenSslScope scope;
+    return make_error(
+        ErrorCode::access_denied,
+        concatenate("TLS with ", peer, " failed: ", scope.is_usable() ? error.message() : "",
+                    "; both sides need credentials from the same directory"));
   }
   if (error == asio::error::eof) {
     return make_error(ErrorCode::unavailable, concatenate(peer, " closed the connection"));

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "core/fabric/tcp/openssl_scope.h"
 #include "rackpool/result.h"
 #include "rackpool/types.h"
 

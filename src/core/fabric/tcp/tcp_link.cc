@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/fabric/tcp/frame_pipeline.h"
+#include "core/fabric/tcp/openssl_scope.h"
 
 namespace rackpool::tcp {
 namespace {
@@ -16,6 +17,7 @@ constexpr std::size_t kMinConnectionCount = 2;
 constexpr std::size_t kMaxConnectionCount = 256;
 constexpr std::size_t kMinSparseReadBytes = 32768;
 constexpr std::size_t kMaxEagerConnectionCount = 8;
+constexpr Duration kConnectionRetryInterval = 1s;
 
 }  // namespace
 
@@ -77,7 +79,7 @@ Connection* TcpLink::wait_for_connection(std::unique_lock<PriorityInheritingMute
 // joining. So each of a node's first threads opens a connection beforehand.
 void TcpLink::register_thread() {
   // Allocates OpenSSL's state of this thread.
-  ERR_peek_error();
+  if (const OpenSslScope scope; scope.is_usable()) ERR_peek_error();
   if (is_lease_thread() || lease_connection_ == nullptr) return;
   std::unique_lock lock(mutex_);
   provide_connection(1 + std::min(++registered_thread_count_, kMaxEagerConnectionCount), lock);
@@ -89,20 +91,14 @@ void TcpLink::wait_for_admission(Duration timeout) {
     std::unique_lock lock(mutex_);
     provide_connection(connections_.size() + 1, lock);
   }
-  // OpenSSL allocates and frees three such blocks for each record. After this, the allocator's
-  // thread cache has them, so the read section neither locks nor grows the heap.
-  constexpr std::size_t kSubPacketBytes = 40;
-  std::array<void*, 4> blocks{};
-  for (void*& block : blocks) block = OPENSSL_malloc(kSubPacketBytes);
-  for (void* block : blocks) OPENSSL_free(block);
 }
 
 void TcpLink::provide_connection(std::size_t required_count,
                                  std::unique_lock<PriorityInheritingMutex>& lock) {
   if (is_detached_.load() || connections_.size() >= std::min(required_count, max_connection_count_))
     return;
-  Connection* const connection = add_connection(lock);
-  connection != nullptr ? release_connection(connection) : detach();
+  if (get_system_runtime().get_time() < next_connection_time_) return;
+  if (Connection* const connection = add_connection(lock)) release_connection(connection);
 }
 
 Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& lock) {
@@ -111,12 +107,22 @@ Connection* TcpLink::add_connection(std::unique_lock<PriorityInheritingMutex>& l
   // When a whole rack joins at once, a handshake can outlast the timeout on a link that works.
   connection.set_deadline(compute_deadline(), &silence_deadline_);
   try {
-    return connection.open(join_request_) ? &connection : nullptr;
+    if (connection.open(join_request_)) return &connection;
   } catch (...) {
     // Other round trips would wait for this connection forever.
     detach();
     throw;
   }
+  lock.lock();
+  const auto position =
+      std::ranges::find(connections_, &connection, &std::unique_ptr<Connection>::get);
+  const std::unique_ptr<Connection> failed_connection = std::move(*position);
+  connections_.erase(position);
+  next_connection_time_ = get_system_runtime().get_time() + kConnectionRetryInterval;
+  const bool was_required = connections_.size() < kMinConnectionCount;
+  lock.unlock();
+  if (was_required) detach();
+  return nullptr;
 }
 
 TimePoint TcpLink::compute_deadline() const {

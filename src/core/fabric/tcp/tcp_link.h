@@ -3,7 +3,8 @@
 // Each round trip borrows a connection, and the link opens another after all were in use. So many
 // threads have round trips in flight, and one node can use many cores of the pool process. The
 // lease threads share a connection of their own, so a renewal never waits for a page read, a
-// handshake or a preempted thread. Any failure detaches the link and closes all connections.
+// handshake or a preempted thread. Any failure detaches the link and closes all connections, except
+// that to open an additional one.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -68,7 +69,8 @@ class TcpLink final : public Link {
   // Waits until `release_connection` hands one over, in order of arrival: a thread that was
   // overtaken again and again inside a read section would get its node fenced.
   [[nodiscard]] Connection* wait_for_connection(std::unique_lock<PriorityInheritingMutex>& lock);
-  // Opens another connection, and unlocks `lock` first. Returns null on failure.
+  // Opens another connection, and unlocks `lock` first. Returns null on failure, and detaches the
+  // link if only the lease connection remains.
   [[nodiscard]] Connection* add_connection(std::unique_lock<PriorityInheritingMutex>& lock);
   // Adds one idle connection if the link has fewer than `required_count`. It may unlock `lock`.
   void provide_connection(std::size_t required_count,
@@ -103,6 +105,8 @@ class TcpLink final : public Link {
   std::vector<std::unique_ptr<Connection>> connections_;
   std::vector<Connection*> idle_connections_;
   std::size_t registered_thread_count_ = 0;
+  // After a failure, `provide_connection` does nothing before this time.
+  TimePoint next_connection_time_;
 };
 
 }  // namespace rackpool::tcp
