@@ -1,4 +1,4 @@
-"""The library does not end its process at a limit, a bad argument or a foreign SIGBUS."""
+"""The library keeps working at a limit, a bad argument or a foreign SIGBUS."""
 
 import pytest
 
@@ -10,6 +10,11 @@ CLIENT_SOURCE = "library.cc"
 @pytest.fixture
 def rack(make_rack):
     return make_rack(1, "64MiB", "fast")
+
+
+@pytest.fixture
+def tcp_rack(make_rack):
+    return make_rack(1, "64MiB", "fast", transport="tcp")
 
 
 def test_page_reader_works_at_thread_limit(rack, start_client):
@@ -30,3 +35,27 @@ def test_sigbus_handler_with_nodefer_receives_second_fault(rack, start_client):
 
 def test_ignored_sigbus_with_resethand_stays_ignored(rack, start_client):
     assert start_client(rack, "ignore_three_bus_errors").read_line() == "ok"
+
+
+@pytest.mark.parametrize("transport", ["file", "native"])
+def test_node_rejoins_under_address_space_limit(make_rack, start_client, tmp_path, transport):
+    rack = make_rack(1, "1GiB", "fast", index_capacity=4096, pool_file=tmp_path / "pool",
+                     transport=transport)
+    # Each native join, also the first, briefly needs two more mappings.
+    margin_bytes = (3 if transport == "native" else 1) << 30
+    assert start_client(rack, "rejoin_with_address_space_limit", margin_bytes).read_line() == "ok"
+
+
+@pytest.mark.parametrize("transport", ["file", "native"])
+def test_fenced_sessions_keep_failing_while_their_pool_is_unmapped(make_rack, start_client,
+                                                                   transport):
+    rack = make_rack(1, "64MiB", "fast", transport=transport)
+    assert start_client(rack, "use_sessions_across_fences").read_line() == "ok"
+
+
+def test_get_over_tcp_allocates_no_memory(tcp_rack, start_client):
+    assert start_client(tcp_rack, "count_allocations_of_get").read_line() == "0"
+
+
+def test_tcp_node_stays_attached_at_descriptor_limit(tcp_rack, start_client):
+    assert start_client(tcp_rack, "add_threads_at_descriptor_limit").read_line() == "ok"

@@ -57,6 +57,8 @@ class Link {
   virtual void revoke(std::span<const Incarnation> incarnations) = 0;
   // Latches the detachment without waiting for the pool, and releases blocked callers.
   virtual void detach() = 0;
+  // See Port. A link without mappings needs nothing.
+  [[nodiscard]] virtual bool try_release_mappings() { return true; }
 
   // See Port for these three.
   [[nodiscard]] virtual bool has_network_latency() const { return false; }
@@ -65,7 +67,8 @@ class Link {
     return has_network_latency() ? 1 << 20 : 4 << 10;
   }
   virtual void wait_for_admission(Duration /*timeout*/) {}
-  // The pointers stay valid for the link's lifetime.
+  // The pointers stay valid until `try_release_mappings`, or the end of an earlier
+  // MappingAccessScope.
   [[nodiscard]] virtual DirectAccess get_direct_access() { return {}; }
   // Null if the link is silent. Otherwise the pool acknowledges each round trip after checking the
   // port, and the link sets this flag before it returns from one that was not acknowledged.

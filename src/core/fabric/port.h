@@ -115,6 +115,9 @@ class Port {
   [[nodiscard]] virtual bool confirm_round_trips() { return is_attached(); }
   void revoke(std::span<const Incarnation> incarnations) { link_->revoke(incarnations); }
   void detach() { link_->detach(); }
+  // Unmaps the pool of a detached port, which sessions may keep for long. Returns false if another
+  // thread may still be accessing it. One thread calls it at a time.
+  [[nodiscard]] virtual bool try_release_mappings() { return link_->try_release_mappings(); }
   void detach_if_exited(Incarnation incarnation) { link_->detach_if_exited(incarnation); }
 
   // Issues `count` random stores through this port, inside its fault box and, for the last quarter

@@ -106,6 +106,8 @@ Status NodeCore::join_and_notify() {
 }
 
 Status NodeCore::join() {
+  // The supervisor catches no exception outside this function.
+  fenced_members_.reserve(fenced_members_.size() + 1);
   RACKPOOL_ASSIGN(fabric, open_pool_());
   RACKPOOL_ASSIGN(layout, Layout::parse(fabric->get_geometry()));
   if (pool_id_ && *pool_id_ != layout.geometry.pool_id) {
@@ -206,7 +208,12 @@ Duration NodeCore::run_supervisor() {
     // The agent may have reported the same detachment meanwhile.
     detachment_reason_.store(nullptr);
     seen_epoch_ = std::max(seen_epoch_, member->membership.get_sections().get_node_epoch());
+    fenced_members_.push_back(member);
   }
+  std::erase_if(fenced_members_, [](const std::weak_ptr<Member>& fenced_member) {
+    const std::shared_ptr<Member> member = fenced_member.lock();
+    return !member || member->port.try_release_mappings();
+  });
   const Duration idle_delay = is_pool_replaced_ ? kPoolCheckInterval : Worker::kUntilWoken;
   if (get_member()) return idle_delay;
   return join_and_notify() ? idle_delay : get_checked(rejoin_backoff_).get_next_delay();

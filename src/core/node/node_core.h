@@ -49,6 +49,8 @@ class NodeCore : public ProcessLocalState<NodeCore> {
   // The latest epoch that an earlier incarnation adopted.
   Epoch seen_epoch_{};
   std::optional<Backoff> rejoin_backoff_;
+  // Earlier incarnations that may still have mappings of the pool.
+  std::vector<std::weak_ptr<Member>> fenced_members_;
 
   // Written by the agent of the current incarnation, taken by the supervisor.
   std::atomic<const char*> detachment_reason_{nullptr};

@@ -1,4 +1,4 @@
-// The scenarios of test_library_limits.py and test_known_issues_library.py.
+// The scenarios of test_library_limits.py.
 #include <rackpool/page_cache.h>
 #include <rackpool/rackpool.h>
 #include <sys/mman.h>
@@ -21,6 +21,13 @@ thread_local int malloc_count = 0;
 
 constexpr Key kKey{"default", "key"};
 
+void hold_section_until_fenced(Session& session) {
+  require_value(session.put(kKey, to_bytes("value")));
+  ReadSection section = session.begin_read();
+  const Result<ObjectView> view = section.find(kKey);
+  for (std::array<std::byte, 5> output; view->load(0, output);) std::this_thread::sleep_for(10ms);
+}
+
 // Argument: the address space to allow beyond what the joined process uses, in bytes. Gets the node
 // fenced, and prints the result of opening a new session while the old one exists.
 void rejoin_with_address_space_limit(const Arguments& arguments) {
@@ -28,13 +35,36 @@ void rejoin_with_address_space_limit(const Arguments& arguments) {
   std::uint64_t page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count;
   set_limit(RLIMIT_AS, page_count * getpagesize() + arguments[0]);
-  require_value(application.session.put(kKey, to_bytes("value")));
-  {
-    ReadSection section = application.session.begin_read();
-    const Result<ObjectView> view = section.find(kKey);
-    for (std::array<std::byte, 5> output; view->load(0, output);) std::this_thread::sleep_for(10ms);
-  }
+  hold_section_until_fenced(application.session);
   print_result(application.node.open_session(3s));
+}
+
+// Threads make calls before and during each fence and rejoin, and once more afterwards.
+void use_sessions_across_fences(const Arguments&) {
+  Application application;
+  const auto use_session = [](const std::stop_token& stop_token, Session session) {
+    const auto is_fenced = [](const auto& result) {
+      return !result && result.error().code == ErrorCode::fenced;
+    };
+    constexpr Key kBusyKey{"default", "busy"};
+    std::vector<std::byte> value(16 << 10);
+    for (bool has_rejoined = false; !has_rejoined;) {
+      has_rejoined = stop_token.stop_requested();
+      const int fenced_count = is_fenced(session.put(kBusyKey, value, kAbsent)) +
+                               is_fenced(session.get(kBusyKey, value)) +
+                               is_fenced(session.acquire_lock(kBusyKey, 0s)) +
+                               is_fenced(session.erase({"default", "absent"}));
+      require_condition(!has_rejoined || fenced_count == 4, "a fenced session's call");
+    }
+  };
+  for (int fence_count = 0; fence_count < 3; ++fence_count) {
+    std::array<std::jthread, 3> threads;
+    for (std::jthread& thread : threads)
+      thread = std::jthread(use_session, require_value(application.node.open_session()));
+    hold_section_until_fenced(application.session);
+    application.session = require_value(application.node.open_session());
+  }
+  print_line("ok");
 }
 
 void read_pages_at_thread_limit(const Arguments&) {
@@ -136,6 +166,7 @@ extern "C" void* malloc(std::size_t size) {
 int main(int argument_count, char** words) {
   run_scenario(argument_count, words,
                {{"rejoin_with_address_space_limit", rejoin_with_address_space_limit},
+                {"use_sessions_across_fences", use_sessions_across_fences},
                 {"read_pages_at_thread_limit", read_pages_at_thread_limit},
                 {"join_in_deleted_directory", join_in_deleted_directory},
                 {"look_up_too_many_pages", look_up_too_many_pages},

@@ -32,7 +32,7 @@ EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry,
   get_link().set_dirty_line_source([this] { return storage_.list_dirty_lines(); });
   const DirectAccess direct = get_link().get_direct_access();
   if (direct.device == nullptr) return;
-  device_ = direct.device;
+  device_ = std::make_unique<Device>(*direct.device);
   is_device_writable_ = direct.is_writable;
   fault_word_ = direct.fault_word;
   memory_ = device_->get_address(PoolOffset{0});
@@ -43,8 +43,14 @@ EmulatedPort::EmulatedPort(std::unique_ptr<Link> link, const Geometry& geometry,
     direct_cache_.emplace(storage_, *device_, get_incarnation(), is_device_writable_);
 }
 
+bool EmulatedPort::try_release_mappings() {
+  fault_word_.store(&kNoDirectAccess);
+  return Port::try_release_mappings();
+}
+
 void EmulatedPort::load_batch(std::span<const CachedLoad> loads) {
-  if (direct_cache_ && is_direct() && direct_cache_->load_batch(loads)) [[likely]] {
+  const MappingAccessScope scope(get_link());
+  if (direct_cache_ && can_access_mapping() && direct_cache_->load_batch(loads)) [[likely]] {
     return;
   }
   load_batch_through_link(loads);
@@ -63,12 +69,13 @@ void EmulatedPort::load_batch_through_link(std::span<const CachedLoad> loads,
 
 void EmulatedPort::load_and_hash(std::span<const CachedLoad> loads,
                                  std::span<std::uint64_t> hashes) {
+  const MappingAccessScope scope(get_link());
   struct Progress {
     std::span<const CachedLoad> loads;
     std::uint64_t* next_hash;
     std::size_t hashed_count = 0;
   } progress{loads, hashes.data()};
-  if (direct_cache_ && is_direct()) {
+  if (direct_cache_ && can_access_mapping()) {
     for (const CachedLoad& load : loads) {
       progress.next_hash = stream_and_hash(memory_, load, progress.next_hash,
                                            [&](const CachedLoad& part) { load_batch({&part, 1}); });
@@ -88,10 +95,11 @@ void EmulatedPort::load_and_hash(std::span<const CachedLoad> loads,
 }
 
 void EmulatedPort::store(PoolOffset offset, Bytes bytes) {
+  const MappingAccessScope scope(get_link());
   RACKPOOL_SCHEDULE_POINT(cached_store);
   RACKPOOL_ASSERT((to_integer(offset) | bytes.size()) % kLineBytes == 0);
   if (!is_range_below(offset, bytes.size(), end_offset_)) return detach();
-  if (direct_cache_ && is_direct() && direct_cache_->store(offset, bytes)) return;
+  if (direct_cache_ && can_access_mapping() && direct_cache_->store(offset, bytes)) return;
   link_cache_.store(offset, bytes);
 }
 
@@ -106,9 +114,10 @@ void EmulatedPort::flush(PoolOffset offset, std::uint64_t size) {
 }
 
 void EmulatedPort::flush_range(PoolRange range, bool should_invalidate) {
+  const MappingAccessScope scope(get_link());
   RACKPOOL_SCHEDULE_POINT(cache_flush);
   if (!is_range_below(range.offset, range.size, end_offset_)) return detach();
-  if (direct_cache_ && is_direct() &&
+  if (direct_cache_ && can_access_mapping() &&
       direct_cache_->flush(range.offset, range.size, should_invalidate)) {
     return;
   }
@@ -150,29 +159,33 @@ std::size_t EmulatedPort::execute_directly(std::span<WordOperation> operations) 
 }
 
 void EmulatedPort::execute(std::span<WordOperation> operations) {
-  if (is_direct()) operations = operations.subspan(execute_directly(operations));
+  const MappingAccessScope scope(get_link());
+  if (can_access_mapping()) operations = operations.subspan(execute_directly(operations));
   if (operations.empty()) return;
   // The link also changes the page tables.
   if (device_ != nullptr && std::ranges::any_of(operations, [&](const WordOperation& operation) {
         return device_->is_access_change(operation);
       })) {
     const std::scoped_lock lock(permission_mutex_);
-    return is_direct() ? get_link().execute(operations) : metered_link_.execute(operations);
+    return can_access_mapping() ? get_link().execute(operations)
+                                : metered_link_.execute(operations);
   }
-  if (!is_direct()) return metered_link_.execute(operations);
+  if (!can_access_mapping()) return metered_link_.execute(operations);
   if (!is_device_writable_) return get_link().execute(operations);
   for (WordOperation& operation : operations) device_->execute(get_incarnation(), operation);
 }
 
 std::uint64_t EmulatedPort::load_word(PoolOffset offset) {
-  if (!is_direct() || !device_->is_word(offset)) return Port::load_word(offset);
+  const MappingAccessScope scope(get_link());
+  if (!can_access_mapping() || !device_->is_word(offset)) return Port::load_word(offset);
   const std::uint64_t value = device_->get_word(offset).load();
   return is_mapping_attached() ? value : kAllOnes;
 }
 
 std::uint64_t EmulatedPort::compare_exchange(PoolOffset offset, std::uint64_t expected,
                                              std::uint64_t desired) {
-  if (!is_device_writable_ || !is_direct() || !device_->is_control_word(offset)) {
+  const MappingAccessScope scope(get_link());
+  if (!is_device_writable_ || !can_access_mapping() || !device_->is_control_word(offset)) {
     return Port::compare_exchange(offset, expected, desired);
   }
   device_->modify_word(offset, [&](auto word) { word.compare_exchange_strong(expected, desired); });
@@ -180,7 +193,8 @@ std::uint64_t EmulatedPort::compare_exchange(PoolOffset offset, std::uint64_t ex
 }
 
 std::uint64_t EmulatedPort::fetch_add(PoolOffset offset, std::uint64_t addend) {
-  if (!is_device_writable_ || !is_direct() || !device_->is_control_word(offset))
+  const MappingAccessScope scope(get_link());
+  if (!is_device_writable_ || !can_access_mapping() || !device_->is_control_word(offset))
     return Port::fetch_add(offset, addend);
   const std::uint64_t previous =
       device_->modify_word(offset, [&](auto word) { return word.fetch_add(addend); });
@@ -189,7 +203,8 @@ std::uint64_t EmulatedPort::fetch_add(PoolOffset offset, std::uint64_t addend) {
 
 void EmulatedPort::load_word_lines(std::span<const PoolOffset> lines,
                                    std::span<std::uint64_t> words) {
-  if (is_direct()) [[likely]] {
+  const MappingAccessScope scope(get_link());
+  if (can_access_mapping()) [[likely]] {
     [[maybe_unused]] const IgnoredRaceScope ignored_races;
     const std::byte* const memory = memory_;
     const PoolOffset end_offset = end_offset_;
@@ -240,7 +255,8 @@ void EmulatedPort::prefetch_lines(std::span<const PoolOffset> lines) const {
 }
 
 void EmulatedPort::read_lines(const LineRead& read) {
-  is_direct() && device_->is_line_range(read.offset, read.bytes.size())
+  const MappingAccessScope scope(get_link());
+  can_access_mapping() && device_->is_line_range(read.offset, read.bytes.size())
       ? device_->read_lines(get_incarnation(), read)
       : metered_link_.read_lines({&read, 1});
 }

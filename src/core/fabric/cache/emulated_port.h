@@ -6,6 +6,7 @@
 #include "core/fabric/cache/direct_cache.h"
 #include "core/fabric/cache/link_cache.h"
 #include "core/fabric/cache/metered_link.h"
+#include "core/fabric/mapping_access.h"
 #include "core/fabric/port.h"
 
 namespace rackpool {
@@ -17,7 +18,8 @@ class EmulatedPort final : public Port {
 
   // Whether the pool is mapped, the port is attached, and no fault or latency profile is active.
   [[nodiscard]] bool is_direct() const override {
-    return fault_word_->load(std::memory_order_relaxed) == 0 && is_mapping_attached();
+    const MappingAccessScope scope(get_link());
+    return can_access_mapping();
   }
   // Also true with a writer process, since nodes of version 0.2.0 on this machine have none.
   [[nodiscard]] bool exposes_control_words() const override {
@@ -54,11 +56,17 @@ class EmulatedPort final : public Port {
   [[nodiscard]] bool confirm_round_trips() override {
     return loss_flag_ != nullptr ? !loss_flag_->load() : is_attached();
   }
+  [[nodiscard]] bool try_release_mappings() override;
 
  private:
   void read_lines(const LineRead& read) override;
   void store_wild_line(const LineWrite& write) override;
 
+  // As `is_direct`, inside a MappingAccessScope.
+  [[nodiscard]] bool can_access_mapping() const {
+    return fault_word_.load(std::memory_order_relaxed)->load(std::memory_order_relaxed) == 0 &&
+           is_mapping_attached();
+  }
   // A direct access ends with this check, because revocation may replace the mapping at any time.
   [[nodiscard]] bool is_mapping_attached() const {
     order_loads();
@@ -76,11 +84,12 @@ class EmulatedPort final : public Port {
   void flush_range(PoolRange range, bool should_invalidate);
 
   // The hot path reads these. Without direct access, `fault_word_` points to a non-zero constant.
-  const std::atomic<std::uint64_t>* fault_word_;
+  std::atomic<const std::atomic<std::uint64_t>*> fault_word_;
   std::uint64_t* port_word_ = nullptr;
   std::uint64_t attached_word_ = 0;
   const std::byte* memory_ = nullptr;
-  const Device* device_ = nullptr;
+  // A copy, because its geometry is still needed after `try_release_mappings`.
+  std::unique_ptr<const Device> device_;
   bool is_device_writable_ = false;
   PoolOffset end_offset_;
   const std::atomic<bool>* loss_flag_;

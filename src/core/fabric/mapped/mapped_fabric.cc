@@ -78,23 +78,26 @@ class MappedLink final : public Link {
         incarnation_(incarnation),
         timeout_(timeout) {}
 
-  ~MappedLink() override {
-    if (!mapping_.is_in_this_process()) return;
-    writer_->record_progress();
-    MappedLink::detach();
-    pool_->file.record_write_errors();
-    if (pool_->is_file_moved())
-      std::ignore = catch_exceptions([this] { return mark_moved_file(); });
-  }
+  ~MappedLink() override { close_pool(); }
 
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
 
   void execute(std::span<WordOperation> operations) override {
+    const MappingAccessScope scope(*this);
+    if (is_released_.load()) {
+      for (WordOperation& operation : operations) operation.result = kAllOnes;
+      return;
+    }
     wait_for_round_trip(operations);
     writer_->execute(operations);
   }
 
   void read_lines(std::span<const LineRead> reads) override {
+    const MappingAccessScope scope(*this);
+    if (is_released_.load()) {
+      for (const LineRead& read : reads) std::ranges::fill(read.bytes, std::byte{0xff});
+      return;
+    }
     for (const LineRead& read : reads) {
       __builtin_prefetch(device_.get_address(PoolOffset{0}) + to_integer(read.offset));
     }
@@ -111,11 +114,15 @@ class MappedLink final : public Link {
   }
 
   void write_lines(std::span<const LineWrite> writes) override {
+    const MappingAccessScope scope(*this);
+    if (is_released_.load()) return;
     wait_for_round_trip({});
     writer_->write_lines(writes);
   }
 
   void revoke(std::span<const Incarnation> incarnations) override {
+    const MappingAccessScope scope(*this);
+    if (is_released_.load()) return;
     wait_for_round_trip({});
     // The own revocation comes last, because it ends the permission to begin others.
     std::vector<Incarnation> ordered(incarnations.begin(), incarnations.end());
@@ -126,18 +133,36 @@ class MappedLink final : public Link {
     if (includes_self) release_file();
   }
 
-  void detach() override { writer_->detach(incarnation_); }
+  void detach() override {
+    const MappingAccessScope scope(*this);
+    if (!is_released_.load()) writer_->detach(incarnation_);
+  }
+
+  [[nodiscard]] bool try_release_mappings() override {
+    is_released_.store(true);
+    if (MappingAccessScope::is_mapping_in_use(*this)) return false;
+    close_pool();
+    return true;
+  }
+
   void detach_if_exited(Incarnation incarnation) override {
+    const MappingAccessScope scope(*this);
+    if (is_released_.load()) return;
     if (device_.is_attached(incarnation_) && !pool_->file.is_incarnation_locked(incarnation))
       writer_->detach(incarnation);
   }
-  void record_progress() override { writer_->record_progress(); }
+  void record_progress() override {
+    const MappingAccessScope scope(*this);
+    if (!is_released_.load()) writer_->record_progress();
+  }
 
   [[nodiscard]] DirectAccess get_direct_access() override {
     return {&device_, &faults_.word, writer_->is_in_process()};
   }
 
   void register_thread() override {
+    const MappingAccessScope scope(*this);
+    if (is_released_.load()) return;
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, SIGBUS);
@@ -146,10 +171,23 @@ class MappedLink final : public Link {
   }
 
   [[nodiscard]] std::uint64_t count_busiest_line_atomics() override {
+    const MappingAccessScope scope(*this);
+    if (is_released_.load()) return 0;
     return pool_->mapping->get_line_queues().count_busiest_line_atomics();
   }
 
  private:
+  void close_pool() {
+    if (!writer_ || !mapping_.is_in_this_process()) return;
+    writer_->record_progress();
+    writer_->detach(incarnation_);
+    pool_->file.record_write_errors();
+    if (pool_->is_file_moved())
+      std::ignore = catch_exceptions([this] { return mark_moved_file(); });
+    writer_.reset();
+    pool_.reset();
+  }
+
   // Ends this node's use of the file, although sessions may keep the link for long.
   void release_file() {
     const Result<PoolFile> file = pool_->reopen_file();
@@ -181,6 +219,8 @@ class MappedLink final : public Link {
     if (!wait_for_faults(runtime, arrival, timeout_, load_faults)) detach();
   }
 
+  // Once it is set, only `close_pool` uses the next five members.
+  std::atomic<bool> is_released_{false};
   std::shared_ptr<SharedPool> pool_;
   std::unique_ptr<PoolWriter> writer_;
   const PoolMapping& mapping_;

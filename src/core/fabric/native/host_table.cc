@@ -214,8 +214,8 @@ void HostTable::update_name(std::span<const HostEntry> hosts) {
   }
 }
 
-void HostTable::store_heartbeat(std::span<const HostEntry> hosts) const {
-  if (!is_registered_.load()) return;
+void HostTable::store_heartbeat(std::span<const HostEntry> hosts, bool is_rejoining) const {
+  if (!is_registered_.load() && !is_rejoining) return;
   for (const HostEntry& host : hosts) {
     if (host.id.boot == host_.get_id().boot)
       store_random_word(layout_.heartbeats + host.index * kWordBytes);

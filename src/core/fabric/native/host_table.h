@@ -95,7 +95,7 @@ class HostTable {
   // Gives every record of this boot the host's current name, unless this process has a container's.
   void update_name(std::span<const HostEntry> hosts);
   // Does nothing before `register_host`.
-  void store_heartbeat(std::span<const HostEntry> hosts) const;
+  void store_heartbeat(std::span<const HostEntry> hosts, bool is_rejoining = false) const;
   void store_field(std::size_t index, std::uint64_t HostRecord::* field, std::uint64_t value);
   // States that the boot of `host`, as loaded before the host was powered off, has ended.
   void mark_off(const HostEntry& host);

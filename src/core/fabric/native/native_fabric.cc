@@ -258,6 +258,9 @@ Status NativeFabric::free_port(const PortLine& line) const {
 Result<std::unique_ptr<Link>> NativeFabric::attach(const AttachOptions& options) {
   const NodeId node_id = options.node_id;
   RACKPOOL_TRY(device_.check_node_id(node_id));
+  // A fenced node has no other thread that shows its host to be alive.
+  if (options.predecessor != Incarnation::none && check_pool())
+    host_table_.store_heartbeat(host_table_.load_hosts(), /*is_rejoining=*/true);
   RACKPOOL_TRY(FaultState{load_port_line(node_id).faults}.check_attachable(node_id));
   RACKPOOL_ASSIGN(incarnation, device_.get_next_incarnation(node_id));
   RACKPOOL_ASSIGN(mapping, host_->map_pool(incarnation));

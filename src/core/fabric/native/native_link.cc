@@ -33,7 +33,22 @@ NativeLink::NativeLink(std::shared_ptr<NativeFabric> fabric, std::unique_ptr<Map
   });
 }
 
-NativeLink::~NativeLink() { release_port(/*has_left=*/false); }
+NativeLink::~NativeLink() {
+  if (mapping_) release_port(/*has_left=*/false);
+}
+
+bool NativeLink::try_release_mappings() {
+  // A simulated host has no address space to regain.
+#ifndef RACKPOOL_SIMULATION
+  is_mapped_.store(false);
+  if (MappingAccessScope::is_mapping_in_use(*this)) return false;
+  if (mapping_) release_port(/*has_left=*/false);
+  host_monitor_.stop();
+  mapping_.reset();
+  fabric_.reset();
+#endif
+  return true;
+}
 
 void NativeLink::release_port(bool has_left) {
   mapping_->close();
@@ -41,7 +56,10 @@ void NativeLink::release_port(bool has_left) {
     fabric_->release_own_incarnation(incarnation_, has_left);
 }
 
-void NativeLink::detach() { mapping_->close(); }
+void NativeLink::detach() {
+  const MappingAccessScope access_scope(*this);
+  if (is_mapped()) mapping_->close();
+}
 
 void NativeLink::wait_for_faulty_link() {
   Runtime& runtime = fabric_->get_runtime();
@@ -52,6 +70,7 @@ void NativeLink::wait_for_faulty_link() {
 }
 
 void NativeLink::execute_batch(std::span<WordOperation> operations, bool is_ordered) {
+  const MappingAccessScope access_scope(*this);
   wait_for_link();
   bool has_change = false;
   for (WordOperation& operation : operations) {
@@ -131,9 +150,10 @@ void NativeLink::change_permission(WordOperation& operation) {
 }
 
 void NativeLink::read_lines(std::span<const LineRead> reads) {
+  const MappingAccessScope access_scope(*this);
   wait_for_link();
   for (const LineRead& read : reads) {
-    if (device_.is_line_range(read.offset, read.bytes.size())) {
+    if (is_mapped() && device_.is_line_range(read.offset, read.bytes.size())) {
       if (!RACKPOOL_MUTANT(skip_line_read_flush))
         invalidate_range(device_.get_address(read.offset), read.bytes.size());
       load_cached_lines(device_.get_address(read.offset), read.bytes);
@@ -151,6 +171,8 @@ bool NativeLink::check_writable(const LineWrite& write) {
 }
 
 void NativeLink::write_lines(std::span<const LineWrite> writes) {
+  const MappingAccessScope access_scope(*this);
+  if (!is_mapped()) return;
   const ProtectionKeyScope scope(mapping_->protection_key);
   for (const LineWrite& write : writes) {
     if (!appears_attached() || !check_writable(write)) break;
@@ -161,6 +183,8 @@ void NativeLink::write_lines(std::span<const LineWrite> writes) {
 }
 
 void NativeLink::store_wild_line(const LineWrite& write) {
+  const MappingAccessScope access_scope(*this);
+  if (!is_mapped()) return;
   const std::scoped_lock lock(permission_mutex_);
   const ProtectionKeyScope scope(mapping_->protection_key);
   if (check_writable(write)) {
@@ -169,6 +193,8 @@ void NativeLink::store_wild_line(const LineWrite& write) {
 }
 
 void NativeLink::revoke(std::span<const Incarnation> incarnations) {
+  const MappingAccessScope access_scope(*this);
+  if (!is_mapped()) return;
   wait_for_link();
   std::vector<WordOperation> operations;
   for (const Incarnation incarnation : incarnations) {

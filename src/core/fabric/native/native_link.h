@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/base/worker.h"
+#include "core/fabric/mapping_access.h"
 #include "core/fabric/native/mailbox.h"
 #include "core/fabric/native/native_fabric.h"
 
@@ -25,13 +26,16 @@ class NativeLink final : public Link {
   void write_lines(std::span<const LineWrite> writes) override;
   void revoke(std::span<const Incarnation> incarnations) override;
   void detach() override;
+  [[nodiscard]] bool try_release_mappings() override;
 
   // The rest is for NativePort.
   void execute_batch(std::span<WordOperation> operations, bool is_ordered);
+  [[nodiscard]] bool is_mapped() const { return is_mapped_.load(std::memory_order_relaxed); }
   [[nodiscard]] const Device& get_device() const { return device_; }
+  // The next three need a MappingAccessScope.
   // Waits out injected faults. It precedes each access.
   void wait_for_link() {
-    if (load_cached_word(fault_word_) != 0) [[unlikely]] {
+    if (is_mapped() && load_cached_word(fault_word_) != 0) [[unlikely]] {
       wait_for_faulty_link();
     }
   }
@@ -39,11 +43,12 @@ class NativeLink final : public Link {
   // detachment replaces the mapping with zeros.
   [[nodiscard]] bool appears_attached() const {
     order_loads();
-    return load_cached_word(port_word_) == attached_word_ &&
+    return is_mapped() && load_cached_word(port_word_) == attached_word_ &&
            load_cached_word(pool_id_word_) == device_.get_geometry().pool_id;
   }
   // Reads the port's line from the device, after every earlier access of the calling thread.
   [[nodiscard]] bool is_attached() const {
+    if (!is_mapped()) return false;
     if (!RACKPOOL_MUTANT(trust_cached_port_word)) invalidate_range(port_word_, kWordBytes);
     return appears_attached();
   }
@@ -70,6 +75,7 @@ class NativeLink final : public Link {
   Device device_;
   Duration timeout_;
   std::atomic<bool> is_released_{false};
+  std::atomic<bool> is_mapped_{true};
   Mailbox mailbox_;
   // Held from a check or change of a permission word to the store or the change of the page tables.
   Mutex permission_mutex_;

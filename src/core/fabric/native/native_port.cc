@@ -12,6 +12,7 @@ NativePort::NativePort(std::unique_ptr<Link> link, const Geometry& geometry)
 
 template <typename Copier>
 bool NativePort::perform_loads(std::span<const CachedLoad> loads, Copier copy) {
+  const MappingAccessScope access_scope(link_);
   link_.wait_for_link();
   bool has_invalidation = false;
   for (const CachedLoad& load : loads) {
@@ -66,12 +67,15 @@ void NativePort::load_and_hash(std::span<const CachedLoad> loads, std::span<std:
 }
 
 void NativePort::invalidate(PoolOffset offset, std::uint64_t size) {
+  const MappingAccessScope access_scope(link_);
+  if (!link_.is_mapped()) return;
   if (!is_range_below(offset, size, end_offset_)) return detach();
   if (!RACKPOOL_MUTANT(ignore_invalidate)) invalidate_range(memory_ + to_integer(offset), size);
 }
 
 void NativePort::load_word_lines(std::span<const PoolOffset> lines,
                                  std::span<std::uint64_t> words) {
+  const MappingAccessScope access_scope(link_);
   link_.wait_for_link();
   const MutableBytes output = std::as_writable_bytes(words).first(lines.size() * kLineBytes);
   for (const PoolOffset line : lines) {

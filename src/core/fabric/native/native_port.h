@@ -20,7 +20,10 @@ class NativePort final : public Port {
   void flush(PoolOffset /*offset*/, std::uint64_t /*size*/) override {}
   void invalidate(PoolOffset offset, std::uint64_t size) override;
   void store_and_flush(std::span<const LineWrite> writes) override { link_.write_lines(writes); }
-  void barrier() override { link_.wait_for_link(); }
+  void barrier() override {
+    const MappingAccessScope access_scope(link_);
+    link_.wait_for_link();
+  }
 
   void execute(std::span<WordOperation> operations) override { link_.execute(operations); }
   void execute_unordered(std::span<WordOperation> operations) override {
@@ -29,6 +32,7 @@ class NativePort final : public Port {
   void load_word_lines(std::span<const PoolOffset> lines, std::span<std::uint64_t> words) override;
 
   [[nodiscard]] bool is_attached() override {
+    const MappingAccessScope access_scope(link_);
     link_.wait_for_link();
     return link_.is_attached();
   }
