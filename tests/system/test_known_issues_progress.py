@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from known_issue_fixtures import provide_clients  # noqa: F401
+from known_issue_fixtures import provide_clients, run_with_timeout  # noqa: F401
 from rack_driver import wait_until
 
 CLIENT_SOURCE = "progress.cc"
@@ -52,3 +52,29 @@ def test_slow_export_completes_beside_atomic_publishes(make_rack, start_client):
         while export.stdout.read(1 << 20):
             pass
     assert export.returncode == 0
+
+
+@pytest.mark.deadline
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="Only running nodes measure the age of a lock's extension.")
+def test_first_node_takes_the_lock_of_a_long_dead_holder_at_once(make_rack):
+    rack = make_rack(1, "64MiB", "fast")
+    with subprocess.Popen(rack.build_command("lock", "job", "--", "sh", "-c", "echo; sleep 30"),
+                          stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        rack.inject_fault("kill", 0)
+    time.sleep(2)  # Longer than the holder's extension of 1.5 s.
+    rack.inject_fault("restart", 0)
+    start_time = time.monotonic()
+    rack.run_command("lock", "job", "--", "true")
+    assert time.monotonic() - start_time < 1
+
+
+@pytest.mark.deadline
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A write after `find` ignores another node's key reservation.")
+def test_erase_returns_on_slow_node_beside_writes_after_find(make_rack, start_client):
+    rack = make_rack(1, "64MiB", "fast", transport="tcp")
+    assert start_client(rack, "update_key_after_find").read_line() == "ready"
+    rack.inject_fault("delay", 0, by="20ms")
+    assert run_with_timeout(rack.build_command("erase", "key"), timeout_s=6) == 0

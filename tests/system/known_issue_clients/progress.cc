@@ -50,6 +50,18 @@ void update_key_and_lock(const Arguments&) {
   }
 }
 
+// Every millisecond, finds the value "key" and overwrites it in the same read section.
+void update_key_after_find(const Arguments&) {
+  Application application;
+  require_value(application.session.put({"default", "key"}, to_bytes("value")));
+  print_line("ready");
+  for (;; std::this_thread::sleep_for(1ms)) {
+    ReadSection section = application.session.begin_read();
+    std::ignore = section.find({"default", "key"});
+    std::ignore = application.session.put({"default", "key"}, to_bytes("value"));
+  }
+}
+
 // Prints its node id. At the end of the input, saves 256 new keys and then reads one.
 void put_batch_of_new_keys(const Arguments&) {
   Application application;
@@ -143,6 +155,7 @@ int main(int argument_count, char** words) {
   run_scenario(argument_count, words,
                {{"get_batch_beside_atomic_publishes", get_batch_beside_atomic_publishes},
                 {"update_key_and_lock", update_key_and_lock},
+                {"update_key_after_find", update_key_after_find},
                 {"put_batch_of_new_keys", put_batch_of_new_keys},
                 {"get_absent_keys", run_in_full_index<get_absent_keys>},
                 {"scan_all_keys", run_in_full_index<scan_all_keys>},
