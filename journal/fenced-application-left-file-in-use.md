@@ -10,7 +10,7 @@ a `leave` while attached, and through the rack's link, which `down` had removed.
 **Fix.** When a link to a mapped pool is destroyed and its path no longer leads to the file, it verifies and marks the
 file through the descriptor that it already has.
 
-**Remains.** If the fenced application exits without closing its sessions, the file stays marked as in use. An `up` and
+**Remains.** If the fenced application is killed before its node has closed the link, the file stays marked as in use. An `up` and
 a `down` before the reboot mark it.
 
 **Test.** `test_replaced_pool.py::test_file_opens_after_a_reboot_if_its_fenced_application_has_left`.

@@ -112,7 +112,7 @@ def test_application_is_not_fenced_after_chroot(create_rack, start_application, 
 @needs_root
 @pytest.mark.parametrize("is_moved, is_killed", [
     (False, False), (True, False), pytest.param(False, True, marks=pytest.mark.xfail(
-        reason="no process remains to mark the file", raises=AssertionError, strict=True))],
+        reason="the kill can precede the file's marking", raises=AssertionError, strict=False))],
     ids=["down", "moved", "killed"])
 def test_file_opens_after_a_reboot_if_its_fenced_application_has_left(
         create_rack, start_application, tmp_path, is_moved, is_killed):

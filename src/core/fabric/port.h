@@ -8,6 +8,7 @@
 #include "core/base/runtime.h"
 #include "core/base/thread_arena.h"
 #include "core/fabric/link.h"
+#include "core/fabric/mapping_access.h"
 
 namespace rackpool {
 
@@ -156,8 +157,9 @@ inline void Port::register_thread() {
 #ifndef RACKPOOL_SIMULATION
   std::uint64_t& registered = registered_serials[serial_ % kRegistrationSlotCount];
   if (registered != serial_) [[unlikely]] {
-    // Both allocate on their first call, which must not happen inside a read section.
+    // These allocate on their first call, which must not happen inside a read section.
     get_thread_arena();
+    MappingAccessScope::register_thread();
     static_cast<void>(get_system_runtime().get_random());
     link_->register_thread();
     registered = serial_;
