@@ -123,13 +123,6 @@ Status write_runtime_spec(const Bundle& bundle, const ContainerOptions& options)
   return {};
 }
 
-void remove_abandoned_bundles(const fs::path& containers_directory) {
-  for (const fs::path& path : list_bundles(containers_directory)) {
-    // A failure is not this container's: `remove_containers` reports it.
-    if (const Bundle bundle(path); bundle.try_lock()) std::ignore = bundle.remove();
-  }
-}
-
 // Forks a process that removes the bundle once this process has ended, for whatever reason. It
 // shares the bundle's lock. Without it, the next container or `remove_containers` does that.
 // Returns a descriptor for runc to inherit: the process deletes the container until that is closed.
@@ -168,9 +161,12 @@ Result<int> run_bundle(const Bundle& bundle, const ContainerOptions& options) {
   // runc synchronises this file, so it is on this mount namespace's tmpfs.
   const fs::path pid_file = options.tree.get_layers_directory() / "container.pid";
   std::vector<std::string> arguments{"run", "--detach", "--pid-file", pid_file};
-  if (options.has_terminal)
-    arguments.push_back(concatenate("--console-socket=", kConsoleSocketName));
+  if (options.has_terminal) {
+    arguments = {"create", "--pid-file", pid_file,
+                 concatenate("--console-socket=", kConsoleSocketName)};
+  }
   return monitor_container({.arguments = bundle.get_runc_command(std::move(arguments)),
+                            .start_arguments = bundle.get_runc_command({"start"}),
                             .has_terminal = options.has_terminal,
                             .pid_file = pid_file,
                             .state_file = bundle.get_state_directory() / "state.json",
@@ -190,6 +186,12 @@ Result<int> run_container(const fs::path& containers_directory, const ContainerO
   // After a failure of either, the background process tries again.
   std::ignore = exit_code ? bundle.delete_container() : bundle.remove();
   return exit_code;
+}
+
+void remove_abandoned_bundles(const fs::path& containers_directory) {
+  for (const fs::path& path : list_bundles(containers_directory)) {
+    if (const Bundle bundle(path); bundle.try_lock()) std::ignore = bundle.remove();
+  }
 }
 
 void kill_containers(const fs::path& containers_directory) {

@@ -19,6 +19,10 @@ namespace rackpool::mount {
 [[nodiscard]] Result<int> run_container(const std::filesystem::path& containers_directory,
                                         const ContainerOptions& options);
 
+// Kills and removes each container whose bundle no process has locked. It ignores failures, which
+// `remove_containers` reports.
+void remove_abandoned_bundles(const std::filesystem::path& containers_directory);
+
 // Sends SIGKILL to every container in `containers_directory`, without waiting. Call it before
 // `remove_mount`, so that no container acts on the errors of an aborted mount.
 void kill_containers(const std::filesystem::path& containers_directory);

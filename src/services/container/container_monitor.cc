@@ -64,7 +64,11 @@ class ContainerMonitor {
       if (fatal_signal_ && Clock::now() >= fatal_signal_->deadline)
         return kSignalExitCodeBase + fatal_signal_->number;
       RACKPOOL_TRY(reap_children());
-      if (runc_pid_ == 0) forward_signals();
+      if (runc_pid_ == 0 && !has_pending_terminal()) {
+        if (container_pid_ != 0 && std::exchange(needs_start_, false))
+          RACKPOOL_TRY(run_process(runc_.start_arguments));
+        forward_signals();
+      }
       if (exit_code_) streams_.close_terminal_slave();
       streams_.update_terminal();
       if (const std::optional<Status> status = streams_.get_output_status();
@@ -157,6 +161,7 @@ class ContainerMonitor {
   pid_t runc_pid_ = 0;
   pid_t container_pid_ = 0;
   bool has_started_ = false;
+  bool needs_start_ = runc_.has_terminal;
   std::optional<int> exit_code_;
   std::vector<signalfd_siginfo> pending_signals_;
   std::optional<FatalSignal> fatal_signal_;

@@ -12,8 +12,11 @@
 namespace rackpool::mount {
 
 struct RuncInvocation {
-  // `runc run --detach`, with `pid_file` and, if `has_terminal`, with kConsoleSocketName.
+  // `runc run --detach` or, if `has_terminal`, `runc create` with kConsoleSocketName. Both name
+  // `pid_file`.
   std::vector<std::string> arguments;
+  // `runc start`, which follows `runc create` once the terminal's attributes are set.
+  std::vector<std::string> start_arguments;
   bool has_terminal = false;
   std::filesystem::path pid_file;
   // runc creates it before the container's command starts.

@@ -3,11 +3,27 @@
 #include <spdlog/spdlog.h>
 
 #include "core/base/errors.h"
+#include "core/base/parallel.h"
 #include "core/base/rack_directory.h"
+#include "core/base/waiting.h"
 #include "services/container/container.h"
 #include "services/mount/containerd_containers.h"
 
 namespace rackpool::daemon {
+namespace {
+
+constexpr Duration kBundleCleanupInterval = std::chrono::seconds(1);
+
+void run_bundle_cleanup(const std::filesystem::path& containers_directory,
+                        const std::stop_token& stop_token) {
+  while (true) {
+    sleep_unless_stopped(kBundleCleanupInterval, stop_token);
+    if (stop_token.stop_requested()) return;
+    std::ignore = catch_exceptions([&] { mount::remove_abandoned_bundles(containers_directory); });
+  }
+}
+
+}  // namespace
 
 std::shared_ptr<mount::PoolLossMonitor> start_pool_loss_monitor(const RackLayout& rack,
                                                                 NodeId node_id,
@@ -32,6 +48,9 @@ Result<ImageServices*> LazyImageServices::open_services() {
   const std::lock_guard lock(mutex_);
   if (services_) return services_.get();
   auto services = std::make_unique<ImageServices>(settings_.registry);
+  RACKPOOL_TRY(
+      start_thread(services->bundle_cleanup_thread,
+                   std::bind_front(run_bundle_cleanup, layout_.get_containers_directory())));
   image::StoreOptions store_options{.directory = layout_.get_images_directory(),
                                     .retry_timeout = settings_.image_retry_timeout};
   const std::filesystem::path pool_path = resolve_rack_directory(location_.rack_directory) / "pool";

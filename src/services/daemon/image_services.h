@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <thread>
 
 #include "services/daemon/layout.h"
 #include "services/daemon/settings.h"
@@ -22,6 +23,8 @@ struct ImageServices {
   std::unique_ptr<mount::DaxLayers> dax_layers;
   std::unique_ptr<image::Store> store;
   std::unique_ptr<mount::MountServer> mounts;
+  // Removes the containers of `run` commands whose two processes have both been killed.
+  std::jthread bundle_cleanup_thread;
 };
 
 // Returns null unless the rack's pool is in a DAX device.

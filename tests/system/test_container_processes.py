@@ -1,12 +1,10 @@
-"""Known issues: pulls, the processes and terminal of `run`, and images under containerd."""
+"""`rackpool run` whose own processes are suspended or killed."""
 
 import os
 import shutil
 import signal
 from contextlib import suppress
 from pathlib import Path
-
-import pytest
 
 from container_fixtures import (  # noqa: F401
     create_registry, push_shell_image, requires_containers, run_shell, start_shell)
@@ -25,8 +23,6 @@ def find_child_pid(parent_pid, name):
     return None
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="Only the background process of `run` deletes its container.")
 def test_container_ends_after_both_run_processes_are_killed(make_rack, registry):
     rack = make_rack(1, "64MiB")
     with start_shell(rack, push_shell_image(registry), "exec sleep 60") as process:
@@ -40,8 +36,6 @@ def test_container_ends_after_both_run_processes_are_killed(make_rack, registry)
         run_shell(rack, push_shell_image(registry), ":")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="runc starts the command before `run` has cleared ONLCR.")
 def test_terminal_output_has_no_carriage_return(make_rack, registry, tmp_path, monkeypatch):
     rack, image = make_rack(1, "64MiB"), push_shell_image(registry)
     # The wrapper suspends `run` while runc creates the container, as a busy scheduler can.
