@@ -1,5 +1,6 @@
 """The node and `down` know who uses a snapshot's layers, also in unusual states."""
 
+import json
 import os
 import signal
 import subprocess
@@ -19,10 +20,11 @@ from test_snapshot_service import (  # noqa: F401
 pytestmark = requires_containers
 
 # Calls chroot with one argument and pivot_root with two, or without any ends its main thread. Then
-# it creates /ready.
+# it creates /ready. A third argument is the old root, which it unmounts.
 PROGRAM_SOURCE = r"""
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/mount.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 static int root;
@@ -34,7 +36,8 @@ static void* wait_for_signal(void* joins_main_thread) {
 }
 int main(int count, char** arguments) {
   root = open("/", O_RDONLY);
-  if (count > 2) return syscall(SYS_pivot_root, arguments[1], arguments[2]) || wait_for_signal(0);
+  if (count > 2) return syscall(SYS_pivot_root, arguments[1], arguments[2]) ||
+                        (count > 3 && umount2(arguments[3], MNT_DETACH)) || wait_for_signal(0);
   if (count > 1) return chroot(arguments[1]) || wait_for_signal(0);
   pthread_t thread;
   main_thread = pthread_self();
@@ -44,8 +47,10 @@ int main(int count, char** arguments) {
 """
 
 
-@pytest.mark.parametrize("arguments", [["/jail"], ["/dev"], [], ["/dev", "/dev/shm"]],
-                         ids=["chroot", "chroot to a mount", "exited main thread", "pivot_root"])
+@pytest.mark.parametrize("arguments", [["/jail"], ["/dev"], [], ["/dev", "/dev/shm"],
+                                       ["/dev", "/dev/shm", "/shm"]],
+                         ids=["chroot", "chroot to a mount", "exited main thread", "pivot_root",
+                              "unmounted root"])
 def test_down_finds_container_that_does_not_list_its_root(cluster, tmp_path, arguments):
     subprocess.run(["gcc", "-static", "-pthread", "-xc", "-", "-o", tmp_path / "program"],
                    input=PROGRAM_SOURCE.encode(), check=True)
@@ -55,7 +60,7 @@ def test_down_finds_container_that_does_not_list_its_root(cluster, tmp_path, arg
         {"Cmd": ["/program", *arguments]}))
     containerd, name = cluster.start_containerd(0), uuid.uuid4().hex
     containerd.pull_image(reference, True)
-    flags = ["--cap-add", "CAP_SYS_ADMIN"] if len(arguments) == 2 else []
+    flags = ["--cap-add", "CAP_SYS_ADMIN"] if len(arguments) >= 2 else []
     containerd.run_ctr("run", "--detach", "--null-io", "--snapshotter", "rackpool", *flags,
                        reference, name)
     try:
@@ -97,3 +102,28 @@ def test_overlay_keeps_its_layers_after_a_commit(cluster, tmp_path):
         assert (root / "file").read_text() == "image"
     wait_until(lambda: not os.listdir(trees))
     snapshots.channel.close()
+
+
+def test_volume_outlives_remove_after_its_main_thread_has_exited(make_rack, registry, tmp_path):
+    subprocess.run(["gcc", "-static", "-pthread", "-xc", "-", "-o", tmp_path / "program"],
+                   input=PROGRAM_SOURCE.encode(), check=True)
+    rack = make_rack(1, "64MiB")
+    volume_image = registry.push_image("volume", build_image([{"file": bytes(1 << 20)}]))
+    image = registry.push_image("app", build_image(
+        [[Entry("program", (tmp_path / "program").read_bytes(), mode=0o755)]],
+        {"Cmd": ["/program"]}))
+    with rack.spawn_command("run", image, volume=f"{rack.mount_image(volume_image)}:/v") as process:
+        try:
+            [ready_file] = wait_until(
+                lambda: list(rack.directory.glob("nodes/0/containers/*/upper/ready")))
+            [state_file] = ready_file.parents[1].glob("runc/*/state.json")
+            pid = str(json.loads(state_file.read_text())["init_process_pid"])
+            [thread_id] = set(os.listdir(f"/proc/{pid}/task")) - {pid}
+            # The namespace of `run` has a copy of the volume, which that of a shim lacks.
+            subprocess.run(["nsenter", "-t", str(process.pid), "-m", "-r", "umount", "--lazy",
+                            rack.mount_image(volume_image)], check=True)
+            rack.run_command("remove", volume_image)
+            with open(f"/proc/{pid}/task/{thread_id}/root/v/file", "rb") as file:
+                assert file.read() == bytes(1 << 20)
+        finally:
+            process.kill()

@@ -13,6 +13,7 @@
 #include "core/base/file_descriptor.h"
 #include "services/mount/layers/mount_namespaces.h"
 #include "services/mount/layers/process_mounts.h"
+#include "services/support/files.h"
 
 namespace rackpool::mount {
 namespace {
@@ -49,26 +50,21 @@ bool is_sandbox(const fs::path& process_directory, const std::string& upper_dire
 // root, so after a chroot that is found at the root of its mount namespace.
 MountEntry read_container_root(const fs::path& process_directory) {
   std::error_code error;
-  // A main thread that has exited before the others has no namespace.
-  for (fs::directory_iterator thread(process_directory / "task", error), end; thread != end;
-       thread.increment(error)) {
-    const fs::path namespace_path = thread->path() / "ns/mnt";
-    const fs::path namespace_name = fs::read_symlink(namespace_path, error);
-    if (error == std::errc::no_such_file_or_directory) continue;
-    MountEntry root = read_root_mount(thread->path());
-    if (!root.get_option("upperdir").empty() || error ||
-        namespace_name == fs::read_symlink("/proc/self/ns/mnt", error)) {
-      return root;
-    }
-    const FileDescriptor proc(::open("/proc", O_PATH | O_CLOEXEC));
-    const FileDescriptor mount_namespace(::open(namespace_path.c_str(), O_RDONLY | O_CLOEXEC));
-    std::ignore = run_in_namespace(mount_namespace, [&] {
-      if (::fchdir(proc.get()) == 0) root = read_root_mount("thread-self");
-      return Status{};
-    });
+  const fs::path thread = find_live_thread(process_directory);
+  const fs::path namespace_path = thread / "ns/mnt";
+  const fs::path namespace_name = fs::read_symlink(namespace_path, error);
+  MountEntry root = read_root_mount(thread);
+  if (!root.get_option("upperdir").empty() || error ||
+      namespace_name == fs::read_symlink("/proc/self/ns/mnt", error)) {
     return root;
   }
-  return {};
+  const FileDescriptor proc(::open("/proc", O_PATH | O_CLOEXEC));
+  const FileDescriptor mount_namespace(::open(namespace_path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::ignore = run_in_namespace(mount_namespace, [&] {
+    if (::fchdir(proc.get()) == 0) root = read_root_mount("thread-self");
+    return Status{};
+  });
+  return root;
 }
 
 // Returns the root that containerd has mounted for each task, by the pid of its first process.
@@ -82,8 +78,18 @@ std::map<fs::path, MountEntry> list_task_roots(const std::vector<MountEntry>& ho
   return roots;
 }
 
-// Whether the process has `root` other than as a copy of the host's mount, as after pivot_root. The
-// pid of a stopped task may belong to another process.
+// Whether the process is a shim's child in the cgroup of the task that has `root`. The pid of a
+// stopped task may belong to another process. After pivot_root, no mount need identify the task.
+bool is_task_process(const fs::path& process_directory, const MountEntry& root) {
+  const fs::path bundle = fs::path(root.mount_point).parent_path();
+  const Result<std::string> cgroups =
+      daemon::read_file(find_live_thread(process_directory) / "cgroup");
+  return read_sandbox_bundle(process_directory).parent_path() == bundle.parent_path() && cgroups &&
+         cgroups->find(bundle.filename().native()) != std::string::npos;
+}
+
+// Whether the process has `root` other than as a copy of the host's mount, as after pivot_root.
+// This identifies a task whose cgroup is not named after it.
 bool has_moved_root(const fs::path& process_directory, const MountEntry& root) {
   return std::ranges::any_of(read_process_mounts(process_directory), [&](const MountEntry& mount) {
     return mount.get_option("upperdir") == root.get_option("upperdir") &&
@@ -124,9 +130,11 @@ std::set<fs::path> signal_containers(const ContainerSelection& selection, int si
     // Opened before the mounts are read, so that it never refers to a later user of the pid.
     const FileDescriptor process(::open(entry.path().c_str(), O_DIRECTORY | O_CLOEXEC));
     const auto task = task_roots.find(entry.path().filename());
-    const MountEntry root = task != task_roots.end() && has_moved_root(entry.path(), task->second)
-                                ? task->second
-                                : read_container_root(entry.path());
+    const MountEntry root =
+        task != task_roots.end() && (is_task_process(entry.path(), task->second) ||
+                                     has_moved_root(entry.path(), task->second))
+            ? task->second
+            : read_container_root(entry.path());
     const fs::path upper_directory = root.get_option("upperdir");
     if (!is_snapshot(root) ||
         (selection.needs_pool_layer && !has_pool_layer(root) &&

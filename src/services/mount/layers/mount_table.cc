@@ -74,10 +74,11 @@ bool has_bind_mount_of_root(const TreeLayout& tree) {
   std::set<fs::path> namespace_names;
   std::error_code error;
   for (const fs::directory_entry& process : fs::directory_iterator("/proc", error)) {
-    const fs::path namespace_name = fs::read_symlink(process.path() / "ns/mnt", error);
+    const fs::path thread = find_live_thread(process.path());
+    const fs::path namespace_name = fs::read_symlink(thread / "ns/mnt", error);
     if (error || namespace_names.contains(namespace_name)) continue;
-    for (const MountEntry& mount : read_process_mounts(process.path())) {
-      if (get_bottom_layer(mount) == marker && is_volume(process.path(), mount)) return true;
+    for (const MountEntry& mount : read_process_mounts(thread)) {
+      if (get_bottom_layer(mount) == marker && is_volume(thread, mount)) return true;
       // A process that has called chroot, or has exited, lists only a part of its namespace.
       if (mount.mount_point == "/") namespace_names.insert(namespace_name);
     }

@@ -40,6 +40,21 @@ std::string MountEntry::get_option(const std::string& name) const {
   return options.substr(start, options.find(',', start) - start);
 }
 
+std::filesystem::path find_live_thread(const std::filesystem::path& process_directory) {
+  const auto is_live = [](const std::filesystem::path& directory) {
+    std::error_code error;
+    std::ignore = std::filesystem::read_symlink(directory / "ns/mnt", error);
+    return error != std::errc::no_such_file_or_directory;
+  };
+  if (is_live(process_directory)) return process_directory;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(process_directory / "task", error), end;
+       thread != end; thread.increment(error)) {
+    if (is_live(thread->path())) return thread->path();
+  }
+  return process_directory;
+}
+
 std::vector<MountEntry> read_process_mounts(const std::filesystem::path& process_directory) {
   MountTableReader reader(process_directory);
   std::vector<MountEntry> mounts;

@@ -18,6 +18,10 @@ struct MountEntry {
 
 // In all, `process_directory` is /proc/PID. A process that has exited has no mount.
 
+// A main thread that has exited before the others has no mount namespace. Returns the directory of
+// another thread in that case, and otherwise `process_directory`.
+[[nodiscard]] std::filesystem::path find_live_thread(
+    const std::filesystem::path& process_directory);
 // Returns the oldest mount first.
 [[nodiscard]] std::vector<MountEntry> read_process_mounts(
     const std::filesystem::path& process_directory);
