@@ -5,15 +5,19 @@ import subprocess
 
 import pytest
 
-from rack_driver import EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, needs_root
+from rack_driver import (EXIT_NOT_FOUND, EXIT_OTHER, EXIT_USAGE, SOURCE_DIRECTORY, needs_root,
+                         wait_until)
+from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noqa: F401
 
 UNIT = (SOURCE_DIRECTORY / "packaging/systemd/rackpool.service").read_text()
 
 
 def run_unit_commands(rack, directive_pattern, settings):
-    for command in re.findall(rf"(?m)^{directive_pattern}=/usr/bin/rackpool (.*)", UNIT):
+    for prefix, command in re.findall(rf"(?m)^{directive_pattern}=(-?)/usr/bin/rackpool (.*)",
+                                      UNIT):
         arguments = command.replace("/etc/rackpool/rackpool.toml", str(settings)).split()
-        rack.run_command(*arguments, reap_timeout=0 if arguments[0] == "down" else None)
+        rack.run_command(*arguments, check=prefix != "-",
+                         reap_timeout=0 if arguments[0] == "down" else None)
 
 
 @pytest.mark.parametrize("transport", ["file", "tcp", "native"])
@@ -49,3 +53,47 @@ def test_start_after_a_reboot_creates_a_new_pool(make_rack):
     rack.run_command("down", "--keep-pool")
     rack.start_nodes(1, pool_size="64MiB")
     assert rack.run_command("get", "key", check=False).returncode == EXIT_NOT_FOUND
+
+
+def test_single_machine_service_restarts_after_a_failure():
+    assert re.search(r"(?m)^Restart=(always|on-failure)$", UNIT)
+
+
+@pytest.mark.parametrize("transport", ["file", "tcp", "native"])
+def test_service_restarts_dead_processes_but_no_node_that_left(create_rack, tmp_path, transport):
+    rack, settings = create_rack(), tmp_path / "rackpool.toml"
+    settings.write_text(f'[pool]\nnodes = 2\nsize = "64MiB"\ntransport = "{transport}"\n')
+    run_unit_commands(rack, r"ExecStart\w*", settings)
+    rack.put_value("key", b"saved")
+
+    def kill_and_wait_for_restart(node):
+        rack.inject_fault("kill", node)
+        wait_until(
+            lambda: rack.run_command("get", "key", node=node, check=False).stdout == b"saved")
+
+    rack.run_command("leave", node=0)
+    if transport != "file":
+        rack.run_command("fault", "kill", "--pool")
+    kill_and_wait_for_restart(1)
+    assert rack.get_node_status(0)["pid"] is None
+    rack.inject_fault("restart", 0)
+    kill_and_wait_for_restart(0)
+    rack.run_command("down")
+    rack.assert_removed()
+
+
+@needs_root
+def test_service_starts_after_a_disk_write_error(disk, create_rack, tmp_path):
+    rack, settings, pool_file = create_rack(), tmp_path / "rackpool.toml", disk.mount_point / "pool"
+    settings.write_text(f'[pool]\nsize = "32MiB"\nfile = "{pool_file}"\n')
+    run_unit_commands(rack, r"ExecStart\w*", settings)
+    with lock_cached_pages(pool_file):
+        with disk.fail_writes():
+            for key, value in VALUES.items():
+                rack.put_value(key, value)
+        try:
+            rack.expect_error(EXIT_OTHER, "failed writes", "down", "--keep-pool")
+            run_unit_commands(rack, r"ExecStart\w*", settings)
+            assert {key: rack.get_value(key) for key in VALUES} == VALUES
+        finally:
+            rack.run_command("down", check=False)

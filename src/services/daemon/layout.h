@@ -73,6 +73,8 @@ struct RackLayout {
   [[nodiscard]] ProcessLayout get_node(NodeId node_id) const {
     return {get_nodes_directory() / std::to_string(static_cast<std::uint32_t>(node_id))};
   }
+  // It has only a lock file and a log file.
+  [[nodiscard]] ProcessLayout get_supervisor() const { return {get_nodes_directory()}; }
   [[nodiscard]] ProcessLayout get_pool_process() const {
     return {get_nodes_directory() / "pool-process"};
   }

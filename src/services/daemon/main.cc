@@ -28,8 +28,10 @@
 #include "services/daemon/pool_status.h"
 #include "services/daemon/value_handlers.h"
 #include "services/hosts/host_supervisor.h"
+#include "services/mount/fuse/keeper.h"
 #include "services/snapshotter/server.h"
 #include "services/support/files.h"
+#include "services/support/process.h"
 
 namespace rackpool::daemon {
 namespace {
@@ -193,6 +195,7 @@ class Daemon {
     RACKPOOL_ASSIGN(listener, listen_on_socket(layout_.get_control_socket()));
     serve_control_socket(listener.get(), stop_signal.get(), handlers_);
     spdlog::info("leaving the rack");
+    mount::mask_fuse_mount(layout_.get_mount_directory());
     return {};
   }
 
@@ -326,9 +329,11 @@ Status run_daemon(const RackLayout& rack, NodeId node_id) {
   RACKPOOL_TRY(reserve_standard_descriptors());
   const FileDescriptor stop_signal = block_stop_signals();
   raise_descriptor_limit();
+  pin_program(mount::get_keeper_program());
   const ProcessLayout layout = rack.get_node(node_id);
   RACKPOOL_ASSIGN(settings, load_settings(layout.get_settings_file()));
   configure_logging(settings.log_level);
+  RACKPOOL_TRY(mount::unmask_fuse_mount(layout.get_mount_directory()));
   const PoolLocation location{rack.directory, settings.pool_address,
                               settings.credentials_directory};
   const auto loss_monitor = start_pool_loss_monitor(rack, node_id, settings);

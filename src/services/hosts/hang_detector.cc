@@ -1,9 +1,11 @@
 #include "services/hosts/hang_detector.h"
 
 #include <fcntl.h>
+#include <sys/ptrace.h>
 
 #include <csignal>
 
+#include "core/base/parallel.h"
 #include "core/base/waiting.h"
 
 namespace rackpool::hosts {
@@ -14,6 +16,19 @@ std::pair<pid_t, off_t> read_progress(const FileDescriptor& progress_file) {
   struct flock lock{.l_type = F_WRLCK};
   if (::fcntl(progress_file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
   return {lock.l_pid, lock.l_len};
+}
+
+// Linux drops a SIGKILL that a process sends to the init of its own pid namespace, but delivers the
+// one that follows the exit of a tracing thread.
+bool kill_namespace_init() {
+  bool is_traced = false;
+  std::jthread tracer;
+  if (start_thread(tracer, [&] {
+        is_traced = ::ptrace(PTRACE_SEIZE, 1, nullptr, long{PTRACE_O_EXITKILL}) == 0;
+      })) {
+    tracer.join();
+  }
+  return is_traced;
 }
 
 }  // namespace
@@ -42,6 +57,7 @@ bool HangDetector::poll_progress(const FileDescriptor& progress_file) {
   }
   // The stall lasts until the process has ended, but the next poll does not kill it again.
   stall_duration_ = elapsed;
+  if (progress_.first == 1) return kill_namespace_init();
   // The pid could have been reused before pidfd_open.
   const FileDescriptor process = open_process(progress_.first);
   return read_progress(progress_file) == progress_ &&

@@ -2,6 +2,7 @@
 // each system call that would have the daemon wait for its own mount.
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include "core/base/errors.h"
@@ -96,6 +97,7 @@ Status run_mode(const std::vector<std::string>& arguments) {
 
 int main(int argument_count, char** arguments) {
   if (!rackpool::reserve_standard_descriptors()) return 1;
+  ::prctl(PR_SET_NAME, rackpool::mount::kKeeperProgramName);  // See pin_program.
   // The process must not keep the daemon's working directory busy.
   if (::chdir("/") != 0) return 1;
   const auto status = rackpool::mount::run_mode({arguments + 1, arguments + argument_count});

@@ -539,10 +539,7 @@ class MountServer::State {
 Result<std::unique_ptr<MountServer>> MountServer::open(image::Store& store, MountOptions options) {
   std::error_code error;
   options.directory = fs::absolute(options.directory, error);
-  if (options.keeper_program.empty()) {
-    options.keeper_program =
-        fs::read_symlink("/proc/self/exe", error).replace_filename("rackpool-mount-keeper");
-  }
+  if (options.keeper_program.empty()) options.keeper_program = get_keeper_program();
   auto state = std::make_unique<State>(store, std::move(options));
   RACKPOOL_TRY(state->resume());
   return std::unique_ptr<MountServer>(new MountServer(std::move(state)));

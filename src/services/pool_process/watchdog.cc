@@ -34,7 +34,11 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(const std::filesystem::path& p
   const FileDescriptor parent = open_process(::getpid());
   const pid_t process_id = parent && progress_file ? ::fork() : -1;
   if (process_id < 0) return make_system_error("cannot start the pool process's watchdog");
-  if (process_id > 0) return std::unique_ptr<Watchdog>(new Watchdog(process_id));
+  if (process_id > 0) {
+    // HangDetector kills process 1 through ptrace, which Yama otherwise denies to a child.
+    if (::getpid() == 1) ::prctl(PR_SET_PTRACER, process_id);
+    return std::unique_ptr<Watchdog>(new Watchdog(process_id));
+  }
   // A signal for the pool process's name or group must not reach this one.
   ::prctl(PR_SET_NAME, "pool-watchdog");
   ::strncpy(program_invocation_name, "pool-watchdog", ::strlen(program_invocation_name));

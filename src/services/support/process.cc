@@ -8,11 +8,25 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <map>
 
 #include "core/base/errors.h"
 #include "core/base/waiting.h"
 
 namespace rackpool {
+namespace {
+
+std::map<std::string, FileDescriptor>& get_pinned_programs() {
+  static std::map<std::string, FileDescriptor> files_by_path;
+  return files_by_path;
+}
+
+}  // namespace
+
+void pin_program(const std::filesystem::path& program) {
+  FileDescriptor file(::open(program.c_str(), O_PATH | O_CLOEXEC));
+  if (file) get_pinned_programs()[program] = std::move(file);
+}
 
 Result<Pipe> create_pipe() {
   std::array<int, 2> ends{};
@@ -22,10 +36,16 @@ Result<Pipe> create_pipe() {
 
 Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                             const SpawnOptions& options) {
+  std::string program = arguments[0];
+  std::vector<int> descriptors = options.descriptors;
+  if (get_pinned_programs().contains(program)) {
+    descriptors.push_back(get_pinned_programs().at(program).get());
+    program = concatenate("/proc/self/fd/", kFirstInheritedDescriptor + options.descriptors.size());
+  }
   // The copies lie above every target number, so that no dup2 overwrites a later source.
-  const int descriptor_end = kFirstInheritedDescriptor + options.descriptors.size();
+  const int descriptor_end = kFirstInheritedDescriptor + descriptors.size();
   std::vector<FileDescriptor> copies;
-  for (const int source : options.descriptors) {
+  for (const int source : descriptors) {
     if (!copies.emplace_back(::fcntl(source, F_DUPFD_CLOEXEC, descriptor_end)) && source >= 0)
       return make_system_error("start " + arguments[0]);
   }
@@ -65,7 +85,7 @@ Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
   }
   pid_t pid = 0;
   const int error =
-      ::posix_spawnp(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
+      ::posix_spawnp(&pid, program.c_str(), &actions, &attributes, pointers.data(), environ);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   if (error == 0) return pid;

@@ -46,6 +46,11 @@ struct SpawnOptions {
 [[nodiscard]] Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                                           const SpawnOptions& options);
 
+// Opens `program`, so that every later `spawn_process` of that path executes the same file, even
+// after a package upgrade has replaced it. Has no effect if `program` is missing. No other thread
+// may exist. The child must set its own command name, which Linux may derive from a descriptor.
+void pin_program(const std::filesystem::path& program);
+
 // Owns a child. The destructor kills and reaps it.
 class ChildProcess {
  public:

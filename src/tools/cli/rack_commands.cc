@@ -16,11 +16,15 @@ namespace {
 
 class UpCommand : public Command {
  public:
-  void add_options(CLI::App& parser) override { settings_.add_options(parser, daemon::kUpScope); }
+  void add_options(CLI::App& parser) override {
+    settings_.add_options(parser, daemon::kUpScope);
+    parser.add_flag("--supervise", is_supervised_, "Restart each process that dies, until 'down'");
+  }
 
   Result<int> run_command(const GlobalOptions& options) override {
     RACKPOOL_ASSIGN(settings, settings_.load_settings());
     RACKPOOL_TRY(rack::start_rack({options.rack_directory}, settings));
+    if (is_supervised_) RACKPOOL_TRY(rack::start_supervisor({options.rack_directory}));
     RACKPOOL_ASSIGN(status, daemon::load_pool_status({.rack_directory = options.rack_directory}));
     std::cout << "The rack in " << options.rack_directory.native()
               << " is up: " << status.options.node_count
@@ -31,6 +35,18 @@ class UpCommand : public Command {
 
  private:
   SettingsOptions settings_;
+  bool is_supervised_ = false;
+};
+
+// Only `up --supervise` runs it, so the help omits it.
+class SuperviseCommand : public Command {
+ public:
+  void add_options(CLI::App& parser) override { parser.group(""); }
+
+  Result<int> run_command(const GlobalOptions& options) override {
+    RACKPOOL_TRY(rack::run_supervisor({options.rack_directory}));
+    return 0;
+  }
 };
 
 class DownCommand : public Command {
@@ -126,6 +142,8 @@ const CommandRegistration<CredentialsCommand> credentials_registration(
     "credentials", CommandGroup::rack, "Create the TLS credentials of a rack on several machines");
 const CommandRegistration<UpCommand> up_registration(
     "up", CommandGroup::rack, "Create a pool and start all its nodes on this machine");
+const CommandRegistration<SuperviseCommand> supervise_registration(
+    rack::kSuperviseCommand, CommandGroup::rack, "The background process of 'up --supervise'");
 const CommandRegistration<DownCommand> down_registration(
     "down", CommandGroup::rack, "Stop the rack's processes and containers, and remove its pool");
 const CommandRegistration<ProcessCommand<daemon::kPoolScope>> pool_registration(

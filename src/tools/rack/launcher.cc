@@ -1,6 +1,8 @@
 #include "tools/rack/launcher.h"
 
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <fstream>
 #include <iostream>
@@ -13,6 +15,7 @@
 #include "core/fabric/tcp/endpoint.h"
 #include "core/pool/attached_nodes.h"
 #include "services/daemon/client.h"
+#include "services/support/files.h"
 #include "tools/rack/existing_pool.h"
 #include "tools/rack/pool_selection.h"
 #include "tools/rack/process.h"
@@ -32,6 +35,7 @@ using daemon::Settings;
 // For each process, counted from the moment that the one before it became ready.
 constexpr Duration kStartTimeout = std::chrono::seconds(20);
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kRestartInterval = std::chrono::seconds(1);
 constexpr std::string_view kListeningPrefix = "listening on ";
 
 std::string read_last_log_line(const ProcessLayout& layout) {
@@ -271,7 +275,59 @@ Status change_rack(const RackLayout& rack, const std::function<Status(RackChange
   return status;
 }
 
+Status restart_if_dead(const RackLayout& rack, const ProcessLayout& layout,
+                       const std::vector<std::string>& arguments) {
+  if (!has_process_died(layout)) return {};
+  // Another command may be about to start the process.
+  const Result<FileDescriptor> lock = lock_rack(rack);
+  if (!lock) return tl::unexpected(lock.error());
+  if (!has_process_died(layout)) return {};
+  std::ofstream(layout.get_log_file(), std::ios::app) << "the process has died; restarting it\n";
+  RACKPOOL_TRY(Process::spawn_detached(layout, arguments));
+  return {};
+}
+
+void restart_dead_processes(const RackLayout& rack) {
+  const auto log_error = [](const Error& error) { std::cerr << error.describe() << '\n'; };
+  if (const ProcessLayout layout = rack.get_pool_process(); has_process_died(layout)) {
+    daemon::load_settings(layout.get_settings_file())
+        .and_then([&](const Settings& settings) {
+          return restart_if_dead(rack, layout, make_pool_arguments(rack, settings));
+        })
+        .or_else(log_error);
+  }
+  for (const NodeId node_id : list_local_nodes(rack)) {
+    restart_if_dead(rack, rack.get_node(node_id), make_node_arguments(rack, node_id))
+        .or_else(log_error);
+  }
+}
+
 }  // namespace
+
+Status start_supervisor(const RackLayout& rack) {
+  Result<FileDescriptor> lock = lock_rack(rack);
+  RACKPOOL_TRY(lock);
+  RACKPOOL_TRY(daemon::write_private_file(rack.get_supervisor().get_lock_file(), ""));
+  RACKPOOL_TRY(Process::spawn_detached(
+      rack.get_supervisor(),
+      {get_sibling_program("rackpool"), "--rack", rack.directory, kSuperviseCommand}));
+  return {};
+}
+
+Status run_supervisor(const RackLayout& rack) {
+  // Closing a descriptor of the file would release its lock.
+  const fs::path lock_file = rack.get_supervisor().get_lock_file();
+  struct stat initial = {};
+  if (::stat(lock_file.c_str(), &initial) != 0) return make_system_error(lock_file.native());
+  for (struct stat current = {};
+       ::stat(lock_file.c_str(), &current) == 0 && current.st_ino == initial.st_ino;) {
+    while (::waitpid(-1, nullptr, WNOHANG) > 0) {
+    }
+    std::ignore = catch_exceptions([&] { restart_dead_processes(rack); });
+    std::this_thread::sleep_for(kRestartInterval);
+  }
+  return {};
+}
 
 Status start_rack(const RackLayout& rack, const Settings& settings) {
   return change_rack(rack,

@@ -18,6 +18,13 @@ namespace rackpool::rack {
                                    std::span<const NodeId> node_ids);
 [[nodiscard]] Status restart_pool_process(const daemon::RackLayout& rack);
 
+// Starts a background process, `rackpool` with the command kSuperviseCommand, which `down` ends.
+[[nodiscard]] Status start_supervisor(const daemon::RackLayout& rack);
+inline constexpr const char* kSuperviseCommand = "supervise";
+// Restarts each node and pool process that has died, every second. Returns once the supervisor's
+// lock file has been deleted.
+[[nodiscard]] Status run_supervisor(const daemon::RackLayout& rack);
+
 enum class StartMode {
   // Replaces the calling process, and returns only on failure.
   foreground,

@@ -31,7 +31,7 @@ bool open_as(const char* path, int flags, int target) {
 void lock_and_execute(const char* lock_file, char* const* arguments) {
   struct flock lock{.l_type = F_WRLCK};
   if (open_as(lock_file, O_RDWR, kLockDescriptor) && ::fcntl(kLockDescriptor, F_SETFD, 0) == 0 &&
-      ::fcntl(kLockDescriptor, F_SETLK, &lock) == 0) {
+      ::fcntl(kLockDescriptor, F_SETLK, &lock) == 0 && ::ftruncate(kLockDescriptor, 0) == 0) {
     ::execv(arguments[0], arguments);
   }
 }
@@ -93,6 +93,16 @@ std::optional<pid_t> find_process_id(const daemon::ProcessLayout& layout) {
   struct flock lock{.l_type = F_WRLCK};
   if (!file || ::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
   return lock.l_pid;
+}
+
+void record_stop_request(const daemon::ProcessLayout& layout) {
+  std::ignore = ::truncate(layout.get_lock_file().c_str(), 1);
+}
+
+// A stop request precedes the exit, so it is read last.
+bool has_process_died(const daemon::ProcessLayout& layout) {
+  std::error_code error;
+  return !find_process_id(layout) && std::filesystem::file_size(layout.get_lock_file(), error) == 0;
 }
 
 Status check_not_running(const daemon::ProcessLayout& layout, std::string_view name) {

@@ -54,6 +54,12 @@ void signal_child(const ChildProcess& child, int signal_number);
 // Fails with `conflict` if a process holds the lock of `layout`. The error calls it `name`.
 [[nodiscard]] Status check_not_running(const daemon::ProcessLayout& layout, std::string_view name);
 
+// Records that the process of `layout` is stopped on purpose, until its next start. The record is
+// the size of the lock file, so it needs no free space.
+void record_stop_request(const daemon::ProcessLayout& layout);
+// Whether the process of `layout` has ended without such a record.
+[[nodiscard]] bool has_process_died(const daemon::ProcessLayout& layout);
+
 // Takes the lock of `layout` and executes `arguments` in this process. Returns only on failure.
 [[nodiscard]] Status replace_this_process(const daemon::ProcessLayout& layout,
                                           const std::vector<std::string>& arguments);

@@ -301,11 +301,13 @@ Status detach_rack_mounts(const RackLayout& rack) {
 }
 
 // Snapshots refer to the image tables, so those are kept with them.
-Status remove_process_files(const daemon::ProcessLayout& process, SnapshotPolicy policy) {
+Status remove_process_files(const daemon::ProcessLayout& process, SnapshotPolicy policy,
+                            bool keeps_mounts) {
   const bool keeps_snapshots = policy == SnapshotPolicy::keep && has_snapshots(process);
   for (const fs::path& path : process.list_owned_paths()) {
-    if (keeps_snapshots &&
-        (path == process.get_snapshots_directory() || path == process.get_images_directory())) {
+    if ((keeps_snapshots && path == process.get_snapshots_directory()) ||
+        (keeps_mounts && path == process.get_mount_directory()) ||
+        ((keeps_snapshots || keeps_mounts) && path == process.get_images_directory())) {
       continue;
     }
     std::error_code error;
@@ -324,8 +326,10 @@ Status remove_process_files(const daemon::ProcessLayout& process, SnapshotPolicy
 }
 
 Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool keeps_pool) {
+  // The records of trees and images name snapshots as their owners.
+  const bool keeps_mounts = keeps_pool && policy == SnapshotPolicy::keep;
   for (const NodeId node_id : list_node_directories(rack))
-    RACKPOOL_TRY(remove_process_files(rack.get_node(node_id), policy));
+    RACKPOOL_TRY(remove_process_files(rack.get_node(node_id), policy, keeps_mounts));
   RACKPOOL_TRY(remove_process_files(rack.get_pool_process(), SnapshotPolicy::remove));
   if (!keeps_pool) RACKPOOL_TRY(withdraw_pool_file(rack));
   if (std::error_code error; keeps_pool && is_published(rack, kAddressName) &&
@@ -336,6 +340,8 @@ Status remove_rack_files(const RackLayout& rack, SnapshotPolicy policy, bool kee
     withdraw_entry(rack, kAddressName);
   }
   withdraw_entry(rack, kCredentialsName);
+  ::unlink(rack.get_supervisor().get_lock_file().c_str());
+  ::unlink(rack.get_supervisor().get_log_file().c_str());
   remove_temporary_files(rack.get_nodes_directory());
   ::rename(rack.get_marker_file().c_str(), rack.get_stopped_marker_file().c_str());
   if (!keeps_pool && !has_kept_snapshots(rack)) remove_empty_directories(rack);

@@ -64,9 +64,10 @@ enum class SnapshotPolicy { keep, remove };
 
 // Must precede any removal, which would otherwise descend into the mounted file systems.
 [[nodiscard]] Status detach_rack_mounts(const daemon::RackLayout& rack);
-// `process` must be neither running nor mounted.
+// `process` must be neither running nor mounted. With `keeps_mounts`, its successor restores the
+// paths of `rackpool mount`.
 [[nodiscard]] Status remove_process_files(const daemon::ProcessLayout& process,
-                                          SnapshotPolicy policy);
+                                          SnapshotPolicy policy, bool keeps_mounts = false);
 // No process of the rack may be running. With `keeps_pool`, the link to the pool stays, and the
 // address of its pool process is reserved.
 [[nodiscard]] Status remove_rack_files(const daemon::RackLayout& rack, SnapshotPolicy policy,

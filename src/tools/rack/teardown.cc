@@ -111,6 +111,7 @@ Status kill_processes(std::span<const ProcessLayout> layouts) {
 }
 
 Status terminate_processes(std::span<const ProcessLayout> layouts) {
+  std::ranges::for_each(layouts, record_stop_request);
   RACKPOOL_ASSIGN(processes, signal_processes(layouts, SIGTERM));
   for (const Process& process : processes) RACKPOOL_TRY(process.send_signal(SIGCONT));
   if (wait_for_exits(processes, kLeaveTimeout)) return {};
@@ -130,6 +131,7 @@ Status resume_processes(std::span<const ProcessLayout> layouts) {
 
 Status stop_locked_rack(const daemon::RackLayout& rack, const FileDescriptor& /*rack_lock*/,
                         const StopOptions& options) {
+  RACKPOOL_TRY(kill_processes(std::array{rack.get_supervisor()}));
   std::vector<ProcessLayout> layouts;
   for (const NodeId node_id : list_local_nodes(rack)) layouts.push_back(rack.get_node(node_id));
   layouts.push_back(rack.get_pool_process());

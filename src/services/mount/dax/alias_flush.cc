@@ -10,6 +10,7 @@
 
 #include "core/base/errors.h"
 #include "services/image/format/erofs_format.h"
+#include "services/mount/fuse/keeper.h"
 #include "services/support/process.h"
 
 namespace rackpool::mount {
@@ -129,10 +130,7 @@ Status flush_alias(const DaxDevices& devices, std::span<const DeviceExtent> rang
     return make_system_error("write the flush request");
   }
   const FileDescriptor output(pipe_ends[0]);
-  std::error_code error;
-  const auto program = std::filesystem::read_symlink("/proc/self/exe", error)
-                           .replace_filename("rackpool-mount-keeper");
-  RACKPOOL_TRY(run_process({program, kFlushAliasArgument, device.path},
+  RACKPOOL_TRY(run_process({get_keeper_program(), kFlushAliasArgument, device.path},
                            {input.get(), FileDescriptor(pipe_ends[1]).get()}));
   std::array<char, PIPE_BUF> report{};
   if (TEMP_FAILURE_RETRY(::read(output.get(), report.data(), report.size() - 1)) <= 0)

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -89,6 +90,11 @@ bool MountDescriptors::is_aborted() const {
   return ::poll(&entry, 1, 0) > 0;
 }
 
+fs::path get_keeper_program() {
+  std::error_code error;
+  return fs::read_symlink("/proc/self/exe", error).replace_filename(kKeeperProgramName);
+}
+
 Result<Keeper> start_keeper(const fs::path& program, const fs::path& directory,
                             const fs::path& pool_path, const MountDescriptors& descriptors,
                             const MountNamespaces& namespaces) {
@@ -163,6 +169,22 @@ void run_keeper() {
     if (!wait_until_readable(listener, kAbortCheckInterval)) continue;
     send_descriptors(FileDescriptor(::accept(listener.get(), nullptr, nullptr)));
   }
+}
+
+// The sticky bit distinguishes the root of the tmpfs from that of the FUSE mount.
+void mask_fuse_mount(const fs::path& directory) {
+  ::mount("rackpool", (directory / kImagesName).c_str(), "tmpfs", MS_RDONLY, "size=4k,mode=1700");
+}
+
+Status unmask_fuse_mount(const fs::path& directory) {
+  const fs::path path = directory / kImagesName;
+  struct statx status{};
+  while (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MODE, &status) == 0 &&
+         (status.stx_mode & S_ISVTX) != 0) {
+    if (::umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) != 0)
+      return make_system_error(concatenate("unmount the tmpfs on ", path));
+  }
+  return {};
 }
 
 Status remove_mount(const fs::path& directory) {

@@ -10,6 +10,8 @@
 
 namespace rackpool::mount {
 
+inline constexpr const char* kKeeperProgramName = "rackpool-mount-keeper";
+
 struct MountDescriptors {
   // /dev/fuse.
   FileDescriptor device;
@@ -31,6 +33,9 @@ struct KeptMount {
   MountNamespaces namespaces;
   MountDescriptors descriptors;
 };
+
+// Returns the path of rackpool-mount-keeper, beside this program.
+[[nodiscard]] std::filesystem::path get_keeper_program();
 
 // In all of these, `directory` is MountOptions::directory.
 
@@ -66,6 +71,12 @@ inline constexpr const char* kMountArgument = "--mount";
 inline constexpr const char* kMapIdsArgument = "--map-ids";
 // Takes paths relative to the directory.
 inline constexpr const char* kUnmountArgument = "--unmount";
+
+// Mounts an empty tmpfs over the FUSE mount, if that exists. The kernel caches no `statfs`, so `df`
+// would otherwise wait for the next server. Mounted layers are not affected.
+void mask_fuse_mount(const std::filesystem::path& directory);
+// Unmounts that tmpfs, if it exists. Sends no FUSE request.
+[[nodiscard]] Status unmask_fuse_mount(const std::filesystem::path& directory);
 
 // Ends the keeper and unmounts everything. No server may be running. Every uncached read of a
 // layer fails from then on.

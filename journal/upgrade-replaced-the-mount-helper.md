@@ -1,0 +1,15 @@
+# A new package replaced the helper of a running node
+
+**Found by** the model-run test of the operator's tools.
+
+**Symptom.** Between the installation and the node's restart, mounts and starts failed.
+
+**Cause.** The node executed `rackpool-mount-keeper` by its path, and the new program took other arguments.
+
+**Fix.** The node opens the program at its start, and executes that descriptor for the keeper, the mounts, the prefetcher and
+the flush. The helper's arguments are unchanged since 0.2.0. A node of 6075d56 must be restarted right after the
+installation.
+
+**Tests.** `test_running_node_mounts_after_its_programs_are_replaced`.
+
+**Cost.** One descriptor. The replaced file occupies its disk space while the node runs.
