@@ -12,7 +12,6 @@ from rack_driver import EXIT_UNAVAILABLE, needs_root, wait_until
 
 
 @pytest.mark.deadline
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A join waits 2 s for each id.")
 def test_export_fails_in_time_without_native_pool_process(make_rack, tmp_path):
     rack = make_rack(1, "64MiB", None, transport="native")
     rack.put_value("key", b"saved")

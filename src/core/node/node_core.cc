@@ -178,8 +178,11 @@ Result<Attachment> NodeCore::attach_application(Fabric& fabric, const Layout& la
                                            " application ids of the pool are in use")};
   RACKPOOL_ASSIGN(ids, list_application_ids(fabric, layout));
   for (const NodeId id : ids) {
+    // A cut or stalled link is refused at once. A pool that is silent for one id is so for all.
+    constexpr Duration kRefusalTimeout = std::chrono::seconds(1);
+    const TimePoint deadline = runtime_.get_time() + kRefusalTimeout;
     auto attachment = attach_node(fabric, layout, runtime_, id, Incarnation::none);
-    if (has_error(attachment, ErrorCode::unavailable)) {
+    if (has_error(attachment, ErrorCode::unavailable) && runtime_.get_time() < deadline) {
       error = attachment.error();
     } else if (!has_error(attachment, ErrorCode::conflict)) {
       return attachment;
