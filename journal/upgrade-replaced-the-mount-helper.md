@@ -7,8 +7,9 @@
 **Cause.** The node executed `rackpool-mount-keeper` by its path, and the new program took other arguments.
 
 **Fix.** The node opens the program at its start, and executes that descriptor for the keeper, the mounts, the prefetcher and
-the flush. The helper's arguments are unchanged since 0.2.0. A node of 6075d56 must be restarted right after the
-installation.
+the flush.
+A node of 0.2.0 or earlier must be restarted right after the installation: it serves no relocated image, which the new helper
+mounts.
 
 **Tests.** `test_running_node_mounts_after_its_programs_are_replaced`.
 
