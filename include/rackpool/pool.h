@@ -29,8 +29,8 @@ struct PoolOptions {
   std::uint64_t lock_capacity = 0;
   // A power of two. A value must fit in one segment.
   std::uint64_t segment_bytes = 0;
-  // The share of the pool's bytes, and of `index_capacity`, that one tenant's values may occupy.
-  // 100 turns the quotas off.
+  // The share of the pool's bytes, and of 9/8 of `index_capacity`, that one tenant's values may
+  // occupy. 100 turns the quotas off.
   std::uint32_t tenant_quota_percent = 93;
   Duration renew_deadline = std::chrono::seconds(1);
   // Default: twice `renew_deadline`, and at least 2 s.
@@ -159,7 +159,8 @@ class Inspector {
   // Does not wait. Only a running node fences others, so the last nodes to fail still read as live.
   [[nodiscard]] Result<PoolStatus> get_status();
   // Waits for the next epoch, which proves that some node runs. If none begins within
-  // `lease_duration`, every lease has expired, and the nodes that held one are reported as fenced.
+  // `lease_duration`, the nodes that held a lease are reported as fenced, although nobody has
+  // revoked them and they continue if the whole rack was only stalled.
   [[nodiscard]] Result<PoolStatus> get_verified_status();
   // Reads 64 KiB of the index, whatever its size. The error is about 1% of the index's capacity.
   [[nodiscard]] Result<IndexUsage> estimate_index_usage();

@@ -110,7 +110,7 @@ const char* rackpool_get_error_message(void);
 
 // A null `rack_directory` means $RACKPOOL_RACK, or else the default rack.
 rackpool_code rackpool_join(const char* rack_directory, rackpool_node** node);
-// Joins through the pool process at HOST:PORT. `credentials_directory` may be null on loopback.
+// Joins through the pool process at HOST:PORT. `credentials_directory` is required.
 rackpool_code rackpool_join_address(const char* address, const char* credentials_directory,
                                     rackpool_node** node);
 // Frees `node`, which may be null. Its sessions and locks become fenced, and must still be freed.
@@ -155,7 +155,8 @@ rackpool_code rackpool_acquire_lock(rackpool_session* session, const rackpool_ke
 // Always frees `lock`. Fails with RACKPOOL_FENCED if the lock had been lost.
 rackpool_code rackpool_release_lock(rackpool_lock* lock);
 
-// Fills `buffer` from `offset` of `source`. Each missing page is loaded once in the rack.
+// Fills `buffer` from `offset` of `source`. Each missing page is loaded once in the rack, unless
+// its loader fails, stalls or is slow.
 rackpool_code rackpool_read_pages(rackpool_session* session, const rackpool_page_source* source,
                                   uint64_t offset, void* buffer, size_t size);
 

@@ -116,8 +116,9 @@ class ReadSection {
   detail::SessionState& session_;
 };
 
-// An allocated, unpublished value. Bytes that are never stored read as zero. Destroying a draft
-// abandons it. One thread uses it at a time, and any session of its incarnation may publish it.
+// An unpublished value, which reserves no block of the pool. Bytes that are never stored read as
+// zero. Destroying a draft abandons it. One thread uses it at a time, and any session of its
+// incarnation may publish it.
 class Draft {
  public:
   Draft(Draft&&) noexcept;
@@ -132,8 +133,9 @@ class Draft {
   std::unique_ptr<detail::DraftState> state_;
 };
 
-// A held rack-wide lock. It is free the moment that its incarnation is fenced. Destroying it
-// unlocks. Any one thread may use it at a time, and it may outlive its session.
+// A held rack-wide lock. It is free once its incarnation is fenced and its last extension has
+// ended. Destroying it unlocks. Any one thread may use it at a time, and it may outlive its
+// session.
 class Lock {
  public:
   Lock(Lock&&) noexcept;
@@ -181,7 +183,7 @@ class Session {
                             const std::function<bool(const ScanEntry&)>& visit);
 
   // On a full pool, waits a bounded time for reclamation (not inside a read section) and then
-  // fails with `full`.
+  // fails with `full`. So does `publish`, because a draft reserves no block.
   [[nodiscard]] Result<Draft> allocate(Key key, std::size_t value_size);
   // Makes the draft the key's value. It is saved when the call returns. With `expected`, fails
   // with `conflict` unless that is the current version.
@@ -199,7 +201,8 @@ class Session {
   [[nodiscard]] Status erase(Key key, std::optional<Version> expected = {});
 
   // Waits up to `timeout` (not at all inside a read section) and then fails with `timeout`. Locks
-  // are not reentrant, and their names are separate from those of values.
+  // are not reentrant, and their names are separate from those of values. The wait for a fenced
+  // holder's extension is not limited by `timeout`; see Lock::extend.
   [[nodiscard]] Result<Lock> acquire_lock(Key name, Duration timeout = Duration::max());
   // The same, but a request on `stop_token` ends the wait as its timeout would.
   [[nodiscard]] Result<Lock> acquire_lock(Key name, Duration timeout,

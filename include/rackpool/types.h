@@ -61,7 +61,7 @@ struct PoolLocation {
   std::filesystem::path rack_directory;
   // HOST:PORT of a pool process. If set, it takes precedence over `rack_directory`.
   std::string address;
-  // The TLS credentials for `address`. Required unless `address` is a loopback address.
+  // The TLS credentials for `address`. Required for a loopback address too.
   std::filesystem::path credentials_directory;
 };
 
