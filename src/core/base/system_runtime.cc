@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <climits>
 #include <random>
 #include <thread>
@@ -72,10 +73,15 @@ class SystemRuntime final : public Runtime {
 
   void wait(const std::atomic<std::uint32_t>& word, std::uint32_t expected,
             Duration timeout) override {
-    if (timeout <= Duration::zero()) return;
-    const timespec relative{.tv_sec = timeout.count() / std::nano::den,
-                            .tv_nsec = timeout.count() % std::nano::den};
-    syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, expected, &relative);
+    // A signal handler must not end the wait, because lock extensions are counted in ticks.
+    const TimePoint start_time = get_time();
+    for (Duration rest = timeout; rest > Duration::zero();
+         rest = timeout - (get_time() - start_time)) {
+      const timespec relative{.tv_sec = rest.count() / std::nano::den,
+                              .tv_nsec = rest.count() % std::nano::den};
+      if (syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, expected, &relative) == 0 || errno != EINTR)
+        return;
+    }
   }
 
   void wake_all(const std::atomic<std::uint32_t>& word) override {

@@ -1,0 +1,11 @@
+# The headers and the manual contradicted each other
+
+**Found by** the listing of the promises, a model-run review.
+
+**Symptom and cause.** Changes to TLS on loopback, drafts, lock extensions, the key quota, takeovers and degraded nodes had updated one of two texts.
+
+**Fix.** The headers, the tests' index and the changelog now say what the manual and the code do.
+
+**Still open.** Over TCP, an open read section is fenced after 1.5 s, although `session.h` says `renew_deadline`. That is a bug of the code.
+
+**Test and cost.** None; no behaviour changed.
