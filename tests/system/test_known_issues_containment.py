@@ -1,0 +1,84 @@
+"""Known issues: a fault or a load of one node exceeds its documented effect."""
+
+import os
+import signal
+
+import pytest
+
+from known_issue_fixtures import provide_clients  # noqa: F401
+from rack_driver import list_processes, needs_root
+from test_full_file_system import MIB, fill_file_system, mount_small_file_system  # noqa: F401
+
+CLIENT_SOURCE = "containment.cc"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="The cleaner verifies its copies against the buffer that they came from.")
+def test_stray_store_into_cleaner_buffer_damages_no_saved_value(make_rack, start_client):
+    rack = make_rack(1, "64MiB", None)
+    assert start_client(rack, "put_interleaved_values").read_line() == "exit code 0"
+    # The stray stores may crash or fence this client, so its result is not asserted.
+    start_client(rack, "overwrite_with_stray_stores").read_line()
+    assert start_client(rack, "count_lost_values").read_line() == "0"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A session keeps its reserved bytes across samples of the quota.")
+def test_many_sessions_stay_within_the_byte_quota(make_rack, start_client):
+    rack = make_rack(1, "256MiB", None, tenant_quota_percent=25, index_capacity=400_000)
+    # The quota, 3% of the pool, and a segment each for the daemon and the two applications.
+    max_bytes = 256 * MIB * 28 // 100 + 3 * rack.get_status()["pool"]["segment_bytes"]
+    value_bytes = start_client(rack, "fill_quota", 1000).read_line()
+    assert value_bytes.isdigit()
+    assert int(value_bytes) <= max_bytes
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="The private mapping that replaces the pool counts against RLIMIT_DATA.")
+def test_allocation_succeeds_after_leave_under_a_data_limit(make_rack, start_client):
+    rack = make_rack(1, "1GiB", None)
+    assert start_client(rack, "allocate_after_leave", 512 * MIB).read_line() == "ok"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="The private mapping that replaces the pool counts against RLIMIT_DATA.")
+def test_application_rejoins_after_writer_failure_under_a_data_limit(make_rack, start_client):
+    client = start_client(make_rack(1, "1GiB", None), "rejoin_after_fence", 512 * MIB)
+    assert client.read_line() == "ok"
+    writer_pids = list_processes(f"rackpool-writer\0{client.process.pid}\0")
+    if not writer_pids:
+        pytest.skip("with protection keys, an application has no writer process")
+    os.kill(writer_pids[0], signal.SIGKILL)
+    assert client.read_line() == "ok"
+
+
+@needs_root
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="On a full tmpfs, the node that recovers a fenced writer is fenced too.")
+def test_put_on_full_tmpfs_does_not_fence_an_idle_lock_holder(file_system, make_rack, start_client):
+    rack = make_rack(1, "60MiB", None, pool_file=file_system / "pool")
+    client = start_client(rack, "put_after_end_of_input")
+    assert client.read_line() == "ready"
+    with rack.spawn_command("lock", "name", "--", "sh", "-c", "echo; cat; sleep 4") as holder:
+        assert holder.stdout.readline() == b"\n"
+        fill_file_system(file_system / "filler")
+        client.close_input()
+        put_result = client.read_line()
+        _, error_output = holder.communicate()
+    (file_system / "filler").unlink()
+    assert put_result != "ok"
+    assert holder.returncode == 0, error_output
+
+
+@pytest.mark.deadline
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="64 keys saturate the Bloom filter of a key reservation.")
+def test_slow_atomic_publish_does_not_block_another_tenant(make_rack, start_client):
+    rack, duration_ms = make_rack(2, "128MiB", None), 10_000
+    rack.run_command("leave", node=1)
+    rack.inject_fault("delay", 1, by="20ms")
+    start_client(rack, "publish_contended_keys", 1)
+    start_client(rack, "overwrite_contended_keys")
+    blocked_ms = start_client(rack, "measure_blocked_time", duration_ms).read_line()
+    assert blocked_ms.isdigit()
+    assert int(blocked_ms) < duration_ms / 4

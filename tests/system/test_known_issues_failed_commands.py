@@ -1,0 +1,53 @@
+"""Known issues: a command that fails destroys saved data."""
+
+import socket
+import subprocess
+from contextlib import closing
+
+import pytest
+
+from rack_application import Application
+from rack_driver import BUILD_DIRECTORY, IS_SANITIZED, needs_root, wait_until
+
+
+@needs_root
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="An export writes its header to a device before it has found a value.")
+def test_refused_export_keeps_the_backup_on_a_block_device(make_rack, tmp_path):
+    rack = make_rack(1, "32MiB")
+    rack.put_value("key", b"saved", tenant="acme")
+    disk_path = tmp_path / "disk"
+    disk_path.write_bytes(bytes(1 << 20))
+    device = subprocess.check_output(["losetup", "--find", "--show", disk_path], text=True).strip()
+    try:
+        rack.run_command("export", "--all-tenants", device)
+        assert rack.run_command("export", device, check=False).returncode != 0
+        rack.run_command("erase", "key", tenant="acme")
+        result = rack.run_command("import", "--all-tenants", device, check=False)
+    finally:
+        subprocess.run(["losetup", "--detach", device], check=True)
+    assert result.returncode == 0, result.stderr
+    assert rack.get_value("key", tenant="acme") == b"saved"
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="Python cannot load a sanitized library")
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="A failed `up` deletes a new pool that applications can already join.")
+def test_failed_first_up_keeps_a_confirmed_put(create_rack):
+    rack, node_count = create_rack(), 8
+    with (socket.create_server(("127.0.0.77", 0)) as listener,
+          closing(Application(BUILD_DIRECTORY / "lib/librackpool.so", rack)) as application):
+        # The reply shows that the application has loaded the library.
+        assert application.call("join") != "ok"
+        # Node N listens on the base port plus N, so the last node's port is in use.
+        host, port = listener.getsockname()
+        with rack.spawn_command("up", nodes=node_count, pool_size="64MiB",
+                                metrics_listen=f"{host}:{port - node_count + 1}") as process:
+            wait_until(lambda: process.poll() is not None or application.call("join") == "ok",
+                       interval_s=0)
+            is_confirmed = (process.poll() is None and application.call("open_session") == "ok"
+                            and application.call("put", "key", "saved") == "ok")
+            process.communicate()
+    assert process.returncode != 0
+    rack.run_command("up", nodes=node_count, pool_size="64MiB")
+    assert not is_confirmed or rack.get_value("key", check=False) == b"saved"
