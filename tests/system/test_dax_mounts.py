@@ -326,16 +326,16 @@ def test_layers_that_another_node_verified_equal_the_ordinary_mount(host):
 
 def test_start_does_not_wait_for_another_image(host):
     other_image = host.push_image("other:1", [{"other": FILE_BYTES[::-1]}])
-    host.start_node()
-    host.run_script(f"{RACKPOOL} mount --node 0 {host.image}; "
-                    f"{RACKPOOL} remove --node 0 {host.image}")
     keeper = f"{RACKPOOL}-mount-keeper"
     (host.shared_directory / "slow-keeper").write_text(
         '#!/bin/sh\nwhile [ "$1" = --flush-alias ] && [ -e /run/slow ]; do touch /run/slow/$$; '
         f'sleep 1; done\nexec {keeper}.real "$@"\n')
-    host.run_script(f"mkdir /run/slow; mv {keeper} {keeper}.real; "
-                    f"install /shared/slow-keeper {keeper}")
+    # A node keeps executing the keeper program that was installed when it started.
+    host.run_script(f"mv {keeper} {keeper}.real; install /shared/slow-keeper {keeper}")
     try:
+        host.start_node()
+        host.run_script(f"{RACKPOOL} mount --node 0 {host.image}; "
+                        f"{RACKPOOL} remove --node 0 {host.image}; mkdir /run/slow")
         host.start_job("other", f"{RACKPOOL} mount --node 0 {other_image}")
         # One flush is that of the background thread.
         wait_until(lambda: len(host.run_script("ls /run/slow").split()) == 2, TIMEOUT_S)
