@@ -172,12 +172,17 @@ TEST_P(StrayPointerTest, SegmentStoresDamageNoOldOrForeignValue) {
     const StrayPointer pointer(context.location.rack_directory / "pool");
     const MutableBytes segments = pointer.get_memory().get_segments();
     std::mt19937_64 random(round);
+    std::uint32_t allowed_count = 0;
     for (std::uint32_t count = 0; count < kInjectionsPerRound;) {
       const Bytes target = segments.subspan(random() % segments.size() & -kWordBytes, kWordBytes);
       // Most of the pool is unused, so nine stores in ten aim at an object.
       if (count % 10 != 0 && torture::is_filled_with(target, std::byte{0})) continue;
-      pointer.store_word(target.data(), random());
+      allowed_count += pointer.store_word(target.data(), random());
       ++count;
+    }
+    // Only a native node can store into its own open segment.
+    if (GetParam() == daemon::Transport::file) {
+      EXPECT_EQ(allowed_count, 0) << "round " << round;
     }
   });
 }

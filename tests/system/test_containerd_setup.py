@@ -192,3 +192,21 @@ def test_merge_refuses_an_import_that_would_undo_it(make_rack, tmp_path, version
     (tmp_path / "cri.conf").write_text(setting)
     rack.expect_error(EXIT_USAGE, f"imports {tmp_path}/cri.conf", "containerd-config",
                       containerd_version=version, merge=base_file)
+
+
+@for_each_version
+def test_merged_config_with_an_accepted_import_uses_the_pool(cluster, version):
+    rack = cluster.start_rack(nodes=1)
+    containerd = cluster.start_containerd(0, version=version)
+    base_file, imported_file = (containerd.directory / name for name in ("base.toml", "debug.toml"))
+    imported_file.write_text('version = 2\ndebug.level = "debug"\n')
+    base_file.write_text(f'imports = ["{imported_file}"]\n{base_file.read_text()}')
+    containerd.write_config(rack.get_node_status(0)["snapshotter_socket"])
+    containerd.stop_process()
+    containerd.start_process()
+    image, expected = build_data_image(1)
+    reference = cluster.registry.push_image("app", image)
+    containerd.pull_image(reference, True, "team-a")
+    assert hash_data(containerd, reference) == expected
+    assert cluster.count_layer_bytes(image, "containerd") == 0
+    assert "level=debug" in (containerd.directory / "containerd.log").read_text()

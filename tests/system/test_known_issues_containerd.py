@@ -14,7 +14,7 @@ from containerd_driver import NODE_NAMESPACE, Pod
 from containerd_fixtures import (  # noqa: F401
     BASE_LAYER, POOL_LAYERS, SLEEP, build_data_image, start_cluster)
 from image_builder import Entry, build_image
-from rack_driver import list_processes, wait_until
+from rack_driver import EXIT_USAGE, list_processes, wait_until
 from test_containerd_credentials import list_refetched_repositories, pull_as
 from test_layer_mounts import ID_MAP_LABELS, unpack_image
 from test_snapshot_service import connect_snapshot_service  # noqa: F401
@@ -54,7 +54,7 @@ def test_container_keeps_its_tenant_after_another_tenants_pull(cluster):
     assert "private" in list_refetched_repositories(cluster, containerd, pod, image_id, expected)
 
 
-@pytest.mark.xfail(raises=subprocess.CalledProcessError, strict=True,
+@pytest.mark.xfail(raises=AssertionError, strict=True,
                    reason="containerd has no blobs of pool layers, so the merge refuses the file.")
 def test_merged_config_runs_a_runtime_with_its_own_snapshotter(cluster):
     rack = cluster.start_rack(nodes=1)
@@ -65,6 +65,12 @@ def test_merged_config_runs_a_runtime_with_its_own_snapshotter(cluster):
             containerd.runtimes.other.snapshotter = "native"
             containerd.runtimes.other.options.Root = "{containerd.directory}/runc"
             """)
+    result = rack.run_command("containerd-config", containerd_version="1.7", check=False,
+                              merge=containerd.directory / "base.toml")
+    is_refused = result.returncode == EXIT_USAGE and "native" in result.stderr
+    if result.returncode != 0 and not is_refused:
+        pytest.fail(f"the merge failed for another reason: {result.stderr}")
+    assert result.returncode == 0, result.stderr
     containerd.write_config(rack.get_node_status(0)["snapshotter_socket"])
     containerd.stop_process()
     containerd.start_process()

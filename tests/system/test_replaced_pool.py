@@ -112,7 +112,7 @@ def test_application_is_not_fenced_after_chroot(create_rack, start_application, 
 @needs_root
 @pytest.mark.parametrize("is_moved, is_killed", [
     (False, False), (True, False), pytest.param(False, True, marks=pytest.mark.xfail(
-        reason="the kill can precede the file's marking", raises=AssertionError, strict=False))],
+        reason="no process remains to mark the file", raises=AssertionError, strict=True))],
     ids=["down", "moved", "killed"])
 def test_file_opens_after_a_reboot_if_its_fenced_application_has_left(
         create_rack, start_application, tmp_path, is_moved, is_killed):
@@ -120,14 +120,17 @@ def test_file_opens_after_a_reboot_if_its_fenced_application_has_left(
     rack = start_rack(create_rack(), "file", pool_file=pool_file)
     application = start_application(rack)
     assert application.call("put", "key", "saved") == "ok"
+    if is_killed:
+        # A running application would mark the file as soon as it is fenced, and race with the kill.
+        application.process.send_signal(signal.SIGSTOP)
     rack.run_command("down", *["--keep-pool"] * is_moved, reap_timeout=0)
     if is_moved:
         pool_file = pool_file.rename(tmp_path / "moved")
-    wait_until(lambda: application.call("get", "key") == "fenced", timeout_s=10)
     if is_killed:
         application.process.kill()
         application.process.wait()
     else:
+        wait_until(lambda: application.call("get", "key") == "fenced", timeout_s=10)
         assert application.call("close_session") == application.call("leave") == "ok"
     machine = Machine(tmp_path / "machine")
     rebooted_rack = type(rack)(tmp_path / "rack", machine.program)

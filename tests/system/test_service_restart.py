@@ -12,11 +12,12 @@ from test_disk_failures import VALUES, lock_cached_pages, mount_thin_disk  # noq
 UNIT = (SOURCE_DIRECTORY / "packaging/systemd/rackpool.service").read_text()
 
 
-def run_unit_commands(rack, directive_pattern, settings):
+def run_unit_commands(rack, directive_pattern, settings, allows_failure=False):
+    """With `allows_failure`, a command with systemd's "-" prefix may fail."""
     for prefix, command in re.findall(rf"(?m)^{directive_pattern}=(-?)/usr/bin/rackpool (.*)",
                                       UNIT):
         arguments = command.replace("/etc/rackpool/rackpool.toml", str(settings)).split()
-        rack.run_command(*arguments, check=prefix != "-",
+        rack.run_command(*arguments, check=not (allows_failure and prefix == "-"),
                          reap_timeout=0 if arguments[0] == "down" else None)
 
 
@@ -93,7 +94,7 @@ def test_service_starts_after_a_disk_write_error(disk, create_rack, tmp_path):
                 rack.put_value(key, value)
         try:
             rack.expect_error(EXIT_OTHER, "failed writes", "down", "--keep-pool")
-            run_unit_commands(rack, r"ExecStart\w*", settings)
+            run_unit_commands(rack, r"ExecStart\w*", settings, allows_failure=True)
             assert {key: rack.get_value(key) for key in VALUES} == VALUES
         finally:
             rack.run_command("down", check=False)

@@ -233,6 +233,24 @@ def test_snapshot_without_its_parent_record_is_refused_and_removable(snapshots, 
     assert list(snapshots.directory.glob("data/*")) == []
 
 
+def test_error_for_a_damaged_record_names_a_remedy_that_keeps_the_pool(snapshots):
+    rack = snapshots.rack
+    rack.put_value("key", b"value")
+    source = snapshots.get_mount("Prepare", "key").source
+    [record] = snapshots.directory.glob("records/*")
+    intact_mount = snapshots.get_mount("Prepare", "intact")
+    record.write_bytes(b"damaged")
+    snapshots.restart_node()
+    assert snapshots.list_snapshots().keys() == {"intact"}
+    assert f'{record}" is damaged. Restore the file, or delete it' in rack.read_log(0)
+    record.unlink()
+    snapshots.call_method("Cleanup", "Empty")
+    assert not os.path.exists(source)
+    assert snapshots.get_mount("Mounts", "intact") == intact_mount
+    assert os.path.isdir(snapshots.get_mount("Prepare", "key").source)
+    assert rack.get_value("key") == b"value"
+
+
 def test_purge_removes_a_damaged_record_and_keeps_the_pool(snapshots):
     rack = snapshots.rack
     rack.put_value("key", b"value")
@@ -240,6 +258,8 @@ def test_purge_removes_a_damaged_record_and_keeps_the_pool(snapshots):
     record = next(snapshots.directory.glob("records/*"))
     record.write_bytes(b"damaged")
     snapshots.restart_node()
+    assert get_error_code(snapshots.get_mount, "Mounts", "key") == "NOT_FOUND"
+    assert f'{record}" is damaged' in rack.read_log(0) and record.exists()
     rack.run_command("down", "--keep-pool", "--purge")
     rack.run_command("up")
     snapshots.restart_node()

@@ -135,7 +135,7 @@ TEST(ExhaustiveSearchTest, AgreesOnReadsAndPuts) {
 }
 
 TEST(ExhaustiveSearchTest, RejectsNearlyAllWrongHistoriesOfEveryKindOfCall) {
-  EXPECT_GT(measure_detection(kAllKinds), 0.9);
+  EXPECT_GT(measure_detection(kAllKinds), 0.95);
 }
 
 TEST(ExhaustiveSearchTest, AcceptsLongLinearizableHistories) {
